@@ -1,0 +1,70 @@
+//! `gridspan.toml`, which lies in a member's home folder beside its key and certificates.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, Peer, Role, Site};
+
+pub const FILE_NAME: &str = "gridspan.toml";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The address to bind. By default a gateway takes the port that it is listed with, and the
+    /// others take any free one.
+    pub listen: Option<String>,
+    /// The only folders under which this site reads inputs.
+    #[serde(default)]
+    pub exports: Vec<PathBuf>,
+    /// What a gateway may keep in memory; the rest goes to its disk.
+    pub memory_mib: Option<u64>,
+    /// Limits on what this site sends over its links.
+    #[serde(default, rename = "cap")]
+    pub caps: Vec<Cap>,
+    /// The consortium's sites, in the order in which `mpirun` fills them.
+    #[serde(rename = "site")]
+    pub sites: Vec<SiteConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cap {
+    pub to: Site,
+    pub mbit: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteConfig {
+    pub name: Site,
+    pub gateways: Vec<GatewayConfig>,
+    #[serde(default)]
+    pub replicas: Vec<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub name: Name,
+    /// `HOST:PORT`, as the site's own machines reach it.
+    pub inside: String,
+    /// `HOST:PORT`, as other sites reach it. None for a gateway that can only dial out.
+    pub outside: Option<String>,
+}
+
+impl Config {
+    pub fn site(&self, site: Site) -> Option<&SiteConfig> {
+        self.sites.iter().find(|entry| entry.name == site)
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = Peer> {
+        self.sites.iter().flat_map(|site| {
+            site.replicas.iter().map(|&name| Peer { site: site.name, role: Role::Replica, name })
+        })
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_mib.unwrap_or(1024) << 20
+    }
+}

@@ -1,0 +1,10 @@
+//! Gridspan's vocabulary. Nothing here touches a socket, a file, a clock or a thread.
+
+pub mod config;
+mod ids;
+mod network;
+mod units;
+
+pub use ids::*;
+pub use network::*;
+pub use units::*;

@@ -1,0 +1,68 @@
+//! The wide area as it has been measured.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Peer, Rate, Site};
+
+/// One direction of a working link between two sites.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub from: Site,
+    pub to: Site,
+    /// What it carried when it last had more to send than it could take.
+    pub capacity: Rate,
+    /// What it has carried in the last second or so.
+    pub used: Rate,
+    /// With empty queues.
+    pub round_trip: Duration,
+}
+
+/// A cap that all of a site's links share, where one has been found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Uplink {
+    pub inbound: Option<Rate>,
+    pub outbound: Option<Rate>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Network {
+    pub links: Vec<Link>,
+    pub uplinks: BTreeMap<Site, Uplink>,
+    /// The gateways and replicas to which some route leads, this one included.
+    pub reachable: BTreeSet<Peer>,
+    /// Whether the first probe of every link has ended.
+    pub measured: bool,
+}
+
+impl Network {
+    pub fn link(&self, from: Site, to: Site) -> Option<&Link> {
+        self.links.iter().find(|link| link.from == from && link.to == to)
+    }
+}
+
+/// Which bytes a full link sends first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// Small, and somebody is waiting: takes the route of least delay and overtakes all bulk.
+    Interactive,
+    /// Nodes are stopped until it arrives: a model, a collective, a partial on its way to be saved.
+    Urgent,
+    /// Chunks that a site is about to compute.
+    Feed,
+    /// Uses only what the others leave: reading ahead, and repairs.
+    Spare,
+}
+
+/// Which links a stream's bytes may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Route {
+    /// Whichever routes deliver soonest, several at once.
+    Any,
+    /// The direct link while there is one, for algorithms that do their own relaying.
+    Direct,
+}
