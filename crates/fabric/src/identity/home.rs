@@ -1,0 +1,35 @@
+//! A member's home folder: the consortium's configuration, and its own credentials.
+
+use std::path::Path;
+
+use gridspan_model::config::{self, Config};
+
+use super::{Credentials, IdentityError, Readers, read_file, write_file};
+
+#[derive(Clone, Debug)]
+pub struct Home {
+    pub config: Config,
+    pub credentials: Credentials,
+}
+
+impl Home {
+    pub fn load(folder: &Path) -> Result<Self, IdentityError> {
+        let path = folder.join(config::FILE_NAME);
+        let config: Config = toml::from_str(&read_file(folder, config::FILE_NAME)?)
+            .map_err(|error| IdentityError::at(&path, error))?;
+        let credentials = Credentials::load(folder)?;
+        let peer = credentials.peer();
+        if config.site(peer.site).is_none() {
+            let reason = format!("the certificate names {peer}, but that site is not listed");
+            return Err(IdentityError::at(&path, reason));
+        }
+        Ok(Self { config, credentials })
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<(), IdentityError> {
+        let text = toml::to_string(&self.config)
+            .map_err(|error| IdentityError::invalid(config::FILE_NAME, error))?;
+        write_file(folder, config::FILE_NAME, &text, Readers::Anyone)?;
+        self.credentials.save(folder)
+    }
+}
