@@ -4,6 +4,7 @@ pub mod config;
 mod ids;
 mod network;
 mod units;
+pub mod workload;
 
 pub use ids::*;
 pub use network::*;

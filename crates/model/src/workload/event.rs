@@ -1,0 +1,181 @@
+//! What goes wrong, and when.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Topology,
+    invalid::{Invalid, not_negative, positive, require, within},
+};
+use crate::Site;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Seconds after submitting.
+    pub at_s: Option<f64>,
+    pub when: Option<Phase>,
+    #[serde(flatten)]
+    pub action: Action,
+    /// After this long it is undone.
+    pub for_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// 99% of the chunks have been computed.
+    Reduce,
+    /// All have, and the result is not saved yet.
+    Save,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Action {
+    /// A rate of 0 cuts that direction.
+    Link {
+        between: [Site; 2],
+        mbit: f64,
+        mbit_back: Option<f64>,
+    },
+    /// Cuts these sites off from all the others.
+    Partition {
+        sites: Vec<Site>,
+        one_way: Option<Direction>,
+    },
+    /// That share of the site's nodes takes `factor` times as long.
+    Slow {
+        site: Site,
+        fraction: f64,
+        factor: f64,
+    },
+    Kill {
+        what: Victim,
+        site: Option<Site>,
+        fraction: Option<f64>,
+        disk: Option<Disk>,
+    },
+    Pause {
+        what: Victim,
+        site: Option<Site>,
+        fraction: Option<f64>,
+    },
+    /// New nodes join the site.
+    Add {
+        site: Site,
+        nodes: u32,
+    },
+    /// Undoes every event that is still in force.
+    Heal {},
+}
+
+/// Which packets a one-way partition loses, seen from the sites that it lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    In,
+    Out,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Victim {
+    /// The gateway that leads the site just then.
+    Leader,
+    /// One of the site's gateways that does not lead it.
+    Gateway,
+    /// The site's scheduler replica.
+    Replica,
+    /// The replica that leads just then.
+    Scheduler,
+    Nodes,
+    /// Every process of the site.
+    Site,
+    /// Every process of every site.
+    All,
+}
+
+/// What a killed process finds when it comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    Empty,
+    /// As it was when the job was submitted.
+    Old,
+    /// With a few bytes of every file changed.
+    Corrupt,
+}
+
+impl Event {
+    /// Reads one inline table, such as `{ do = "kill", what = "leader", site = "oslo" }`.
+    pub fn parse(text: &str, topology: &Topology) -> Result<Self, Invalid> {
+        let event = toml::de::ValueDeserializer::parse(text.trim())
+            .and_then(Self::deserialize)
+            .map_err(|error| Invalid::at("event", error.message().trim()))?;
+        event.validate(topology).map_err(|error| error.under("event"))?;
+        Ok(event)
+    }
+
+    pub fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
+        not_negative("at_s", self.at_s.unwrap_or(0.0))?;
+        self.for_s.map_or(Ok(()), |seconds| not_negative("for_s", seconds))?;
+        match self.action {
+            Action::Link { between: [one, other], mbit, mbit_back } => {
+                let reason = format_args!("no link joins `{one}` and `{other}`");
+                require(topology.link(one, other).is_some(), "between", reason)?;
+                not_negative("mbit", mbit)?;
+                not_negative("mbit_back", mbit_back.unwrap_or(mbit))
+            }
+            Action::Partition { ref sites, .. } => {
+                require(!sites.is_empty(), "sites", "name at least one")?;
+                sites.iter().try_for_each(|&site| topology.knows("sites", site))
+            }
+            Action::Slow { site, fraction, factor } => {
+                topology.knows("site", site)?;
+                within("fraction", fraction, 1.0)?;
+                positive("factor", factor)
+            }
+            Action::Kill { what, site, fraction, disk } => {
+                let returns = disk.is_none() || self.for_s.is_some();
+                require(returns, "disk", "only a kill with `for_s` comes back to a disk")?;
+                what.validate(site, fraction, topology)
+            }
+            Action::Pause { what, site, fraction } => what.validate(site, fraction, topology),
+            Action::Add { site, .. } => topology.knows("site", site),
+            Action::Heal {} => require(self.for_s.is_none(), "for_s", "healing is not undone"),
+        }
+    }
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut text = String::new();
+        self.serialize(toml::ser::ValueSerializer::new(&mut text)).map_err(|_| fmt::Error)?;
+        f.write_str(&text)
+    }
+}
+
+impl Victim {
+    fn validate(
+        self,
+        site: Option<Site>,
+        fraction: Option<f64>,
+        topology: &Topology,
+    ) -> Result<(), Invalid> {
+        let nodes = self == Self::Nodes;
+        require(fraction.is_some() == nodes, "fraction", "is for `what = \"nodes\"`, always")?;
+        within("fraction", fraction.unwrap_or(0.0), 1.0)?;
+        if matches!(self, Self::Scheduler | Self::All) {
+            return require(site.is_none(), "site", "does not go with this `what`");
+        }
+        let name = site.ok_or_else(|| Invalid::at("site", "is missing"))?;
+        topology.knows("site", name)?;
+        let has_replica = topology.site(name).is_some_and(|site| site.replicas > 0);
+        require(
+            self != Self::Replica || has_replica,
+            "site",
+            format_args!("`{name}` has no replica"),
+        )
+    }
+}

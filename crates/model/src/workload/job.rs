@@ -1,0 +1,178 @@
+//! The job's sizes and costs. GB and MB are decimal.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Topology,
+    invalid::{Invalid, positive, require, within},
+};
+use crate::Site;
+
+const GB: f64 = 1e9;
+const MB: f64 = 1e6;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Survey {
+    pub gb: f64,
+    pub chunk_mb: f64,
+    pub at: Vec<Holder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Holder {
+    pub site: Site,
+    pub share: f64,
+}
+
+impl Survey {
+    pub fn bytes(&self) -> u64 {
+        ((self.gb * GB).round() as u64).max(1)
+    }
+
+    /// Rounded up, so that shrinking never adds a chunk.
+    pub fn chunk_bytes(&self) -> u64 {
+        ((self.chunk_mb * MB - 1e-3).ceil() as u64).max(1)
+    }
+
+    /// The last one may be shorter.
+    pub fn chunks(&self) -> u64 {
+        self.bytes().div_ceil(self.chunk_bytes())
+    }
+
+    pub(super) fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
+        positive("gb", self.gb)?;
+        positive("chunk_mb", self.chunk_mb)?;
+        for holder in &self.at {
+            topology.knows("at.site", holder.site)?;
+            within("at.share", holder.share, 1.0)?;
+        }
+        let sum: f64 = self.at.iter().map(|holder| holder.share).sum();
+        require((sum - 1.0).abs() < 1e-6, "at", format_args!("the shares add up to {sum}, not 1"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Model {
+    pub gb: f64,
+    /// Who holds it. The job is submitted there.
+    pub at: Site,
+}
+
+impl Model {
+    pub fn bytes(&self) -> u64 {
+        ((self.gb * GB).round() as u64).max(1)
+    }
+
+    pub(super) fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
+        positive("gb", self.gb)?;
+        topology.knows("at", self.at)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Image {
+    pub gb: f64,
+    pub dtype: Dtype,
+    /// The share of the image that one chunk adds to.
+    pub aperture: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dtype {
+    F32,
+    F64,
+    I32,
+    I64,
+}
+
+impl Dtype {
+    pub const ALL: [Self; 4] = [Self::F32, Self::F64, Self::I32, Self::I64];
+
+    pub fn bytes(self) -> u64 {
+        match self {
+            Self::F32 | Self::I32 => 4,
+            Self::F64 | Self::I64 => 8,
+        }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::F32 => "f32",
+            Self::F64 => "f64",
+            Self::I32 => "i32",
+            Self::I64 => "i64",
+        }
+    }
+}
+
+impl Image {
+    pub fn cells(&self) -> u64 {
+        ((self.gb * GB).round() as u64 / self.dtype.bytes()).max(1)
+    }
+
+    /// The cells that `chunk` adds to: a window that slides from the image's start to its end.
+    pub fn window(&self, chunk: u64, chunks: u64) -> Range<u64> {
+        let cells = self.cells();
+        let count = ((cells as f64 * self.aperture).round() as u64).clamp(1, cells);
+        let travel = u128::from(cells - count) * u128::from(chunk);
+        let first = (travel / u128::from(chunks.max(2) - 1)) as u64;
+        first..first + count
+    }
+
+    pub(super) fn validate(&self) -> Result<(), Invalid> {
+        positive("gb", self.gb)?;
+        positive("aperture", self.aperture)?;
+        within("aperture", self.aperture, 1.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Compute {
+    pub node_seconds_per_gb: f64,
+    #[serde(default)]
+    pub spread: f64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hot: Vec<Hot>,
+}
+
+/// A stretch of the survey, from 0 to 1, that costs `factor` times as much.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hot {
+    pub from: f64,
+    pub to: f64,
+    pub factor: f64,
+}
+
+impl Compute {
+    /// The relative cost at `position` in the survey, from 0 to 1.
+    pub fn heat(&self, position: f64) -> f64 {
+        let hot = self.hot.iter().find(|hot| (hot.from..hot.to).contains(&position));
+        hot.map_or(1.0, |hot| hot.factor)
+    }
+
+    /// A reference node's seconds for a chunk of `bytes`, given a uniform `draw` from 0 to 1.
+    pub fn seconds(&self, chunk: u64, chunks: u64, bytes: u64, draw: f64) -> f64 {
+        let mean = self.node_seconds_per_gb * bytes as f64 / GB;
+        let heat = self.heat((chunk as f64 + 0.5) / chunks as f64);
+        mean * heat * (1.0 + self.spread * (2.0 * draw - 1.0))
+    }
+
+    pub(super) fn validate(&self) -> Result<(), Invalid> {
+        positive("node_seconds_per_gb", self.node_seconds_per_gb)?;
+        within("spread", self.spread, 1.0)?;
+        self.hot.iter().try_for_each(|hot| {
+            within("hot.to", hot.to, 1.0)?;
+            within("hot.from", hot.from, hot.to)?;
+            positive("hot.factor", hot.factor)
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! A night's run as `workloads/README.md` describes it: the sites, the job and what goes wrong.
+//!
+//! These figures configure emulated and simulated worlds. No daemon is ever told them.
+
+mod event;
+mod invalid;
+mod job;
+#[cfg(test)]
+mod tests;
+mod topology;
+
+use std::{fmt::Display, ops::Range};
+
+pub use event::*;
+pub use invalid::Invalid;
+use invalid::{from_toml, require};
+pub use job::*;
+use serde::{Deserialize, Serialize};
+pub use topology::*;
+
+use crate::Site;
+
+/// `T` is the topology itself, or in a file the name of the file that holds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload<T = Topology> {
+    pub topology: T,
+    pub survey: Survey,
+    pub model: Model,
+    pub image: Image,
+    pub compute: Compute,
+    #[serde(default, rename = "event", skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<Event>,
+}
+
+impl<T> Workload<T> {
+    pub fn with_topology<U>(self, topology: U) -> Workload<U> {
+        let Self { survey, model, image, compute, events, .. } = self;
+        Workload { topology, survey, model, image, compute, events }
+    }
+}
+
+impl Workload {
+    /// `read` is given the topology file's name, which is relative to `file`, and returns its text.
+    pub fn parse<E: Display>(
+        file: &str,
+        text: &str,
+        read: impl FnOnce(&str) -> Result<String, E>,
+    ) -> Result<Self, Invalid> {
+        let written: Workload<String> = from_toml(text).map_err(|error| error.in_file(file))?;
+        let name = &written.topology;
+        let text = read(name).map_err(|error| {
+            Invalid::at("topology", format!("cannot read {name}: {error}")).in_file(file)
+        })?;
+        let topology = Topology::parse(name, &text)?;
+        let workload = written.with_topology(topology);
+        workload.validate().map_err(|error| error.in_file(file))?;
+        Ok(workload)
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        self.topology.validate()?;
+        self.survey.validate(&self.topology).map_err(|error| error.under("survey"))?;
+        self.model.validate(&self.topology).map_err(|error| error.under("model"))?;
+        self.image.validate().map_err(|error| error.under("image"))?;
+        self.compute.validate().map_err(|error| error.under("compute"))?;
+        for (index, event) in self.events.iter().enumerate() {
+            let timed = event.at_s.is_some() != event.when.is_some();
+            require(timed, "at_s", "give either `at_s` or `when`")
+                .and_then(|()| event.validate(&self.topology))
+                .map_err(|error| error.under(format_args!("event[{index}]")))?;
+        }
+        Ok(())
+    }
+
+    /// Divides every size and every time by `factor`. The number of chunks stays.
+    pub fn shrink(mut self, factor: f64) -> Self {
+        self.survey.gb /= factor;
+        self.survey.chunk_mb /= factor;
+        self.model.gb /= factor;
+        self.image.gb /= factor;
+        for event in &mut self.events {
+            event.at_s = event.at_s.map(|seconds| seconds / factor);
+            event.for_s = event.for_s.map(|seconds| seconds / factor);
+        }
+        self
+    }
+
+    /// Fewer and faster nodes, and chunks as much larger. The floor stays.
+    pub fn thin(mut self, factor: u32) -> Self {
+        self.topology = self.topology.thin(factor);
+        self.survey.chunk_mb *= f64::from(factor);
+        self
+    }
+
+    /// The chunks that each holder starts with, in order.
+    pub fn holdings(&self) -> Vec<(Site, Range<u64>)> {
+        let chunks = self.survey.chunks();
+        let (mut share, mut end) = (0.0, 0);
+        let mut holdings = Vec::new();
+        for (index, holder) in self.survey.at.iter().enumerate() {
+            let start = end;
+            share += holder.share;
+            let last = index + 1 == self.survey.at.len();
+            end = if last { chunks } else { ((share * chunks as f64).round() as u64).min(chunks) };
+            holdings.push((holder.site, start..end));
+        }
+        holdings.retain(|(_, chunks)| !chunks.is_empty());
+        holdings
+    }
+}

@@ -1,0 +1,162 @@
+//! Sites, and the links between them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::invalid::{Invalid, from_toml, not_negative, positive, require, within};
+use crate::Site;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    #[serde(rename = "site")]
+    pub sites: Vec<SiteSpec>,
+    #[serde(default, rename = "link")]
+    pub links: Vec<LinkSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteSpec {
+    pub name: Site,
+    pub nodes: u32,
+    /// Of one node, against a reference node.
+    #[serde(default = "reference_speed")]
+    pub speed: f64,
+    #[serde(default)]
+    pub replicas: u32,
+    /// Caps all of the site's wide-area traffic together, each way.
+    pub uplink_mbit: Option<f64>,
+}
+
+fn reference_speed() -> f64 {
+    1.0
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkSpec {
+    pub between: [Site; 2],
+    pub mbit: f64,
+    pub mbit_back: Option<f64>,
+    #[serde(default)]
+    pub rtt_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+}
+
+/// One direction of a link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lane {
+    pub from: Site,
+    pub to: Site,
+    pub mbit: f64,
+    pub rtt_ms: f64,
+    pub loss_percent: f64,
+}
+
+impl Topology {
+    pub fn parse(file: &str, text: &str) -> Result<Self, Invalid> {
+        from_toml(text)
+            .and_then(|topology: Self| topology.validate().map(|()| topology))
+            .map_err(|error| error.in_file(file))
+    }
+
+    /// Divides each site's nodes by `factor`, and leaves the site as fast as it was.
+    pub fn thin(mut self, factor: u32) -> Self {
+        for site in self.sites.iter_mut().filter(|site| site.nodes > 0) {
+            let nodes = site.nodes.div_ceil(factor);
+            site.speed *= f64::from(site.nodes) / f64::from(nodes);
+            site.nodes = nodes;
+        }
+        self
+    }
+
+    pub fn site(&self, name: Site) -> Option<&SiteSpec> {
+        self.sites.iter().find(|site| site.name == name)
+    }
+
+    pub fn index_of(&self, name: Site) -> Option<usize> {
+        self.sites.iter().position(|site| site.name == name)
+    }
+
+    pub fn link(&self, one: Site, other: Site) -> Option<&LinkSpec> {
+        self.links.iter().find(|link| link.between == [one, other] || link.between == [other, one])
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> {
+        self.links.iter().flat_map(|link| {
+            let LinkSpec { between: [from, to], mbit, mbit_back, rtt_ms, loss_percent } = *link;
+            let forth = Lane { from, to, mbit, rtt_ms, loss_percent };
+            [forth, Lane { from: to, to: from, mbit: mbit_back.unwrap_or(mbit), ..forth }]
+        })
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        for (index, site) in self.sites.iter().enumerate() {
+            self.validate_site(index, site).map_err(|e| e.under(format_args!("site[{index}]")))?;
+        }
+        for (index, link) in self.links.iter().enumerate() {
+            self.validate_link(link).map_err(|e| e.under(format_args!("link[{index}]")))?;
+        }
+        require(self.sites.iter().any(|site| site.nodes > 0), "site.nodes", "no site has any")?;
+        self.validate_placement()?;
+        self.validate_routes()
+    }
+
+    pub(super) fn knows(&self, key: &str, name: Site) -> Result<(), Invalid> {
+        require(self.site(name).is_some(), key, format_args!("there is no site `{name}`"))
+    }
+
+    fn validate_site(&self, index: usize, site: &SiteSpec) -> Result<(), Invalid> {
+        let first = self.index_of(site.name) == Some(index);
+        require(first, "name", format_args!("`{}` is listed twice", site.name))?;
+        positive("speed", site.speed)?;
+        site.uplink_mbit.map_or(Ok(()), |mbit| positive("uplink_mbit", mbit))
+    }
+
+    fn validate_link(&self, link: &LinkSpec) -> Result<(), Invalid> {
+        let [one, other] = link.between;
+        self.knows("between", one)?;
+        self.knows("between", other)?;
+        require(one != other, "between", format_args!("`{one}` is at both ends"))?;
+        let first = self.link(one, other).is_some_and(|first| std::ptr::eq(first, link));
+        require(first, "between", format_args!("`{one}` and `{other}` are linked twice"))?;
+        positive("mbit", link.mbit)?;
+        positive("mbit_back", link.mbit_back.unwrap_or(link.mbit))?;
+        not_negative("rtt_ms", link.rtt_ms)?;
+        within("loss_percent", link.loss_percent, 100.0)
+    }
+
+    fn validate_placement(&self) -> Result<(), Invalid> {
+        let all: u64 = self.sites.iter().map(|site| u64::from(site.replicas)).sum();
+        require(all > 0, "site.replicas", "no site has any; place 3 or 5")?;
+        match self.sites.iter().find(|site| 2 * u64::from(site.replicas) > all) {
+            None => Ok(()),
+            Some(SiteSpec { name, replicas, .. }) => Err(Invalid::at(
+                "site.replicas",
+                format_args!(
+                    "`{name}` holds a majority of the replicas ({replicas} of {all}), so a saved \
+                     result would not survive its loss"
+                ),
+            )),
+        }
+    }
+
+    fn validate_routes(&self) -> Result<(), Invalid> {
+        let start = self.sites[0].name;
+        let mut reached = BTreeSet::from([start]);
+        while let Some(lane) =
+            self.lanes().find(|lane| reached.contains(&lane.from) && !reached.contains(&lane.to))
+        {
+            reached.insert(lane.to);
+        }
+        match self.sites.iter().find(|site| !reached.contains(&site.name)) {
+            None => Ok(()),
+            Some(SiteSpec { name, .. }) => {
+                Err(Invalid::at("link", format_args!("no route joins `{start}` and `{name}`")))
+            }
+        }
+    }
+}
