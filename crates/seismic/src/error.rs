@@ -1,0 +1,39 @@
+/// What is wrong with a file. The caller knows the file's name, and adds it.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("it is neither a SEG-Y nor an SU file")]
+    UnknownFormat,
+    #[error("it holds no traces")]
+    NoTraces,
+    #[error("it is truncated: it ends after {file_bytes} bytes, within its SEG-Y {part}")]
+    TruncatedHeaders { part: &'static str, file_bytes: u64 },
+    #[error(
+        "it is truncated: trace {trace}, at byte {offset}, needs {needed} bytes and {left} are left"
+    )]
+    TruncatedTrace { trace: u64, offset: u64, needed: u64, left: u64 },
+    #[error(
+        "it is truncated or mislabelled: its header promises {promised} traces and it holds {found}"
+    )]
+    WrongTraceCount { promised: u64, found: u64 },
+    #[error("it is not valid SEG-Y: {0}")]
+    InvalidSegy(String),
+    #[error("no header says how many samples trace {trace}, at byte {offset}, has")]
+    NoSamples { trace: u64, offset: u64 },
+    #[error(
+        "`{0}` is not a trace header key: give a name such as fldr, cdp or FieldRecord, \
+         or a byte counted from 1 and a width, such as 189:4"
+    )]
+    UnknownKey(String),
+    #[error("the key lies beyond the {header_bytes} header bytes of trace {trace}")]
+    KeyBeyondHeaders { trace: u64, header_bytes: usize },
+    #[error("its chunks change size more than {0} times; split it into larger ones")]
+    TooManyRuns(usize),
+    #[error("only IBM and IEEE 4-byte floats can be summed, and its sample format is {0}")]
+    NotFloats(u16),
+    #[error("the kept trace headers are damaged")]
+    DamagedHeaders,
+    #[error("the number of samples is not what the kept trace headers call for")]
+    WrongSampleCount,
+}

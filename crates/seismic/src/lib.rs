@@ -1,0 +1,25 @@
+//! SEG-Y (revisions 0 to 2.1) and SU files, as far as a runtime needs to understand them.
+//!
+//! - [`scan`] divides a survey into chunks of whole traces without rewriting it. A chunk is a byte
+//!   range; with [`chunk_headers`] in front of it, it is a valid file.
+//! - [`separate`] parts a file's samples from everything else, so that they can be summed as a
+//!   plain array, and [`join`] puts the two together again.
+//!
+//! Everything streams, and no input causes a panic.
+
+mod error;
+mod ibm;
+mod key;
+mod order;
+mod samples;
+mod scan;
+mod segy;
+mod su;
+mod traces;
+
+pub use error::Error;
+pub use key::Key;
+pub use samples::{Separated, join, separate};
+pub use scan::{By, Layout, Run, scan};
+pub use segy::chunk_headers;
+pub use traces::Format;

@@ -1,0 +1,115 @@
+//! Parts a file's samples from its headers, and joins them again.
+//!
+//! The kept headers are one byte that names the samples' encoding, then records: a `u64` length,
+//! that many bytes of the file, and the `u64` number of samples that followed them. So joining
+//! needs to know nothing about either format.
+
+use crate::order::Order;
+use crate::traces::{IBM_FLOAT, IEEE_FLOAT, Traces};
+use crate::{Error, Format, ibm};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+
+/// Samples converted at a time: a usual trace in one step, on the stack.
+const BLOCK_SAMPLES: usize = 2048;
+/// A sample format and a byte order, by the byte that names them.
+const ENCODINGS: [(u16, Order); 4] = [
+    (IBM_FLOAT, Order::Big),
+    (IBM_FLOAT, Order::Little),
+    (IEEE_FLOAT, Order::Big),
+    (IEEE_FLOAT, Order::Little),
+];
+
+/// What is left of a file once its samples are out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Separated {
+    /// Every other byte of the file, in a form that only [`join`] reads.
+    pub headers: Vec<u8>,
+    /// How many samples were written.
+    pub samples: u64,
+}
+
+/// Writes all of a file's samples, in order, as little-endian `f32`, and returns the rest.
+pub fn separate(
+    file: impl Read + Seek,
+    format: Format,
+    samples: impl Write,
+) -> Result<Separated, Error> {
+    let mut traces = Traces::open(file, format)?;
+    let encoding @ (sample_format, order) = (traces.shape.sample_format, traces.shape.order);
+    let name = ENCODINGS.iter().position(|known| *known == encoding);
+    let name = name.ok_or(Error::NotFloats(sample_format))?;
+    let mut kept = Separated { headers: vec![name as u8], samples: 0 };
+    let mut output = BufWriter::new(samples);
+    kept.record(traces.body(), 0)?;
+    while let Some(trace) = traces.next()? {
+        let count = trace.samples;
+        kept.record(trace.headers, count)?;
+        convert(traces.body(), &mut output, count, |bytes| match order.decode_word(bytes) {
+            word if sample_format == IBM_FLOAT => ibm::decode(word).to_le_bytes(),
+            word => word.to_le_bytes(),
+        })?;
+    }
+    kept.record(traces.trailers(), 0)?;
+    output.flush()?;
+    Ok(kept)
+}
+
+/// Writes the file that `headers` came from, in its own encoding, with these samples in it.
+pub fn join(headers: &[u8], samples: impl Read, file: impl Write) -> Result<(), Error> {
+    let (name, mut records) = headers.split_first().ok_or(Error::DamagedHeaders)?;
+    let &(sample_format, order) = ENCODINGS.get(usize::from(*name)).ok_or(Error::DamagedHeaders)?;
+    let encode = |bytes| match sample_format {
+        IBM_FLOAT => order.encode_word(ibm::encode(f32::from_le_bytes(bytes))),
+        _ => order.encode_word(u32::from_le_bytes(bytes)),
+    };
+    let (mut input, mut output) = (BufReader::new(samples), BufWriter::new(file));
+    while !records.is_empty() {
+        let (bytes, count) = take_record(&mut records).ok_or(Error::DamagedHeaders)?;
+        output.write_all(bytes)?;
+        convert(&mut input, &mut output, count, encode).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Error::WrongSampleCount,
+            _ => error.into(),
+        })?;
+    }
+    if input.bytes().next().transpose()?.is_some() {
+        return Err(Error::WrongSampleCount);
+    }
+    Ok(output.flush()?)
+}
+
+impl Separated {
+    fn record(&mut self, mut bytes: impl Read, samples: u64) -> io::Result<()> {
+        let start = self.headers.len();
+        self.headers.extend(0u64.to_le_bytes());
+        let length = bytes.read_to_end(&mut self.headers)? as u64;
+        self.headers[start..][..size_of::<u64>()].copy_from_slice(&length.to_le_bytes());
+        self.headers.extend(samples.to_le_bytes());
+        self.samples += samples;
+        Ok(())
+    }
+}
+
+fn take_record<'a>(records: &mut &'a [u8]) -> Option<(&'a [u8], u64)> {
+    let (length, rest) = records.split_first_chunk()?;
+    let (bytes, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    let (samples, rest) = rest.split_first_chunk()?;
+    *records = rest;
+    Some((bytes, u64::from_le_bytes(*samples)))
+}
+
+fn convert(
+    mut input: impl Read,
+    mut output: impl Write,
+    mut count: u64,
+    convert_one: impl Fn([u8; 4]) -> [u8; 4],
+) -> io::Result<()> {
+    let mut block = [[0; 4]; BLOCK_SAMPLES];
+    while count > 0 {
+        let block = &mut block[..count.min(BLOCK_SAMPLES as u64) as usize];
+        input.read_exact(block.as_flattened_mut())?;
+        block.iter_mut().for_each(|sample| *sample = convert_one(*sample));
+        output.write_all(block.as_flattened())?;
+        count -= block.len() as u64;
+    }
+    Ok(())
+}

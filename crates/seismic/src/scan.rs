@@ -1,0 +1,74 @@
+//! Divides a survey into chunks of whole traces.
+
+use crate::traces::Traces;
+use crate::{Error, Format, Key};
+use std::io::{Read, Seek};
+use std::num::NonZeroU64;
+
+/// Bounds a layout at 64 MiB. A night has some ten thousand chunks; this many means a wrong key.
+const MAX_RUNS: usize = 1 << 22;
+
+/// Where one chunk ends and the next begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum By {
+    /// Wherever the key's value changes: one chunk a gather.
+    Key(Key),
+    /// After this many traces; the last chunk may have fewer.
+    Traces(NonZeroU64),
+}
+
+/// A file's chunks, which lie end to end after its leading headers. Trailers belong to no chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// The textual, binary and extended textual headers together; zero for SU.
+    pub header_bytes: u64,
+    /// Never empty.
+    pub chunks: Vec<Run>,
+}
+
+/// `repeat` consecutive chunks of `bytes` each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub bytes: u64,
+    pub repeat: u64,
+}
+
+impl Layout {
+    fn push(&mut self, bytes: u64) -> Result<(), Error> {
+        let full = self.chunks.len() == MAX_RUNS;
+        match self.chunks.last_mut() {
+            Some(run) if run.bytes == bytes => run.repeat += 1,
+            _ if full => return Err(Error::TooManyRuns(MAX_RUNS)),
+            _ => self.chunks.push(Run { bytes, repeat: 1 }),
+        }
+        Ok(())
+    }
+}
+
+/// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
+pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
+    let mut traces = Traces::open(file, format)?;
+    let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
+    let mut gather = Vec::new();
+    let mut chunk_bytes = 0;
+    while let Some(trace) = traces.next()? {
+        let starts_chunk = match by {
+            By::Traces(count) => (trace.number - 1) % count == 0,
+            By::Key(key) => {
+                let value = key.bytes(trace.headers).ok_or(Error::KeyBeyondHeaders {
+                    trace: trace.number,
+                    header_bytes: trace.headers.len(),
+                })?;
+                let changed = value != gather;
+                value.clone_into(&mut gather);
+                changed
+            }
+        };
+        if starts_chunk && chunk_bytes > 0 {
+            layout.push(std::mem::take(&mut chunk_bytes))?;
+        }
+        chunk_bytes += trace.bytes;
+    }
+    layout.push(chunk_bytes)?;
+    Ok(layout)
+}

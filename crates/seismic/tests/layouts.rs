@@ -1,0 +1,203 @@
+//! Files made byte by byte, for what segyio cannot write, and for damage.
+
+use gridspan_seismic::{By, Error, Format, Layout, Run, chunk_headers, join, scan, separate};
+use proptest::prelude::*;
+use std::io::{Cursor, sink};
+
+#[derive(Clone)]
+struct File {
+    bytes: Vec<u8>,
+    big_endian: bool,
+    /// Where the header that `set` writes to begins.
+    start: usize,
+}
+
+impl File {
+    fn su(big_endian: bool) -> Self {
+        Self { bytes: Vec::new(), big_endian, start: 0 }
+    }
+
+    fn segy(big_endian: bool, revision: [u8; 2], format: i64) -> Self {
+        let mut file = Self::su(big_endian).text(b"C 1");
+        file.bytes.resize(3600, 0);
+        file.bytes[3500..3502].copy_from_slice(&revision);
+        file.set(3225, 2, format)
+    }
+
+    fn set(mut self, byte: usize, width: usize, value: i64) -> Self {
+        let field = &mut self.bytes[self.start + byte - 1..][..width];
+        field.copy_from_slice(&value.to_le_bytes()[..width]);
+        if self.big_endian {
+            field.reverse();
+        }
+        self
+    }
+
+    fn text(mut self, text: &[u8]) -> Self {
+        self.bytes.extend(text.iter().chain([b' '].iter().cycle()).take(3200));
+        self
+    }
+
+    fn header(mut self) -> Self {
+        self.start = self.bytes.len();
+        self.bytes.extend([0; 240]);
+        self
+    }
+
+    fn samples(mut self, count: i64) -> Self {
+        let encode = if self.big_endian { f32::to_be_bytes } else { f32::to_le_bytes };
+        self.bytes.extend((1..=count).flat_map(|sample| encode(sample as f32)));
+        self
+    }
+
+    fn trace(self, shot: i64, samples: i64) -> Self {
+        self.header().set(9, 4, shot).set(115, 2, samples).set(117, 2, 4000).samples(samples)
+    }
+}
+
+fn gathers(bytes: &[u8], key: &str) -> Result<Layout, Error> {
+    scan(Cursor::new(bytes), Format::Detect, By::Key(key.parse()?))
+}
+
+fn layout(header_bytes: u64, runs: &[(u64, u64)]) -> Layout {
+    let chunks = runs.iter().map(|&(bytes, repeat)| Run { bytes, repeat }).collect();
+    Layout { header_bytes, chunks }
+}
+
+/// Three traces of 800, 560 and 760 bytes, with differing numbers of headers, and one trailer.
+fn revision_2(big_endian: bool, trailers: i64) -> Vec<u8> {
+    let file = File::segy(big_endian, [2, 0], 5).set(3507, 4, 2).set(3269, 4, 20);
+    let file = file.set(3513, 8, 3).set(3521, 8, 6800).set(3529, 4, trailers).text(b"notes");
+    let file = file.header().set(9, 4, 1).header().header().samples(20);
+    let file = file.header().set(9, 4, 1).header().set(157, 2, 1).set(1, 8, 7).samples(20);
+    let file = file.header().set(9, 4, 2).header().set(137, 4, 10).set(1, 8, 7).header();
+    file.samples(10).text(b"trailer").bytes
+}
+
+#[test]
+fn su_is_read_in_either_order_even_when_its_length_reads_well_in_both() {
+    for big_endian in [true, false] {
+        for samples in [1, 256, 257, 1000, 1024] {
+            let file = File::su(big_endian).trace(1, samples).trace(2, samples).trace(2, samples);
+            let bytes = 240 + 4 * samples as u64;
+            let found = gathers(&file.bytes, "fldr").unwrap();
+            assert_eq!(found, layout(0, &[(bytes, 1), (2 * bytes, 1)]));
+            let mut values = Vec::new();
+            separate(Cursor::new(&file.bytes), Format::Su, &mut values).unwrap();
+            assert_eq!(values[..4], 1f32.to_le_bytes());
+        }
+    }
+}
+
+#[test]
+fn traces_may_differ_in_length() {
+    for (file, header_bytes) in [(File::su(true), 0), (File::segy(false, [1, 0], 5), 3600)] {
+        let file = file.trace(1, 10).trace(1, 30).trace(2, 100).trace(3, 5);
+        let expected = layout(header_bytes, &[(640, 2), (260, 1)]);
+        assert_eq!(gathers(&file.bytes, "FieldRecord").unwrap(), expected);
+    }
+}
+
+#[test]
+fn every_sample_format_has_its_size() {
+    let sizes = [(1, [8, 16]), (2, [3, 11]), (3, [7, 15]), (4, [2, 10]), (8, [6, 9]), (8, [12, 6])];
+    for (size, code) in sizes.into_iter().flat_map(|(size, codes)| codes.map(|code| (size, code))) {
+        let file = File::segy(true, [1, 0], code).set(3221, 2, 4).header().samples(size);
+        assert_eq!(gathers(&file.bytes, "9").unwrap(), layout(3600, &[(240 + 4 * size as u64, 1)]));
+        let summed = separate(Cursor::new(&file.bytes), Format::Segy, sink());
+        assert!(matches!(summed, Err(Error::NotFloats(_))));
+    }
+}
+
+#[test]
+fn a_stanza_ends_a_variable_number_of_textual_headers() {
+    let ebcdic = b"\x4d\x4d\xe2\xc5\xc7\x7a\x40\xc5\x95\x84\xe3\x85\xa7\xa3\x5d\x5d";
+    let start = File::segy(true, [1, 0], 5).set(3505, 2, -1).text(b"((SEG: Location Data))");
+    for stanza in [b"((SEG: EndText))", ebcdic] {
+        let file = start.clone().text(stanza).trace(1, 10);
+        assert_eq!(gathers(&file.bytes, "fldr").unwrap(), layout(10_000, &[(280, 1)]));
+    }
+    assert!(matches!(gathers(&start.trace(1, 10).bytes, "fldr"), Err(Error::InvalidSegy(_))));
+}
+
+#[test]
+fn revision_2_has_additional_headers_and_trailers() {
+    for file in [revision_2(true, 1), revision_2(false, 1), revision_2(true, -1)] {
+        assert_eq!(gathers(&file, "fldr").unwrap(), layout(6800, &[(1360, 1), (760, 1)]));
+        assert_eq!(gathers(&file, "241:8").unwrap(), layout(6800, &[(800, 1), (1320, 1)]));
+        assert!(matches!(gathers(&file, "481:4"), Err(Error::KeyBeyondHeaders { trace: 2, .. })));
+    }
+    let file = File::segy(true, [2, 1], 5).set(3507, 2, 1).set(3509, 2, 9).set(3221, 2, 5);
+    let file = file.header().header().samples(5);
+    assert_eq!(gathers(&file.bytes, "fldr").unwrap(), layout(3600, &[(500, 1)]));
+}
+
+#[test]
+fn a_chunk_behind_its_headers_is_a_valid_file() {
+    let file = revision_2(true, 1);
+    let mut chunk = chunk_headers(Cursor::new(&file), 6800).unwrap();
+    chunk.extend(&file[6800..][..1360]);
+    assert_eq!(gathers(&chunk, "fldr").unwrap(), layout(6800, &[(1360, 1)]));
+}
+
+#[test]
+fn truncation_is_reported() {
+    let file = File::segy(true, [1, 0], 5).trace(1, 10).trace(1, 10).bytes;
+    let message = gathers(&file[..4150], "fldr").unwrap_err().to_string();
+    assert_eq!(message, "it is truncated: trace 2, at byte 3880, needs 280 bytes and 270 are left");
+    let counted = revision_2(true, 1);
+    for length in 0..counted.len() {
+        assert!(gathers(&counted[..length], "fldr").is_err(), "{length} bytes passed");
+    }
+}
+
+#[test]
+fn a_wrong_key_is_refused() {
+    for key in ["", "shot", "0:4", "9:0", "9:9", "10", "99999999999999999999:4"] {
+        assert!(matches!(gathers(&[], key), Err(Error::UnknownKey(_))), "{key}");
+    }
+}
+
+#[test]
+fn joining_undoes_separating_and_needs_exactly_the_samples() {
+    for file in [revision_2(true, -1), File::su(false).trace(1, 5000).trace(2, 5000).bytes] {
+        let (mut samples, mut joined) = (Vec::new(), Vec::new());
+        let kept = separate(Cursor::new(&file), Format::Detect, &mut samples).unwrap();
+        assert_eq!(4 * kept.samples, samples.len() as u64);
+        join(&kept.headers, &samples[..], &mut joined).unwrap();
+        assert_eq!(joined, file);
+        for wrong in [&samples[4..], &samples.repeat(2)] {
+            assert!(matches!(join(&kept.headers, wrong, sink()), Err(Error::WrongSampleCount)));
+        }
+    }
+}
+
+fn damage(mut bytes: Vec<u8>, changes: &[(usize, u8)]) -> Vec<u8> {
+    changes.iter().for_each(|&(offset, value)| bytes[offset] = value);
+    bytes
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn damage_never_panics_or_puts_a_chunk_outside_the_file(
+        changes in prop::collection::vec(
+            (prop_oneof![3220..3272usize, 3500..3532usize, 6800..8920usize], prop_oneof![0..3u8, Just(255), any::<u8>()]),
+            1..6,
+        ),
+        (format, start) in prop::sample::select(&[(Format::Detect, 0), (Format::Detect, 6800), (Format::Su, 6800)]),
+    ) {
+        let file = &damage(revision_2(true, 1), &changes)[start..];
+        if let Ok(found) = scan(Cursor::new(file), format, By::Key("fldr".parse()?)) {
+            let bytes: u64 = found.chunks.iter().map(|run| run.bytes * run.repeat).sum();
+            prop_assert!(found.header_bytes + bytes <= file.len() as u64);
+        }
+        let mut samples = Vec::new();
+        if let Ok(kept) = separate(Cursor::new(file), format, &mut samples) {
+            join(&kept.headers, &samples[..], sink())?;
+            let changes: Vec<_> = changes.iter().map(|&(at, value)| (at % 17, value)).collect();
+            let _ = join(&damage(kept.headers, &changes), &samples[..], sink());
+        }
+    }
+}
