@@ -1,11 +1,17 @@
 //! Gridspan's vocabulary. Nothing here touches a socket, a file, a clock or a thread.
 
+mod chunks;
 pub mod config;
 mod ids;
+pub mod job;
 mod network;
+pub mod status;
+mod tree;
 mod units;
 pub mod workload;
 
+pub use chunks::*;
 pub use ids::*;
 pub use network::*;
+pub use tree::*;
 pub use units::*;

@@ -1,0 +1,238 @@
+//! What a user asks for. A job's description is fixed when it is submitted.
+
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chunk, Digest, Peer, Site, Tree};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// The user's `--id`. One owner has one job of each name.
+    pub name: String,
+    pub owner: Peer,
+    /// Each step up doubles the job's share of the nodes.
+    pub priority: i8,
+    /// Since the Unix epoch. Only ever shown: nothing is decided by a wall clock.
+    pub submitted_at: Duration,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    Divisible(Arc<Divisible>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Divisible {
+    pub inputs: Vec<Input>,
+    /// Everything that a node needs before its first chunk.
+    pub files: Vec<NamedFile>,
+    pub kernel: Kernel,
+    pub output: Output,
+}
+
+/// Bytes in the replicas' vault, named by their hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blob {
+    pub digest: Digest,
+    pub bytes: u64,
+}
+
+/// A user's file under one of a site's exports, as it was when the job was submitted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SiteFile {
+    pub site: Site,
+    pub path: PathBuf,
+    pub bytes: u64,
+    /// Stands for the file's change times. A read that finds another has found a changed file.
+    pub stamp: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedFile {
+    /// `{name}` in the kernel's arguments becomes the file's path on the node.
+    pub name: String,
+    pub origin: Origin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    Exported(SiteFile),
+    /// Sent by the client, and on a majority of replicas before the job was proposed.
+    Uploaded(Blob),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Input {
+    pub file: SiteFile,
+    /// The file's first bytes, which belong to no chunk and are put in front of each.
+    pub header_bytes: u64,
+    /// The chunks that follow the header, back to back.
+    pub runs: Vec<Run>,
+}
+
+/// Consecutive chunks of one size.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub bytes: u64,
+    pub repeat: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Kernel {
+    pub program: Program,
+    pub arguments: Vec<String>,
+    pub environment: Vec<(String, String)>,
+    pub timeout: Option<Duration>,
+    /// Whether it stays alive between chunks, through one of Gridspan's libraries.
+    pub long_lived: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Program {
+    /// Found on each node's `PATH`.
+    Installed(String),
+    /// The job's file of this name.
+    Sent(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Output {
+    Cells {
+        operator: Operator,
+        cell: Cell,
+        cells: u64,
+        windows: bool,
+    },
+    /// Seismic traces: their samples are combined as `f32`, and the first chunk's headers are kept.
+    Traces {
+        operator: Operator,
+        format: TraceFormat,
+    },
+    Concat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operator {
+    Sum,
+    Min,
+    Max,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cell {
+    F32,
+    F64,
+    I32,
+    I64,
+    U32,
+    U64,
+}
+
+impl Cell {
+    pub fn bytes(self) -> u64 {
+        match self {
+            Self::F32 | Self::I32 | Self::U32 => 4,
+            Self::F64 | Self::I64 | Self::U64 => 8,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TraceFormat {
+    Segy,
+    Su,
+}
+
+/// The chunks that one site holds at the start.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Source {
+    pub site: Site,
+    pub chunks: crate::ChunkSet,
+}
+
+impl Origin {
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Exported(file) => file.bytes,
+            Self::Uploaded(blob) => blob.bytes,
+        }
+    }
+}
+
+impl Input {
+    pub fn chunks(&self) -> u64 {
+        self.runs.iter().map(|run| run.repeat).sum()
+    }
+}
+
+impl Divisible {
+    pub fn chunks(&self) -> u64 {
+        self.inputs.iter().map(Input::chunks).sum()
+    }
+
+    pub fn tree(&self) -> Tree {
+        Tree::new(self.chunks())
+    }
+
+    pub fn mean_chunk_bytes(&self) -> u64 {
+        (self.inputs.iter().map(|input| input.file.bytes).sum::<u64>() / self.chunks()).max(1)
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.origin.bytes()).sum()
+    }
+
+    pub fn sources(&self) -> Vec<Source> {
+        let mut sources: Vec<Source> = Vec::new();
+        let mut next = 0;
+        for input in &self.inputs {
+            let (site, span) = (input.file.site, next..next + input.chunks());
+            next = span.end;
+            match sources.iter_mut().find(|source| source.site == site) {
+                Some(source) => source.chunks.insert(span),
+                None => sources.push(Source { site, chunks: span.into() }),
+            }
+        }
+        sources
+    }
+}
+
+/// Finds a chunk's bytes in logarithmic time.
+pub struct ChunkIndex {
+    job: Arc<Divisible>,
+    runs: Vec<PlacedRun>,
+}
+
+struct PlacedRun {
+    first_chunk: Chunk,
+    input: usize,
+    offset: u64,
+    run: Run,
+}
+
+impl ChunkIndex {
+    pub fn new(job: Arc<Divisible>) -> Self {
+        let mut runs = Vec::new();
+        let mut first_chunk = 0;
+        for (input, entry) in job.inputs.iter().enumerate() {
+            let mut offset = entry.header_bytes;
+            for &run in &entry.runs {
+                runs.push(PlacedRun { first_chunk, input, offset, run });
+                first_chunk += run.repeat;
+                offset += run.bytes * run.repeat;
+            }
+        }
+        Self { job, runs }
+    }
+
+    /// The chunk's input, and its bytes in that file.
+    pub fn locate(&self, chunk: Chunk) -> Option<(&Input, Range<u64>)> {
+        let after = self.runs.partition_point(|placed| placed.first_chunk <= chunk);
+        let placed = &self.runs[after.checked_sub(1)?];
+        let position = Some(chunk - placed.first_chunk).filter(|&n| n < placed.run.repeat)?;
+        let start = placed.offset + position * placed.run.bytes;
+        Some((&self.job.inputs[placed.input], start..start + placed.run.bytes))
+    }
+}

@@ -1,0 +1,96 @@
+//! What the scheduler tells users about a job. Times are seconds since it was submitted.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Site, job::Blob};
+
+/// How a job ended. The log commits it once, and it never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Saved(Blob),
+    Failed(String),
+    Cancelled,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub chunks: u64,
+    pub computed: u64,
+    /// Chunks whose partials are on replicas at two sites.
+    pub saved: u64,
+    pub elapsed_s: f64,
+    pub forecast_s: Option<f64>,
+    /// What limits the job just now, in words.
+    pub bottleneck: Option<String>,
+    /// Why the job cannot go on just now, in words.
+    pub waiting_for: Option<String>,
+    pub sites: Vec<SiteProgress>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteProgress {
+    pub site: Site,
+    pub nodes: u64,
+    pub busy_nodes: u64,
+    /// Chunks computed here.
+    pub chunks: u64,
+    /// Those of them that are not yet on the replicas.
+    pub unsaved: u64,
+    /// The chunks that the plan expects it to have computed by the end.
+    pub planned: u64,
+    pub chunk_s: Option<f64>,
+    pub started_s: Option<f64>,
+    /// When its latest chunk was computed.
+    pub finished_s: Option<f64>,
+    pub forecast_s: Option<f64>,
+}
+
+/// A job's history, thinned so that it stays small however long the job runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Story {
+    pub progress: Progress,
+    pub samples: Vec<Sample>,
+    pub notes: Vec<Note>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    pub at_s: f64,
+    pub sites: Vec<SiteSample>,
+    pub links: Vec<LinkSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteSample {
+    pub site: Site,
+    pub chunks: u64,
+    pub planned: u64,
+    pub busy_nodes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkSample {
+    pub from: Site,
+    pub to: Site,
+    pub capacity_mbit: f32,
+    pub used_mbit: f32,
+}
+
+/// One line of `gridspan logs`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    pub at_s: f64,
+    pub site: Option<Site>,
+    pub kind: NoteKind,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NoteKind {
+    /// What a program wrote to its standard error.
+    Output,
+    Fault,
+    /// Chunks went from one site's share to another's.
+    Move,
+}

@@ -1,0 +1,1 @@
+//! Measured rates in; shares, routes and a forecast out.

@@ -1,0 +1,95 @@
+//! What a gateway's driver tells it, and does for it.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use gridspan_model::{
+    Chunk, Epoch, JobId, Network, NodeId, PartialId, Peer, Priority, job::Divisible,
+};
+
+use crate::message::{FromNode, Hello, Message, ToNode};
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Due every [`TICK`](super::TICK), with the fabric's latest view.
+    Tick(Arc<Network>),
+    Message {
+        from: Peer,
+        message: Message,
+    },
+    /// A node has opened a session. It replaces any earlier session of that node.
+    NodeJoined(Hello),
+    NodeSaid(NodeId, FromNode),
+    NodeLeft(NodeId),
+    /// Ends a `Fetch`, unless the chunk was released or fetched anew in the meantime.
+    Fetched {
+        job: JobId,
+        chunk: Chunk,
+        outcome: Result<(), SourceFault>,
+    },
+    /// One of the job's files cannot be read. Gathering carries on unless the fault is fatal.
+    GatherFailed {
+        job: JobId,
+        fault: SourceFault,
+    },
+    /// Ends a `Ship`, unless the partial was shipped anew in the meantime.
+    Shipped {
+        job: JobId,
+        partial: PartialId,
+        outcome: Result<(), ShipFault>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum SourceFault {
+    /// No machine that has the file can be reached just now. Names the file.
+    OutOfReach(String),
+    /// The file has changed since the job was submitted, or may not be read. Names the file.
+    Fatal(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ShipFault {
+    /// The node did not hand it over, or it failed its checksum.
+    Unreadable,
+    /// The replica did not take it.
+    Undelivered,
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send(Peer, Message),
+    /// Dropped if the node's session has ended.
+    Tell(NodeId, ToNode),
+    /// This gateway leads from now on, or has stopped leading.
+    Reign(Option<Epoch>),
+    /// Comes before any other effect about the job. If this site holds the job's files, seed them.
+    Open {
+        job: JobId,
+        work: Arc<Divisible>,
+    },
+    /// Bring the job's files into this site by the wide-area broadcast, and feed them, piece by
+    /// piece, to the node that asks. Given at most once for each `Open`.
+    Gather(JobId),
+    /// Bring a chunk to this gateway through `from`, a gateway of the site that holds it (perhaps
+    /// this one), and keep it for the nodes. Replaces a fetch of the same chunk that is under way.
+    Fetch {
+        job: JobId,
+        chunk: Chunk,
+        from: Peer,
+        priority: Priority,
+    },
+    /// Stop fetching or keeping a chunk.
+    Release {
+        job: JobId,
+        chunk: Chunk,
+    },
+    /// Stream a partial from a node to a replica. Replaces a shipment of it that is under way.
+    Ship {
+        job: JobId,
+        partial: PartialId,
+        from: SocketAddr,
+        to: Peer,
+    },
+    /// Stop all work on the job, and remove what it left here.
+    Close(JobId),
+}

@@ -1,0 +1,75 @@
+//! What a replica's driver tells its keeper, and does for it.
+
+use gridspan_model::{Extent, JobId, PartialId, Peer, job::Blob};
+
+use crate::message::{CombineFault, Message};
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Due every [`TICK`](crate::scheduler::TICK), and whenever the catalog has changed.
+    Tick,
+    Message {
+        from: Peer,
+        message: Message,
+    },
+    /// A sound partial is on this replica's disk: a site shipped it, a `Pull` brought it, or it was
+    /// found and checked after a restart.
+    Stored {
+        job: JobId,
+        partial: PartialId,
+        extent: Extent,
+    },
+    PullFailed {
+        job: JobId,
+        partial: PartialId,
+    },
+    /// A partial failed its checksum while being served.
+    Damaged {
+        job: JobId,
+        partial: PartialId,
+    },
+    Combined {
+        job: JobId,
+        target: PartialId,
+        outcome: Result<Extent, CombineFault>,
+    },
+    /// Ends a `Finish` or a `Copy`: the blob is in the vault, synced.
+    Finished {
+        job: JobId,
+        outcome: Result<Blob, CombineFault>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send(Peer, Message),
+    /// Copy a partial from another replica. Replaces a pull of it that is under way.
+    Pull {
+        job: JobId,
+        partial: PartialId,
+        from: Peer,
+    },
+    /// Make `target` from `parts`, which are ascending, and which stay.
+    Combine {
+        job: JobId,
+        target: PartialId,
+        parts: Vec<PartialId>,
+    },
+    /// Combine `parts` into the root, and write that to the vault as the job's result.
+    Finish {
+        job: JobId,
+        parts: Vec<PartialId>,
+    },
+    /// Take another replica's result: a kernel that is not repeatable has made two.
+    Copy {
+        job: JobId,
+        result: Blob,
+        from: Peer,
+    },
+    Discard {
+        job: JobId,
+        partial: PartialId,
+    },
+    /// The job has ended: stop all work on it, and remove its partials.
+    Close(JobId),
+}

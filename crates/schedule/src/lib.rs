@@ -1,0 +1,11 @@
+//! Gridspan's decisions, as state machines with no sockets, files, clocks or threads.
+//!
+//! Each takes events with the time as an argument, and hands back effects as values. An effect's
+//! completion returns as an event. The daemons and the simulator drive the same code.
+
+pub mod catalog;
+pub mod gateway;
+pub mod keeper;
+pub mod message;
+pub mod scheduler;
+pub mod worker;

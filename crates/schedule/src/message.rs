@@ -1,0 +1,230 @@
+//! What the state machines say to each other.
+//!
+//! Between sites a message may be lost, late or doubled, so each states a whole situation and is
+//! repeated. Between a gateway and a node, messages arrive in order for as long as the session lasts.
+
+use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Chunk, ChunkSet, Epoch, Extent, HostId, JobId, NodeId, PartialId, Peer, Site,
+    job::{Blob, Divisible, JobSpec},
+    status::NoteKind,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Reign;
+
+/// Between gateways and replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From the scheduler to a gateway.
+    Directive(Directive),
+    /// From a gateway to the scheduler.
+    Report(Report),
+    /// From the scheduler to a replica: who collects the partials.
+    Keepers(Vec<Peer>),
+    /// From a replica to the others.
+    Holdings(Holdings),
+}
+
+/// Orders directives: by the scheduler's Raft term, then by a count of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    pub term: u64,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directive {
+    pub serial: Serial,
+    /// Who leads the gateway's site.
+    pub reign: Option<Reign>,
+    /// Who leads every site, and so who serves its files.
+    pub leaders: BTreeMap<Site, Peer>,
+    pub keepers: Vec<Peer>,
+    /// Every job before this one that is not in `open` has ended.
+    pub next_job: JobId,
+    pub open: Vec<JobId>,
+    pub orders: Vec<Order>,
+}
+
+/// A site's part in one job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub job: JobId,
+    /// Until the site has reported on the job.
+    pub spec: Option<Arc<JobSpec>>,
+    /// The job's claim on nodes, against the other jobs'.
+    pub weight: f64,
+    /// What the site must get onto the replicas, in the order in which to compute it. `None` from
+    /// a new scheduler that has yet to learn the shares: carry on.
+    pub share: Option<Vec<Range<Chunk>>>,
+    pub saved: ChunkSet,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The latest directive that the gateway has obeyed.
+    pub serial: Serial,
+    pub nodes: u64,
+    /// Empty unless the gateway leads, and has heard what its nodes hold.
+    pub jobs: Vec<JobReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobReport {
+    pub job: JobId,
+    pub share: Vec<Range<Chunk>>,
+    /// Granted to a node, or computed and not yet saved.
+    pub started: ChunkSet,
+    /// Not started, and already at the site.
+    pub buffered: ChunkSet,
+    /// Running far longer than expected, with no node of the site left to try them.
+    pub overdue: ChunkSet,
+    /// Nodes that can work on the job, or will once its files have arrived.
+    pub nodes: u64,
+    pub granted: u64,
+    pub has_files: bool,
+    /// How many chunks the site would hold ahead of its nodes.
+    pub appetite: u64,
+    /// Computed here since the job began.
+    pub computed: ChunkSet,
+    pub since_computed: Option<Duration>,
+    pub pace: Option<Pace>,
+    /// The size of one chunk's output.
+    pub output_bytes: u64,
+    pub failure: Option<String>,
+    pub waiting_for: Option<String>,
+    /// New since the last report.
+    pub notes: Vec<(NoteKind, String)>,
+}
+
+/// How long a site's nodes have lately taken over a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    pub mean: Duration,
+    /// Nine chunks in ten take no longer.
+    pub slow: Duration,
+}
+
+/// What one replica has of each open job.
+pub type Holdings = BTreeMap<JobId, Holding>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub partials: Vec<PartialId>,
+    /// The result, once it is synced to this replica's disk.
+    pub result: Option<Blob>,
+}
+
+/// How a node introduces itself when it opens a session with a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub node: NodeId,
+    pub host: HostId,
+    /// Where it serves partials, broadcast files and inputs.
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToNode {
+    /// This gateway leads now: obey it alone, and tell it what you hold.
+    Lead(Epoch),
+    /// Comes before any other message about the job. It has no list of inputs: nodes need none.
+    Describe {
+        job: JobId,
+        work: Arc<Divisible>,
+        chunks: u64,
+    },
+    /// Bring the job's files to this host, from another node or else from the gateway.
+    Prepare {
+        job: JobId,
+        from: Option<SocketAddr>,
+    },
+    Compute {
+        job: JobId,
+        chunk: Chunk,
+    },
+    Abandon {
+        job: JobId,
+        chunk: Chunk,
+    },
+    Combine {
+        job: JobId,
+        target: PartialId,
+        parts: Vec<Part>,
+    },
+    Discard {
+        job: JobId,
+        partial: PartialId,
+    },
+    Forget(JobId),
+}
+
+/// An ingredient of a combine. A combine lists them in ascending order of chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub partial: PartialId,
+    /// The node to fetch it from, unless it is at hand.
+    pub from: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromNode {
+    /// The answer to `Lead`.
+    Inventory(BTreeMap<JobId, Stock>),
+    Heartbeat,
+    Prepared {
+        job: JobId,
+        outcome: Result<(), String>,
+    },
+    Computed {
+        job: JobId,
+        chunk: Chunk,
+        outcome: Result<Computed, ChunkFault>,
+    },
+    Combined {
+        job: JobId,
+        target: PartialId,
+        outcome: Result<Extent, CombineFault>,
+    },
+}
+
+/// What a node has of one job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stock {
+    pub prepared: bool,
+    pub granted: Vec<Chunk>,
+    pub partials: BTreeMap<PartialId, Extent>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Computed {
+    pub extent: Extent,
+    /// For how long the chunk kept the node from its next one.
+    pub took: Duration,
+    /// The end of the kernel's standard error.
+    pub stderr: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChunkFault {
+    /// The kernel crashed, ran out of time or wrote malformed output. Ends with its standard error.
+    Kernel(String),
+    /// The chunk could not be had from the gateway.
+    Input,
+    /// The job's files are no longer on the host.
+    Unprepared,
+    /// The node's own trouble, such as a full disk. It does not count against the chunk.
+    Node(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CombineFault {
+    /// This part is missing, out of reach or fails its checksum.
+    Unreadable(PartialId),
+    /// The parts are sound and cannot be combined, such as traces of different lengths.
+    Mismatch(String),
+    /// The combined partial could not be written.
+    Disk(String),
+}

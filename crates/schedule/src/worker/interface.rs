@@ -1,0 +1,90 @@
+//! What a node's driver tells its worker, and does for it.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use gridspan_model::{Chunk, Extent, JobId, PartialId, Peer, job::Divisible};
+
+use crate::message::{ChunkFault, CombineFault, Computed, FromNode, Part, ToNode};
+
+/// A node keeps a session with every gateway of its site, so a new leader need not wait for it.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Due every [`TICK`](super::TICK).
+    Tick,
+    Told(Peer, ToNode),
+    SessionEnded(Peer),
+    Prepared {
+        job: JobId,
+        outcome: Result<(), String>,
+    },
+    /// Ends a `Load`, unless it was abandoned.
+    Loaded {
+        job: JobId,
+        chunk: Chunk,
+        outcome: Result<(), ChunkFault>,
+    },
+    /// Ends a `Run`, unless it was abandoned. The output is now the chunk's leaf partial.
+    Ran {
+        job: JobId,
+        chunk: Chunk,
+        outcome: Result<Computed, ChunkFault>,
+    },
+    Combined {
+        job: JobId,
+        target: PartialId,
+        outcome: Result<Extent, CombineFault>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Dropped if there is no session with that gateway.
+    Say(Peer, FromNode),
+    /// Comes before any other effect about the job.
+    Open {
+        job: JobId,
+        work: Arc<Divisible>,
+        chunks: u64,
+    },
+    /// Bring the job's files to the host, passing each piece on to the nodes that ask. Keeps trying
+    /// while the upstream is away; a second `Prepare` changes the upstream and resumes. Fails only
+    /// for the host's own trouble. A copy that this process did not make or check is not trusted.
+    Prepare {
+        job: JobId,
+        from: Upstream,
+    },
+    /// Fetch a chunk from a gateway, ready to run.
+    Load {
+        job: JobId,
+        chunk: Chunk,
+        from: Peer,
+    },
+    /// Run the kernel on a loaded chunk, which is then removed. One runs at a time.
+    Run {
+        job: JobId,
+        chunk: Chunk,
+    },
+    /// Stop loading or running a chunk, and remove it.
+    Abandon {
+        job: JobId,
+        chunk: Chunk,
+    },
+    /// Make `target`, beside any running kernel. The parts that are at hand stay.
+    Combine {
+        job: JobId,
+        target: PartialId,
+        parts: Vec<Part>,
+    },
+    Discard {
+        job: JobId,
+        partial: PartialId,
+    },
+    /// The job has ended: stop all work on it, and remove what it left here and on the host.
+    Close(JobId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Upstream {
+    Gateway(Peer),
+    Node(SocketAddr),
+}
