@@ -7,5 +7,6 @@ pub mod catalog;
 pub mod gateway;
 pub mod keeper;
 pub mod message;
+pub mod request;
 pub mod scheduler;
 pub mod worker;

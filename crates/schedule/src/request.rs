@@ -1,0 +1,95 @@
+//! What users ask the scheduler, by way of a gateway, and what they are told.
+
+use std::{sync::Arc, time::Duration};
+
+use gridspan_model::{
+    JobId, Network, Peer, Site,
+    job::JobSpec,
+    status::{Outcome, Progress, Story},
+};
+use serde::{Deserialize, Serialize};
+
+/// Every request may be repeated, at any replica. A job is named as its owner named it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Is there a leader with a majority? Changes nothing.
+    Confirm,
+    /// Proposed at once: `Confirm` first. The spec's owner must be the user who asks.
+    Submit(Arc<JobSpec>),
+    Cluster,
+    /// The job, with its progress alone.
+    Status(String),
+    /// The job, with its samples and notes too.
+    Story(String),
+    /// As `Status`, but held back until the job ends, or for a few seconds.
+    Wait(String),
+    /// Answered with the job as it ended, which may have been in another way.
+    Cancel(String),
+    /// Forgets a job that has ended, frees its name, and drops its result.
+    Remove(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Confirmed,
+    Cluster(Box<ClusterStatus>),
+    /// Answers `Submit`, `Status`, `Story`, `Wait` and `Cancel`.
+    Job(Box<JobStatus>),
+    Removed,
+    /// This replica does not lead, or has no majority. The request changed nothing.
+    Unavailable {
+        leader: Option<Peer>,
+        why: String,
+    },
+    /// The request was proposed, and then this replica stopped leading. Ask again.
+    Unknown,
+    /// The user has no job of this name. Other users' jobs cannot be named at all.
+    NoSuchJob,
+    /// The request is wrong, and changed nothing.
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub job: JobId,
+    pub spec: Arc<JobSpec>,
+    /// `None` until the job ends.
+    pub outcome: Option<Outcome>,
+    pub story: Story,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub scheduler: Peer,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The sites that have a leader.
+    pub sites: Vec<SiteStatus>,
+    pub network: Network,
+    /// The latest jobs of the user who asks, oldest first.
+    pub jobs: Vec<JobSummary>,
+    /// How many jobs are open, whoever owns them.
+    pub open_jobs: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub peer: Peer,
+    /// It is a voter, has caught up, and has lately answered the leader.
+    pub voting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteStatus {
+    pub site: Site,
+    pub leader: Peer,
+    pub nodes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub job: JobId,
+    pub name: String,
+    pub submitted_at: Duration,
+    pub outcome: Option<Outcome>,
+    pub progress: Progress,
+}
