@@ -1,11 +1,24 @@
 //! The command line. Each family of commands has a module of its own.
 
+mod daemons;
+
+use std::process::ExitCode;
+
 use clap::Parser;
 
 #[derive(Parser)]
 #[command(version, about)]
-struct Cli {}
+enum Command {
+    #[command(flatten)]
+    Daemon(daemons::Command),
+}
 
-fn main() {
-    Cli::parse();
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Daemon(command) => command.run().map(|()| ExitCode::SUCCESS),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("gridspan: {error:#}");
+        ExitCode::FAILURE
+    })
 }

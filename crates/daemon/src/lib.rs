@@ -1,0 +1,5 @@
+//! The three roles. Each drives a state machine of `gridspan-schedule` with real sockets and files.
+
+pub mod gateway;
+pub mod node;
+pub mod transfer;

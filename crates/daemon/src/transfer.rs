@@ -1,0 +1,114 @@
+//! Calls, and bulk bytes on a stream. Every wait here is bounded, since a peer may be frozen.
+//!
+//! A file travels as an `Option<u64>`, which is its length if the sender has it, and then its bytes.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    time::Duration,
+};
+
+use gridspan_fabric::wire;
+use gridspan_model::Peer;
+use gridspan_schedule::call::Call;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// How long a transfer inside a site may stand still. A loaded machine stalls for a second or so.
+pub const NEAR_STALL: Duration = Duration::from_secs(5);
+
+/// The same between sites, where a stream may wait behind others for a full link.
+pub const FAR_STALL: Duration = Duration::from_secs(60);
+
+/// Moved in one step: few system calls, and still within a core's cache.
+pub const STEP_BYTES: u64 = 256 << 10;
+
+pub async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::time::timeout(limit, step).await?
+}
+
+/// Reads the call that opens a stream, and refuses one that the caller may not make.
+pub async fn accept(
+    stream: &mut (impl AsyncRead + Unpin),
+    caller: Peer,
+    callee: Peer,
+) -> io::Result<Call> {
+    let call: Call = within(FAR_STALL, wire::read(stream)).await?;
+    if !call.is_allowed(caller, callee) {
+        tracing::warn!(%caller, "refused a call that the caller's role does not allow");
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    Ok(call)
+}
+
+/// Sends a whole file, or word that there is none.
+pub async fn send_file(
+    stream: &mut (impl AsyncWrite + Unpin),
+    file: Option<&File>,
+    stall: Duration,
+) -> io::Result<()> {
+    let bytes = file.map(File::metadata).transpose()?.map(|metadata| metadata.len());
+    within(stall, wire::write(stream, &bytes)).await?;
+    match file.zip(bytes) {
+        Some((file, bytes)) => send_range(stream, file, 0..bytes, stall).await,
+        None => Ok(()),
+    }
+}
+
+/// Appends a sent file to `file`. `NotFound` if the sender has none.
+pub async fn receive_file(
+    stream: &mut (impl AsyncRead + Unpin),
+    file: &mut impl Write,
+    stall: Duration,
+) -> io::Result<()> {
+    let bytes = receive_length(stream, stall).await?;
+    receive_bytes(stream, file, bytes, stall).await
+}
+
+pub async fn receive_length(
+    stream: &mut (impl AsyncRead + Unpin),
+    stall: Duration,
+) -> io::Result<u64> {
+    let bytes: Option<u64> = within(stall, wire::read(stream)).await?;
+    bytes.ok_or(io::ErrorKind::NotFound.into())
+}
+
+/// Sends bare bytes from a file on local scratch, which is read in place: they are in the cache.
+pub async fn send_range(
+    stream: &mut (impl AsyncWrite + Unpin),
+    file: &File,
+    range: Range<u64>,
+    stall: Duration,
+) -> io::Result<()> {
+    let mut buffer = vec![0; STEP_BYTES.min(range.end.saturating_sub(range.start)) as usize];
+    for step in steps(range) {
+        let buffer = &mut buffer[..(step.end - step.start) as usize];
+        file.read_exact_at(buffer, step.start)?;
+        within(stall, stream.write_all(buffer)).await?;
+    }
+    within(stall, stream.flush()).await
+}
+
+pub async fn receive_bytes(
+    stream: &mut (impl AsyncRead + Unpin),
+    sink: &mut impl Write,
+    bytes: u64,
+    stall: Duration,
+) -> io::Result<()> {
+    let mut buffer = vec![0; STEP_BYTES.min(bytes) as usize];
+    for step in steps(0..bytes) {
+        let buffer = &mut buffer[..(step.end - step.start) as usize];
+        within(stall, stream.read_exact(buffer)).await?;
+        sink.write_all(buffer)?;
+    }
+    Ok(())
+}
+
+pub fn steps(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(STEP_BYTES as usize).map(move |at| at..end.min(at.saturating_add(STEP_BYTES)))
+}

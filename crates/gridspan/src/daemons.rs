@@ -1,0 +1,122 @@
+//! The commands that run a replica, a gateway or a node.
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+};
+
+use gridspan_daemon::{gateway, node};
+use gridspan_fabric::Home;
+use gridspan_model::Role;
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+};
+use tracing_subscriber::EnvFilter;
+
+/// Enough for several Gb/s, and few enough that many gateways share one machine.
+const MAX_WORKER_THREADS: usize = 4;
+
+/// Lets a node take in a leaf and read an export while it combines.
+const NODE_BLOCKING_THREADS: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a gateway, which joins its site to the others
+    Gateway(Folders),
+    /// Run a compute node
+    Node(NodeArguments),
+}
+
+#[derive(clap::Args)]
+pub struct Folders {
+    /// The folder with gridspan.toml and this member's key and certificates
+    #[arg(long, env = "GRIDSPAN_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// This process's own folder, on a local disk
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    folders: Folders,
+    /// A folder that the nodes of one host share, for one copy of each broadcast file
+    #[arg(long, value_name = "DIR")]
+    host_data: Option<PathBuf>,
+    /// A file of NAME=VALUE lines for kernels, read again each time that one starts
+    #[arg(long, value_name = "FILE")]
+    kernel_env: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        start_logging();
+        match self {
+            Self::Gateway(folders) => {
+                let home = folders.load(Role::Gateway)?;
+                until_stopped(many_threads(), gateway::run(home, folders.data))
+            }
+            Self::Node(NodeArguments { folders, host_data, kernel_env }) => {
+                let home = folders.load(Role::Node)?;
+                let options = node::Options {
+                    host_data: host_data.unwrap_or_else(|| folders.data.join("host")),
+                    home: folders.home,
+                    data: folders.data,
+                    kernel_environment: kernel_env,
+                };
+                until_stopped(one_thread(), node::run(home, options))
+            }
+        }
+    }
+}
+
+impl Folders {
+    fn load(&self, role: Role) -> anyhow::Result<Home> {
+        let home = Home::load(&self.home)?;
+        let (peer, folder) = (home.credentials.peer(), self.home.display());
+        anyhow::ensure!(peer.role == role, "{folder}: the certificate names {peer}, not a {role}");
+        Ok(home)
+    }
+}
+
+/// Lines for people on a terminal, and JSON otherwise. `GRIDSPAN_LOG` sets the detail.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("GRIDSPAN_LOG").unwrap_or_else(|_| "info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}
+
+fn many_threads() -> Builder {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(cores.clamp(2, MAX_WORKER_THREADS));
+    builder
+}
+
+fn one_thread() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(NODE_BLOCKING_THREADS);
+    builder
+}
+
+/// A signal drops every task, and with them the sessions and the kernels that they own.
+fn until_stopped(
+    mut builder: Builder,
+    daemon: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let runtime = builder.enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            outcome = daemon => return outcome,
+            _ = terminate.recv() => {}
+            _ = tokio::signal::ctrl_c() => {}
+        }
+        tracing::info!("leaving");
+        Ok(())
+    });
+    runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+    outcome
+}

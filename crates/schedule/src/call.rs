@@ -1,0 +1,50 @@
+//! The first value on every stream, which says what the stream is for.
+
+use std::ops::Range;
+
+use gridspan_model::{
+    Chunk, JobId, PartialId, Peer, Role,
+    job::{Blob, SiteFile},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Hello;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// A node's session with a gateway: `FromNode` one way, `ToNode` the other.
+    Session(Hello),
+    /// Asks a gateway for a chunk that it has granted.
+    Chunk { job: JobId, chunk: Chunk },
+    /// Asks a gateway or a node for the pieces of a job's files that the caller's host lacks.
+    Pieces(JobId),
+    /// Carries one site leader's side of a job's wide-area broadcast to another.
+    Swarm(JobId),
+    /// Asks for a range of an exported file, with the file's headers in front.
+    Read { file: SiteFile, header_bytes: u64, range: Range<u64> },
+    /// Asks a node or a replica for a partial.
+    Partial { job: JobId, partial: PartialId },
+    /// Hands a replica a partial. It answers with a `bool`: whether it has checked and kept it.
+    Store { job: JobId, partial: PartialId },
+    /// Asks a replica for a range of a blob in its vault.
+    Blob { blob: Blob, range: Range<u64> },
+}
+
+impl Call {
+    /// Whether a member with the `caller`'s certificate may make this call on the `callee`.
+    pub fn is_allowed(&self, caller: Peer, callee: Peer) -> bool {
+        use Role::*;
+        let near = caller.site == callee.site;
+        match (self, caller.role, callee.role) {
+            (Self::Session(_) | Self::Chunk { .. }, Node, Gateway) => near,
+            (Self::Pieces(_), Node, Gateway | Node) => near,
+            (Self::Swarm(_) | Self::Read { .. }, Gateway, Gateway) => true,
+            (Self::Read { .. }, Gateway, Node) => near,
+            (Self::Partial { .. }, Gateway | Node, Node) => near,
+            (Self::Partial { .. }, Replica, Replica) => true,
+            (Self::Store { .. }, Gateway, Replica) => true,
+            (Self::Blob { .. }, Gateway | Replica, Replica) => true,
+            _ => false,
+        }
+    }
+}

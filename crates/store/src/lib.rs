@@ -1,0 +1,1 @@
+//! What Gridspan keeps on disk. Nothing that is read back is trusted.
