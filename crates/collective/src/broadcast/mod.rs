@@ -1,0 +1,188 @@
+//! A large broadcast: one site's part.
+//!
+//! Cost: each piece enters each site once (a thirty-second more at most, unless pieces are lost).
+//! A site is done in about its size over that site's own max-flow from the origin, plus one and a
+//! half round trips for each relay. No site needs a plan, or the same measurements as another.
+//!
+//! The origin deals out distinct pieces. Members announce what they hold, and each keeps every link
+//! into it full by asking for the rarest piece that it lacks.
+
+mod message;
+mod neighbour;
+mod pieces;
+mod pipe;
+mod pull;
+mod seed;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use fixedbitset::FixedBitSet;
+use gridspan_model::{Network, Site, Time};
+use serde::{Deserialize, Serialize};
+
+use self::{message::Holding, neighbour::Neighbour};
+pub use self::{
+    message::Message,
+    pieces::{Piece, Pieces},
+};
+
+/// The longest that [`Broadcast::advance`] should go uncalled while pieces are moving.
+pub const TICK: Duration = Duration::from_millis(5);
+
+/// Stands for a request's number when there was no request.
+const UNASKED: u64 = 0;
+
+/// What all members are told alike.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub origin: Site,
+    pub bytes: u64,
+    pub members: BTreeSet<Site>,
+    pub strategy: Strategy,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Strategy {
+    /// Pull from every neighbour.
+    #[default]
+    ManyTrees,
+    /// Pull only from the parent in the tree of widest paths.
+    WidestTree,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Tell(Site, Message),
+    /// Send the piece's bytes, over the direct link if there is one.
+    Send(Site, Piece),
+}
+
+#[derive(Debug)]
+pub struct Broadcast {
+    me: Site,
+    origin: Site,
+    strategy: Strategy,
+    held: FixedBitSet,
+    neighbours: Vec<Neighbour>,
+    unseeded: VecDeque<Piece>,
+    first_choice: usize,
+    requests: u64,
+    duplicates: usize,
+    last_arrival: Time,
+    starved: bool,
+    effects: VecDeque<Effect>,
+}
+
+impl Broadcast {
+    /// The origin starts with every piece, and the others with none.
+    pub fn new(now: Time, me: Site, plan: &Plan) -> Self {
+        let pieces = Pieces::of(plan.bytes);
+        let mut sites = plan.members.clone();
+        sites.extend([me, plan.origin]);
+        let mut held = FixedBitSet::with_capacity(pieces.count());
+        held.set_range(.., me == plan.origin);
+        let seeds = me == plan.origin && plan.strategy == Strategy::ManyTrees;
+        let others = sites.iter().filter(|&&site| site != me);
+        Self {
+            me,
+            origin: plan.origin,
+            strategy: plan.strategy,
+            held,
+            neighbours: others.map(|&site| Neighbour::new(site, pieces)).collect(),
+            unseeded: pieces.all().filter(|_| seeds).collect(),
+            first_choice: pieces.count() * sites.range(..me).count() / sites.len(),
+            requests: UNASKED,
+            duplicates: 0,
+            last_arrival: now,
+            starved: false,
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub fn has(&self, piece: Piece) -> bool {
+        self.held.contains(piece.index())
+    }
+
+    pub fn complete(&self) -> bool {
+        self.held.is_full()
+    }
+
+    /// Whether every member has said that it is complete. Over a lossy transport it may never be.
+    pub fn released(&self) -> bool {
+        self.complete() && self.neighbours.iter().all(|neighbour| neighbour.held.is_full())
+    }
+
+    /// A piece is stored and can be passed on. `from` is this site for one that was here already.
+    pub fn arrived(&mut self, now: Time, from: Site, piece: Piece) {
+        if let Some(sender) = self.neighbours.iter_mut().find(|neighbour| neighbour.site == from) {
+            sender.inbound.delivered(now, piece);
+        }
+        if piece.index() >= self.held.len() || self.held.put(piece.index()) {
+            return;
+        }
+        self.last_arrival = now;
+        let complete = self.complete();
+        for neighbour in &mut self.neighbours {
+            neighbour.gained.push(piece);
+            neighbour.owed_summary |= complete;
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, from: Site, message: Message) {
+        let Some(sender) = self.neighbours.iter_mut().find(|neighbour| neighbour.site == from)
+        else {
+            return;
+        };
+        message.holding.update(&mut sender.held);
+        sender.owed_summary |=
+            self.held.is_full() && matches!(message.holding, Holding::Summary(_));
+        let gifts = sender.gifts.flights().map(|flight| flight.piece);
+        for piece in gifts.filter(|piece| sender.held[piece.index()]).collect::<Vec<_>>() {
+            sender.gifts.delivered(now, piece);
+        }
+        for (piece, number) in message.wanted {
+            if self.held.contains(piece.index())
+                && sender.served.insert(piece, number) != Some(number)
+            {
+                self.effects.push_back(Effect::Send(from, piece));
+            }
+        }
+        for piece in message.coming {
+            let lacking = piece.index() < self.held.len() && !self.held[piece.index()];
+            if lacking && sender.inbound.flights().all(|flight| flight.piece != piece) {
+                sender.inbound.start(now, piece, UNASKED);
+            }
+        }
+    }
+
+    /// Acts on all that has happened. Call it after a batch of events, and every [`TICK`].
+    pub fn advance(&mut self, now: Time, network: &Network) {
+        for neighbour in &mut self.neighbours {
+            neighbour.gifts.expire(now);
+            if neighbour.inbound.expire(now) {
+                // It may be dead. If it is not, its next summary says what it holds.
+                neighbour.held.clear();
+            }
+        }
+        if !self.unseeded.is_empty() {
+            self.seed(now, network);
+        }
+        if !self.complete() {
+            self.choose_sources(now, network);
+            self.pull(now);
+        }
+        if self.unseeded.is_empty() {
+            for neighbour in &mut self.neighbours {
+                let message = neighbour.message(now, &self.held);
+                self.effects.extend(message.map(|message| Effect::Tell(neighbour.site, message)));
+            }
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+}

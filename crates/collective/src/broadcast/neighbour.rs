@@ -1,0 +1,84 @@
+//! What a site knows of another member, and what it has yet to tell it.
+
+use std::{collections::BTreeMap, mem::take, time::Duration};
+
+use fixedbitset::FixedBitSet;
+use gridspan_model::{Site, Time};
+
+use super::{Message, Piece, Pieces, message::Holding, pipe::Pipe};
+
+/// How often a summary repeats what may have been lost.
+const SUMMARY_EVERY: Duration = Duration::from_millis(250);
+/// News waits for this share of a round trip at most, so that it travels in batches.
+const NEWS_PER_ROUND_TRIP: u32 = 16;
+
+#[derive(Debug)]
+pub(super) struct Neighbour {
+    pub site: Site,
+    pub held: FixedBitSet,
+    /// Whether pieces are asked of it at present.
+    pub source: bool,
+    /// What has been asked of it.
+    pub inbound: Pipe,
+    /// What the origin has sent it unasked.
+    pub gifts: Pipe,
+    /// The number of the last request served, for each piece.
+    pub served: BTreeMap<Piece, u64>,
+    pub gained: Vec<Piece>,
+    pub wanted: Vec<(Piece, u64)>,
+    pub owed_summary: bool,
+    told: Time,
+    summarized: Option<Time>,
+}
+
+impl Neighbour {
+    pub fn new(site: Site, pieces: Pieces) -> Self {
+        Self {
+            site,
+            held: FixedBitSet::with_capacity(pieces.count()),
+            source: false,
+            inbound: Pipe::new(pieces.piece_bytes()),
+            gifts: Pipe::new(pieces.piece_bytes()),
+            served: BTreeMap::new(),
+            gained: Vec::new(),
+            wanted: Vec::new(),
+            owed_summary: false,
+            told: Time::default(),
+            summarized: None,
+        }
+    }
+
+    /// The message that is due, from a site that holds `mine`.
+    pub fn message(&mut self, now: Time, mine: &FixedBitSet) -> Option<Message> {
+        // A site that lacks pieces keeps calling, so one that is known to needs no reminder.
+        let unsettled = !mine.is_full() || (!self.held.is_full() && self.summarized.is_none());
+        let stale = self.summarized.is_none_or(|then| now - then >= SUMMARY_EVERY);
+        if take(&mut self.owed_summary) || (unsettled && stale) {
+            return Some(self.summary(now, mine));
+        }
+        if self.held.is_full() {
+            self.gained.clear();
+        }
+        let ripe = now - self.told >= self.inbound.round_trip() / NEWS_PER_ROUND_TRIP;
+        (!self.wanted.is_empty() || (ripe && !self.gained.is_empty())).then(|| {
+            self.told = now;
+            let holding = Holding::Gained(take(&mut self.gained));
+            Message { holding, wanted: take(&mut self.wanted), coming: Vec::new() }
+        })
+    }
+
+    fn summary(&mut self, now: Time, mine: &FixedBitSet) -> Message {
+        (self.told, self.summarized) = (now, Some(now));
+        self.gained.clear();
+        self.wanted.clear();
+        let holding = match mine.is_full() {
+            true => Holding::All,
+            false => Holding::summary(mine),
+        };
+        let wanted = (self.inbound.flights())
+            .filter(|flight| flight.number != super::UNASKED && !mine[flight.piece.index()])
+            .map(|flight| (flight.piece, flight.number));
+        let coming = self.gifts.flights().map(|flight| flight.piece);
+        Message { holding, wanted: wanted.collect(), coming: coming.collect() }
+    }
+}

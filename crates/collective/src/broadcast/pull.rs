@@ -1,0 +1,97 @@
+//! Which piece to ask of whom.
+
+use std::time::Duration;
+
+use fixedbitset::FixedBitSet;
+use gridspan_model::{Network, Time};
+
+use super::{Broadcast, Piece, Strategy};
+use crate::graph;
+
+/// With no piece for this long, members that have no direct link are asked too.
+const STARVED_AFTER: Duration = Duration::from_secs(2);
+/// One piece in this many may be asked for twice, to get round a link that has slowed.
+const PIECES_PER_DUPLICATE: usize = 32;
+
+impl Broadcast {
+    pub(super) fn choose_sources(&mut self, now: Time, network: &Network) {
+        let member = |site| self.neighbours.iter().any(|neighbour| neighbour.site == site);
+        let tree = graph::widest_tree(network, self.origin, |site| site == self.me || member(site));
+        let parent = tree.get(&self.me).map(|link| link.from);
+        self.starved |= now - self.last_arrival >= STARVED_AFTER;
+        for neighbour in &mut self.neighbours {
+            let direct = network.link(neighbour.site, self.me).copied();
+            let chosen = match self.strategy {
+                Strategy::ManyTrees => direct.is_some(),
+                Strategy::WidestTree => parent == Some(neighbour.site),
+            };
+            neighbour.source = chosen || self.starved || parent.is_none();
+            if let Some(link) =
+                direct.or_else(|| graph::widest_path(network, neighbour.site, self.me))
+            {
+                neighbour.inbound.measured(&link);
+            }
+        }
+    }
+
+    /// Fills every window, always choosing the link that would deliver soonest.
+    pub(super) fn pull(&mut self, now: Time) {
+        let mut unasked = self.unasked();
+        let mut open: Vec<usize> =
+            (0..self.neighbours.len()).filter(|&at| self.neighbours[at].source).collect();
+        while let Some(&at) = open.iter().min_by_key(|&&at| self.neighbours[at].inbound.wait()) {
+            let room = self.neighbours[at].inbound.has_room();
+            let next = || self.rarest(at, &unasked).or_else(|| self.duplicate(now, at));
+            let Some(piece) = room.then(next).flatten() else {
+                open.retain(|&other| other != at);
+                continue;
+            };
+            self.duplicates += usize::from(!unasked[piece.index()]);
+            unasked.remove(piece.index());
+            self.requests += 1;
+            self.neighbours[at].inbound.start(now, piece, self.requests);
+            self.neighbours[at].wanted.push((piece, self.requests));
+        }
+    }
+
+    fn unasked(&self) -> FixedBitSet {
+        let mut unasked = self.held.clone();
+        unasked.toggle_range(..);
+        for flight in self.neighbours.iter().flat_map(|neighbour| neighbour.inbound.flights()) {
+            unasked.remove(flight.piece.index());
+        }
+        unasked
+    }
+
+    fn rarest(&self, at: usize, unasked: &FixedBitSet) -> Option<Piece> {
+        let mut candidates = unasked & &self.neighbours[at].held;
+        // Near the end, faster links could bring all that is left before this one brings one more.
+        let wait = self.neighbours[at].inbound.wait();
+        let faster = (self.neighbours.iter())
+            .filter(|other| other.source && other.inbound.wait() < wait)
+            .filter(|other| !other.held.is_disjoint(unasked));
+        let brought: usize = faster.clone().map(|other| other.inbound.delivers_within(wait)).sum();
+        if brought >= unasked.count_ones(..) {
+            faster.for_each(|other| candidates.difference_with(&other.held));
+        }
+        let holders = |index| self.neighbours.iter().filter(|other| other.held[index]).count();
+        // Sites break ties from different starting points, so that they have something to trade.
+        let turn = |index| (index + self.held.len() - self.first_choice) % self.held.len();
+        candidates.ones().min_by_key(|&index| (holders(index), turn(index))).map(Piece::at)
+    }
+
+    /// The piece that is furthest back among those that are overdue on another link.
+    fn duplicate(&self, now: Time, at: usize) -> Option<Piece> {
+        if self.duplicates >= self.held.len() / PIECES_PER_DUPLICATE {
+            return None;
+        }
+        let flights = || self.neighbours.iter().flat_map(|neighbour| neighbour.inbound.flights());
+        let others = (self.neighbours.iter().enumerate()).filter(|&(other, _)| other != at);
+        (others.flat_map(|(_, neighbour)| neighbour.inbound.flights()))
+            .filter(|flight| flight.overdue <= now && !self.has(flight.piece))
+            .filter(|flight| self.neighbours[at].held[flight.piece.index()])
+            .filter(|flight| flights().filter(|other| other.piece == flight.piece).count() == 1)
+            .max_by_key(|flight| flight.overdue)
+            .map(|flight| flight.piece)
+    }
+}

@@ -1,0 +1,35 @@
+//! The origin's opening: every piece leaves once, unasked, before any leaves twice.
+//!
+//! Meanwhile the origin announces nothing, so nobody asks for a piece that is already on its way.
+
+use gridspan_model::{Network, Time};
+
+use super::{Broadcast, Effect, UNASKED};
+
+impl Broadcast {
+    pub(super) fn seed(&mut self, now: Time, network: &Network) {
+        let mut linked = Vec::new();
+        for (at, neighbour) in self.neighbours.iter_mut().enumerate() {
+            if let Some(link) = network.link(self.me, neighbour.site)
+                && !neighbour.gifts.suspect()
+            {
+                neighbour.gifts.measured(link);
+                linked.push(at);
+            }
+        }
+        if linked.is_empty() {
+            self.unseeded.clear();
+        }
+        while let Some(&at) = (linked.iter())
+            .filter(|&&at| self.neighbours[at].gifts.has_room())
+            .min_by_key(|&&at| self.neighbours[at].gifts.wait())
+            && let Some(piece) = self.unseeded.pop_front()
+        {
+            // Others hold some already if this origin has restarted.
+            if !self.neighbours.iter().any(|neighbour| neighbour.held[piece.index()]) {
+                self.neighbours[at].gifts.start(now, piece, UNASKED);
+                self.effects.push_back(Effect::Send(self.neighbours[at].site, piece));
+            }
+        }
+    }
+}

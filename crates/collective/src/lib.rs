@@ -1,0 +1,4 @@
+//! The wide-area tier of each collective. Nothing here touches a socket, a clock or a thread.
+
+pub mod broadcast;
+mod graph;
