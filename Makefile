@@ -1,0 +1,33 @@
+# Every target installs whatever it needs first.
+
+PREFIX ?= /usr/local
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
+CARGO_FLAGS := --workspace --release --locked
+# A lab test runs dozens of processes: one test a core at most, and few enough to fit in memory.
+TEST_THREADS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? cores : 8)))
+
+.PHONY: build demo test install
+# The targets share one package manager and one build folder.
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages build
+	cargo build $(CARGO_FLAGS)
+
+demo: build
+	@scripts/install-packages demo
+	@scripts/demo
+
+test: build
+	@scripts/install-packages demo test
+	cargo fmt --all --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	RUSTDOCFLAGS='-D warnings' cargo doc $(CARGO_FLAGS) --no-deps
+	RUST_TEST_THREADS=$(TEST_THREADS) cargo test $(CARGO_FLAGS) --no-fail-fast
+
+install: build
+	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan
+	find target/release -maxdepth 1 -name 'libgridspan*.so' \
+	    -exec install -D -m 644 -t '$(DESTDIR)$(PREFIX)/lib' {} +
+	install -D -m 644 -t '$(DESTDIR)$(PREFIX)/share/doc/gridspan' LICENSE
