@@ -4,6 +4,7 @@ mod chunks;
 pub mod config;
 mod ids;
 pub mod job;
+pub mod mpi;
 mod network;
 pub mod status;
 mod tree;

@@ -1,0 +1,105 @@
+//! An MPI program as a job: what the user asks for, and the files that its ranks leave.
+
+use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::job::Blob;
+
+/// A rank of `MPI_COMM_WORLD`.
+pub type Rank = u32;
+
+/// One start of a job's ranks. It counts the restarts, so the first is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mpi {
+    pub ranks: u32,
+    pub map_by: MapBy,
+    pub reproducible: bool,
+    /// The program, then its arguments.
+    pub command: Vec<String>,
+    pub environment: Vec<(String, String)>,
+    /// The user's working directory. Ranks that cannot see it get a folder of their own.
+    pub directory: PathBuf,
+    /// The user's files that every rank needs, by the paths that the user gave.
+    pub files: Folder,
+    /// `None` leaves it to the libraries that the program loads.
+    pub abi: Option<Abi>,
+    pub trigger: Trigger,
+    pub output_dir: Option<PathBuf>,
+    pub max_restarts: u32,
+    /// For how long a site, a node or a rank may be silent before it is given up.
+    pub outage_limit: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapBy {
+    /// Fills the sites in the topology's order.
+    Site,
+    /// Deals the ranks out across the sites.
+    RoundRobin,
+}
+
+/// A family of MPI libraries that share one binary interface.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Abi {
+    OpenMpi,
+    Mpich,
+}
+
+/// What makes a rank take a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trigger {
+    /// It calls `gridspan_checkpoint()`.
+    Call,
+    /// It finishes writing a file that matches this pattern.
+    Each(String),
+    /// Rank 0 finishes writing a file that matches this pattern, on behalf of all.
+    On(String),
+}
+
+/// Files whose bytes are in the replicas' vault.
+pub type Folder = BTreeMap<PathBuf, File>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    pub blob: Blob,
+    pub executable: bool,
+}
+
+impl Abi {
+    pub const ALL: [Self; 2] = [Self::OpenMpi, Self::Mpich];
+
+    /// The name by which programs ask the loader for this MPI.
+    pub fn library(self) -> &'static str {
+        match self {
+            Self::OpenMpi => "libmpi.so.40",
+            Self::Mpich => "libmpich.so.12",
+        }
+    }
+
+    /// The library that Gridspan puts between a program and this MPI.
+    pub fn preload(self) -> &'static str {
+        match self {
+            Self::OpenMpi => "libgridspan_openmpi.so",
+            Self::Mpich => "libgridspan_mpich.so",
+        }
+    }
+}
+
+impl fmt::Display for Abi {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::OpenMpi => "Open MPI",
+            Self::Mpich => "MPICH",
+        })
+    }
+}
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

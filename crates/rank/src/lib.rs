@@ -1,0 +1,128 @@
+//! What an MPI rank may ask of the node that started it. Every call blocks, and none starts a
+//! thread.
+
+pub mod protocol;
+
+use std::{
+    io,
+    net::Ipv4Addr,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixStream},
+    },
+};
+
+pub use gridspan_model::mpi::{Incarnation, Rank};
+use gridspan_model::{JobId, Network, Priority, Route, Site};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use crate::protocol::Arrival;
+use crate::protocol::Request;
+
+/// Where the ranks are. Fixed for an incarnation, and the same at every rank but for `rank`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct World {
+    pub job: JobId,
+    pub incarnation: Incarnation,
+    /// The rank that asked.
+    pub rank: Rank,
+    pub reproducible: bool,
+    /// The sites that have ranks, in the topology's order.
+    pub sites: Vec<Site>,
+    /// For each rank of `MPI_COMM_WORLD`, its site's index in `sites`.
+    pub site_of: Vec<u16>,
+    /// For each rank, its address within its own site.
+    pub addresses: Vec<Ipv4Addr>,
+}
+
+/// The node that started this rank.
+#[derive(Clone, Debug)]
+pub struct Node(SocketAddr);
+
+impl Node {
+    /// `None` in a process that `gridspan mpirun` did not start.
+    pub fn from_environment() -> Option<Self> {
+        let name = std::env::var(protocol::SOCKET_VARIABLE).ok()?;
+        SocketAddr::from_abstract_name(name).ok().map(Self)
+    }
+
+    pub fn world(&self) -> io::Result<World> {
+        self.ask(&Request::World)
+    }
+
+    /// The wide area as this site's gateway measures it now. Other sites may see it otherwise.
+    pub fn network(&self) -> io::Result<Network> {
+        self.ask(&Request::Network)
+    }
+
+    /// A two-way byte stream to a rank of the same job and incarnation. It returns at once, and
+    /// bytes may be written before the other rank accepts.
+    ///
+    /// The stream ends only when the other rank closes it or exits. If the path to that rank is
+    /// lost, the stream stalls and the job is halted.
+    pub fn open(
+        &self,
+        to: Rank,
+        tag: u64,
+        priority: Priority,
+        route: Route,
+    ) -> io::Result<UnixStream> {
+        self.send(&Request::Open { to, tag, priority, route })
+    }
+
+    /// Streams wait at the node until they are accepted, so this may be called late.
+    pub fn listen(&self) -> io::Result<Listener> {
+        Ok(Listener { node: self.clone(), next: self.send(&Request::Accept)? })
+    }
+
+    /// Fails the job with this message, as the program's own failure, which is not retried.
+    pub fn abort(&self, message: &str) -> ! {
+        // The node answers by ending this process.
+        let _: io::Result<()> = self.ask(&Request::Abort(message.to_owned()));
+        eprintln!("gridspan: {message}");
+        std::process::abort()
+    }
+
+    /// Returns once the rank's `$GRIDSPAN_CHECKPOINT` folder is snapshotted.
+    pub fn checkpoint(&self) -> io::Result<()> {
+        self.ask(&Request::Checkpoint(None))
+    }
+
+    /// A connection to the gateway's desk, on which this rank acts as its job's owner.
+    pub fn desk(&self) -> io::Result<UnixStream> {
+        self.send(&Request::Desk)
+    }
+
+    pub fn ask<T: DeserializeOwned>(&self, request: &Request) -> io::Result<T> {
+        protocol::read(self.send(request)?)
+    }
+
+    fn send(&self, request: &Request) -> io::Result<UnixStream> {
+        let stream = UnixStream::connect_addr(&self.0)?;
+        protocol::write(&stream, request)?;
+        Ok(stream)
+    }
+}
+
+/// Its descriptor is readable when `accept` will not block, and changes with every `accept`.
+#[derive(Debug)]
+pub struct Listener {
+    node: Node,
+    next: UnixStream,
+}
+
+impl Listener {
+    /// Streams may be accepted in another order than they were opened.
+    pub fn accept(&mut self) -> io::Result<(Arrival, UnixStream)> {
+        let arrival = protocol::read(&self.next)?;
+        let next = self.node.send(&Request::Accept)?;
+        Ok((arrival, std::mem::replace(&mut self.next, next)))
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.next.as_fd()
+    }
+}

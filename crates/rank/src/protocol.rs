@@ -1,0 +1,84 @@
+//! What passes over a rank's socket. Each connection carries one [`Request`].
+
+use std::{
+    io::{self, Read, Write},
+    net::{Ipv4Addr, SocketAddrV4},
+    path::PathBuf,
+};
+
+use gridspan_model::{Priority, Route, mpi::Rank};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Names the rank's socket, in Linux's abstract namespace. Each rank of each incarnation has its
+/// own, so the socket itself says who is asking.
+pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
+/// The folder of the rank's restart files.
+pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
+/// The pattern of `--checkpoint-each`.
+pub const EACH_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_EACH";
+/// The pattern of `--checkpoint-on`, for rank 0 alone.
+pub const ON_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_ON";
+
+/// The largest answer is a [`World`](crate::World), at a few bytes a rank.
+const MAX_VALUE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a [`World`](crate::World).
+    World,
+    /// Answered with a [`Network`](gridspan_model::Network).
+    Network,
+    /// Not answered: the connection becomes the stream.
+    Open { to: Rank, tag: u64, priority: Priority, route: Route },
+    /// Answered with an [`Arrival`] once there is one. The connection then becomes its stream.
+    Accept,
+    /// Never answered: the job fails.
+    Abort(String),
+    /// The rank's MPI listens on this TCP port. Answered with `()`.
+    Listening(u16),
+    /// Answered with the [`stand_in`] to connect to instead, or `None` if the address is not that
+    /// of a rank at another site.
+    Connect(SocketAddrV4),
+    /// Snapshot the rank's folder, or this one file. Answered with `()` once that is done.
+    Checkpoint(Option<PathBuf>),
+    /// Not answered: the connection becomes one to the gateway's desk, as the job's owner.
+    Desk,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub from: Rank,
+    pub tag: u64,
+}
+
+/// 127.64.0.0/10, which holds an address for each of four million ranks.
+const STAND_INS: u32 = 0x7f40_0000;
+const STAND_IN_MASK: u32 = 0xffc0_0000;
+
+/// The loopback address from which a node speaks for a rank at another site. Since the address
+/// names the rank, a tunnelled socket needs no header and no table.
+pub fn stand_in(rank: Rank) -> Ipv4Addr {
+    Ipv4Addr::from_bits(STAND_INS | rank)
+}
+
+/// The inverse of [`stand_in`].
+pub fn standing_in_for(address: Ipv4Addr) -> Option<Rank> {
+    (address.to_bits() & STAND_IN_MASK == STAND_INS).then_some(address.to_bits() & !STAND_IN_MASK)
+}
+
+/// A little-endian `u32` length and then postcard, as on the fabric.
+pub fn write<T: Serialize>(mut stream: impl Write, value: &T) -> io::Result<()> {
+    let mut frame = postcard::to_extend(value, vec![0; 4]).map_err(io::Error::other)?;
+    let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    stream.write_all(&frame)
+}
+
+/// Reads one value and not a byte more.
+pub fn read<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length)?;
+    let mut body = Vec::new();
+    stream.take(MAX_VALUE_BYTES.min(u32::from_le_bytes(length).into())).read_to_end(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
