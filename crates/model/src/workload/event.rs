@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Topology,
+    Lane, Topology,
     invalid::{Invalid, not_negative, positive, require, within},
 };
 use crate::Site;
@@ -153,6 +153,32 @@ impl fmt::Display for Event {
         let mut text = String::new();
         self.serialize(toml::ser::ValueSerializer::new(&mut text)).map_err(|_| fmt::Error)?;
         f.write_str(&text)
+    }
+}
+
+impl Lane {
+    /// Its rate while `actions` are in force, the latest last.
+    pub fn mbit_under<'a>(&self, actions: impl IntoIterator<Item = &'a Action>) -> f64 {
+        let mut rate = self.mbit;
+        for action in actions {
+            match *action {
+                Action::Link { between, mbit, .. } if between == [self.from, self.to] => {
+                    rate = mbit
+                }
+                Action::Link { between, mbit, mbit_back } if between == [self.to, self.from] => {
+                    rate = mbit_back.unwrap_or(mbit);
+                }
+                Action::Partition { ref sites, one_way } => {
+                    match (sites.contains(&self.from), sites.contains(&self.to), one_way) {
+                        (true, false, None | Some(Direction::Out))
+                        | (false, true, None | Some(Direction::In)) => return 0.0,
+                        _ => {}
+                    }
+                }
+                _ => {}
+            }
+        }
+        rate
     }
 }
 

@@ -1,0 +1,72 @@
+//! What an operator would put on each host: a certificate, a key and the configuration. The
+//! configuration has names and addresses, and no rate, round trip or speed.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::Result;
+use gridspan_fabric::{Authority, Home};
+use gridspan_model::{
+    Name, Peer, Role, Site,
+    config::{Config, GatewayConfig, SiteConfig},
+};
+
+use crate::{Folder, Host, Options};
+
+const CERTIFICATE_LIFE: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
+    let authority = Authority::create()?;
+    fs::create_dir_all(folder.authority())?;
+    authority.save(&folder.authority())?;
+    let mut hostnames = String::from("127.0.0.1 localhost\n");
+    for host in options.all_hosts() {
+        hostnames += &format!("{} {}\n", host.address, host.hostname());
+        let exports = vec![folder.export(host.site), folder.host_export(&host)];
+        exports.iter().try_for_each(fs::create_dir_all)?;
+        fs::create_dir_all(folder.users(host.site))?;
+        if host.role != Role::User {
+            let config = Config { exports, ..consortium(options) };
+            issue(&authority, host.peer(), config, &folder.home(&host))?;
+        }
+    }
+    Ok(fs::write(folder.hostnames(), hostnames)?)
+}
+
+/// Gives the user a home at the site, unless they have one.
+pub(crate) fn admit(folder: &Folder, options: &Options, site: Site, name: Name) -> Result<()> {
+    let home = folder.user_home(site, name);
+    if home.exists() {
+        return Ok(());
+    }
+    let draft = tempfile::tempdir_in(folder.users(site))?;
+    let config = Config { exports: vec![folder.export(site)], ..consortium(options) };
+    let peer = Peer { site, role: Role::User, name };
+    issue(&Authority::load(&folder.authority())?, peer, config, draft.path())?;
+    // Of two commands that start together, either may win.
+    fs::rename(draft.path(), &home)
+        .or_else(|error| if home.exists() { Ok(()) } else { Err(error) })?;
+    Ok(())
+}
+
+fn issue(authority: &Authority, peer: Peer, config: Config, home: &Path) -> Result<()> {
+    fs::create_dir_all(home)?;
+    Ok(Home { config, credentials: authority.issue(peer, CERTIFICATE_LIFE)? }.save(home)?)
+}
+
+fn consortium(options: &Options) -> Config {
+    let gateway = |host: &Host| GatewayConfig {
+        name: host.name,
+        inside: host.gateway_address(),
+        outside: Some(host.gateway_address()),
+    };
+    let site = |name| {
+        let hosts = options.hosts_at(name);
+        let with = |role| hosts.iter().filter(move |host| host.role == role);
+        SiteConfig {
+            name,
+            gateways: with(Role::Gateway).map(gateway).collect(),
+            replicas: with(Role::Replica).map(|host| host.name).collect(),
+        }
+    };
+    Config { sites: options.sites().map(site).collect(), ..Config::default() }
+}

@@ -1,0 +1,177 @@
+//! Which hosts a lab has, and which processes run on them.
+
+use std::{net::Ipv4Addr, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use gridspan_model::{
+    Name, Peer, Role, Site,
+    workload::{SiteSpec, Topology},
+};
+use serde::{Deserialize, Serialize};
+
+/// A site's number is the second byte of its addresses.
+const MOST_SITES: usize = 250;
+/// A Linux bridge has 1,023 ports.
+const MOST_HOSTS: usize = 1000;
+const GATEWAYS: u32 = 2;
+const GATEWAY_PORT: u16 = 7400;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Options {
+    /// The `gridspan` binary.
+    pub binary: PathBuf,
+    pub topology: Topology,
+    /// How many hosts a site's nodes are spread over.
+    pub hosts: u32,
+    pub mtu: u16,
+    /// Lets every host use the wide area, and not only the gateways.
+    pub open: bool,
+    /// Starts no daemons.
+    pub bare: bool,
+    /// Decides which nodes an event hits.
+    pub seed: u64,
+    /// Added to every daemon's environment.
+    pub environment: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Host {
+    pub site: Site,
+    pub name: Name,
+    /// Who runs there. The host for users is named `login`.
+    pub role: Role,
+    pub address: Ipv4Addr,
+}
+
+/// A daemon and its place.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub peer: Peer,
+    pub host: Host,
+}
+
+impl Host {
+    pub fn hostname(&self) -> String {
+        format!("{}-{}", self.site, self.name)
+    }
+
+    pub fn gateway_address(&self) -> String {
+        format!("{}:{GATEWAY_PORT}", self.address)
+    }
+
+    /// Whom the host's certificate names.
+    pub fn peer(&self) -> Peer {
+        Peer { site: self.site, role: self.role, name: self.name }
+    }
+}
+
+impl Options {
+    pub const HOSTS: u32 = 4;
+    pub const MTU: u16 = 9000;
+
+    pub fn new(binary: impl Into<PathBuf>, topology: Topology) -> Self {
+        Self {
+            binary: binary.into(),
+            topology,
+            hosts: Self::HOSTS,
+            mtu: Self::MTU,
+            open: false,
+            bare: false,
+            seed: 0,
+            environment: Vec::new(),
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.topology.validate()?;
+        ensure!(self.topology.sites.len() <= MOST_SITES, "a lab has at most {MOST_SITES} sites");
+        let replicas = self.topology.sites.iter().map(|site| site.replicas).max().unwrap_or(0);
+        let hosts = self.hosts.saturating_add(replicas) as usize;
+        ensure!(self.hosts > 0 && hosts <= MOST_HOSTS, "--hosts is from 1 to {MOST_HOSTS}");
+        Ok(())
+    }
+
+    pub fn sites(&self) -> impl Iterator<Item = Site> {
+        self.topology.sites.iter().map(|site| site.name)
+    }
+
+    pub fn site(&self, name: Site) -> Result<&SiteSpec> {
+        self.topology.site(name).with_context(|| format!("the lab has no site `{name}`"))
+    }
+
+    pub fn all_hosts(&self) -> impl Iterator<Item = Host> {
+        self.sites().flat_map(|site| self.hosts_at(site))
+    }
+
+    pub fn hosts_at(&self, site: Site) -> Vec<Host> {
+        let Some(index) = self.topology.index_of(site) else { return Vec::new() };
+        let many = |stem, role, count| (0..count).map(move |n| (numbered(stem, n), role));
+        many("gateway", Role::Gateway, GATEWAYS)
+            .chain([("login".parse().expect("a plain word"), Role::User)])
+            .chain(many("replica", Role::Replica, self.topology.sites[index].replicas))
+            .chain(many("host", Role::Node, self.hosts))
+            .zip(ROUTER + 1..)
+            .map(|((name, role), number)| Host {
+                site,
+                name,
+                role,
+                address: address(index, number),
+            })
+            .collect()
+    }
+
+    /// The host of that name, or else the one for users.
+    pub fn host(&self, site: Site, name: Option<Name>) -> Result<Host> {
+        self.site(site)?;
+        let hosts = self.hosts_at(site);
+        let wanted = |host: &&Host| name.map_or(host.role == Role::User, |name| host.name == name);
+        hosts.iter().find(wanted).copied().with_context(|| {
+            let names: Vec<_> = hosts.iter().map(|host| host.name.as_str()).collect();
+            format!("`{site}` has no such host; it has {}", names.join(", "))
+        })
+    }
+
+    /// Nodes are dealt out over the site's compute hosts.
+    pub fn nodes(&self, site: Site, numbers: std::ops::Range<u32>) -> Vec<Member> {
+        let mut hosts = self.hosts_at(site);
+        hosts.retain(|host| host.role == Role::Node);
+        let member = |number| Member {
+            peer: Peer { site, role: Role::Node, name: numbered("node", number) },
+            host: hosts[number as usize % hosts.len()],
+        };
+        numbers.map(member).collect()
+    }
+
+    /// In the order in which they start: nodes last, so that they find their gateways listening.
+    pub(crate) fn members(&self) -> Vec<Member> {
+        let with = |role| self.all_hosts().filter(move |host| host.role == role);
+        let servers = with(Role::Gateway).chain(with(Role::Replica));
+        let nodes =
+            self.topology.sites.iter().flat_map(|site| self.nodes(site.name, 0..site.nodes));
+        servers.map(|host| Member { peer: host.peer(), host }).chain(nodes).collect()
+    }
+}
+
+fn numbered(stem: &str, number: u32) -> Name {
+    format!("{stem}{number}").parse().expect("a short word and a number")
+}
+
+/// The number of each site's router. The gateways come next.
+pub(crate) const ROUTER: u16 = 1;
+pub(crate) const ALL_SITES_PREFIX: &str = "10.0.0.0/8";
+pub(crate) const SITE_PREFIX_BITS: u8 = 16;
+
+pub(crate) fn address(site_index: usize, number: u16) -> Ipv4Addr {
+    let [high, low] = number.to_be_bytes();
+    Ipv4Addr::new(10, site_index as u8 + 1, high, low)
+}
+
+pub(crate) fn site_index(address: Ipv4Addr) -> Option<usize> {
+    let [first, second, ..] = address.octets();
+    usize::from(second).checked_sub(1).filter(|_| first == 10)
+}
+
+pub(crate) fn is_gateway(address: Ipv4Addr) -> bool {
+    let number = address.to_bits() as u16;
+    (ROUTER + 1..=ROUTER + GATEWAYS as u16).contains(&number)
+}

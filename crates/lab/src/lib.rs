@@ -1,0 +1,23 @@
+//! Emulated sites with real processes, on one machine. `docs/lab.md` is the guide.
+//!
+//! A [`Lab`] is a handle. The lab itself is one [`supervise`] process, the first of a process
+//! namespace of its own, so that nothing outlives it.
+
+mod enter;
+mod folder;
+mod homes;
+mod lab;
+mod layout;
+mod protocol;
+mod status;
+mod supervisor;
+pub mod testing;
+mod wan;
+
+pub use enter::enter;
+pub use folder::Folder;
+pub use lab::Lab;
+pub use layout::{Host, Member, Options};
+pub use protocol::{Crash, LinkBytes, ProcessReport, State, Usage};
+pub use status::Status;
+pub use supervisor::supervise;

@@ -1,0 +1,93 @@
+//! What wakes the supervisor: a request, the end of an event, or the death of a daemon.
+
+use std::{
+    os::unix::net::{UnixListener, UnixStream},
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use gridspan_model::{Peer, workload::Event};
+use nix::sys::wait::{WaitStatus, wait};
+use serde_json::{Value, json};
+
+use super::world::World;
+use crate::protocol::{Answer, Request, receive, send};
+
+/// A daemon that crashes is started again after this long, as a service manager would.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+type Shared = Arc<Mutex<World>>;
+
+pub(super) fn serve(listener: &UnixListener, world: World) -> Result<()> {
+    let world = Arc::new(Mutex::new(world));
+    let reaped = world.clone();
+    thread::spawn(move || reap(&reaped));
+    loop {
+        let (world, (stream, _)) = (world.clone(), listener.accept()?);
+        // A caller that has gone needs no answer.
+        thread::spawn(move || drop(converse(&stream, &world)));
+    }
+}
+
+fn converse(stream: &UnixStream, world: &Shared) -> Result<()> {
+    let answer: Answer<Value> =
+        answer(receive(stream)?, world).map_err(|error| format!("{error:#}"));
+    send(stream, &answer)
+}
+
+fn answer(request: Request, shared: &Shared) -> Result<Value> {
+    let world = || shared.lock().unwrap();
+    Ok(match request {
+        Request::Apply { event, leader } => json!(apply(event, leader, shared)?),
+        Request::Bytes => json!(world().wan.bytes()),
+        Request::Processes => json!(world().reports()),
+        Request::Crashes => json!(world().crashes),
+        Request::Snapshot => json!(world().snapshot()?),
+        Request::Init(host) => json!(world().init_of(&host)?.as_raw()),
+    })
+}
+
+fn apply(event: Event, leader: Option<Peer>, world: &Shared) -> Result<Option<Vec<Peer>>> {
+    let lasts = event.for_s.map(Duration::try_from_secs_f64).transpose()?;
+    let Some((id, victims)) = world.lock().unwrap().apply(&event, leader)? else { return Ok(None) };
+    if let Some(lasts) = lasts {
+        later(lasts, world, move |world| {
+            world.log(format_args!("{event} ends"));
+            world.undo(id)
+        });
+    }
+    Ok(Some(victims))
+}
+
+fn reap(shared: &Shared) {
+    while let Ok(status) = wait() {
+        let (pid, how) = match status {
+            WaitStatus::Exited(pid, code) => (pid, format!("exited with code {code}")),
+            WaitStatus::Signaled(pid, signal, _) => (pid, format!("died of {signal}")),
+            _ => continue,
+        };
+        let mut world = shared.lock().unwrap();
+        match world.reap(pid, how) {
+            Ok(Some(crashed)) => later(RESTART_DELAY, shared, move |world| world.revive(crashed)),
+            Ok(None) => {}
+            Err(error) => world.log(format_args!("{error:#}")),
+        }
+    }
+}
+
+fn later(
+    delay: Duration,
+    world: &Shared,
+    change: impl FnOnce(&mut World) -> Result<()> + Send + 'static,
+) {
+    let world = world.clone();
+    thread::spawn(move || {
+        thread::sleep(delay);
+        let mut world = world.lock().unwrap();
+        if let Err(error) = change(&mut world) {
+            world.log(format_args!("{error:#}"));
+        }
+    });
+}

@@ -1,0 +1,128 @@
+//! One replica, gateway or node, through all of its lives.
+
+use std::{
+    fs::{self, OpenOptions},
+    os::unix::process::CommandExt,
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, Result, ensure};
+use gridspan_model::{Role, workload::Disk};
+use nix::unistd::Pid;
+
+use super::{machine::Machine, search_path, tree};
+use crate::{Folder, Member, Options, ProcessReport, State, Usage};
+
+pub(super) struct Daemon {
+    pub(super) member: Member,
+    pub(super) life: Life,
+    /// What is to be done to its disk before it starts again.
+    pub(super) damage: Vec<Disk>,
+    /// What its kernels were last told.
+    speed: Option<f64>,
+    earlier_lives: Usage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Life {
+    Running(Pid),
+    Paused(Pid),
+    /// Killed, but its port and its files may not be free yet.
+    Dying(Pid),
+    Dead,
+    /// Ended by itself, and waits a moment before it is started again.
+    Crashed,
+}
+
+impl Life {
+    pub(super) fn pid(self) -> Option<Pid> {
+        match self {
+            Self::Running(pid) | Self::Paused(pid) | Self::Dying(pid) => Some(pid),
+            Self::Dead | Self::Crashed => None,
+        }
+    }
+}
+
+impl Daemon {
+    pub(super) fn new(member: Member, folder: &Folder) -> Result<Self> {
+        fs::create_dir_all(folder.data(&member))?;
+        if member.peer.role == Role::Node {
+            fs::create_dir_all(folder.host_data(&member.host))?;
+        }
+        let earlier_lives = Usage::default();
+        Ok(Self { member, life: Life::Dead, damage: Vec::new(), speed: None, earlier_lives })
+    }
+
+    /// Prepares a replica's disk as a founder's. It is done once, so that an emptied disk is not.
+    pub(super) fn found(
+        &self,
+        machine: &Machine,
+        folder: &Folder,
+        options: &Options,
+    ) -> Result<()> {
+        let mut command = self.command(folder, options)?;
+        command.arg("--found");
+        let (status, log) = (machine.run(command)?, folder.log(&self.member));
+        ensure!(status.success(), "`gridspan replica --found`: {}", fs::read_to_string(log)?);
+        Ok(())
+    }
+
+    pub(super) fn start(
+        &mut self,
+        machine: &Machine,
+        folder: &Folder,
+        options: &Options,
+    ) -> Result<()> {
+        let pid = machine.spawn(self.command(folder, options)?).with_context(|| {
+            format!("cannot start {} (see `ulimit -u` and kernel.pid_max)", self.member.peer)
+        })?;
+        self.life = Life::Running(pid);
+        Ok(())
+    }
+
+    fn command(&self, folder: &Folder, options: &Options) -> Result<Command> {
+        let Member { peer, host } = &self.member;
+        let log = OpenOptions::new().create(true).append(true).open(folder.log(&self.member))?;
+        let mut command = Command::new(&options.binary);
+        command.arg(peer.role.as_str());
+        command.arg("--home").arg(folder.home(host)).arg("--data").arg(folder.data(&self.member));
+        if peer.role == Role::Node {
+            command.arg("--host-data").arg(folder.host_data(host));
+            command.arg("--kernel-env").arg(folder.kernel_environment(&self.member));
+        }
+        command.env_remove(Folder::VARIABLE).env("PATH", search_path(&options.binary)?);
+        command.envs(options.environment.iter().cloned()).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    pub(super) fn set_speed(&mut self, speed: f64, folder: &Folder) -> Result<()> {
+        if self.speed.replace(speed) != Some(speed) {
+            let file = folder.kernel_environment(&self.member);
+            let draft = file.with_extension("draft");
+            fs::write(&draft, format!("GRIDSPAN_LAB_SPEED={speed}\n"))?;
+            fs::rename(draft, file)?;
+        }
+        Ok(())
+    }
+
+    /// To be called just before it is killed, while its usage can still be read.
+    pub(super) fn begin_dying(&mut self, pid: Pid) {
+        self.earlier_lives = self.report().usage;
+        self.life = Life::Dying(pid);
+    }
+
+    pub(super) fn report(&self) -> ProcessReport {
+        let (state, now) = match self.life {
+            Life::Running(pid) => (State::Running, tree::usage(pid)),
+            Life::Paused(pid) => (State::Paused, tree::usage(pid)),
+            Life::Dying(_) | Life::Dead | Life::Crashed => (State::Dead, None),
+        };
+        let (now, earlier) = (now.unwrap_or_default(), self.earlier_lives);
+        let usage = Usage {
+            cpu_s: now.cpu_s + earlier.cpu_s,
+            peak_memory_bytes: now.peak_memory_bytes.max(earlier.peak_memory_bytes),
+        };
+        ProcessReport { member: self.member, state, usage }
+    }
+}

@@ -1,0 +1,123 @@
+//! One emulated host. It is a thread of the supervisor with its own network, mounts, hostname and
+//! process table, and whatever that thread starts inherits them.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    os::{fd::AsRawFd, unix::process::CommandExt},
+    path::Path,
+    process::{Command, Stdio},
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use anyhow::{Context, Result};
+use nix::{
+    mount::{MsFlags, mount},
+    sched::{CloneFlags, unshare},
+    sys::signal::{SigHandler, Signal, signal},
+    unistd::{Pid, sethostname},
+};
+
+use super::{
+    isolation::{Capability, give_up, mount_fresh},
+    network::Router,
+};
+use crate::{Folder, Host, Options};
+
+type Task = Box<dyn FnOnce() + Send>;
+
+pub(super) struct Machine {
+    tasks: mpsc::Sender<Task>,
+}
+
+impl Machine {
+    pub(super) fn new() -> Self {
+        let (tasks, queue) = mpsc::channel::<Task>();
+        thread::spawn(move || queue.into_iter().for_each(|task| task()));
+        Self { tasks }
+    }
+
+    /// Does `work` on the host, and returns a way to wait for it.
+    fn begin<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: W,
+    ) -> impl FnOnce() -> T + use<T, W> {
+        let (sender, outcome) = mpsc::channel();
+        self.tasks
+            .send(Box::new(move || drop(sender.send(work()))))
+            .expect("the thread never ends");
+        move || outcome.recv().expect("the thread never ends")
+    }
+
+    /// The outcome is the host's first process.
+    pub(super) fn boot(
+        &self,
+        host: Host,
+        router: Arc<Router>,
+        folder: Folder,
+        options: Arc<Options>,
+    ) -> impl FnOnce() -> Result<Pid> + use<> {
+        self.begin(move || {
+            router.plug_in(&host, &options)?;
+            unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWIPC)?;
+            sethostname(host.hostname())?;
+            hide_other_hosts(&host, &folder).context("cannot mount a host's folders")?;
+            let init = start_init().context("cannot give a host its own process table")?;
+            use Capability::*;
+            give_up(&[SystemAdministration, NetworkAdministration, Priority])?;
+            Ok(init)
+        })
+    }
+
+    pub(super) fn spawn(&self, mut command: Command) -> io::Result<Pid> {
+        self.begin(move || command.spawn().map(|child| Pid::from_raw(child.id() as i32)))()
+    }
+
+    pub(super) fn run(&self, mut command: Command) -> io::Result<std::process::ExitStatus> {
+        self.begin(move || command.status())()
+    }
+}
+
+/// Covers the lab's folder, and shows the host's own parts of it again at their old paths.
+fn hide_other_hosts(host: &Host, folder: &Folder) -> Result<()> {
+    bind(&folder.hostnames(), Path::new("/etc/hosts"))?;
+    // Some programs look for network devices here. Where that is refused they see the machine's.
+    let _ = mount_fresh("sysfs", "/sys");
+    let visible = [folder.export(host.site), folder.users(host.site), folder.disk(host)];
+    let handles = visible.iter().map(File::open).collect::<io::Result<Vec<_>>>()?;
+    mount_fresh("tmpfs", &folder.world())?;
+    for (path, handle) in visible.iter().zip(handles) {
+        fs::create_dir_all(path)?;
+        bind(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd())), path)?;
+    }
+    Ok(())
+}
+
+fn bind(source: &Path, target: &Path) -> nix::Result<()> {
+    mount(Some(source), target, None::<&str>, MsFlags::MS_BIND, None::<&str>)
+}
+
+/// The first process only has to exist, and to let orphans go by ignoring their deaths.
+fn start_init() -> Result<Pid> {
+    unshare(CloneFlags::CLONE_NEWPID)?;
+    let mut init = Command::new("sleep");
+    init.arg("infinity").stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    // SAFETY: two system calls, which neither allocate nor lock.
+    unsafe {
+        init.pre_exec(|| {
+            signal(Signal::SIGCHLD, SigHandler::SigIgn)?;
+            Ok(mount_fresh("proc", "/proc")?)
+        })
+    };
+    Ok(Pid::from_raw(init.spawn()?.id() as i32))
+}
+
+/// `$PATH`, with the folder of `program` in front.
+pub(crate) fn search_path(program: &Path) -> Result<OsString> {
+    let inherited = env::var_os("PATH").unwrap_or_else(|| "/usr/bin:/bin".into());
+    let first = program.parent().map(Path::to_path_buf);
+    Ok(env::join_paths(first.into_iter().chain(env::split_paths(&inherited)))?)
+}

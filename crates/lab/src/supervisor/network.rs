@@ -1,0 +1,125 @@
+//! Each site's network: a bridge with a port for every host, and a router to the wide area.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::fd::AsRawFd,
+    path::Path,
+    process::{Command, Stdio},
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use gridspan_model::Role;
+use nix::sched::{CloneFlags, unshare};
+
+use super::search_path;
+use crate::{
+    Host, Options,
+    layout::{ALL_SITES_PREFIX, ROUTER, SITE_PREFIX_BITS, address, site_index},
+    wan::Tun,
+};
+
+/// 10 Gb/s at each end of a host's cable. The burst outlasts a late timer, and the queue is deep
+/// enough that senders are slowed by back-pressure before they lose packets, as on a real switch.
+const CABLE: &str = "root tbf rate 10gbit burst 1mb limit 64mb";
+/// Packets that may wait for the site's forwarder: 70 ms at 10 Gb/s.
+const TUN_QUEUE_PACKETS: u32 = 10_000;
+
+/// Lives as long as the handle to it, or any thread in it.
+pub(super) struct Namespace(File);
+
+impl Namespace {
+    /// Moves the calling thread into a new one.
+    pub(super) fn enter_new() -> Result<Self> {
+        unshare(CloneFlags::CLONE_NEWNET)?;
+        // Only IPv4 is routed, and programs should not find addresses that lead nowhere.
+        set_if_present("ipv6/conf/default/disable_ipv6", "1")?;
+        Ok(Self(File::open("/proc/thread-self/ns/net")?))
+    }
+
+    fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
+    }
+}
+
+pub(super) struct Router {
+    namespace: Namespace,
+}
+
+impl Router {
+    pub(super) fn build(options: &Options, site_index: usize) -> Result<(Self, Tun)> {
+        let (mtu, wan, own) = (options.mtu, Tun::NAME, address(site_index, ROUTER));
+        on_another_thread(|| {
+            let namespace = Namespace::enter_new()?;
+            let tun = Tun::create()?;
+            fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+            set_if_present("bridge/bridge-nf-call-iptables", "0")?;
+            // A bridge with no address of its own changes it as ports join.
+            let script = format!(
+                "link add lan address 02:00:00:00:00:01 mtu {mtu} up type bridge
+                 address add {own}/{SITE_PREFIX_BITS} dev lan
+                 link set {wan} mtu {mtu} txqueuelen {TUN_QUEUE_PACKETS} up
+                 route add {ALL_SITES_PREFIX} dev {wan}"
+            );
+            batch("ip", &script)?;
+            batch("tc", &format!("qdisc replace dev {wan} root pfifo"))?;
+            Ok((Self { namespace }, tun))
+        })
+    }
+
+    /// Gives the calling thread a network of its own, as `host`, with a cable to this router.
+    pub(super) fn plug_in(&self, host: &Host, options: &Options) -> Result<()> {
+        let namespace = Namespace::enter_new()?;
+        let (mtu, own, far_end) = (options.mtu, host.address, namespace.path());
+        let port = format!("to-{}", host.name);
+        on_another_thread(|| {
+            nix::sched::setns(&self.namespace.0, CloneFlags::CLONE_NEWNET)?;
+            let peer = format!("peer name eth0 mtu {mtu} netns {far_end}");
+            batch("ip", &format!("link add {port} mtu {mtu} master lan up type veth {peer}"))?;
+            batch("tc", &format!("qdisc add dev {port} {CABLE}"))
+        })?;
+        let mut script = format!(
+            "link set lo up
+             link set eth0 up
+             address add {own}/{SITE_PREFIX_BITS} broadcast + dev eth0\n"
+        );
+        if options.open || host.role == Role::Gateway {
+            let router = address(site_index(own).expect("a host's address"), ROUTER);
+            script += &format!("route add {ALL_SITES_PREFIX} via {router}");
+        }
+        batch("ip", &script)?;
+        batch("tc", &format!("qdisc add dev eth0 {CABLE}"))
+    }
+}
+
+/// Namespaces belong to threads, so this leaves the caller's as they are.
+fn on_another_thread<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    thread::scope(|scope| scope.spawn(work).join().expect("a panic ends the process"))
+}
+
+fn set_if_present(setting: &str, value: &str) -> Result<()> {
+    let path = Path::new("/proc/sys/net").join(setting);
+    Ok(if path.exists() {
+        fs::write(path, value)?
+    })
+}
+
+fn batch(tool: &str, script: &str) -> Result<()> {
+    let mut child = Command::new(tool)
+        .args(["-batch", "-"])
+        .env("PATH", search_path(Path::new("/usr/sbin/ip"))?)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .spawn()
+        .with_context(|| format!("the lab needs `{tool}`, from the package iproute2"))?;
+    writeln!(child.stdin.take().expect("piped"), "{script}")?;
+    let output = child.wait_with_output()?;
+    ensure!(
+        output.status.success(),
+        "the lab needs the kernel modules bridge, veth and sch_tbf; `{tool}` failed on `{script}`: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! A lab for a test, in one line. Everything here panics instead of returning an error.
+
+use std::{
+    ops::Deref,
+    process::{Command, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridspan_model::{
+    Peer, Site,
+    workload::{Event, Topology},
+};
+use tempfile::TempDir;
+
+use crate::{Folder, Lab, Options};
+
+/// The smallest consortium that survives the loss of a site: `north`, `east` and `west`.
+pub const THREE_SITES: &str = r#"
+site = [
+  { name = "north", nodes = 2, replicas = 1 },
+  { name = "east",  nodes = 2, replicas = 1 },
+  { name = "west",  nodes = 2, replicas = 1 },
+]
+link = [
+  { between = ["north", "east"], mbit = 200, rtt_ms = 4 },
+  { between = ["north", "west"], mbit = 100, rtt_ms = 20 },
+  { between = ["east", "west"],  mbit = 100, rtt_ms = 10 },
+]
+"#;
+
+/// Only a hang takes this long, even on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Goes down when dropped. If the test is failing, the logs are kept and their place is printed.
+pub struct TestLab {
+    lab: Lab,
+    _root: TempDir,
+}
+
+impl TestLab {
+    /// `binary` is `env!("CARGO_BIN_EXE_gridspan")`, and `topology` the text of a topology file.
+    pub fn up(binary: &str, topology: &str) -> Self {
+        Self::up_with(binary, topology, |_| {})
+    }
+
+    pub fn up_with(binary: &str, topology: &str, adjust: impl FnOnce(&mut Options)) -> Self {
+        let topology = Topology::parse("the test's topology", topology).unwrap();
+        let mut options = Options { hosts: 2, ..Options::new(binary, topology) };
+        adjust(&mut options);
+        let root = TempDir::with_prefix("gridspan-test-").unwrap();
+        let lab = Lab::start(Folder::new(root.path()).unwrap(), options).unwrap();
+        let lab = Self { lab, _root: root };
+        if !lab.options().bare {
+            lab.wait_until_whole().unwrap();
+            lab.snapshot().unwrap();
+        }
+        lab
+    }
+
+    /// Applies an event such as `{ do = "kill", what = "scheduler" }`, and returns whom it hit.
+    pub fn event(&self, text: &str) -> Vec<Peer> {
+        self.apply(&Event::parse(text, &self.options().topology).unwrap()).unwrap()
+    }
+
+    /// A shell command line at the site, with `gridspan` on its path.
+    pub fn shell(&self, at: &str, script: &str) -> Command {
+        let mut command = self.exec(site(at), "sh");
+        command.args(["-c", script]);
+        command
+    }
+
+    /// Runs a shell command line at the site, whatever its exit code.
+    pub fn attempt(&self, at: &str, script: &str) -> Output {
+        self.shell(at, script).output().unwrap()
+    }
+
+    /// Runs a shell command line at the site, demands success, and returns its standard output.
+    #[track_caller]
+    pub fn run(&self, at: &str, script: &str) -> String {
+        let Output { status, stdout, stderr } = self.attempt(at, script);
+        let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        assert!(status.success(), "`{script}` at {at}: {status}\n{stdout}{stderr}");
+        stdout.into_owned()
+    }
+
+    pub fn bytes_between(&self, from: &str, to: &str) -> u64 {
+        let links = self.bytes().unwrap();
+        let link = links.iter().find(|link| (link.from, link.to) == (site(from), site(to)));
+        link.expect("no such link").bytes
+    }
+}
+
+impl Deref for TestLab {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.lab
+    }
+}
+
+impl Drop for TestLab {
+    fn drop(&mut self) {
+        if thread::panicking()
+            && let Ok(kept) = TempDir::with_prefix("gridspan-logs-").map(TempDir::keep)
+            && self.save_logs(&kept).is_ok()
+        {
+            eprintln!("the lab's logs are in {}", kept.display());
+        }
+    }
+}
+
+pub fn site(name: &str) -> Site {
+    name.parse().unwrap()
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain until {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,110 @@
+//! The wide area. Each site's router hands its packets to a TUN device, and one thread a site holds
+//! each packet back until the links would have delivered it:
+//!
+//! ```text
+//! source's uplink ─▶ link ─▶ delay and loss ─▶ destination's uplink
+//! ```
+
+mod forwarder;
+mod pipe;
+mod tun;
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use forwarder::Forwarder;
+use gridspan_model::{
+    Rate,
+    workload::{Lane, Topology},
+};
+use pipe::Pipe;
+pub(crate) use tun::Tun;
+
+use crate::{LinkBytes, Options};
+
+pub(crate) struct Wan {
+    /// In the topology's order.
+    sites: Vec<Edge>,
+    open: bool,
+    mtu: u16,
+}
+
+/// Where one site meets the wide area.
+struct Edge {
+    tun: Tun,
+    uplink: Option<Rate>,
+    /// Shared by the threads of all the sites that send here.
+    inbound: Mutex<Pipe>,
+    /// By the index of the destination.
+    wires: Vec<Option<Wire>>,
+}
+
+/// One direction of a link.
+struct Wire {
+    lane: Lane,
+    delay: Duration,
+    /// The bits of an `f64`, which events change while packets flow.
+    mbit: AtomicU64,
+    delivered_bytes: AtomicU64,
+}
+
+impl Wire {
+    fn new(lane: Lane) -> Self {
+        let delay = Duration::from_secs_f64(lane.rtt_ms / 2e3);
+        Self { lane, delay, mbit: lane.mbit.to_bits().into(), delivered_bytes: 0.into() }
+    }
+
+    /// None while it is cut.
+    fn rate(&self) -> Option<Rate> {
+        Some(f64::from_bits(self.mbit.load(Relaxed)))
+            .filter(|&mbit| mbit > 0.0)
+            .map(Rate::from_mbit)
+    }
+}
+
+impl Wan {
+    /// `tuns` has one device a site, in the topology's order.
+    pub(crate) fn start(options: &Options, tuns: Vec<Tun>) -> Result<Arc<Self>> {
+        let Topology { sites, .. } = &options.topology;
+        let wire = |from, to| {
+            options.topology.lanes().find(|lane| (lane.from, lane.to) == (from, to)).map(Wire::new)
+        };
+        let edges = sites.iter().zip(tuns).map(|(site, tun)| Edge {
+            tun,
+            uplink: site.uplink_mbit.map(Rate::from_mbit),
+            inbound: Mutex::default(),
+            wires: sites.iter().map(|other| wire(site.name, other.name)).collect(),
+        });
+        let wan = Arc::new(Self { sites: edges.collect(), open: options.open, mtu: options.mtu });
+        for (index, site) in sites.iter().enumerate() {
+            let wan = wan.clone();
+            let forward = move || Forwarder::new(&wan, index).run();
+            thread::Builder::new().name(format!("wan-{}", site.name)).spawn(forward)?;
+        }
+        Ok(wan)
+    }
+
+    fn wires(&self) -> impl Iterator<Item = &Wire> {
+        self.sites.iter().flat_map(|site| site.wires.iter().flatten())
+    }
+
+    pub(crate) fn set_rates(&self, mbit_of: impl Fn(&Lane) -> f64) {
+        self.wires().for_each(|wire| wire.mbit.store(mbit_of(&wire.lane).to_bits(), Relaxed));
+    }
+
+    pub(crate) fn bytes(&self) -> Vec<LinkBytes> {
+        let count = |Wire { lane, delivered_bytes, .. }: &Wire| LinkBytes {
+            from: lane.from,
+            to: lane.to,
+            bytes: delivered_bytes.load(Relaxed),
+        };
+        self.wires().map(count).collect()
+    }
+}
