@@ -12,7 +12,8 @@ use std::{
 
 use gridspan_fabric::wire;
 use gridspan_model::Peer;
-use gridspan_schedule::call::Call;
+use gridspan_schedule::{call::Call, message::CombineFault};
+use gridspan_store::partial;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// How long a transfer inside a site may stand still. A loaded machine stalls for a second or so.
@@ -111,4 +112,12 @@ pub async fn receive_bytes(
 pub fn steps(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let end = range.end;
     range.step_by(STEP_BYTES as usize).map(move |at| at..end.min(at.saturating_add(STEP_BYTES)))
+}
+
+pub fn combine_fault(error: partial::Error) -> CombineFault {
+    match error {
+        partial::Error::Unreadable(id) => CombineFault::Unreadable(id),
+        partial::Error::Disk(error) => CombineFault::Disk(error.to_string()),
+        other => CombineFault::Mismatch(other.to_string()),
+    }
 }

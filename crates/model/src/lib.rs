@@ -6,6 +6,7 @@ mod ids;
 pub mod job;
 pub mod mpi;
 mod network;
+mod operator;
 pub mod status;
 mod tree;
 mod units;

@@ -1,1 +1,3 @@
 //! What Gridspan keeps on disk. Nothing that is read back is trusted.
+
+pub mod partial;

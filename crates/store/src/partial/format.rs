@@ -1,0 +1,179 @@
+//! A partial's file: data, trace headers if any, an index, and a trailer that finds the index.
+//!
+//! The data is in the form in which kernels write it, and all that describes it comes afterwards.
+//! So a kernel's output becomes a partial without being copied.
+
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
+
+use gridspan_model::{Extent, JobId, PartialId};
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+
+/// Checksummed as one. A combine holds one block of each part, and a dozen fit in a core's cache.
+pub const BLOCK_BYTES: u64 = 64 << 10;
+
+/// A window's first cell and its count.
+pub const WINDOW_HEADER_BYTES: u64 = 16;
+
+const MAGIC: [u8; 4] = *b"GSP1";
+
+/// The index's length, its checksum, and the magic.
+const TRAILER_BYTES: u64 = 12;
+
+#[derive(Serialize, Deserialize)]
+struct Index {
+    job: JobId,
+    id: PartialId,
+    contents: Contents,
+    /// One for each block of the data and headers.
+    checksums: Vec<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub data_bytes: u64,
+    pub cells: Range<u64>,
+    /// `None` if the data is bare: one array from cell 0, or bytes to concatenate.
+    pub marks: Option<Vec<Mark>>,
+}
+
+/// The first window that begins in a block, so that a reader can skip to a cell.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Mark {
+    pub first_cell: u64,
+    pub offset: u64,
+}
+
+impl Contents {
+    pub fn bare(data_bytes: u64, cells: Range<u64>) -> Self {
+        Self { data_bytes, cells, marks: None }
+    }
+
+    pub fn windows() -> Self {
+        Self { marks: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Takes note of a window that is not empty, and whose header lies at `offset`.
+    pub fn add_window(&mut self, cells: Range<u64>, offset: u64) {
+        let marks = self.marks.get_or_insert_default();
+        if marks.is_empty() {
+            self.cells.start = cells.start;
+        }
+        self.cells.end = cells.end;
+        if marks.last().is_none_or(|last| last.offset / BLOCK_BYTES < offset / BLOCK_BYTES) {
+            marks.push(Mark { first_cell: cells.start, offset });
+        }
+    }
+}
+
+/// An open partial whose index has been checked.
+pub struct Partial {
+    file: File,
+    index: Index,
+    /// The data and the headers.
+    body_bytes: u64,
+    file_bytes: u64,
+}
+
+impl Partial {
+    pub fn open(file: File, job: JobId, id: PartialId) -> Option<Self> {
+        let file_bytes = file.metadata().ok()?.len();
+        let index_end = file_bytes.checked_sub(TRAILER_BYTES)?;
+        let mut trailer = [[0; 4]; 3];
+        file.read_exact_at(trailer.as_flattened_mut(), index_end).ok()?;
+        let [length, checksum, magic] = trailer;
+        let length = u64::from(u32::from_le_bytes(length));
+        // An index takes some 25 bytes a block, so a damaged length cannot cost much memory.
+        (magic == MAGIC && length <= 256 + file_bytes / 1024).then_some(())?;
+        let body_bytes = index_end.checked_sub(length)?;
+        let mut encoded = vec![0; length as usize];
+        file.read_exact_at(&mut encoded, body_bytes).ok()?;
+        (crc32fast::hash(&encoded).to_le_bytes() == checksum).then_some(())?;
+        let index: Index = postcard::from_bytes(&encoded).ok()?;
+        let sound = (index.job, index.id) == (job, id)
+            && index.contents.data_bytes <= body_bytes
+            && index.checksums.len() as u64 == body_bytes.div_ceil(BLOCK_BYTES);
+        sound.then_some(Self { file, index, body_bytes, file_bytes })
+    }
+
+    pub fn id(&self) -> PartialId {
+        self.index.id
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.index.contents
+    }
+
+    pub fn data(&self) -> Range<u64> {
+        0..self.contents().data_bytes
+    }
+
+    pub fn headers(&self) -> Range<u64> {
+        self.contents().data_bytes..self.body_bytes
+    }
+
+    pub fn damaged(&self) -> Error {
+        Error::Unreadable(self.id())
+    }
+
+    pub fn verify(&self) -> Result<Extent, Error> {
+        self.read(0..self.body_bytes, |_| Ok(()))?;
+        Ok(Extent { bytes: self.file_bytes, cells: self.contents().cells.clone() })
+    }
+
+    pub fn read(
+        &self,
+        mut range: Range<u64>,
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        let mut block = Vec::new();
+        while !range.is_empty() {
+            self.read_block(range.start / BLOCK_BYTES, &mut block)?;
+            let bytes = &block[(range.start % BLOCK_BYTES) as usize..];
+            let count = (range.end - range.start).min(bytes.len() as u64);
+            take(&bytes[..count as usize])?;
+            range.start += count;
+        }
+        Ok(())
+    }
+
+    pub fn read_block(&self, number: u64, block: &mut Vec<u8>) -> Result<(), Error> {
+        let &checksum = self.index.checksums.get(number as usize).ok_or(self.damaged())?;
+        let start = number * BLOCK_BYTES;
+        block.resize(BLOCK_BYTES.min(self.body_bytes - start) as usize, 0);
+        let read = self.file.read_exact_at(block, start);
+        if read.is_ok() && crc32fast::hash(block) == checksum {
+            Ok(())
+        } else {
+            Err(self.damaged())
+        }
+    }
+}
+
+pub fn checksum_blocks(file: &File) -> io::Result<Vec<u32>> {
+    let bytes = file.metadata()?.len();
+    let mut block = vec![0; BLOCK_BYTES.min(bytes) as usize];
+    let checksum = |start| {
+        let block = &mut block[..BLOCK_BYTES.min(bytes - start) as usize];
+        file.read_exact_at(block, start).map(|()| crc32fast::hash(block))
+    };
+    (0..bytes).step_by(BLOCK_BYTES as usize).map(checksum).collect()
+}
+
+/// Appends the index and the trailer.
+pub fn seal(
+    file: &File,
+    job: JobId,
+    id: PartialId,
+    contents: Contents,
+    checksums: Vec<u32>,
+) -> io::Result<Extent> {
+    let (body_bytes, cells) = (file.metadata()?.len(), contents.cells.clone());
+    let index = Index { job, id, contents, checksums };
+    let mut end = postcard::to_stdvec(&index).expect("an index can be encoded");
+    let length = u32::try_from(end.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+    end.extend([length.to_le_bytes(), crc32fast::hash(&end).to_le_bytes(), MAGIC].as_flattened());
+    file.write_all_at(&end, body_bytes)?;
+    Ok(Extent { bytes: body_bytes + end.len() as u64, cells })
+}

@@ -1,0 +1,102 @@
+//! Checks that a kernel has written what the job asked for.
+
+use std::{
+    fs::File,
+    io::{BufReader, Read, Seek, Write},
+};
+
+use gridspan_model::{
+    Chunk,
+    job::{Cell, Output, TraceFormat},
+};
+use gridspan_seismic::Format;
+use tempfile::NamedTempFile;
+
+use super::{
+    Error, Partials,
+    format::{Contents, WINDOW_HEADER_BYTES},
+};
+
+/// Returns the file that is to be sealed, which only for traces is a new one, and what it holds.
+pub fn examine(
+    partials: &Partials,
+    chunk: Chunk,
+    mut output: NamedTempFile,
+) -> Result<(NamedTempFile, Contents), Error> {
+    let bytes = output.as_file().metadata()?.len();
+    output.rewind()?;
+    let contents = match partials.output {
+        Output::Concat => Contents::bare(bytes, chunk..chunk + 1),
+        Output::Cells { cell, cells, windows: false, .. } => whole_array(bytes, cell, cells)?,
+        Output::Cells { cell, cells, .. } => windows(output.as_file(), bytes, cell, cells)?,
+        Output::Traces { format, .. } => return traces(&output, format, partials.scratch()?),
+    };
+    Ok((output, contents))
+}
+
+fn whole_array(bytes: u64, cell: Cell, cells: u64) -> Result<Contents, Error> {
+    let (width, expected) = (cell.bytes(), cells.saturating_mul(cell.bytes()));
+    if bytes != expected {
+        return Err(Error::Malformed(format!(
+            "it has {bytes} bytes, and {cells} cells of {width} bytes make {expected}"
+        )));
+    }
+    Ok(Contents::bare(bytes, 0..cells))
+}
+
+fn windows(file: &File, bytes: u64, cell: Cell, cells: u64) -> Result<Contents, Error> {
+    let mut reader = BufReader::new(file);
+    let mut contents = Contents::windows();
+    while contents.data_bytes < bytes {
+        let offset = contents.data_bytes;
+        let malformed = |why| Error::Malformed(format!("the window at byte {offset} {why}"));
+        let Some(left) = (bytes - offset).checked_sub(WINDOW_HEADER_BYTES) else {
+            return Err(malformed("ends inside its 16-byte header".into()));
+        };
+        let mut header = [[0; 8]; 2];
+        reader.read_exact(header.as_flattened_mut())?;
+        let [first, count] = header.map(u64::from_le_bytes);
+        let end = first.checked_add(count).filter(|&end| end <= cells).ok_or_else(|| {
+            malformed(format!("has {count} cells from cell {first}, and the result has {cells}"))
+        })?;
+        let length = count.checked_mul(cell.bytes()).filter(|&length| length <= left);
+        let length = length
+            .ok_or_else(|| malformed(format!("has {count} cells, but only {left} bytes follow")))?;
+        if count > 0 {
+            let last = contents.cells.end;
+            if first < last {
+                return Err(malformed(format!(
+                    "starts at cell {first}, and the one before ends at {last}: \
+                     windows must be ascending and disjoint"
+                )));
+            }
+            contents.add_window(first..end, offset);
+        }
+        reader.seek_relative(length as i64)?;
+        contents.data_bytes += WINDOW_HEADER_BYTES + length;
+    }
+    Ok(contents)
+}
+
+fn traces(
+    output: &NamedTempFile,
+    format: TraceFormat,
+    mut leaf: NamedTempFile,
+) -> Result<(NamedTempFile, Contents), Error> {
+    let format = match format {
+        TraceFormat::Segy => Format::Segy,
+        TraceFormat::Su => Format::Su,
+    };
+    let separated = gridspan_seismic::separate(output.as_file(), format, &mut leaf)
+        .map_err(|error| seismic_error(error, Error::Malformed))?;
+    leaf.write_all(&separated.headers)?;
+    Ok((leaf, Contents::bare(separated.samples * Cell::F32.bytes(), 0..separated.samples)))
+}
+
+/// Tells this machine's trouble from a fault in the traces.
+pub fn seismic_error(error: gridspan_seismic::Error, fault: fn(String) -> Error) -> Error {
+    match error {
+        gridspan_seismic::Error::Io(error) => Error::Disk(error),
+        other => fault(other.to_string()),
+    }
+}

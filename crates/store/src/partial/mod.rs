@@ -1,0 +1,188 @@
+//! Partials as files: made from kernels' outputs, combined, and turned into the result.
+//!
+//! Everything here blocks, streams in bounded memory, and checks each byte that it reads. Nothing
+//! is synced, since a lost partial is recomputed.
+
+mod cursor;
+mod finish;
+mod format;
+mod leaf;
+mod merge;
+mod writer;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use gridspan_model::{
+    Chunk, Extent, JobId, PartialId, Tree,
+    job::{Cell, Operator, Output},
+};
+use tempfile::NamedTempFile;
+
+use self::{
+    format::{Contents, Partial},
+    merge::Merge,
+    writer::Writer,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("partial {0} is missing or damaged")]
+    Unreadable(PartialId),
+    /// The parts are sound, and cannot be combined.
+    #[error("{0}")]
+    Mismatch(String),
+    #[error("the kernel's output is malformed: {0}")]
+    Malformed(String),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+/// One job's partials, in a folder of their own.
+#[derive(Clone, Debug)]
+pub struct Partials {
+    folder: PathBuf,
+    job: JobId,
+    tree: Tree,
+    output: Output,
+}
+
+/// Pairs of places in a list of parts: the second is combined into the first, in this order.
+type Steps = Vec<(usize, usize)>;
+
+impl Partials {
+    pub fn new(folder: PathBuf, job: JobId, tree: Tree, output: Output) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder, job, tree, output })
+    }
+
+    pub fn path(&self, id: PartialId) -> PathBuf {
+        self.folder.join(id.to_string())
+    }
+
+    /// An empty file that can be adopted without a copy.
+    pub fn scratch(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.folder)
+    }
+
+    /// The names in the folder. None has been checked.
+    pub fn list(&self) -> io::Result<Vec<PartialId>> {
+        let parse = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (level, index) = name.to_str()?.split_once('-')?;
+            Some(PartialId { level: level.parse().ok()?, index: index.parse().ok()? })
+        };
+        let ids = fs::read_dir(&self.folder)?.flatten().filter_map(parse);
+        Ok(ids.filter(|&id| self.tree.has(id)).collect())
+    }
+
+    pub fn remove(&self, id: PartialId) {
+        // What cannot be removed now goes with the folder.
+        let _ = fs::remove_file(self.path(id));
+    }
+
+    pub fn check(&self, id: PartialId) -> Result<Extent, Error> {
+        self.open(id)?.verify()
+    }
+
+    /// Checks all of a file that came from elsewhere, and keeps it as `id`.
+    pub fn adopt(&self, id: PartialId, file: NamedTempFile) -> Result<Extent, Error> {
+        let extent = self.open_file(id, file.as_file().try_clone()?)?.verify()?;
+        self.keep(id, file, extent)
+    }
+
+    /// Checks a kernel's output, and makes it the chunk's partial where it lies.
+    pub fn adopt_leaf(&self, chunk: Chunk, output: NamedTempFile) -> Result<Extent, Error> {
+        let id = PartialId::leaf(chunk);
+        let (file, contents) = leaf::examine(self, chunk, output)?;
+        let checksums = format::checksum_blocks(file.as_file())?;
+        let extent = format::seal(file.as_file(), self.job, id, contents, checksums)?;
+        self.keep(id, file, extent)
+    }
+
+    /// Makes `target` in one pass over `parts`, which ascend, and which stay.
+    pub fn combine(&self, target: PartialId, parts: &[PartialId]) -> Result<Extent, Error> {
+        let (parts, steps) = self.open_parts(target, parts)?;
+        let file = self.scratch()?;
+        let mut writer = Writer::new(file.as_file());
+        let contents = match self.arithmetic() {
+            Some((operator, cell)) => {
+                Merge::new(&parts, &steps, operator, cell)
+                    .run(0..u64::MAX, |first, cells| writer.append_cells(first, cell, cells))?;
+                let contents = writer.end_cells()?;
+                parts[0].read(parts[0].headers(), |bytes| writer.append(bytes))?;
+                contents
+            }
+            None => {
+                for part in &parts {
+                    part.read(part.data(), |bytes| writer.append(bytes))?;
+                }
+                Contents::bare(writer.bytes(), self.tree.span(target))
+            }
+        };
+        let checksums = writer.into_checksums();
+        let extent = format::seal(file.as_file(), self.job, target, contents, checksums)?;
+        self.keep(target, file, extent)
+    }
+
+    /// Combines `parts` into the root, and writes that as the job's result. Returns its length.
+    pub fn finish(&self, parts: &[PartialId], result: impl Write) -> Result<u64, Error> {
+        let (parts, steps) = self.open_parts(self.tree.root(), parts)?;
+        finish::write_result(self, &parts, &steps, result)
+    }
+
+    fn arithmetic(&self) -> Option<(Operator, Cell)> {
+        match self.output {
+            Output::Cells { operator, cell, .. } => Some((operator, cell)),
+            Output::Traces { operator, .. } => Some((operator, Cell::F32)),
+            Output::Concat => None,
+        }
+    }
+
+    fn open(&self, id: PartialId) -> Result<Partial, Error> {
+        self.open_file(id, File::open(self.path(id)).map_err(|_| Error::Unreadable(id))?)
+    }
+
+    fn open_file(&self, id: PartialId, file: File) -> Result<Partial, Error> {
+        let partial = Partial::open(file, self.job, id).filter(|_| self.tree.has(id));
+        partial.ok_or(Error::Unreadable(id))
+    }
+
+    fn open_parts(
+        &self,
+        target: PartialId,
+        parts: &[PartialId],
+    ) -> Result<(Vec<Partial>, Steps), Error> {
+        let mut steps = Steps::new();
+        let folded = self.tree.fold(target, parts.iter().copied().zip(0..), |left, right| {
+            steps.push((left, right));
+            left
+        });
+        folded.ok_or_else(|| Error::Mismatch(format!("{parts:?} do not make {target}")))?;
+        let parts: Vec<_> = parts.iter().map(|&id| self.open(id)).collect::<Result<_, _>>()?;
+        if let Output::Traces { .. } = self.output {
+            require_equal_traces(&parts)?;
+        }
+        Ok((parts, steps))
+    }
+
+    fn keep(&self, id: PartialId, file: NamedTempFile, extent: Extent) -> Result<Extent, Error> {
+        file.persist(self.path(id)).map_err(|failure| failure.error)?;
+        Ok(extent)
+    }
+}
+
+fn require_equal_traces(parts: &[Partial]) -> Result<(), Error> {
+    let describe = |part: &Partial| (part.id().first_chunk(), part.contents().cells.end);
+    let (first, expected) = describe(&parts[0]);
+    match parts.iter().map(describe).find(|&(_, samples)| samples != expected) {
+        Some((other, samples)) => Err(Error::Mismatch(format!(
+            "chunk {first} wrote {expected} samples and chunk {other} wrote {samples}: \
+             traces can be combined only if every chunk writes the same ones"
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,168 @@
+//! Partials against a reference that keeps one optional value a cell and combines level by level.
+
+use std::{fs, io::Write};
+
+use gridspan_model::{
+    JobId, PartialId, Tree,
+    job::{Cell, Operator, Output, TraceFormat},
+};
+use gridspan_store::partial::{Error, Partials};
+use proptest::{collection::vec, prelude::*};
+use tempfile::TempDir;
+
+fn store(chunks: u64, output: Output) -> (TempDir, Partials) {
+    let folder = TempDir::new().unwrap();
+    let partials = Partials::new(folder.path().into(), JobId(1), Tree::new(chunks), output);
+    (folder, partials.unwrap())
+}
+
+fn sums(cells: u64, windows: bool) -> Output {
+    Output::Cells { operator: Operator::Sum, cell: Cell::F32, cells, windows }
+}
+
+fn leaf(partials: &Partials, chunk: u64, output: &[u8]) -> Result<PartialId, Error> {
+    let mut file = partials.scratch()?;
+    file.write_all(output)?;
+    partials.adopt_leaf(chunk, file).map(|_| PartialId::leaf(chunk))
+}
+
+fn window(first: u64, values: &[f32]) -> Vec<u8> {
+    let header = [first, values.len() as u64].into_iter().flat_map(u64::to_le_bytes);
+    header.chain(values.iter().flat_map(|value| value.to_le_bytes())).collect()
+}
+
+fn result(partials: &Partials, parts: &[PartialId]) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    assert_eq!(partials.finish(parts, &mut bytes)?, bytes.len() as u64);
+    Ok(bytes)
+}
+
+/// Of very different sizes, so that any regrouping changes the sum; and now and then -0.
+fn value(chunk: usize, cell: usize) -> f32 {
+    let hash = (chunk as u32 * 7919 + cell as u32).wrapping_mul(2_654_435_761);
+    if hash % 11 == 0 { -0.0 } else { f32::from_bits(hash & 0x83ff_ffff | 0x3c00_0000) }
+}
+
+fn reference(mut level: Vec<Vec<Option<f32>>>) -> Vec<u8> {
+    let add = |left: Vec<Option<f32>>, right: Vec<_>| {
+        let pairs = left.into_iter().zip(right);
+        pairs.map(|(a, b)| a.zip(b).map(|(a, b): (f32, f32)| a + b).or(a).or(b)).collect()
+    };
+    while level.len() > 1 {
+        level = level.chunks(2).filter_map(|two| two.iter().cloned().reduce(add)).collect();
+    }
+    level[0].iter().flat_map(|cell| cell.unwrap_or(0.0).to_le_bytes()).collect()
+}
+
+/// Gaps and counts: tiny, about a block, and longer than a stripe.
+fn length() -> impl Strategy<Value = usize> {
+    prop_oneof![4 => 0..4usize, 3 => 16_370..16_390usize, 2 => 0..90_000usize, 1 => 0..600_000usize]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_windows_grouped_in_any_way_give_the_reference(
+        shapes in vec(vec((length(), length()), 0..8), 1..12),
+        cuts in vec(0..12u64, 0..3),
+    ) {
+        let extent = |shape: &Vec<(usize, usize)>| shape.iter().map(|(gap, count)| gap + count).sum();
+        let cells = shapes.iter().map(extent).max().unwrap_or(0usize) + 1;
+        let tree = Tree::new(shapes.len() as u64);
+        let (_folder, partials) = store(tree.chunks(), sums(cells as u64, true));
+        let mut outputs = vec![vec![None; cells]; shapes.len()];
+        for (chunk, shape) in shapes.iter().enumerate() {
+            let (mut bytes, mut end) = (Vec::new(), 0);
+            for (gap, count) in shape {
+                let span = end + gap..end + gap + count;
+                let values: Vec<_> = span.clone().map(|cell| value(chunk, cell)).collect();
+                bytes.extend(window(span.start as u64, &values));
+                end = span.end;
+                span.for_each(|cell| outputs[chunk][cell] = Some(value(chunk, cell)));
+            }
+            leaf(&partials, chunk as u64, &bytes)?;
+        }
+        let mut edges: Vec<_> = cuts.into_iter().map(|cut| cut % tree.chunks()).collect();
+        edges.extend([0, tree.chunks()]);
+        edges.sort();
+        let parts: Vec<_> = edges.windows(2).flat_map(|two| tree.subtrees(&(two[0]..two[1]).into())).collect();
+        for &part in &parts {
+            let extent = partials.combine(part, &Vec::from_iter(tree.span(part).map(PartialId::leaf)))?;
+            prop_assert_eq!(partials.check(part)?, extent);
+        }
+        prop_assert!(result(&partials, &parts)? == reference(outputs));
+    }
+
+    #[test]
+    fn any_changed_bit_or_lost_end_is_found(place: prop::sample::Index, bit in 0..8u8, cut: bool) {
+        let (_folder, partials) = store(1, sums(40, true));
+        let id = leaf(&partials, 0, &window(3, &[1.0; 30]))?;
+        let mut bytes = fs::read(partials.path(id))?;
+        let place = place.index(bytes.len());
+        if cut { bytes.truncate(place) } else { bytes[place] ^= 1u8 << bit }
+        fs::write(partials.path(id), bytes)?;
+        prop_assert!(matches!(partials.check(id), Err(Error::Unreadable(_))));
+        prop_assert!(matches!(result(&partials, &[id]), Err(Error::Unreadable(_))));
+    }
+}
+
+#[test]
+fn a_partial_cannot_pass_for_another() {
+    let (folder, partials) = store(2, sums(1, false));
+    let (first, second) = (leaf(&partials, 0, &[0; 4]).unwrap(), PartialId::leaf(1));
+    fs::copy(partials.path(first), partials.path(second)).unwrap();
+    assert!(
+        matches!(result(&partials, &[first, second]), Err(Error::Unreadable(id)) if id == second)
+    );
+    let other_job = Partials::new(folder.path().into(), JobId(2), Tree::new(2), sums(1, false));
+    assert!(other_job.unwrap().check(first).is_err());
+    assert!(matches!(result(&partials, &[first, first]), Err(Error::Mismatch(_))));
+}
+
+#[test]
+fn malformed_output_is_explained() {
+    let cases = [
+        (false, vec![0; 39], "it has 39 bytes, and 10 cells of 4 bytes make 40"),
+        (true, vec![0; 15], "ends inside its 16-byte header"),
+        (true, window(9, &[0.0; 2]), "2 cells from cell 9, and the result has 10"),
+        (true, window(u64::MAX, &[0.0; 2]), "the result has 10"),
+        (true, window(0, &[0.0; 2])[..20].to_vec(), "only 4 bytes follow"),
+        (true, [window(2, &[0.0; 2]), window(3, &[0.0])].concat(), "ascending and disjoint"),
+    ];
+    for (windows, output, expected) in cases {
+        let (_folder, partials) = store(1, sums(10, windows));
+        let message = leaf(&partials, 0, &output).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn concatenation_keeps_the_order_of_the_chunks() {
+    let (_folder, partials) = store(3, Output::Concat);
+    let outputs = [vec![1; 100_001], vec![], vec![3; 7]];
+    let ids = [0, 1, 2].map(|chunk| leaf(&partials, chunk, &outputs[chunk as usize]).unwrap());
+    let pair = PartialId { level: 1, index: 0 };
+    assert_eq!(partials.combine(pair, &ids[..2]).unwrap().cells, 0..2);
+    assert_eq!(result(&partials, &[pair, ids[2]]).unwrap(), outputs.concat());
+}
+
+#[test]
+fn traces_are_summed_under_the_first_chunks_headers() {
+    let trace = |number: u8, samples: &[f32]| {
+        let mut bytes = vec![0; 240];
+        (bytes[0], bytes[114], bytes[116]) = (number, samples.len() as u8, 1);
+        bytes.extend(samples.iter().flat_map(|sample| sample.to_le_bytes()));
+        bytes
+    };
+    let output = Output::Traces { operator: Operator::Sum, format: TraceFormat::Su };
+    let (_folder, partials) = store(3, output);
+    let ids = [0, 1, 2].map(|n| leaf(&partials, n, &trace(n as u8 + 1, &[1.0, n as f32])).unwrap());
+    let pair = PartialId { level: 1, index: 0 };
+    partials.combine(pair, &ids[..2]).unwrap();
+    assert_eq!(result(&partials, &[pair, ids[2]]).unwrap(), trace(1, &[3.0, 3.0]));
+
+    leaf(&partials, 2, &trace(3, &[1.0; 3])).unwrap();
+    let message = result(&partials, &[pair, ids[2]]).unwrap_err().to_string();
+    assert!(message.contains("chunk 0 wrote 2 samples and chunk 2 wrote 3"), "{message}");
+}
