@@ -1,0 +1,69 @@
+//! The MPI calls that go to the vendor unchanged, and only say whether they may sleep.
+//!
+//! Each is exported as both `MPI_X` and `PMPI_X`, since the Fortran bindings call the latter. No
+//! MPI call takes a floating-point argument, so a word stands for any argument in either ABI.
+
+use std::ffi::c_int;
+
+use crate::{
+    Word, abi,
+    patience::{hurrying, waiting},
+    ucx,
+};
+
+macro_rules! forward {
+    ($around:expr; $($name:ident($($argument:ident)*))*) => {$(
+        forward!(@one $around, "MPI_", $name, $($argument)*);
+        forward!(@one $around, "PMPI_", $name, $($argument)*);
+    )*};
+    (@one $around:expr, $prefix:literal, $name:ident, $($argument:ident)*) => {
+        const _: () = {
+            #[unsafe(export_name = concat!($prefix, stringify!($name)))]
+            unsafe extern "C" fn call($($argument: Word),*) -> c_int {
+                type Call = unsafe extern "C" fn($($argument: Word),*) -> c_int;
+                $around(|| unsafe { next!(concat!("PMPI_", stringify!($name)), Call)($($argument),*) })
+            }
+        };
+    };
+}
+
+forward! { starting; Init(a b) Init_thread(a b c d) }
+
+forward! { |call| ucx::finalizing(|| waiting(call)); Finalize() }
+
+forward! { waiting;
+    Send(a b c d e f) Ssend(a b c d e f) Rsend(a b c d e f) Recv(a b c d e f g) Mrecv(a b c d e)
+    Sendrecv(a b c d e f g h i j k l) Sendrecv_replace(a b c d e f g h i) Buffer_detach(a b)
+    Probe(a b c d) Mprobe(a b c d e)
+    Wait(a b) Waitall(a b c) Waitany(a b c d) Waitsome(a b c d e)
+    Scan(a b c d e f) Exscan(a b c d e f) Alltoallw(a b c d e f g h i)
+    Neighbor_allgather(a b c d e f g) Neighbor_allgatherv(a b c d e f g h)
+    Neighbor_alltoall(a b c d e f g) Neighbor_alltoallv(a b c d e f g h i)
+    Neighbor_alltoallw(a b c d e f g h i)
+    Comm_dup(a b) Comm_dup_with_info(a b c) Comm_split(a b c d) Comm_split_type(a b c d e)
+    Comm_create(a b c) Comm_create_group(a b c d)
+    Intercomm_create(a b c d e f) Intercomm_merge(a b c)
+    Cart_create(a b c d e f) Cart_sub(a b c) Graph_create(a b c d e f)
+    Dist_graph_create(a b c d e f g h i) Dist_graph_create_adjacent(a b c d e f g h i j)
+    Win_create(a b c d e f) Win_allocate(a b c d e f) Win_create_dynamic(a b c) Win_free(a)
+    Win_fence(a b) Win_start(a b c) Win_complete(a) Win_wait(a)
+    Win_lock(a b c d) Win_unlock(a b) Win_lock_all(a b) Win_unlock_all(a)
+    Win_flush(a b) Win_flush_all(a) Win_flush_local(a b) Win_flush_local_all(a)
+}
+
+forward! { yielding;
+    Test(a b c) Testall(a b c d) Testany(a b c d e) Testsome(a b c d e)
+    Iprobe(a b c d e) Improbe(a b c d e f) Request_get_status(a b c) Win_test(a b)
+}
+
+fn starting(call: impl FnOnce() -> c_int) -> c_int {
+    abi::confirm();
+    waiting(call)
+}
+
+/// A program that tests in a loop may be waiting for a rank that needs this core.
+fn yielding(call: impl FnOnce() -> c_int) -> c_int {
+    let code = hurrying(call);
+    std::thread::yield_now();
+    code
+}

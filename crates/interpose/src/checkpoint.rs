@@ -1,0 +1,128 @@
+//! Takes a checkpoint when the program asks, or when it finishes writing a file that matches.
+//!
+//! A file is finished when the last descriptor through which this process could write it is closed,
+//! or when it is renamed into place.
+
+use std::{
+    env,
+    ffi::{CStr, CString, OsStr, c_char, c_int},
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request};
+
+use crate::{NODE, answer};
+
+static WATCH: OnceLock<Watch> = OnceLock::new();
+
+struct Watch {
+    pattern: CString,
+    /// Whether the file alone is the checkpoint, and not the whole folder.
+    alone: bool,
+    folder: PathBuf,
+    /// A forked child that closes the descriptors it inherited has finished nothing.
+    process: u32,
+}
+
+pub fn arm() {
+    let read = |name| CString::new(env::var(name).ok()?).ok();
+    let (each, on) = (read(EACH_VARIABLE), read(ON_VARIABLE));
+    let alone = on.is_some();
+    if let (Some(pattern), Some(folder)) = (on.or(each), env::var_os(CHECKPOINT_VARIABLE)) {
+        let process = std::process::id();
+        WATCH.get_or_init(|| Watch { pattern, alone, folder: folder.into(), process });
+    }
+}
+
+fn watch() -> Option<&'static Watch> {
+    WATCH.get().filter(|watch| watch.process == std::process::id())
+}
+
+impl Watch {
+    fn matches(&self, path: &Path) -> bool {
+        let forms =
+            [path.file_name().map(Path::new), path.strip_prefix(&self.folder).ok(), Some(path)];
+        forms.into_iter().flatten().any(|form| {
+            let Ok(form) = CString::new(form.as_os_str().as_bytes()) else { return false };
+            // SAFETY: both are C strings.
+            unsafe { libc::fnmatch(self.pattern.as_ptr(), form.as_ptr(), libc::FNM_PATHNAME) == 0 }
+        })
+    }
+
+    fn finished(&self, path: PathBuf) {
+        if let Some(node) = NODE.get().filter(|_| path.is_file()) {
+            answer::<()>(node.ask(&Request::Checkpoint(self.alone.then_some(path))));
+        }
+    }
+}
+
+/// The file that this descriptor writes to.
+fn written_through(descriptor: c_int) -> Option<PathBuf> {
+    // SAFETY: only reads the descriptor's flags.
+    let flags = unsafe { libc::fcntl(descriptor, libc::F_GETFL) };
+    let writable = flags >= 0 && flags & libc::O_ACCMODE != libc::O_RDONLY;
+    let path = writable.then(|| fs::read_link(format!("/proc/self/fd/{descriptor}")).ok())??;
+    path.is_absolute().then_some(path)
+}
+
+fn is_still_open(path: &Path) -> bool {
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let mut descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    descriptors.any(|descriptor| written_through(descriptor).is_some_and(|open| open == path))
+}
+
+fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
+    let Some(watch) = watch() else { return close() };
+    let path = written_through(descriptor).filter(|path| watch.matches(path));
+    let code = close();
+    if let Some(path) = path.filter(|path| code >= 0 && !is_still_open(path)) {
+        watch.finished(path);
+    }
+    code
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close(descriptor: c_int) -> c_int {
+    type Close = unsafe extern "C" fn(c_int) -> c_int;
+    closing(descriptor, || unsafe { next!("close", Close)(descriptor) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
+    type Close = unsafe extern "C" fn(*mut libc::FILE) -> c_int;
+    let descriptor = watch().map_or(-1, |_| unsafe { libc::fileno(file) });
+    closing(descriptor, || unsafe { next!("fclose", Close)(file) })
+}
+
+/// A shell ends a redirection by putting the old descriptor back over it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn dup2(from: c_int, over: c_int) -> c_int {
+    type Duplicate = unsafe extern "C" fn(c_int, c_int) -> c_int;
+    closing(over, || unsafe { next!("dup2", Duplicate)(from, over) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
+    type Rename = unsafe extern "C" fn(*const c_char, *const c_char) -> c_int;
+    let code = unsafe { next!("rename", Rename)(from, to) };
+    if let (0, Some(watch)) = (code, watch())
+        && let Ok(path) =
+            fs::canonicalize(OsStr::from_bytes(unsafe { CStr::from_ptr(to) }.to_bytes()))
+        && watch.matches(&path)
+    {
+        watch.finished(path);
+    }
+    code
+}
+
+/// Also found here, so that a program can declare it weak and need no library of Gridspan's.
+#[unsafe(no_mangle)]
+extern "C" fn gridspan_checkpoint() -> c_int {
+    if let Some(node) = NODE.get() {
+        answer(node.checkpoint());
+    }
+    0
+}

@@ -1,0 +1,100 @@
+//! The part of the preloaded library that is the same for every MPI: the tunnel's sockets, waiting
+//! without burning a core, the checkpoint hooks, and errors for the calls that cannot work.
+//!
+//! Every exported function has the contract of the C function whose name it takes.
+
+#![allow(non_snake_case)]
+
+/// The definition of a C function that this library's own hides.
+macro_rules! next {
+    ($name:expr, $signature:ty) => {{
+        static ADDRESS: $crate::Hidden = $crate::Hidden::new(concat!($name, "\0"));
+        std::mem::transmute::<*mut std::ffi::c_void, $signature>(ADDRESS.get())
+    }};
+}
+
+mod abi;
+mod calls;
+mod checkpoint;
+mod patience;
+mod sockets;
+mod ucx;
+mod unsupported;
+
+use std::{
+    ffi::{c_char, c_int, c_void},
+    sync::{
+        OnceLock,
+        atomic::{AtomicPtr, Ordering::Relaxed},
+    },
+};
+
+use gridspan_rank::{Node, World};
+pub use patience::waiting;
+
+/// An integer, a pointer or an MPI handle, as one register or stack slot holds it.
+type Word = usize;
+
+static NODE: OnceLock<Node> = OnceLock::new();
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: unsafe extern "C" fn(c_int, *const *const c_char) = on_load;
+
+unsafe extern "C" fn on_load(_count: c_int, arguments: *const *const c_char) {
+    let Some(node) = Node::from_environment() else { return };
+    NODE.get_or_init(|| node);
+    // SAFETY: the loader passes `main`'s arguments, before any thread has started.
+    unsafe { abi::start_again_if_mistaken(arguments) };
+    checkpoint::arm();
+}
+
+fn world() -> Option<&'static World> {
+    static WORLD: OnceLock<World> = OnceLock::new();
+    let node = NODE.get()?;
+    Some(WORLD.get_or_init(|| answer(node.world())))
+}
+
+/// A rank cannot go on safely without its node's answer.
+fn answer<T>(reply: std::io::Result<T>) -> T {
+    reply.unwrap_or_else(|error| die(&format!("this rank cannot reach its node: {error}")))
+}
+
+/// Fails the job.
+fn fail(message: &str) -> ! {
+    match NODE.get() {
+        Some(node) => node.abort(message),
+        None => die(message),
+    }
+}
+
+/// Fails the job without needing a descriptor.
+fn die(message: &str) -> ! {
+    eprintln!("gridspan: {message}");
+    // SAFETY: always allowed. Exit handlers would call back into the MPI that has just failed.
+    unsafe { libc::_exit(1) }
+}
+
+struct Hidden {
+    name: &'static str,
+    address: AtomicPtr<c_void>,
+}
+
+impl Hidden {
+    const fn new(name: &'static str) -> Self {
+        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    fn get(&self) -> *mut c_void {
+        let mut address = self.address.load(Relaxed);
+        if address.is_null() {
+            // SAFETY: `next!` ends the name with a zero.
+            address = unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) };
+            if address.is_null() {
+                die(&format!("no library defines {}", self.name.trim_end_matches('\0')));
+            }
+            self.address.store(address, Relaxed);
+        }
+        address
+    }
+}

@@ -1,0 +1,84 @@
+//! Waiting without burning a core.
+//!
+//! An MPI waits by polling its sockets with no timeout, over and over. Inside a call that blocks
+//! anyway, a run of empty polls turns into sleeping on those same sockets, which wakes as soon as
+//! a message arrives.
+
+use std::{
+    cell::Cell,
+    ffi::c_int,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+/// An MPI runs its slower chores on every eighth turn of its loop; two rounds let them all run.
+const EAGER_POLLS: c_int = 16;
+
+/// Bounds the delay for what does not arrive on the sockets, such as the end of a PMI fence.
+const LONGEST_SLEEP_MS: c_int = 100;
+
+/// A sleeper may hold the MPI's lock, which the program's other threads need.
+const LONGEST_THREADED_SLEEP_MS: c_int = 1;
+
+static THREADS_IN_MPI: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// The empty polls in a row, or `None` where the thread must not sleep.
+    static EMPTY_POLLS: Cell<Option<c_int>> = const { Cell::new(None) };
+    static COUNTED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs a blocking call of the vendor's MPI, letting its polls sleep.
+pub fn waiting<T>(call: impl FnOnce() -> T) -> T {
+    with_patience(Some(0), call)
+}
+
+/// Runs a call that must return at once, even from within [`waiting`].
+pub fn hurrying<T>(call: impl FnOnce() -> T) -> T {
+    with_patience(None, call)
+}
+
+fn with_patience<T>(polls: Option<c_int>, call: impl FnOnce() -> T) -> T {
+    if !COUNTED.replace(true) {
+        THREADS_IN_MPI.fetch_add(1, Relaxed);
+    }
+    let outer = EMPTY_POLLS.replace(polls);
+    let result = call();
+    EMPTY_POLLS.set(outer);
+    result
+}
+
+/// Runs `poll` with a timeout in milliseconds that grows by one with each empty poll.
+fn patiently(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
+    let (Some(empty), 0) = (EMPTY_POLLS.get(), timeout_ms) else { return poll(timeout_ms) };
+    let threaded = THREADS_IN_MPI.load(Relaxed) > 1;
+    let longest = if threaded { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS };
+    let ready = poll((empty - EAGER_POLLS).clamp(0, longest));
+    EMPTY_POLLS.set(Some(if ready == 0 { empty.saturating_add(1) } else { 0 }));
+    ready
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn poll(set: *mut libc::pollfd, count: libc::nfds_t, timeout_ms: c_int) -> c_int {
+    type Poll = unsafe extern "C" fn(*mut libc::pollfd, libc::nfds_t, c_int) -> c_int;
+    patiently(|timeout_ms| unsafe { next!("poll", Poll)(set, count, timeout_ms) }, timeout_ms)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_wait(
+    set: c_int,
+    events: *mut libc::epoll_event,
+    room: c_int,
+    timeout_ms: c_int,
+) -> c_int {
+    type Wait = unsafe extern "C" fn(c_int, *mut libc::epoll_event, c_int, c_int) -> c_int;
+    let wait = |timeout_ms| unsafe { next!("epoll_wait", Wait)(set, events, room, timeout_ms) };
+    patiently(wait, timeout_ms)
+}
+
+/// Open MPI waits for a fence in naps of 0.1 ms, which thousands of ranks cannot afford.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn usleep(microseconds: u32) -> c_int {
+    type Sleep = unsafe extern "C" fn(u32) -> c_int;
+    let nap = |ms: c_int| unsafe { next!("usleep", Sleep)(microseconds.max(ms as u32 * 1000)) };
+    patiently(nap, 0)
+}

@@ -1,0 +1,107 @@
+//! The rank's end of the tunnel. A connection to a rank at another site goes to the node instead,
+//! and one from such a rank appears to come from that rank's own address.
+
+use std::{
+    ffi::c_int,
+    io,
+    net::{Ipv4Addr, SocketAddrV4},
+};
+
+use gridspan_rank::protocol::{Request, standing_in_for};
+use libc::{sockaddr, sockaddr_in, socklen_t};
+
+use crate::{NODE, answer, die, world};
+
+const ADDRESS_BYTES: socklen_t = size_of::<sockaddr_in>() as socklen_t;
+
+type Name = unsafe extern "C" fn(c_int, *mut sockaddr, *mut socklen_t) -> c_int;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn connect(socket: c_int, to: *const sockaddr, bytes: socklen_t) -> c_int {
+    type Connect = unsafe extern "C" fn(c_int, *const sockaddr, socklen_t) -> c_int;
+    let real = unsafe { next!("connect", Connect) };
+    match unsafe { read_address(to, bytes) }.and_then(detour) {
+        Some(near) => unsafe { real(socket, (&near as *const sockaddr_in).cast(), ADDRESS_BYTES) },
+        None => unsafe { real(socket, to, bytes) },
+    }
+}
+
+fn detour(to: SocketAddrV4) -> Option<sockaddr_in> {
+    let node = NODE.get().filter(|_| !to.ip().is_loopback())?;
+    answer::<Option<SocketAddrV4>>(node.ask(&Request::Connect(to))).map(to_c)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn listen(socket: c_int, backlog: c_int) -> c_int {
+    let code =
+        unsafe { next!("listen", unsafe extern "C" fn(c_int, c_int) -> c_int)(socket, backlog) };
+    let (0, Some(node)) = (code, NODE.get()) else { return code };
+    let (mut bound, mut bytes) = (to_c(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)), ADDRESS_BYTES);
+    let bound = (&raw mut bound).cast();
+    unsafe { libc::getsockname(socket, bound, &mut bytes) };
+    if let Some(bound) = unsafe { read_address(bound, bytes) }.filter(|at| !at.ip().is_loopback()) {
+        answer::<()>(node.ask(&Request::Listening(bound.port())));
+    }
+    code
+}
+
+/// Open MPI drops a connection whose source is not one of the peer's addresses.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getpeername(
+    socket: c_int,
+    peer: *mut sockaddr,
+    bytes: *mut socklen_t,
+) -> c_int {
+    let room = unsafe { bytes.as_ref() }.copied().unwrap_or(0);
+    let code = unsafe { next!("getpeername", Name)(socket, peer, bytes) };
+    if code == 0
+        && let Some(near) = unsafe { read_address(peer, room) }
+        && let Some(rank) = standing_in_for(*near.ip())
+        && let Some(&far) = world().and_then(|world| world.addresses.get(rank as usize))
+    {
+        unsafe {
+            peer.cast::<sockaddr_in>().write_unaligned(to_c(SocketAddrV4::new(far, near.port())))
+        };
+    }
+    code
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn socket(family: c_int, kind: c_int, protocol: c_int) -> c_int {
+    type Socket = unsafe extern "C" fn(c_int, c_int, c_int) -> c_int;
+    insist(unsafe { next!("socket", Socket)(family, kind, protocol) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn accept(socket: c_int, peer: *mut sockaddr, bytes: *mut socklen_t) -> c_int {
+    insist(unsafe { next!("accept", Name)(socket, peer, bytes) })
+}
+
+/// An MPI that is refused a descriptor tries again for ever, and the job hangs.
+fn insist(descriptor: c_int) -> c_int {
+    let error = io::Error::last_os_error();
+    let exhausted = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+    if descriptor < 0 && exhausted && NODE.get().is_some() {
+        die("a rank has run out of file descriptors: raise the nodes' limit (ulimit -n)");
+    }
+    descriptor
+}
+
+unsafe fn read_address(address: *const sockaddr, bytes: socklen_t) -> Option<SocketAddrV4> {
+    if address.is_null() || bytes < ADDRESS_BYTES {
+        return None;
+    }
+    let address = unsafe { address.cast::<sockaddr_in>().read_unaligned() };
+    let host = Ipv4Addr::from_bits(u32::from_be(address.sin_addr.s_addr));
+    (c_int::from(address.sin_family) == libc::AF_INET)
+        .then(|| SocketAddrV4::new(host, u16::from_be(address.sin_port)))
+}
+
+fn to_c(address: SocketAddrV4) -> sockaddr_in {
+    sockaddr_in {
+        sin_family: libc::AF_INET as libc::sa_family_t,
+        sin_port: address.port().to_be(),
+        sin_addr: libc::in_addr { s_addr: address.ip().to_bits().to_be() },
+        sin_zero: [0; 8],
+    }
+}

@@ -1,0 +1,146 @@
+//! Two cures for MPICH over UCX: it connects on first use instead of to every rank in `MPI_Init`,
+//! and it keeps answering its peers while `MPI_Finalize` waits for the launcher.
+
+use std::{
+    env,
+    ffi::{c_int, c_void},
+    sync::{
+        OnceLock,
+        atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use gridspan_model::mpi::Abi;
+
+use crate::{Word, abi, fail};
+
+/// Marks a handle as a pointer to a [`Lazy`]. UCX's own are aligned.
+const LAZY: Word = 1;
+/// `UCP_EP_PARAM_FIELD_REMOTE_ADDRESS`.
+const ONLY_AN_ADDRESS: u64 = 1;
+/// Room for all of `ucp_ep_params_t`, of which UCX reads only the fields in the mask.
+const PARAMETER_WORDS: usize = 32;
+const NO_DESCRIPTOR: c_int = -1;
+
+static WORKER: AtomicUsize = AtomicUsize::new(0);
+/// Zero unless every worker's address is as long as this one's.
+static ADDRESS_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The launcher's descriptor, while in `MPI_Finalize`.
+static AWAITED: AtomicI32 = AtomicI32::new(NO_DESCRIPTOR);
+
+#[repr(C)]
+struct Parameters {
+    mask: u64,
+    address: *const u8,
+    rest: [Word; PARAMETER_WORDS],
+}
+
+struct Lazy {
+    worker: Word,
+    address: Box<[u8]>,
+    endpoint: OnceLock<Word>,
+}
+
+type Create = unsafe extern "C" fn(Word, *const Parameters, *mut Word) -> i8;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ucp_worker_get_address(worker: Word, address: Word, bytes: *mut usize) -> i8 {
+    type Get = unsafe extern "C" fn(Word, Word, *mut usize) -> i8;
+    let status = unsafe { next!("ucp_worker_get_address", Get)(worker, address, bytes) };
+    if status == 0 && abi::own() == Some(Abi::Mpich) {
+        WORKER.store(worker, Relaxed);
+        if env::var("UCX_TLS").is_ok_and(|transports| transports == "tcp,self") {
+            ADDRESS_BYTES.store(unsafe { *bytes }, Relaxed);
+        }
+    }
+    status
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ucp_ep_create(
+    worker: Word,
+    asked: *const Parameters,
+    handle: *mut Word,
+) -> i8 {
+    let bytes = ADDRESS_BYTES.load(Relaxed);
+    if bytes == 0 || unsafe { (*asked).mask } != ONLY_AN_ADDRESS {
+        return unsafe { next!("ucp_ep_create", Create)(worker, asked, handle) };
+    }
+    let address = unsafe { std::slice::from_raw_parts((*asked).address, bytes) }.into();
+    let lazy = Box::into_raw(Box::new(Lazy { worker, address, endpoint: OnceLock::new() }));
+    unsafe { *handle = lazy as Word | LAZY };
+    0
+}
+
+/// # Safety
+/// The handle came from `ucp_ep_create`. Lazy ones are never freed.
+unsafe fn lazy(handle: Word) -> Option<&'static Lazy> {
+    (handle & LAZY != 0).then(|| unsafe { &*((handle & !LAZY) as *const Lazy) })
+}
+
+unsafe fn connected(handle: Word) -> Option<Word> {
+    let Some(lazy) = (unsafe { lazy(handle) }) else { return Some(handle) };
+    Some(*lazy.endpoint.get_or_init(|| {
+        let (address, mut endpoint) = (lazy.address.as_ptr(), 0);
+        let asked = Parameters { mask: ONLY_AN_ADDRESS, address, rest: [0; PARAMETER_WORDS] };
+        match unsafe { next!("ucp_ep_create", Create)(lazy.worker, &asked, &mut endpoint) } {
+            0 => endpoint,
+            status => fail(&format!("UCX could not connect to another rank (status {status})")),
+        }
+    }))
+}
+
+unsafe fn if_used(handle: Word) -> Option<Word> {
+    unsafe { lazy(handle) }.map_or(Some(handle), |lazy| lazy.endpoint.get().copied())
+}
+
+/// Calls whose first argument is an endpoint. Zero is success, as a status and as a request.
+macro_rules! on_endpoint {
+    ($resolve:ident; $($name:ident($($argument:ident)*))*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(handle: Word, $($argument: Word),*) -> Word {
+            type Call = unsafe extern "C" fn(Word, $($argument: Word),*) -> Word;
+            let Some(endpoint) = (unsafe { $resolve(handle) }) else { return 0 };
+            unsafe { next!(stringify!($name), Call)(endpoint, $($argument),*) }
+        }
+    )*};
+}
+
+on_endpoint! { connected;
+    ucp_tag_send_nbx(a b c d) ucp_tag_send_sync_nbx(a b c d)
+    ucp_am_send_nb(a b c d e f) ucp_am_send_nbx(a b c d e f) ucp_ep_rkey_unpack(a b)
+    ucp_put(a b c d) ucp_put_nb(a b c d e) ucp_put_nbi(a b c d)
+    ucp_get_nb(a b c d e) ucp_get_nbi(a b c d)
+}
+
+on_endpoint! { if_used;
+    ucp_ep_flush() ucp_ep_flush_nb(a b) ucp_disconnect_nb() ucp_ep_close_nb(a) ucp_ep_close_nbx(a)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ucp_worker_destroy(worker: Word) {
+    let _ = WORKER.compare_exchange(worker, 0, Relaxed, Relaxed);
+    unsafe { next!("ucp_worker_destroy", unsafe extern "C" fn(Word))(worker) }
+}
+
+pub fn finalizing(call: impl FnOnce() -> c_int) -> c_int {
+    let launcher = env::var("PMI_FD").ok().and_then(|number| number.parse().ok());
+    AWAITED.store(launcher.unwrap_or(NO_DESCRIPTOR), Relaxed);
+    let code = call();
+    AWAITED.store(NO_DESCRIPTOR, Relaxed);
+    code
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, bytes: usize) -> isize {
+    type Read = unsafe extern "C" fn(c_int, *mut c_void, usize) -> isize;
+    if descriptor == AWAITED.load(Relaxed) {
+        let mut launcher = libc::pollfd { fd: descriptor, events: libc::POLLIN, revents: 0 };
+        // Both steps sleep, for longer each time, since `MPI_Finalize` is a waiting call.
+        while WORKER.load(Relaxed) != 0 && unsafe { libc::poll(&mut launcher, 1, 0) } == 0 {
+            type Progress = unsafe extern "C" fn(Word) -> u32;
+            unsafe { next!("ucp_worker_progress", Progress)(WORKER.load(Relaxed)) };
+        }
+    }
+    unsafe { next!("read", Read)(descriptor, buffer, bytes) }
+}

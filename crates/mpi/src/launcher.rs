@@ -1,0 +1,114 @@
+//! Gives each rank the environment in which its MPI joins the one world.
+
+use std::{
+    net::Ipv4Addr,
+    os::{fd::AsRawFd, unix::net::UnixStream},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use gridspan_model::mpi::{Abi, Rank};
+use tokio::{process::Command, sync::mpsc, task::JoinSet};
+
+use crate::{Linkage, Process, Request, pmi, pmix};
+
+/// A node's place in one incarnation of a job.
+pub struct Seat {
+    /// Unique among the jobs and incarnations that this process ever starts.
+    pub name: String,
+    pub world_size: u32,
+    /// This node's ranks: at least one, ascending.
+    pub ranks: Vec<Rank>,
+    /// The address at which the rest of the site reaches this node.
+    pub address: Ipv4Addr,
+    pub scratch: PathBuf,
+}
+
+pub struct Launcher {
+    seat: Seat,
+    preload: Option<PathBuf>,
+    interface: String,
+    pmi: Option<Arc<pmi::Server>>,
+    pmix: Option<pmix::Namespace>,
+    conversations: JoinSet<std::io::Result<()>>,
+}
+
+impl Launcher {
+    pub fn new(
+        seat: Seat,
+        linkage: Option<&Linkage>,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<Request>)> {
+        let (requests, receiver) = mpsc::unbounded_channel();
+        let (abi, certain) = (linkage.map(|l| l.build.abi), linkage.is_some_and(|l| l.certain));
+        let pmix = (abi == Some(Abi::OpenMpi))
+            .then(|| pmix::Namespace::register(&seat, requests.clone()))
+            .transpose()?;
+        let pmi = (abi == Some(Abi::Mpich) || !certain)
+            .then(|| pmi::Server::new(seat.world_size, seat.ranks.len(), requests));
+        let preload = linkage.map(|linkage| linkage.preload.clone());
+        let (interface, conversations) = (interface_with(seat.address)?, JoinSet::new());
+        Ok((Self { seat, preload, interface, pmi, pmix, conversations }, receiver))
+    }
+
+    /// Variables already set on `command` are the user's, and win over the MPIs' settings.
+    pub fn start(&mut self, rank: Rank, mut command: Command) -> Result<Process> {
+        let given = |command: &Command, name: &str| {
+            let (_, value) = command.as_std().get_envs().find(|&(key, _)| key == name)?;
+            Some(value?.to_string_lossy().into_owned())
+        };
+        for (name, value) in self.settings(rank) {
+            if given(&command, name).is_none() {
+                command.env(name, value);
+            }
+        }
+        if let Some(preload) = &self.preload {
+            let others = given(&command, "LD_PRELOAD").unwrap_or_default();
+            command.env("LD_PRELOAD", format!("{others} {}", preload.display()).trim());
+        }
+        if let Some(namespace) = &self.pmix {
+            command.envs(namespace.admit(rank)?);
+        }
+        let Some(server) = self.pmi.clone() else { return Ok(Process::start(command, None)?) };
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        self.conversations.spawn(server.serve(rank, tokio::net::UnixStream::from_std(ours)?));
+        command.env("PMI_FD", theirs.as_raw_fd().to_string());
+        command.env("PMI_RANK", rank.to_string()).env("PMI_SIZE", self.seat.world_size.to_string());
+        Ok(Process::start(command, Some(theirs.into()))?)
+    }
+
+    fn settings(&self, rank: Rank) -> Vec<(&'static str, String)> {
+        let Seat { world_size, ranks, scratch, .. } = &self.seat;
+        let fixed = [
+            // Without these two, every rank is silently a world of one.
+            ("OMPI_MCA_ess", "pmi"),
+            ("OMPI_MCA_schizo", "^orte"),
+            // Only TCP goes through the tunnel.
+            ("OMPI_MCA_pml", "ob1"),
+            ("OMPI_MCA_btl", "tcp,self"),
+            ("OMPI_MCA_osc", "sm,pt2pt"),
+            ("UCX_TLS", "tcp,self"),
+            ("PMIX_MCA_gds", "hash"),
+        ];
+        let mut settings: Vec<_> = fixed.map(|(name, value)| (name, value.to_owned())).into();
+        settings.extend([
+            ("OMPI_MCA_btl_tcp_if_include", self.interface.clone()),
+            ("UCX_NET_DEVICES", self.interface.clone()),
+            ("OMPI_MCA_osc_sm_backing_directory", scratch.display().to_string()),
+            // Wrapper scripts read these.
+            ("OMPI_COMM_WORLD_RANK", rank.to_string()),
+            ("OMPI_COMM_WORLD_SIZE", world_size.to_string()),
+            ("OMPI_COMM_WORLD_LOCAL_RANK", ranks.partition_point(|&r| r < rank).to_string()),
+            ("OMPI_COMM_WORLD_LOCAL_SIZE", ranks.len().to_string()),
+        ]);
+        settings
+    }
+}
+
+fn interface_with(address: Ipv4Addr) -> Result<String> {
+    let found = nix::ifaddrs::getifaddrs()?.find(|interface| {
+        interface.address.is_some_and(|a| a.as_sockaddr_in().is_some_and(|a| a.ip() == address))
+    });
+    Ok(found.with_context(|| format!("no interface has the address {address}"))?.interface_name)
+}

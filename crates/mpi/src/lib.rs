@@ -1,0 +1,37 @@
+//! Starting the ranks of an unchanged MPI program on one node: which MPI it needs, the servers
+//! through which that MPI finds its peers, and the processes themselves.
+
+mod launcher;
+mod linkage;
+mod pmi;
+mod pmix;
+mod process;
+
+use bytes::Bytes;
+use gridspan_model::mpi::Rank;
+pub use launcher::{Launcher, Seat};
+pub use linkage::{Build, Linkage, locate};
+pub use process::Process;
+use tokio::sync::{mpsc, oneshot};
+
+/// What the ranks' MPI asks of its launcher.
+#[derive(Debug)]
+pub enum Request {
+    /// The rank has entered `MPI_Init`.
+    Joined(Rank),
+    /// The rank has been through `MPI_Finalize`.
+    Finalized(Rank),
+    Abort {
+        rank: Rank,
+        code: i32,
+    },
+    /// Every rank of this node waits until every node has made this request. The answer is all the
+    /// nodes' data, end to end, in any order.
+    Fence {
+        data: Bytes,
+        answer: oneshot::Sender<Bytes>,
+    },
+}
+
+/// Unbounded, since a rank has at most a few requests outstanding.
+type Requests = mpsc::UnboundedSender<Request>;

@@ -1,0 +1,180 @@
+//! Which MPI a program uses, and which build of it this machine has.
+
+use std::{
+    env, fmt, fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use elf::{ElfStream, abi, endian::AnyEndian, note::Note};
+use gridspan_model::mpi::Abi;
+use serde::{Deserialize, Serialize};
+use tokio::process::Command;
+
+type Elf = ElfStream<AnyEndian, fs::File>;
+
+/// The names by which programs in C and Fortran enter MPI.
+const ENTRIES: [&str; 4] = ["MPI_Init", "MPI_Init_thread", "mpi_init_", "mpi_init_thread_"];
+
+#[derive(Clone, Debug)]
+pub struct Linkage {
+    pub build: Build,
+    /// Gridspan's library for that MPI.
+    pub preload: PathBuf,
+    /// False for a script or an interpreter, which may yet start a program of the other MPI.
+    pub certain: bool,
+}
+
+/// All ranks must have the same: builds differ in their wire formats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    pub abi: Abi,
+    file: String,
+    id: String,
+}
+
+impl fmt::Display for Build {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} ({}, build {:.12})", self.abi, self.file, self.id)
+    }
+}
+
+/// Finds a program as a shell would, and then in `directory`, as `mpirun` does.
+pub fn locate(program: &str, search_path: &str, directory: &Path) -> Result<PathBuf> {
+    let folders = env::split_paths(search_path).filter(|_| !program.contains('/'));
+    let runnable = |path: &PathBuf| {
+        path.metadata().is_ok_and(|file| file.is_file() && file.permissions().mode() & 0o111 != 0)
+    };
+    let mut paths = folders.chain([PathBuf::new()]).map(|f| directory.join(f).join(program));
+    paths.find(runnable).with_context(|| format!("the program `{program}` was not found"))
+}
+
+impl Linkage {
+    /// `None` for a program that uses no MPI, on a machine that has none.
+    pub async fn of(
+        program: &Path,
+        asked: Option<Abi>,
+        environment: &[(String, String)],
+    ) -> Result<Option<Self>> {
+        if let Some(build) = linked_build(program, environment).await? {
+            let preload = find_preload(build.abi)?;
+            return Ok(Some(Self { build, preload, certain: true }));
+        }
+        let own_program = env::current_exe()?;
+        for abi in Abi::ALL.into_iter().filter(|&abi| asked.is_none_or(|asked| asked == abi)) {
+            let Ok(preload) = find_preload(abi) else { continue };
+            let libraries = loaded_by(&own_program, &preload, environment).await;
+            if let Some(build) = libraries.ok().and_then(|libraries| build_among(&libraries)) {
+                return Ok(Some(Self { build, preload, certain: asked.is_some() }));
+            }
+        }
+        asked.map_or(Ok(None), |abi| bail!("{abi} is not installed"))
+    }
+
+    /// Refuses a program that has an MPI inside it, where no library can be put in between.
+    pub fn refuse_static(program: &Path) -> Result<()> {
+        let Some(mut elf) = open(program) else { return Ok(()) };
+        let inside = match interpreter(program) {
+            Some(_) => defines_mpi(&mut elf),
+            None => memchr::memmem::find(&fs::read(program)?, b"MPI_Init").is_some(),
+        };
+        ensure!(
+            !inside,
+            "`{}` is statically linked to its MPI: link it to the shared Open MPI or MPICH",
+            program.display()
+        );
+        Ok(())
+    }
+}
+
+async fn linked_build(program: &Path, environment: &[(String, String)]) -> Result<Option<Build>> {
+    Linkage::refuse_static(program)?;
+    if interpreter(program).is_none() {
+        return Ok(None);
+    }
+    let libraries = loaded_by(program, program, environment).await?;
+    let build = build_among(&libraries);
+    let provides_mpi = |(_, path): &&Library| open(path).is_some_and(|mut e| defines_mpi(&mut e));
+    if build.is_none()
+        && let Some((name, _)) = libraries.iter().find(provides_mpi)
+    {
+        let known = Abi::ALL.map(|abi| format!("{abi} ({})", abi.library())).join(" and ");
+        bail!("`{}` uses an unknown MPI, {name}: Gridspan supports {known}", program.display());
+    }
+    Ok(build)
+}
+
+/// The name by which a library was asked for, and where it was found.
+type Library = (String, PathBuf);
+
+/// Asks the dynamic loader of `program` which libraries `object` would load.
+async fn loaded_by(
+    program: &Path,
+    object: &Path,
+    environment: &[(String, String)],
+) -> Result<Vec<Library>> {
+    let mut loader = Command::new(interpreter(program).context("there is no dynamic loader")?);
+    loader.arg("--list").arg(object).envs(environment.iter().cloned()).stdin(Stdio::null());
+    let listing = loader.output().await.context("the program is for another kind of machine")?;
+    ensure!(listing.status.success(), "{}", String::from_utf8_lossy(&listing.stderr).trim());
+    let library = |line: &str| {
+        let (name, rest) = line.trim().split_once(" => ")?;
+        Some((name.to_owned(), rest.rsplit_once(" (")?.0.into()))
+    };
+    Ok(String::from_utf8_lossy(&listing.stdout).lines().filter_map(library).collect())
+}
+
+fn build_among(libraries: &[Library]) -> Option<Build> {
+    libraries.iter().find_map(|(name, path)| {
+        let abi = Abi::ALL.into_iter().find(|abi| abi.library() == name)?;
+        let file = path.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned();
+        Some(Build { abi, file, id: build_id(path).unwrap_or_default() })
+    })
+}
+
+fn find_preload(abi: Abi) -> Result<PathBuf> {
+    let own_program = env::current_exe()?;
+    let places = [abi.preload().to_owned(), format!("../lib/{}", abi.preload())];
+    let found = places.iter().find_map(|name| own_program.with_file_name(name).canonicalize().ok());
+    found.with_context(|| {
+        format!("{} is neither beside {} nor in ../lib", abi.preload(), own_program.display())
+    })
+}
+
+fn open(path: &Path) -> Option<Elf> {
+    Elf::open_stream(fs::File::open(path).ok()?).ok()
+}
+
+fn interpreter(program: &Path) -> Option<PathBuf> {
+    let mut elf = open(program)?;
+    let section = *elf.section_header_by_name(".interp").ok()??;
+    let name = std::ffi::CStr::from_bytes_until_nul(elf.section_data(&section).ok()?.0).ok()?;
+    Some(name.to_str().ok()?.into())
+}
+
+fn build_id(library: &Path) -> Option<String> {
+    let mut elf = open(library)?;
+    let section = *elf.section_header_by_name(".note.gnu.build-id").ok()??;
+    elf.section_data_as_notes(&section).ok()?.find_map(|note| match note {
+        Note::GnuBuildId(id) => Some(hex::encode(id.0)),
+        _ => None,
+    })
+}
+
+/// A profiling layer defines `MPI_Init` too, but leaves `PMPI_Init` undefined.
+fn defines_mpi(elf: &mut Elf) -> bool {
+    let (mut defines, mut forwards) = (false, false);
+    for table in [Elf::dynamic_symbol_table, Elf::symbol_table] {
+        let Ok(Some((symbols, names))) = table(elf) else { continue };
+        for symbol in symbols.iter() {
+            let name = names.get(symbol.st_name as usize).unwrap_or_default();
+            match symbol.st_shndx {
+                abi::SHN_UNDEF => forwards |= name.starts_with("PMPI_Init"),
+                _ => defines |= ENTRIES.contains(&name),
+            }
+        }
+    }
+    defines && !forwards
+}

@@ -1,0 +1,177 @@
+//! PMIx, through which Open MPI finds its peers. The process has one server, which libpmix runs on
+//! threads of its own, and each incarnation of a job is one namespace in it.
+
+mod library;
+
+use std::{
+    collections::BTreeMap,
+    ffi::{CStr, CString, c_int},
+    path::Path,
+    ptr::null_mut,
+    sync::{Mutex, MutexGuard, OnceLock},
+};
+
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use gridspan_model::mpi::Rank;
+use library::{Callbacks, Done, FenceDone, Library, Opaque, Process, Status, Value, check};
+use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::{Request, Requests, Seat};
+
+static CALLBACKS: Callbacks =
+    Callbacks { connected, finalized, abort, fence, unsupported: [0; 60] };
+
+/// Where each namespace's requests go.
+static NAMESPACES: Mutex<BTreeMap<CString, (Requests, Handle)>> = Mutex::new(BTreeMap::new());
+
+pub struct Namespace {
+    library: &'static Library,
+    name: CString,
+}
+
+impl Namespace {
+    pub fn register(seat: &Seat, requests: Requests) -> Result<Self> {
+        let (library, name) = (server()?, CString::new(&*seat.name)?);
+        let count = seat.ranks.len() as c_int;
+        // SAFETY: with no callback, the call is finished with its arguments when it returns.
+        library.with_info(&describe(seat), |info| unsafe {
+            (library.register)(name.as_ptr(), count, info.items, info.length, None, null_mut())
+        })?;
+        namespaces().insert(name.clone(), (requests, Handle::current()));
+        Ok(Self { library, name })
+    }
+
+    /// Lets the rank connect, and returns the variables that tell it how.
+    pub fn admit(&self, rank: Rank) -> Result<Vec<(String, String)>> {
+        let (process, mut list) = (Process::new(&self.name, rank), null_mut());
+        let mut variables = Vec::new();
+        // SAFETY: the library allocates a null-ended list of C strings, which the caller frees.
+        unsafe {
+            let (user, group) = (libc::geteuid(), libc::getegid());
+            check((self.library.expect)(&process, user, group, null_mut(), None, null_mut()))?;
+            check((self.library.environment)(&process, &mut list))?;
+            for entry in (0..).map(|index| *list.add(index)).take_while(|entry| !entry.is_null()) {
+                let text = CStr::from_ptr(entry).to_string_lossy();
+                variables.extend(text.split_once('=').map(|(k, v)| (k.to_owned(), v.to_owned())));
+                libc::free(entry.cast());
+            }
+            libc::free(list.cast());
+        }
+        Ok(variables)
+    }
+}
+
+impl Drop for Namespace {
+    fn drop(&mut self) {
+        namespaces().remove(&self.name);
+        // SAFETY: the name is a C string.
+        unsafe { (self.library.deregister)(self.name.as_ptr(), None, null_mut()) }
+    }
+}
+
+fn server() -> Result<&'static Library> {
+    static SERVER: OnceLock<Result<Library>> = OnceLock::new();
+    let start = || {
+        let library = Library::load()?;
+        // The default store maps several megabytes of files for each job.
+        let options = [(c"pmix.gds.mod", Value::Text("hash".into()))];
+        // SAFETY: the callbacks are static.
+        library.with_info(&options, |info| unsafe {
+            (library.start)(&CALLBACKS, info.items, info.length)
+        })?;
+        Ok(library)
+    };
+    SERVER.get_or_init(start).as_ref().map_err(|error| anyhow!("{error:#}"))
+}
+
+/// Only this node is described. A map of all nodes would cost each of them time and memory for
+/// every other, and Open MPI treats the ranks that it is not told of as remote.
+fn describe(seat: &Seat) -> Vec<(&'static CStr, Value)> {
+    let local = seat.ranks.len() as u32;
+    let peers = seat.ranks.iter().map(Rank::to_string).collect::<Vec<_>>().join(",");
+    let path = |path: &Path| Value::Text(path.to_string_lossy().into_owned());
+    let mut entries = vec![
+        (c"pmix.jobid", Value::Text(seat.name.clone())),
+        (c"pmix.univ.size", Value::Long(seat.world_size)),
+        (c"pmix.job.size", Value::Long(seat.world_size)),
+        (c"pmix.max.size", Value::Long(seat.world_size)),
+        (c"pmix.job.napps", Value::Long(1)),
+        (c"pmix.local.size", Value::Long(local)),
+        (c"pmix.node.size", Value::Long(local)),
+        (c"pmix.lpeers", Value::Text(peers)),
+        (c"pmix.lldr", Value::Rank(seat.ranks[0])),
+        (c"pmix.tmpdir", path(&seat.scratch)),
+        (c"pmix.nsdir", path(&seat.scratch)),
+        (c"pmix.tdir.rmclean", Value::Flag(true)),
+    ];
+    for (index, &rank) in (0..).zip(&seat.ranks) {
+        let facts = vec![
+            (c"pmix.rank", Value::Rank(rank)),
+            (c"pmix.lrank", Value::Short(index)),
+            (c"pmix.nrank", Value::Short(index)),
+            (c"pmix.appnum", Value::Long(0)),
+        ];
+        entries.push((c"pmix.pdata", Value::List(facts)));
+    }
+    entries
+}
+
+fn namespaces() -> MutexGuard<'static, BTreeMap<CString, (Requests, Handle)>> {
+    NAMESPACES.lock().expect("a panic ends the process")
+}
+
+fn pass_on(process: &Process, request: Request) -> Option<Handle> {
+    let name = CStr::from_bytes_until_nul(&process.namespace).ok()?;
+    let (requests, runtime) = namespaces().get(name)?.clone();
+    requests.send(request).ok().map(|()| runtime)
+}
+
+extern "C" fn connected(process: &Process, _: Opaque, _: Done, _: Opaque) -> Status {
+    pass_on(process, Request::Joined(process.rank));
+    library::DONE_AT_ONCE
+}
+
+extern "C" fn finalized(process: &Process, _: Opaque, _: Done, _: Opaque) -> Status {
+    pass_on(process, Request::Finalized(process.rank));
+    library::DONE_AT_ONCE
+}
+
+extern "C" fn abort(process: &Process, _: Opaque, code: c_int) -> Status {
+    pass_on(process, Request::Abort { rank: process.rank, code });
+    library::DONE_AT_ONCE
+}
+
+/// Open MPI fences only over the whole job.
+unsafe extern "C" fn fence(
+    members: &Process,
+    _count: usize,
+    _info: Opaque,
+    _entries: usize,
+    data: *const u8,
+    bytes: usize,
+    done: FenceDone,
+    ticket: Opaque,
+) -> Status {
+    let data = match bytes {
+        0 => Bytes::new(),
+        _ => Bytes::copy_from_slice(unsafe { std::slice::from_raw_parts(data, bytes) }),
+    };
+    let (answer, everyones) = oneshot::channel();
+    let Some(runtime) = pass_on(members, Request::Fence { data, answer }) else {
+        return library::NOT_SUPPORTED;
+    };
+    let ticket = ticket as usize;
+    runtime.spawn(async move {
+        let Ok(everyones) = everyones.await else { return };
+        let start = if everyones.is_empty() { std::ptr::null() } else { everyones.as_ptr() };
+        let (bytes, lent) = (everyones.len(), Box::into_raw(Box::new(everyones)));
+        // SAFETY: the bytes live until the library hands them to `release`.
+        unsafe { done(library::SUCCESS, start, bytes, ticket as Opaque, release, lent.cast()) };
+    });
+    library::SUCCESS
+}
+
+unsafe extern "C" fn release(lent: Opaque) {
+    drop(unsafe { Box::from_raw(lent.cast::<Bytes>()) });
+}
