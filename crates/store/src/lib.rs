@@ -1,3 +1,4 @@
 //! What Gridspan keeps on disk. Nothing that is read back is trusted.
 
+pub mod exports;
 pub mod partial;

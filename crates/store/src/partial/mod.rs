@@ -85,7 +85,7 @@ impl Partials {
     }
 
     pub fn check(&self, id: PartialId) -> Result<Extent, Error> {
-        self.open(id)?.verify()
+        self.open_file(id, self.file(id)?)?.verify()
     }
 
     /// Checks all of a file that came from elsewhere, and keeps it as `id`.
@@ -105,6 +105,19 @@ impl Partials {
 
     /// Makes `target` in one pass over `parts`, which ascend, and which stay.
     pub fn combine(&self, target: PartialId, parts: &[PartialId]) -> Result<Extent, Error> {
+        self.combine_files(target, self.files(parts)?)
+    }
+
+    pub fn file(&self, id: PartialId) -> Result<File, Error> {
+        File::open(self.path(id)).map_err(|_| Error::Unreadable(id))
+    }
+
+    /// The same for parts that may lie anywhere, which need no check beforehand.
+    pub fn combine_files(
+        &self,
+        target: PartialId,
+        parts: Vec<(PartialId, File)>,
+    ) -> Result<Extent, Error> {
         let (parts, steps) = self.open_parts(target, parts)?;
         let file = self.scratch()?;
         let mut writer = Writer::new(file.as_file());
@@ -130,7 +143,7 @@ impl Partials {
 
     /// Combines `parts` into the root, and writes that as the job's result. Returns its length.
     pub fn finish(&self, parts: &[PartialId], result: impl Write) -> Result<u64, Error> {
-        let (parts, steps) = self.open_parts(self.tree.root(), parts)?;
+        let (parts, steps) = self.open_parts(self.tree.root(), self.files(parts)?)?;
         finish::write_result(self, &parts, &steps, result)
     }
 
@@ -142,8 +155,8 @@ impl Partials {
         }
     }
 
-    fn open(&self, id: PartialId) -> Result<Partial, Error> {
-        self.open_file(id, File::open(self.path(id)).map_err(|_| Error::Unreadable(id))?)
+    fn files(&self, ids: &[PartialId]) -> Result<Vec<(PartialId, File)>, Error> {
+        ids.iter().map(|&id| Ok((id, self.file(id)?))).collect()
     }
 
     fn open_file(&self, id: PartialId, file: File) -> Result<Partial, Error> {
@@ -154,15 +167,17 @@ impl Partials {
     fn open_parts(
         &self,
         target: PartialId,
-        parts: &[PartialId],
+        files: Vec<(PartialId, File)>,
     ) -> Result<(Vec<Partial>, Steps), Error> {
+        let ids: Vec<_> = files.iter().map(|&(id, _)| id).collect();
         let mut steps = Steps::new();
-        let folded = self.tree.fold(target, parts.iter().copied().zip(0..), |left, right| {
+        let folded = self.tree.fold(target, ids.iter().copied().zip(0..), |left, right| {
             steps.push((left, right));
             left
         });
-        folded.ok_or_else(|| Error::Mismatch(format!("{parts:?} do not make {target}")))?;
-        let parts: Vec<_> = parts.iter().map(|&id| self.open(id)).collect::<Result<_, _>>()?;
+        folded.ok_or_else(|| Error::Mismatch(format!("{ids:?} do not make {target}")))?;
+        let parts = files.into_iter().map(|(id, file)| self.open_file(id, file));
+        let parts: Vec<_> = parts.collect::<Result<_, _>>()?;
         if let Output::Traces { .. } = self.output {
             require_equal_traces(&parts)?;
         }

@@ -1,0 +1,55 @@
+//! Between a node and a long-lived kernel, whose standard input is a Unix socket.
+//!
+//! The node sends a chunk's number as a little-endian `u64`, with the descriptors of its input and
+//! its output. The kernel answers with one byte. No chunk's bytes pass through the socket.
+
+use std::{
+    fs::File,
+    io::{self, IoSlice, IoSliceMut},
+    mem::MaybeUninit,
+    os::fd::AsFd,
+};
+
+use rustix::{
+    io::retry_on_intr,
+    net::{
+        RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+        SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    },
+};
+
+/// Set in a long-lived kernel's environment.
+pub const VARIABLE: &str = "GRIDSPAN_LONG_LIVED";
+
+pub const DONE: u8 = 1;
+
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(2));
+
+/// Never waits, since the socket holds at most this one message.
+pub fn send(socket: impl AsFd, number: u64, files: [&File; 2]) -> io::Result<()> {
+    let descriptors = files.map(File::as_fd);
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    assert!(control.push(SendAncillaryMessage::ScmRights(&descriptors)));
+    sendmsg(socket, &[IoSlice::new(&number.to_le_bytes())], &mut control, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+/// `None` once the node has closed the socket.
+pub(crate) fn receive(socket: &impl AsFd) -> io::Result<Option<(u64, [File; 2])>> {
+    let mut number = [0; 8];
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let received = retry_on_intr(|| {
+        recvmsg(socket, &mut [IoSliceMut::new(&mut number)], &mut control, RecvFlags::CMSG_CLOEXEC)
+    })?;
+    if received.bytes == 0 {
+        return Ok(None);
+    }
+    let files = match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.map(File::from).collect(),
+        _ => Vec::new(),
+    };
+    let files = files.try_into().map_err(|_| io::Error::other("a chunk came without its files"))?;
+    Ok(Some((u64::from_le_bytes(number), files)))
+}

@@ -1,0 +1,73 @@
+//! For kernels that are costly to start, and so stay alive from one chunk to the next.
+//!
+//! ```no_run
+//! let mut chunks = gridspan_kernel::Chunks::open()?;
+//! while let Some(mut chunk) = chunks.take()? {
+//!     std::io::copy(&mut chunk.input, &mut chunk.output)?;
+//! }
+//! # std::io::Result::Ok(())
+//! ```
+//!
+//! To fail a chunk, say why on standard error and exit. The same program also works as an ordinary
+//! kernel, and is then given one chunk.
+
+pub mod channel;
+
+use std::{
+    env,
+    fs::File,
+    io::{self, Write},
+    os::{fd::AsFd, unix::net::UnixStream},
+};
+
+pub struct Chunk {
+    /// From 0.
+    pub number: u64,
+    /// How many the job has.
+    pub chunks: u64,
+    pub input: File,
+    pub output: File,
+}
+
+pub struct Chunks {
+    /// To the node, unless this is an ordinary kernel.
+    channel: Option<UnixStream>,
+    chunks: u64,
+    has_taken: bool,
+}
+
+impl Chunks {
+    pub fn open() -> io::Result<Self> {
+        let chunks = number_in("GRIDSPAN_CHUNKS")?;
+        let channel =
+            env::var_os(channel::VARIABLE).map(|_| io::stdin().as_fd().try_clone_to_owned());
+        Ok(Self { channel: channel.transpose()?.map(UnixStream::from), chunks, has_taken: false })
+    }
+
+    /// Declares the last chunk's output complete, and waits for the next chunk.
+    pub fn take(&mut self) -> io::Result<Option<Chunk>> {
+        let has_taken = std::mem::replace(&mut self.has_taken, true);
+        let given = match &mut self.channel {
+            Some(channel) => {
+                if has_taken {
+                    channel.write_all(&[channel::DONE])?;
+                }
+                channel::receive(channel)?
+            }
+            None if has_taken => None,
+            None => Some((number_in("GRIDSPAN_CHUNK")?, [copy(io::stdin())?, copy(io::stdout())?])),
+        };
+        let chunks = self.chunks;
+        Ok(given.map(|(number, [input, output])| Chunk { number, chunks, input, output }))
+    }
+}
+
+fn copy(stream: impl AsFd) -> io::Result<File> {
+    stream.as_fd().try_clone_to_owned().map(File::from)
+}
+
+fn number_in(variable: &str) -> io::Result<u64> {
+    env::var(variable).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+        io::Error::other(format!("{variable} is not set: a kernel is started by `gridspan run`"))
+    })
+}

@@ -1,0 +1,111 @@
+//! A kernel that has started.
+
+use std::{io, process::ExitStatus, time::Duration};
+
+use tempfile::TempDir;
+use tokio::{
+    io::AsyncReadExt,
+    net::{UnixStream, unix::pipe},
+    process::Child,
+};
+
+use crate::{Error, warden, with_stderr};
+
+/// Enough for a traceback, and little enough to travel with every failure.
+const TAIL_BYTES: usize = 4096;
+
+/// A pipe holds no more than this, so whatever comes after it was written later.
+const PIPE_BYTES: usize = 64 << 10;
+
+pub(crate) struct Process {
+    warden: Child,
+    stderr: pipe::Receiver,
+    _folder: TempDir,
+}
+
+impl Process {
+    pub(crate) fn new(warden: Child, stderr: pipe::Receiver, folder: TempDir) -> Self {
+        Self { warden, stderr, _folder: folder }
+    }
+
+    pub(crate) fn is_alive(&mut self) -> bool {
+        matches!(self.warden.try_wait(), Ok(None))
+    }
+
+    pub(crate) async fn run_to_end(mut self, timeout: Option<Duration>) -> Result<String, Error> {
+        let end = async {
+            let status = self.warden.wait().await?;
+            if status.success() { Ok(()) } else { Err(Error::Kernel(describe(status))) }
+        };
+        watch(end, &mut self.stderr, timeout).await
+    }
+
+    pub(crate) async fn run_until_done(
+        &mut self,
+        channel: &mut UnixStream,
+        timeout: Option<Duration>,
+    ) -> Result<String, Error> {
+        let done = async {
+            if channel.read_u8().await.is_ok_and(|byte| byte == gridspan_kernel::channel::DONE) {
+                return Ok(());
+            }
+            let ending = describe(self.warden.wait().await?);
+            Err(Error::Kernel(format!("{ending} before it asked for its next chunk")))
+        };
+        watch(done, &mut self.stderr, timeout).await
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(warden) = self.warden.id() {
+            warden::dismiss(warden);
+        }
+    }
+}
+
+/// Waits for `end`, keeping the tail of the kernel's standard error.
+async fn watch(
+    end: impl Future<Output = Result<(), Error>>,
+    stderr: &mut pipe::Receiver,
+    timeout: Option<Duration>,
+) -> Result<String, Error> {
+    let timeout = timeout.unwrap_or(Duration::MAX);
+    let mut tail = Vec::new();
+    let outcome = tokio::select! {
+        biased;
+        outcome = end => outcome,
+        () = tokio::time::sleep(timeout) => {
+            Err(Error::Kernel(format!("the kernel ran past its timeout of {timeout:?}")))
+        }
+        Err(error) = keep_tail(stderr, &mut tail) => Err(error.into()),
+    };
+    drain(stderr, &mut tail);
+    let tail = String::from_utf8_lossy(&tail[tail.len().saturating_sub(TAIL_BYTES)..]);
+    match outcome {
+        Ok(()) => Ok(tail.into_owned()),
+        Err(Error::Kernel(fault)) => Err(Error::Kernel(with_stderr(fault, &tail))),
+        Err(error) => Err(error),
+    }
+}
+
+async fn keep_tail(stderr: &mut pipe::Receiver, tail: &mut Vec<u8>) -> io::Result<()> {
+    while stderr.read_buf(tail).await? > 0 {
+        tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+        tail.reserve(TAIL_BYTES);
+    }
+    Ok(())
+}
+
+/// Asks the pipe itself, since the runtime may not yet have noticed the kernel's last words.
+fn drain(stderr: &pipe::Receiver, tail: &mut Vec<u8>) {
+    tail.reserve(PIPE_BYTES);
+    let _ = rustix::io::read(stderr, rustix::buffer::spare_capacity(tail));
+}
+
+fn describe(status: ExitStatus) -> String {
+    match status.code() {
+        Some(code) => format!("the kernel exited with code {code}"),
+        None => format!("the kernel was ended by {status}"),
+    }
+}
