@@ -1,6 +1,34 @@
-//! Gridspan's network.
+//! Gridspan's network. Every connection is mutual TLS under the consortium's own authority.
+//!
+//! Inside a site, processes [`dial`] each other. Between sites, gateways and replicas form an
+//! overlay that carries messages on the route of least delay, and streams on many routes at once.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `identity`, `tls`, `socket` | certificates, handshakes and socket options |
+//! | `listener`, `dialled` | the one port, and plain connections inside a site |
+//! | `overlay` | the tasks that dial neighbours and move frames |
+//! | `router` | one member's state: neighbours, queues, forwarding, and what to send next |
+//! | `route` | who is linked to whom, how long the queues are, and which path to take; no I/O |
+//! | `measure` | capacities, shared uplinks and probes; no I/O |
+//! | `streams` | ordering, acknowledgement and flow control from end to end; no I/O |
 
+mod dialled;
+mod fabric;
+mod frame;
 mod identity;
+mod listener;
+mod measure;
+mod overlay;
+mod route;
+mod router;
+mod socket;
+mod stream;
+mod streams;
+mod tls;
 pub mod wire;
 
+pub use dialled::dial;
+pub use fabric::{Fabric, Inbox};
 pub use identity::{Authority, Credentials, Home, IdentityError};
+pub use stream::Stream;

@@ -17,6 +17,7 @@ use rustls::{
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
 use super::{AUTHORITY_FILE, IdentityError, Readers, URI_SCHEME, read_file, write_file};
+use crate::tls::Protocol;
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
@@ -27,8 +28,9 @@ pub struct Credentials {
     authority_pem: String,
     certificate_pem: String,
     key_pem: String,
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+    overlay_client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
 }
 
 /// What a certificate says.
@@ -49,11 +51,24 @@ impl Credentials {
         let key = parse_pem(KEY_FILE, &key_pem)?;
         let holder = Holder::of(&certificate)
             .ok_or_else(|| IdentityError::invalid(CERTIFICATE_FILE, "it names no member"))?;
-        let (client, server) = tls_settings(authority, certificate, key).map_err(|error| {
+        let (client, mut server) = tls_settings(authority, certificate, key).map_err(|error| {
             IdentityError::invalid("the key and certificates do not fit", error)
         })?;
-        let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { holder, authority_pem, certificate_pem, key_pem, client, server })
+        server.alpn_protocols = vec![Protocol::Dialled.name(), Protocol::Overlay.name()];
+        let speaking = |protocol: Protocol| {
+            let mut client = client.clone();
+            client.alpn_protocols = vec![protocol.name()];
+            Arc::new(client)
+        };
+        Ok(Self {
+            holder,
+            authority_pem,
+            certificate_pem,
+            key_pem,
+            client: speaking(Protocol::Dialled),
+            overlay_client: speaking(Protocol::Overlay),
+            server: Arc::new(server),
+        })
     }
 
     pub fn load(home: &Path) -> Result<Self, IdentityError> {
@@ -74,6 +89,17 @@ impl Credentials {
 
     pub fn expires(&self) -> SystemTime {
         self.holder.expires
+    }
+
+    pub(crate) fn client(&self, protocol: Protocol) -> Arc<ClientConfig> {
+        match protocol {
+            Protocol::Dialled => self.client.clone(),
+            Protocol::Overlay => self.overlay_client.clone(),
+        }
+    }
+
+    pub(crate) fn server(&self) -> Arc<ServerConfig> {
+        self.server.clone()
     }
 }
 
@@ -112,6 +138,7 @@ fn tls_settings(
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
         ..ring::default_provider()

@@ -13,6 +13,7 @@ use std::{
 
 pub use authority::Authority;
 pub use credentials::Credentials;
+pub(crate) use credentials::Holder;
 pub use home::Home;
 
 const AUTHORITY_FILE: &str = "authority.pem";

@@ -1,0 +1,129 @@
+//! Plain connections inside a site.
+
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use gridspan_model::{Peer, Role};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    runtime::Handle,
+    time::timeout,
+};
+
+use crate::{
+    Credentials, Stream,
+    tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
+    wire,
+};
+
+/// How long, and through how many unwanted bytes, a finished connection waits for the other side.
+const LINGER: Duration = Duration::from_secs(60);
+const LINGER_BYTES: u64 = 1 << 20;
+
+/// The listener's first word. Under TLS 1.3 a caller would otherwise learn of a refusal only later.
+type Verdict = Result<(), String>;
+
+/// Connects to a process of this site. A refusal by either side is `PermissionDenied`.
+pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer, Stream)> {
+    let attempt = async {
+        let (peer, mut tls) = tls::connect(credentials, address, Protocol::Dialled).await?;
+        let verdict: Verdict = timeout(HANDSHAKE_TIMEOUT, wire::read(&mut tls)).await??;
+        verdict.map_err(tls::refusal)?;
+        if peer.role == Role::User {
+            return Err(tls::refusal(format!("{peer} answered, and users serve nothing")));
+        }
+        admit(credentials.peer(), peer).map_err(tls::refusal)?;
+        Ok((peer, Dialled::stream(tls)))
+    };
+    attempt.await.map_err(|error| explain(address, error))
+}
+
+pub async fn welcome(me: Peer, caller: Peer, mut tls: Tls) -> io::Result<Stream> {
+    let verdict = admit(me, caller);
+    wire::write(&mut tls, &verdict).await?;
+    verdict.map_err(tls::refusal)?;
+    Ok(Dialled::stream(tls))
+}
+
+fn admit(me: Peer, other: Peer) -> Verdict {
+    if other.site != me.site && matches!(other.role, Role::Node | Role::User) {
+        return Err(format!("{other} does not belong to site {}", me.site));
+    }
+    Ok(())
+}
+
+fn explain(address: &str, error: io::Error) -> io::Error {
+    let from_tls = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
+    let kind = if from_tls { io::ErrorKind::PermissionDenied } else { error.kind() };
+    io::Error::new(kind, format!("cannot connect to {address}: {error}"))
+}
+
+pub struct Dialled {
+    /// Taken only on drop.
+    tls: Option<Box<Tls>>,
+    shut_down: bool,
+}
+
+impl Dialled {
+    fn stream(tls: Tls) -> Stream {
+        Stream::new(Self { tls: Some(Box::new(tls)), shut_down: false })
+    }
+
+    fn tls(&mut self) -> Pin<&mut Tls> {
+        Pin::new(self.tls.as_mut().expect("present until dropped"))
+    }
+}
+
+impl Drop for Dialled {
+    /// Closing a socket with unread bytes resets it, and destroys what it has yet to send.
+    fn drop(&mut self) {
+        if let (true, Some(tls), Ok(runtime)) =
+            (self.shut_down, self.tls.take(), Handle::try_current())
+        {
+            runtime.spawn(async move {
+                let (mut rest, mut sink) = (tls.take(LINGER_BYTES), tokio::io::sink());
+                let _ = timeout(LINGER, tokio::io::copy(&mut rest, &mut sink)).await;
+            });
+        }
+    }
+}
+
+impl AsyncRead for Dialled {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        // Callers take `UnexpectedEof` for an orderly end between two values, which this is not.
+        self.tls().poll_read(context, buffer).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => {
+                io::Error::new(io::ErrorKind::ConnectionReset, "the other end dropped the stream")
+            }
+            _ => error,
+        })
+    }
+}
+
+impl AsyncWrite for Dialled {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.tls().poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.tls().poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.tls().poll_shutdown(context))?;
+        self.shut_down = true;
+        Poll::Ready(Ok(()))
+    }
+}

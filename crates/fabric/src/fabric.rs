@@ -1,0 +1,111 @@
+//! What a daemon holds.
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use gridspan_model::{Network, Peer, Priority, Role, Route};
+use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{
+    Credentials, Home, Stream, dialled,
+    listener::{self, Reception},
+    overlay::Overlay,
+};
+
+/// Messages beyond this are dropped. Seconds of the busiest control traffic.
+const INBOX_MESSAGES: usize = 16_384;
+
+/// Streams beyond this are reset. Every rank of a large site may connect at once.
+const INBOX_STREAMS: usize = 16_384;
+
+/// This process's place on the network. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Fabric(Arc<Running>);
+
+struct Running {
+    credentials: Credentials,
+    local_address: String,
+    /// Only gateways and replicas are members of the overlay.
+    overlay: Option<Arc<Overlay>>,
+    _stop: DropGuard,
+}
+
+pub struct Inbox {
+    pub messages: mpsc::Receiver<(Peer, Bytes)>,
+    /// Both those dialled inside the site and those opened across the overlay.
+    pub streams: mpsc::Receiver<(Peer, Stream)>,
+}
+
+impl Fabric {
+    pub async fn start(home: &Home) -> io::Result<(Self, Inbox)> {
+        let credentials = home.credentials.clone();
+        let (listener, local_address) = listener::bind(home).await?;
+        let (message_sender, messages) = mpsc::channel(INBOX_MESSAGES);
+        let (stream_sender, streams) = mpsc::channel(INBOX_STREAMS);
+        let stop = CancellationToken::new();
+        let overlay = matches!(credentials.peer().role, Role::Gateway | Role::Replica).then(|| {
+            let (messages, streams) = (message_sender.clone(), stream_sender.clone());
+            Overlay::start(home, local_address.clone(), messages, streams, stop.clone())
+        });
+        let reception = Reception {
+            credentials: credentials.clone(),
+            streams: stream_sender,
+            overlay: overlay.clone(),
+        };
+        tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
+            // A node gets no messages, but its inbox must not look closed.
+            let _messages = message_sender;
+            reception.serve(listener).await;
+        }));
+        let running = Running { credentials, local_address, overlay, _stop: stop.drop_guard() };
+        Ok((Self(Arc::new(running)), Inbox { messages, streams }))
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.0.credentials.peer()
+    }
+
+    /// Where the site's other processes reach this one.
+    pub fn local_address(&self) -> String {
+        self.0.local_address.clone()
+    }
+
+    /// Connects to a process of this site.
+    pub async fn dial(&self, address: &str) -> io::Result<(Peer, Stream)> {
+        dialled::dial(&self.0.credentials, address).await
+    }
+
+    /// Sends up to 16 MiB to a gateway or a replica, ahead of all bulk. A message may be lost, and
+    /// may be overtaken if it is large or the routes change, but never arrives twice.
+    pub fn send(&self, to: Peer, message: Bytes) {
+        if let Some(overlay) = &self.0.overlay {
+            overlay.send(to, message);
+        }
+    }
+
+    /// Opens a stream to a gateway or a replica, without a round trip. It waits out outages, and
+    /// fails once the far process is known to have died or restarted.
+    pub fn open(&self, to: Peer, priority: Priority, route: Route) -> io::Result<Stream> {
+        match (&self.0.overlay, to.role) {
+            (Some(overlay), Role::Gateway | Role::Replica) => overlay.open(to, priority, route),
+            _ => Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "only gateways and replicas are on the overlay",
+            )),
+        }
+    }
+
+    /// Empty on a node, which never sees the wide area.
+    pub fn network(&self) -> Arc<Network> {
+        self.0.overlay.as_ref().map(|overlay| overlay.network()).unwrap_or_default()
+    }
+
+    /// A site's bulk goes through its live gateway of highest precedence; on a tie, the first by
+    /// name.
+    pub fn set_precedence(&self, precedence: u64) {
+        if let Some(overlay) = &self.0.overlay {
+            overlay.set_precedence(precedence);
+        }
+    }
+}

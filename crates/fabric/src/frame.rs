@@ -1,0 +1,183 @@
+//! What members of the overlay say to each other.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::{BufMut, Bytes, BytesMut};
+use gridspan_model::{Peer, Priority, Rate, Route, Uplink};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::wire;
+
+/// The largest payload. A frame is never interrupted, so this is what urgent bytes may wait behind.
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// Room for the largest header, which is a full batch of acknowledgements.
+const MAX_HEADER_BYTES: usize = 256 << 10;
+
+/// The lengths of the header and of the payload.
+const PREFIX_BYTES: usize = 2 * size_of::<u32>();
+
+pub const PRIORITIES: [Priority; 4] =
+    [Priority::Interactive, Priority::Urgent, Priority::Feed, Priority::Spare];
+
+/// One run of a member's process, drawn at random. Paths are made of these, so nothing meant for a
+/// dead process reaches its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Life(pub u64);
+
+/// Every member on the way, from the source to the target.
+pub type Path = Arc<[Life]>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Heartbeat,
+    /// A probe's bytes.
+    Filler,
+    Advert(Arc<Advert>),
+    Routed(Path, Body),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Body {
+    Message,
+    Report(Arc<Report>),
+    Segment(Segment),
+    Feedback(Feedback),
+}
+
+/// Whom a member hears. Flooded to all whenever it changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Advert {
+    pub peer: Peer,
+    pub life: Life,
+    pub version: u64,
+    pub precedence: u64,
+    pub neighbours: Vec<Adjacency>,
+    /// Former neighbours whose ports now refuse connections.
+    pub dead: Vec<Life>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Adjacency {
+    pub life: Life,
+    pub round_trip: Duration,
+    /// Changes whenever frames for this neighbour may have been lost, so that sources resend them.
+    pub generation: u64,
+}
+
+/// The load on a member's outgoing links.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub links: Vec<LinkReport>,
+    /// Only from a gateway that carries its site's bulk.
+    pub uplink: Option<Uplink>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub to: Life,
+    pub capacity: Option<Rate>,
+    pub used: Rate,
+    /// For each priority, the bytes that a new segment would wait behind.
+    pub ahead_bytes: [u64; PRIORITIES.len()],
+    pub probed: bool,
+}
+
+/// Names a stream between two members, as the one who writes it down sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    pub number: u64,
+    pub opened_here: bool,
+}
+
+impl StreamId {
+    pub fn flipped(self) -> Self {
+        Self { opened_here: !self.opened_here, ..self }
+    }
+}
+
+/// Every segment carries these, since any of them may be the first to arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub priority: Priority,
+    pub route: Route,
+    /// The stream holds one large message, and is not shown to the daemon.
+    pub message: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    pub stream: StreamId,
+    pub terms: Terms,
+    pub index: u64,
+    pub last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feedback {
+    /// How far each stream may run ahead of its reader.
+    pub window_bytes: u64,
+    pub acks: Vec<Ack>,
+    pub resets: Vec<StreamId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    pub stream: StreamId,
+    /// All segments before this index have arrived.
+    pub next_index: u64,
+    pub read_bytes: u64,
+}
+
+/// A header and its payload, as they are on the wire. Relays pass both on untouched.
+#[derive(Clone)]
+pub struct Frame {
+    pub head: Bytes,
+    pub payload: Bytes,
+}
+
+impl Frame {
+    pub fn new(header: &Header, payload: Bytes) -> Self {
+        let header = wire::encode(header);
+        let mut head = prefix(header.len(), payload.len());
+        head.put(header);
+        Self { head: head.freeze(), payload }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.head.len() + self.payload.len()) as u64
+    }
+
+    pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Header, Self)> {
+        let header_bytes = stream.read_u32_le().await? as usize;
+        let payload_bytes = stream.read_u32_le().await? as usize;
+        if header_bytes > MAX_HEADER_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an oversized frame"));
+        }
+        let head = append(stream, prefix(header_bytes, payload_bytes), header_bytes).await?;
+        let payload = append(stream, BytesMut::with_capacity(payload_bytes), payload_bytes).await?;
+        Ok((wire::decode(&head[PREFIX_BYTES..])?, Self { head, payload }))
+    }
+}
+
+fn prefix(header_bytes: usize, payload_bytes: usize) -> BytesMut {
+    let mut head = BytesMut::with_capacity(PREFIX_BYTES + header_bytes);
+    head.put_u32_le(header_bytes as u32);
+    head.put_u32_le(payload_bytes as u32);
+    head
+}
+
+async fn append(
+    stream: &mut (impl AsyncRead + Unpin),
+    buffer: BytesMut,
+    bytes: usize,
+) -> io::Result<Bytes> {
+    let mut buffer = buffer.limit(bytes);
+    while buffer.has_remaining_mut() {
+        if stream.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(buffer.into_inner().freeze())
+}

@@ -1,0 +1,127 @@
+//! A process's one port: where it is bound, and who gets through it.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{Peer, Role, config::GatewayConfig};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream, UdpSocket, lookup_host},
+    sync::{Semaphore, mpsc},
+};
+
+use crate::{
+    Credentials, Home, Stream, dialled,
+    overlay::Overlay,
+    tls::{self, Protocol},
+};
+
+/// Room for all of a large site's nodes to reconnect at once.
+const BACKLOG: u32 = 4096;
+
+/// Bounds the memory that callers can take before they have shown a certificate.
+const MAX_HANDSHAKES: usize = 2048;
+
+/// Accepting fails when descriptors have run out, and trying again at once would spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Returns the listener, and the address at which the site's other processes reach it.
+pub async fn bind(home: &Home) -> io::Result<(TcpListener, String)> {
+    let me = home.credentials.peer();
+    let entry = gateway_entry(home)?;
+    let gateway = resolve(&entry.inside).await?;
+    let wanted = match &home.config.listen {
+        Some(address) => resolve(address).await?,
+        None if me.role == Role::Gateway => SocketAddr::new(any_address(gateway), gateway.port()),
+        None => SocketAddr::new(any_address(gateway), 0),
+    };
+    let listener = listen(wanted)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot bind {wanted}: {error}")))?;
+    if me.role == Role::Gateway {
+        return Ok((listener, entry.inside.clone()));
+    }
+    let mut address = listener.local_addr()?;
+    if address.ip().is_unspecified() {
+        address.set_ip(address_facing(gateway).await?);
+    }
+    Ok((listener, address.to_string()))
+}
+
+/// A gateway's own entry in the configuration. For others, any gateway of their site.
+fn gateway_entry(home: &Home) -> io::Result<&GatewayConfig> {
+    let me = home.credentials.peer();
+    let mut gateways = home.config.site(me.site).into_iter().flat_map(|site| &site.gateways);
+    gateways.find(|entry| me.role != Role::Gateway || entry.name == me.name).ok_or_else(|| {
+        io::Error::new(io::ErrorKind::InvalidInput, format!("no gateway is configured for {me}"))
+    })
+}
+
+async fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let found = lookup_host(address).await.ok().and_then(|mut addresses| addresses.next());
+    found.ok_or_else(|| {
+        io::Error::new(io::ErrorKind::InvalidInput, format!("cannot resolve `{address}`"))
+    })
+}
+
+fn any_address(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Asks the routing table which of this host's addresses faces the gateway. Nothing is sent.
+async fn address_facing(gateway: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind((any_address(gateway), 0)).await?;
+    socket.connect(gateway).await?;
+    Ok(socket.local_addr()?.ip())
+}
+
+pub struct Reception {
+    pub credentials: Credentials,
+    pub streams: mpsc::Sender<(Peer, Stream)>,
+    pub overlay: Option<Arc<Overlay>>,
+}
+
+impl Reception {
+    pub async fn serve(self, listener: TcpListener) {
+        let (reception, handshakes) = (Arc::new(self), Arc::new(Semaphore::new(MAX_HANDSHAKES)));
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    let reception = reception.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = reception.receive(stream).await {
+                            tracing::debug!(%from, %error, "turned a caller away");
+                        }
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept connections");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn receive(&self, stream: TcpStream) -> io::Result<()> {
+        let (caller, tls) = tls::accept(&self.credentials, stream).await?;
+        match (Protocol::of(&tls), &self.overlay) {
+            (Some(Protocol::Dialled), _) => {
+                let stream = dialled::welcome(self.credentials.peer(), caller, tls).await?;
+                let sent = self.streams.send((caller, stream)).await;
+                sent.map_err(|_| io::Error::other("nobody reads the inbox"))
+            }
+            (Some(Protocol::Overlay), Some(overlay)) => overlay.welcome(caller, tls).await,
+            _ => Err(tls::refusal(format!("{caller} asked for a protocol that is not served"))),
+        }
+    }
+}

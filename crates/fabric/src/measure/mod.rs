@@ -1,0 +1,22 @@
+//! How much the links carry, from counters and times that the caller supplies.
+
+mod meter;
+mod probe;
+mod uplink;
+
+use gridspan_model::Rate;
+pub use meter::{Meter, Reading};
+pub use probe::{Prober, Subject};
+pub use uplink::UplinkFinder;
+
+fn scaled(rate: Rate, factor: f64) -> Rate {
+    Rate { bytes_per_second: rate.bytes_per_second * factor }
+}
+
+fn faster(a: Rate, b: Rate) -> Rate {
+    if a > b { a } else { b }
+}
+
+pub fn total(rates: impl Iterator<Item = Rate>) -> Rate {
+    Rate { bytes_per_second: rates.map(|rate| rate.bytes_per_second).sum() }
+}

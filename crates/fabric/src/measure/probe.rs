@@ -1,0 +1,145 @@
+//! When a gateway fills its links with padding, to measure them and to warm their connections.
+//!
+//! New links are probed one at a time, each until its rate stops growing. Then all run together
+//! for a moment, which is what shows a shared uplink. Later, a link that has become slow is tried
+//! again now and then, unless real traffic is doing that already.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridspan_model::{Rate, Time};
+
+use super::{Meter, faster, scaled, uplink};
+use crate::frame::Life;
+
+/// Rates are compared over a round trip, or this if it is longer.
+const SHORTEST_WINDOW: Duration = Duration::from_millis(45);
+
+/// Slow start doubles the rate each round trip, so growth below this means that the link is full.
+const PLATEAU: f64 = 1.08;
+
+const LONGEST_PROBE: Duration = Duration::from_secs(3);
+
+/// A link looks slow below this share of its best.
+const SLOW: f64 = 0.7;
+
+/// The pause before a slow link is retried. It doubles each time, up to the longest.
+const FIRST_RETRY: Duration = Duration::from_secs(5);
+const LONGEST_RETRY: Duration = Duration::from_secs(120);
+
+/// A link that carries this gateway's bulk.
+pub struct Subject<'a> {
+    pub to: Life,
+    pub meter: &'a mut Meter,
+    /// Zero until all the connections that it needs are up.
+    pub lanes: usize,
+}
+
+#[derive(Default)]
+pub struct Prober {
+    phase: Phase,
+    records: BTreeMap<Life, Record>,
+    /// A link was measured for the first time, and has not yet run with the others.
+    together_due: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Single {
+        to: Life,
+        since: Time,
+    },
+    Together {
+        until: Time,
+    },
+}
+
+#[derive(Clone, Copy)]
+struct Record {
+    /// With more connections than it was probed with, a link may carry more.
+    lanes: usize,
+    checked_at: Time,
+    retry_after: Duration,
+}
+
+impl Prober {
+    /// Links are taken in the order given.
+    pub fn advance(&mut self, now: Time, links: &mut [Subject]) {
+        self.records.retain(|to, _| links.iter().any(|link| link.to == *to));
+        links.iter().for_each(|link| self.note_real_traffic(now, link));
+        let ended = match self.phase {
+            Phase::Idle => true,
+            Phase::Together { until } => now >= until,
+            Phase::Single { to, since } => {
+                let link = links.iter_mut().find(|link| link.to == to);
+                link.is_none_or(|link| self.conclude(now, now - since, link))
+            }
+        };
+        if ended {
+            self.phase = self.next_phase(now, links);
+        }
+    }
+
+    pub fn fills(&self, link: Life) -> bool {
+        match self.phase {
+            Phase::Idle => false,
+            Phase::Single { to, .. } => to == link,
+            Phase::Together { .. } => true,
+        }
+    }
+
+    pub fn has_probed(&self, link: Life) -> bool {
+        let finishing = self.together_due || matches!(self.phase, Phase::Together { .. });
+        self.records.contains_key(&link) && !finishing
+    }
+
+    fn note_real_traffic(&mut self, now: Time, link: &Subject) {
+        let Some(record) = self.records.get_mut(&link.to) else { return };
+        let slow = link.meter.capacity() < Some(scaled(link.meter.best(), SLOW));
+        if !slow {
+            record.retry_after = FIRST_RETRY;
+        }
+        if !slow || link.meter.saturated_for(uplink::WINDOW) {
+            record.checked_at = now;
+        }
+    }
+
+    fn conclude(&mut self, now: Time, elapsed: Duration, link: &mut Subject) -> bool {
+        let Some(rate) = plateau(link.meter, elapsed) else { return false };
+        self.together_due |= link.meter.capacity().is_none();
+        link.meter.raise(rate);
+        let doubled = |record: &Record| (record.retry_after * 2).min(LONGEST_RETRY);
+        let retry_after = self.records.get(&link.to).map_or(FIRST_RETRY, doubled);
+        self.records.insert(link.to, Record { lanes: link.lanes, checked_at: now, retry_after });
+        true
+    }
+
+    fn next_phase(&mut self, now: Time, links: &[Subject]) -> Phase {
+        let due = |link: &&Subject| match self.records.get(&link.to) {
+            Some(record) => {
+                link.lanes > record.lanes || now - record.checked_at > record.retry_after
+            }
+            None => link.lanes > 0,
+        };
+        if let Some(link) = links.iter().find(due) {
+            return Phase::Single { to: link.to, since: now };
+        }
+        let all_probed = links.iter().all(|link| self.records.contains_key(&link.to));
+        if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {
+            let longest = links.iter().map(|link| link.meter.round_trip).max().unwrap_or_default();
+            return Phase::Together { until: now + longest + uplink::WINDOW + SHORTEST_WINDOW };
+        }
+        Phase::Idle
+    }
+}
+
+/// The link's rate, once it has stopped growing.
+fn plateau(meter: &Meter, elapsed: Duration) -> Option<Rate> {
+    let window = meter.round_trip.max(SHORTEST_WINDOW);
+    let (last, last_two) = (meter.rate_over(window), meter.rate_over(window * 2));
+    let level = elapsed >= meter.round_trip + window * 2
+        && last > scaled(last_two, 1.0 / PLATEAU)
+        && last < scaled(last_two, PLATEAU);
+    (level || elapsed >= LONGEST_PROBE).then(|| faster(last, last_two))
+}

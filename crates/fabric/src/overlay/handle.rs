@@ -1,0 +1,77 @@
+//! A stream across the overlay, as its owner holds it.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::Overlay;
+use crate::{Stream, frame::MAX_PAYLOAD_BYTES, streams::Handle};
+
+pub struct Opened {
+    overlay: Arc<Overlay>,
+    handle: Handle,
+    /// Taken from the router, and not yet by the reader.
+    unread: Bytes,
+}
+
+impl Opened {
+    pub fn stream(overlay: Arc<Overlay>, handle: Handle) -> Stream {
+        Stream::new(Self { overlay, handle, unread: Bytes::new() })
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.overlay.with(|router, now| router.streams.release(now, self.handle));
+    }
+}
+
+impl AsyncRead for Opened {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            let (handle, waker) = (self.handle, context.waker());
+            let next = self.overlay.with(|router, _| router.streams.poll_read(handle, waker));
+            self.unread = ready!(next)?.unwrap_or_default();
+        }
+        let count = self.unread.len().min(buffer.remaining());
+        buffer.put_slice(&self.unread[..count]);
+        self.unread.advance(count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Opened {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let (handle, waker) = (self.handle, context.waker());
+        ready!(self.overlay.with(|router, _| router.streams.poll_room(handle, waker)))?;
+        let count = bytes.len().min(MAX_PAYLOAD_BYTES);
+        if count > 0 {
+            let block = BytesMut::from(&bytes[..count]);
+            self.overlay.with(|router, _| router.streams.write(handle, block));
+        }
+        Poll::Ready(Ok(count))
+    }
+
+    /// Written bytes leave as soon as they can, without being asked.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(self.overlay.with(|router, _| router.streams.finish(self.handle))?))
+    }
+}

@@ -1,0 +1,202 @@
+//! Dials neighbours, answers them, and finds out whether one that left has died.
+
+use std::{io, sync::Arc, time::Duration};
+
+use gridspan_model::{Peer, Role, config::Config};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::Overlay;
+use crate::{
+    frame::Life,
+    router::{Channel, Session},
+    socket::Gauge,
+    tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
+    wire,
+};
+
+/// The pause between attempts to reach a gateway, and between looks at whether more lanes are due.
+const REDIAL: Duration = Duration::from_millis(250);
+
+/// A dying process may close its listener a moment after its connections.
+const DEATH_CHECKS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(100)];
+
+/// The dialler's first word on every connection, and the answer on a control connection.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    life: Life,
+    session: u64,
+    lane: bool,
+    /// Where the speaker listens inside its site.
+    address: String,
+}
+
+/// Gateways meet each other and the replicas of their own site.
+fn may_meet(me: Peer, other: Peer) -> bool {
+    match (me.role, other.role) {
+        (Role::Gateway, Role::Gateway) => me != other,
+        (Role::Gateway, Role::Replica) | (Role::Replica, Role::Gateway) => me.site == other.site,
+        _ => false,
+    }
+}
+
+impl Overlay {
+    pub(super) fn dial_gateways(self: &Arc<Self>, config: &Config) {
+        let me = self.credentials.peer();
+        for site in &config.sites {
+            for gateway in &site.gateways {
+                let peer = Peer { site: site.name, role: Role::Gateway, name: gateway.name };
+                let inside = site.name == me.site;
+                let address = if inside { Some(&gateway.inside) } else { gateway.outside.as_ref() };
+                if let Some(address) = address.filter(|_| may_meet(me, peer)) {
+                    self.spawn(self.clone().stay_connected(peer, address.clone()));
+                }
+            }
+        }
+    }
+
+    async fn stay_connected(self: Arc<Self>, peer: Peer, address: String) {
+        let mut known = None;
+        loop {
+            match self.with(|router, _| router.life_of_neighbour(peer)) {
+                Some(life) => known = Some(life),
+                None => match self.dial_session(peer, &address).await {
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                        self.with(|router, _| known.take().map(|life| router.note_death(life)));
+                    }
+                    Err(error) => tracing::debug!(%peer, address, %error, "cannot reach a gateway"),
+                    Ok(()) => {}
+                },
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    /// Returns when the session is over.
+    async fn dial_session(self: &Arc<Self>, peer: Peer, address: &str) -> io::Result<()> {
+        let number = rand::random();
+        let mut tls = self.connect(peer, address, number, false).await?;
+        let answer: Hello = timeout(HANDSHAKE_TIMEOUT, wire::read(&mut tls)).await??;
+        let session = Session { life: answer.life, number };
+        let stop = self.begin(peer, session, Some(address.to_owned()), true, tls)?;
+        let outcome = stop.run_until_cancelled(self.keep_lanes(peer, address, session)).await;
+        self.with(|router, now| router.end_session(now, session));
+        outcome.unwrap_or(Ok(()))
+    }
+
+    async fn keep_lanes(
+        self: &Arc<Self>,
+        peer: Peer,
+        address: &str,
+        session: Session,
+    ) -> io::Result<()> {
+        loop {
+            let mut lanes = JoinSet::new();
+            for _ in 0..self.with(|router, _| router.lanes_missing(session)) {
+                let (overlay, address) = (self.clone(), address.to_owned());
+                lanes.spawn(async move {
+                    let tls = overlay.connect(peer, &address, session.number, true).await?;
+                    overlay.add_lane(peer, session, tls).await
+                });
+            }
+            while let Some(outcome) = lanes.join_next().await {
+                outcome??;
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn connect(
+        &self,
+        peer: Peer,
+        address: &str,
+        session: u64,
+        lane: bool,
+    ) -> io::Result<Tls> {
+        let (found, mut tls) = tls::connect(&self.credentials, address, Protocol::Overlay).await?;
+        if found != peer {
+            return Err(tls::refusal(format!("{found} answered in place of {peer}")));
+        }
+        wire::write(&mut tls, &self.hello(session, lane)).await?;
+        Ok(tls)
+    }
+
+    fn hello(&self, session: u64, lane: bool) -> Hello {
+        Hello { life: self.life, session, lane, address: self.local_address.clone() }
+    }
+
+    pub async fn welcome(self: &Arc<Self>, peer: Peer, mut tls: Tls) -> io::Result<()> {
+        let me = self.credentials.peer();
+        if !may_meet(me, peer) {
+            return Err(tls::refusal(format!("{peer} may not join the overlay here")));
+        }
+        let hello: Hello = timeout(HANDSHAKE_TIMEOUT, wire::read(&mut tls)).await??;
+        let session = Session { life: hello.life, number: hello.session };
+        if hello.lane {
+            return self.add_lane(peer, session, tls).await;
+        }
+        wire::write(&mut tls, &self.hello(hello.session, false)).await?;
+        let address = (peer.site == me.site).then_some(hello.address);
+        self.begin(peer, session, address, false, tls).map(drop)
+    }
+
+    /// `address` is where the peer listens, if that is known.
+    fn begin(
+        self: &Arc<Self>,
+        peer: Peer,
+        session: Session,
+        address: Option<String>,
+        dialled_here: bool,
+        tls: Tls,
+    ) -> io::Result<CancellationToken> {
+        let (gauge, stop) = (Gauge::new(tls::tcp(&tls))?, self.stop.child_token());
+        let kept = !stop.is_cancelled()
+            && self.with(|router, now| {
+                router.begin_session(now, (peer, session), dialled_here, gauge, stop.clone())
+            });
+        if !kept {
+            return Err(io::Error::other("another session is preferred"));
+        }
+        self.serve(session, Channel::Control, tls, stop.clone());
+        if let Some(address) = address {
+            self.spawn(self.clone().check_for_death(session.life, address, stop.clone()));
+        }
+        Ok(stop)
+    }
+
+    async fn add_lane(self: &Arc<Self>, peer: Peer, session: Session, tls: Tls) -> io::Result<()> {
+        // The dialler may act on our answer before this side has recorded the session.
+        if !self.with(|router, _| router.has_session(session)) {
+            sleep(REDIAL).await;
+        }
+        let gauge = Gauge::new(tls::tcp(&tls))?;
+        let stop = self.with(|router, _| router.add_lane(peer, session, gauge));
+        let stop = stop.ok_or_else(|| io::Error::other("a lane of no session"))?;
+        self.serve(session, Channel::Bulk, tls, stop);
+        Ok(())
+    }
+
+    /// A closed connection proves nothing, since the peer closes one that has gone silent too.
+    /// A port that refuses does.
+    async fn check_for_death(
+        self: Arc<Self>,
+        life: Life,
+        address: String,
+        ended: CancellationToken,
+    ) {
+        ended.cancelled().await;
+        for pause in DEATH_CHECKS {
+            sleep(pause).await;
+            if tls::reach(&address)
+                .await
+                .is_err_and(|e| e.kind() == io::ErrorKind::ConnectionRefused)
+            {
+                return self.with(|router, _| router.note_death(life));
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Which way bytes go. Nothing here touches a socket or a clock.
+
+mod chooser;
+mod forecast;
+mod topology;
+mod tree;
+
+pub use chooser::{Choice, Chooser, Demand, Load};
+pub use forecast::Forecast;
+pub use topology::{Edge, Topology};

@@ -1,0 +1,197 @@
+//! The overlay's graph, as the adverts describe it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{Peer, Site};
+
+use super::tree::Tree;
+use crate::frame::{Advert, Life, Path};
+
+/// This member's index.
+pub const ME: usize = 0;
+
+/// What passing through one more process costs a control message, with a margin that keeps routes
+/// from following noise in the round trips.
+const CONTROL_HOP_SECONDS: f64 = 0.001;
+
+/// Outweighs any delay, so that the path with the fewest wide-area hops wins.
+const WIDE_HOP_SECONDS: f64 = 1000.0;
+
+/// A peer may claim any round trip; sums of these must not overflow.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(10);
+
+pub struct Member {
+    pub peer: Peer,
+    pub life: Life,
+    precedence: u64,
+    pub edges: Range<usize>,
+    /// The path of least delay, if any leads there.
+    pub quickest: Option<Path>,
+    pub delay: Duration,
+    /// The edges of the bulk path with the fewest wide-area hops.
+    pub straightest: Option<Vec<usize>>,
+}
+
+/// One direction between two members that both hear each other.
+#[derive(Clone, Copy)]
+pub struct Edge {
+    pub from: usize,
+    pub to: usize,
+    pub lives: (Life, Life),
+    pub sites: (Site, Site),
+    pub round_trip: Duration,
+    generation: u64,
+    /// Of the edges from one site to another only one does, so that it sees the link's whole load.
+    pub carries_bulk: bool,
+}
+
+impl Edge {
+    pub fn is_wide(&self) -> bool {
+        self.sites.0 != self.sites.1
+    }
+
+    pub fn delay(&self) -> Duration {
+        self.round_trip / 2
+    }
+}
+
+pub struct Topology {
+    pub members: Vec<Member>,
+    pub edges: Vec<Edge>,
+    by_life: HashMap<Life, usize>,
+    by_peer: HashMap<Peer, usize>,
+}
+
+impl Topology {
+    pub fn new(me: Peer, adverts: &BTreeMap<Peer, Arc<Advert>>) -> Self {
+        let others = adverts.values().filter(|advert| advert.peer != me);
+        let adverts: Vec<&Advert> =
+            [&adverts[&me]].into_iter().chain(others).map(|a| &**a).collect();
+        let mut topology = Self {
+            members: Vec::new(),
+            edges: Vec::new(),
+            by_life: adverts.iter().zip(0..).map(|(advert, index)| (advert.life, index)).collect(),
+            by_peer: adverts.iter().zip(0..).map(|(advert, index)| (advert.peer, index)).collect(),
+        };
+        (0..adverts.len()).for_each(|member| topology.add_member(member, &adverts));
+        topology.find_quickest_paths();
+        topology.choose_bulk_edges();
+        topology.find_straightest_paths();
+        topology
+    }
+
+    fn add_member(&mut self, from: usize, adverts: &[&Advert]) {
+        let (advert, first) = (adverts[from], self.edges.len());
+        for adjacency in &advert.neighbours {
+            let Some(&to) = self.by_life.get(&adjacency.life) else { continue };
+            if adverts[to].neighbours.iter().any(|back| back.life == advert.life) {
+                self.edges.push(Edge {
+                    from,
+                    to,
+                    lives: (advert.life, adjacency.life),
+                    sites: (advert.peer.site, adverts[to].peer.site),
+                    round_trip: adjacency.round_trip.min(LONGEST_ROUND_TRIP),
+                    generation: adjacency.generation,
+                    carries_bulk: false,
+                });
+            }
+        }
+        self.members.push(Member {
+            peer: advert.peer,
+            life: advert.life,
+            precedence: advert.precedence,
+            edges: first..self.edges.len(),
+            quickest: None,
+            delay: Duration::ZERO,
+            straightest: None,
+        });
+    }
+
+    fn control_price(&self, edge: usize) -> f64 {
+        self.edges[edge].delay().as_secs_f64() + CONTROL_HOP_SECONDS
+    }
+
+    fn find_quickest_paths(&mut self) {
+        let tree = Tree::grow(self, |edge| self.control_price(edge));
+        for member in 0..self.members.len() {
+            if let Some(edges) = tree.edges_to(self, member) {
+                self.members[member].quickest = Some(self.path(&edges));
+                self.members[member].delay = edges.iter().map(|&e| self.edges[e].delay()).sum();
+            }
+        }
+    }
+
+    fn choose_bulk_edges(&mut self) {
+        let members = &self.members;
+        let rank = |member: usize| (members[member].precedence, Reverse(members[member].peer));
+        let mut best = BTreeMap::new();
+        for (index, edge) in self.edges.iter_mut().enumerate() {
+            if members[edge.from].quickest.is_none() {
+                continue;
+            }
+            edge.carries_bulk = !edge.is_wide();
+            let candidate = (rank(edge.from), rank(edge.to), index);
+            let chosen = best.entry(edge.sites).or_insert(candidate);
+            *chosen = candidate.max(*chosen);
+        }
+        best.into_values().for_each(|(_, _, index)| self.edges[index].carries_bulk = true);
+    }
+
+    fn find_straightest_paths(&mut self) {
+        let tree = Tree::grow(self, |index| match &self.edges[index] {
+            edge if !edge.carries_bulk => f64::INFINITY,
+            edge if edge.is_wide() => self.control_price(index) + WIDE_HOP_SECONDS,
+            _ => self.control_price(index),
+        });
+        for member in 0..self.members.len() {
+            self.members[member].straightest = tree.edges_to(self, member);
+        }
+    }
+
+    pub fn path(&self, edges: &[usize]) -> Path {
+        let rest = edges.iter().map(|&edge| self.edges[edge].lives.1);
+        [self.members[ME].life].into_iter().chain(rest).collect()
+    }
+
+    pub fn wide_hops(&self, edges: &[usize]) -> usize {
+        edges.iter().filter(|&&edge| self.edges[edge].is_wide()).count()
+    }
+
+    pub fn index_of(&self, peer: Peer) -> Option<usize> {
+        self.by_peer.get(&peer).copied()
+    }
+
+    pub fn living(&self, life: Life) -> Option<&Member> {
+        self.by_life.get(&life).map(|&index| &self.members[index])
+    }
+
+    pub fn quickest_to(&self, peer: Peer) -> Option<Path> {
+        self.members[self.index_of(peer)?].quickest.clone()
+    }
+
+    pub fn reachable(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.quickest.is_some())
+    }
+
+    /// One edge for each direction of each working link between sites.
+    pub fn links(&self) -> impl Iterator<Item = &Edge> {
+        self.edges.iter().filter(|edge| edge.carries_bulk && edge.is_wide())
+    }
+
+    /// The edges of an earlier graph on which frames may have been lost since.
+    pub fn broken_since(&self, earlier: &Self) -> Vec<(Life, Life)> {
+        let intact = |old: &Edge| {
+            let from = self.living(old.lives.0).filter(|member| member.quickest.is_some());
+            let edges = from.map_or(&[][..], |member| &self.edges[member.edges.clone()]);
+            edges.iter().any(|new| (new.lives, new.generation) == (old.lives, old.generation))
+        };
+        let in_use = |edge: &&Edge| earlier.members[edge.from].quickest.is_some();
+        earlier.edges.iter().filter(in_use).filter(|e| !intact(e)).map(|e| e.lives).collect()
+    }
+}

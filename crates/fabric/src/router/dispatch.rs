@@ -1,0 +1,119 @@
+//! Binds waiting segments to paths, priority by priority.
+
+use std::time::Duration;
+
+use gridspan_model::{Priority, Rate, Time};
+
+use super::{Channel, Router};
+use crate::{
+    frame::{Body, PRIORITIES},
+    route::{Choice, Chooser, Demand, Edge, Load},
+    streams::{FlowKey, Handle},
+};
+
+/// Small segments ride the control connections, past all queues, up to this rate for each peer and
+/// with this much of it in one burst. So requests and short MPI messages never wait for bulk, and
+/// cannot crowd out consensus.
+const EXPRESS_RATE: Rate = Rate { bytes_per_second: 1e6 };
+const EXPRESS_BURST: Duration = Duration::from_millis(250);
+
+/// About what a segment's header adds.
+const HEADER_BYTES: u64 = 64;
+
+fn express_limit_bytes(priority: Priority) -> u64 {
+    if priority == Priority::Interactive { 8 << 10 } else { 1 << 10 }
+}
+
+impl Router {
+    /// Returns whether segments are left waiting for a link to open.
+    pub(super) fn dispatch(&mut self, now: Time) -> bool {
+        while let Some((handle, flow, bytes)) = self.streams.admit_fresh(now) {
+            if bytes <= express_limit_bytes(flow.priority) {
+                self.send_express(now, handle, flow, bytes);
+            }
+        }
+        PRIORITIES.map(|priority| self.dispatch_priority(now, priority)).contains(&true)
+    }
+
+    fn send_express(&mut self, now: Time, handle: Handle, flow: FlowKey, bytes: u64) {
+        let Some(path) = self.topology.quickest_to(flow.peer) else { return };
+        let free_at = self.express_free_at.entry(flow.peer).or_default();
+        if *free_at - now < EXPRESS_BURST {
+            *free_at = now.max(*free_at) + EXPRESS_RATE.time_for(bytes + HEADER_BYTES);
+            let (segment, payload) = self.streams.take(now, handle, bytes, path.clone());
+            self.originate(now, path, Channel::Control, Body::Segment(segment), payload);
+        }
+    }
+
+    fn dispatch_priority(&mut self, now: Time, priority: Priority) -> bool {
+        let topology = self.topology.clone();
+        let mut loads = Vec::new();
+        loop {
+            let (handles, demands) = self.demands(now, priority);
+            if demands.is_empty() {
+                return false;
+            }
+            if loads.is_empty() {
+                loads.extend(topology.edges.iter().map(|edge| self.load(now, edge, priority)));
+            }
+            let chooser = Chooser { topology: &topology, priority, loads: &loads };
+            let Some(choice) = chooser.choose(&demands) else { return true };
+            self.send_bulk(now, handles[choice.demand], &choice, &mut loads);
+        }
+    }
+
+    /// Each flow that has a path, with the stream whose turn it is.
+    fn demands(&self, now: Time, priority: Priority) -> (Vec<Handle>, Vec<Demand>) {
+        let demands = self.streams.backlogs(now, priority).filter_map(|backlog| {
+            let member = self.topology.index_of(backlog.key.peer)?;
+            let straightest = self.topology.members[member].straightest.as_ref()?;
+            let may_detour = match self.topology.wide_hops(straightest) {
+                0 => false,
+                1 => {
+                    !backlog.key.direct
+                        && self.view.detours_help(self.me.site, backlog.key.peer.site)
+                }
+                _ => true,
+            };
+            let demand = Demand {
+                member,
+                may_detour,
+                waiting_bytes: backlog.waiting_bytes,
+                stalled: backlog.stalled,
+                served_bytes: backlog.served_bytes,
+            };
+            Some((backlog.oldest, demand))
+        });
+        demands.unzip()
+    }
+
+    fn load(&self, now: Time, edge: &Edge, priority: Priority) -> Load {
+        if !edge.carries_bulk {
+            return Load::UNUSABLE;
+        }
+        let capacity = self.view.capacity(edge.sites);
+        let ahead_bytes = if edge.lives.0 == self.life {
+            let Some(neighbour) = self.neighbours.get(&edge.lives.1) else { return Load::UNUSABLE };
+            neighbour.outlet.ahead_bytes(priority)
+        } else {
+            self.view.ahead_bytes(now, edge, priority, capacity)
+        };
+        Load { capacity, ahead_bytes }
+    }
+
+    fn send_bulk(&mut self, now: Time, handle: Handle, choice: &Choice, loads: &mut [Load]) {
+        let path = self.topology.path(&choice.edges);
+        let (segment, payload) = self.streams.take(now, handle, choice.segment_bytes, path.clone());
+        let (bytes, mut travel) = (payload.len() as u64 + HEADER_BYTES, Duration::ZERO);
+        for &index in &choice.edges {
+            let (edge, load) = (&self.topology.edges[index], &mut loads[index]);
+            if edge.lives.0 != self.life {
+                let forecast = self.view.forecast(edge);
+                forecast.sent(now, travel, segment.terms.priority, bytes, load.capacity);
+            }
+            load.ahead_bytes += bytes;
+            travel += load.capacity.time_for(load.ahead_bytes) + edge.delay();
+        }
+        self.originate(now, path, Channel::Bulk, Body::Segment(segment), payload);
+    }
+}

@@ -1,0 +1,136 @@
+//! Frames coming in, passing through and going out.
+
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use gridspan_model::{Peer, Time};
+
+use super::{Arrival, Batch, MEMORY_PARTS, Router, Session};
+use crate::frame::{Body, Frame, Header, Life, Path};
+
+/// A control connection this far behind takes no more messages or segments.
+const MAX_CONTROL_BYTES: u64 = 16 << 20;
+
+/// However little memory is configured, relays must hold the queues that sources aim for.
+const MIN_RELAY_BYTES: u64 = 64 << 20;
+
+/// Which of a session's connections a frame takes. It keeps to the same kind all the way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Channel {
+    Control,
+    Bulk,
+}
+
+impl Router {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        session: Session,
+        channel: Channel,
+        header: Header,
+        frame: Frame,
+    ) {
+        let Some(neighbour) = self.neighbour(session) else { return };
+        neighbour.heard_at = now;
+        match header {
+            Header::Heartbeat | Header::Filler => {}
+            Header::Advert(advert) => self.hear_advert(now, advert, session.life),
+            Header::Routed(path, body) => {
+                // Looking only at this member's first place in the path rules out loops.
+                let place = path.iter().position(|life| *life == self.life).unwrap_or(0);
+                if place == 0 || path[place - 1] != session.life {
+                    return;
+                }
+                match path.get(place + 1) {
+                    None => self.deliver(now, path[0], body, frame.payload),
+                    Some(&next) => {
+                        if channel == Channel::Bulk {
+                            self.survey.note_source(now, path[0]);
+                        }
+                        self.enqueue(next, channel, &body, frame);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn send_message(&mut self, now: Time, to: Peer, message: Bytes) {
+        if let Some(path) = self.topology.quickest_to(to) {
+            self.originate(now, path, Channel::Control, Body::Message, message);
+        }
+    }
+
+    pub(super) fn send_feedback(&mut self, now: Time) {
+        let topology = self.topology.clone();
+        for (peer, feedback) in self.streams.take_feedback(|to| topology.quickest_to(to).is_some())
+        {
+            let path = topology.quickest_to(peer).expect("feedback is for reachable peers");
+            self.originate(now, path, Channel::Control, Body::Feedback(feedback), Bytes::new());
+        }
+    }
+
+    pub(super) fn originate(
+        &mut self,
+        now: Time,
+        path: Path,
+        channel: Channel,
+        body: Body,
+        payload: Bytes,
+    ) {
+        let Some(&next) = path.get(1) else { return self.deliver(now, self.life, body, payload) };
+        let frame = Frame::new(&Header::Routed(path, body.clone()), payload);
+        self.enqueue(next, channel, &body, frame);
+    }
+
+    /// A segment is dropped only along with a change of its edge, which makes its source resend it.
+    fn enqueue(&mut self, next: Life, channel: Channel, body: &Body, frame: Frame) {
+        let queued_bytes: u64 = self.neighbours.values().map(|n| n.outlet.bulk_bytes()).sum();
+        let has_room =
+            queued_bytes < MIN_RELAY_BYTES.max(self.config.memory_bytes() / MEMORY_PARTS);
+        let Some(neighbour) = self.neighbours.get_mut(&next).filter(|n| !n.suspected) else {
+            return;
+        };
+        match (channel, body) {
+            (Channel::Control, _) if neighbour.outlet.control_bytes() < MAX_CONTROL_BYTES => {
+                neighbour.outlet.push_control(frame);
+            }
+            (Channel::Bulk, Body::Segment(segment)) if has_room => {
+                neighbour.outlet.push_bulk(segment.terms.priority, frame);
+            }
+            (_, Body::Segment(_)) => {
+                self.generation += 1;
+                neighbour.generation = self.generation;
+            }
+            _ => {}
+        }
+    }
+
+    fn deliver(&mut self, now: Time, source: Life, body: Body, payload: Bytes) {
+        let Some(peer) = self.topology.living(source).map(|member| member.peer) else { return };
+        match body {
+            Body::Message => self.arrivals.push(Arrival::Message(peer, payload)),
+            Body::Report(report) => self.view.hear(now, &self.topology, source, &report),
+            Body::Feedback(feedback) => self.streams.hear(now, peer, feedback),
+            Body::Segment(segment) => {
+                let opened = self.streams.receive(now, peer, segment, payload);
+                self.arrivals
+                    .extend(opened.map(|handle| Arrival::Stream(peer, handle, segment.terms)));
+            }
+        }
+    }
+
+    /// Stays pending once the session is over, since its tasks are then being cancelled.
+    pub fn poll_outgoing(
+        &mut self,
+        now: Time,
+        session: Session,
+        channel: Channel,
+        waker: &Waker,
+    ) -> Poll<Batch> {
+        match (self.neighbour(session), channel) {
+            (None, _) => Poll::Pending,
+            (Some(neighbour), Channel::Control) => neighbour.outlet.poll_control(waker),
+            (Some(neighbour), Channel::Bulk) => neighbour.outlet.poll_bulk(now, waker),
+        }
+    }
+}

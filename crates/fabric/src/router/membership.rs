@@ -1,0 +1,208 @@
+//! Sessions with neighbours, and the adverts that tell everybody about them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridspan_model::{Peer, Rate, Time};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Router, Session,
+    neighbour::{MAX_LANES, Neighbour},
+    outlet::Outlet,
+};
+use crate::{
+    frame::{Adjacency, Advert, Frame, Header, Life},
+    measure::Meter,
+    route::Topology,
+    socket::Gauge,
+};
+
+/// Far more gateways and replicas than any consortium has. Bounds what adverts can allocate.
+const MAX_MEMBERS: usize = 1024;
+
+/// The deaths that an advert lists. Older ones have long been acted on.
+const DEATHS_LISTED: usize = 16;
+
+/// A round trip is advertised again when it has moved by this and by a tenth.
+const ROUND_TRIP_NOISE: Duration = Duration::from_micros(500);
+
+impl Router {
+    pub fn life_of_neighbour(&self, peer: Peer) -> Option<Life> {
+        self.neighbours.iter().find(|(_, neighbour)| neighbour.peer == peer).map(|(life, _)| *life)
+    }
+
+    pub fn has_session(&mut self, session: Session) -> bool {
+        self.neighbour(session).is_some()
+    }
+
+    pub(super) fn neighbour(&mut self, session: Session) -> Option<&mut Neighbour> {
+        self.neighbours.get_mut(&session.life).filter(|neighbour| neighbour.session == session)
+    }
+
+    /// Returns whether the session is kept. When both sides dial at once, both keep the one that
+    /// the lesser peer dialled.
+    pub fn begin_session(
+        &mut self,
+        now: Time,
+        (peer, session): (Peer, Session),
+        dialled_here: bool,
+        control: Gauge,
+        stop: CancellationToken,
+    ) -> bool {
+        let preferred = dialled_here == (self.me < peer);
+        let rival = self.neighbours.get(&session.life);
+        if rival.is_some_and(|old| !preferred && old.dialled_here != dialled_here && !old.suspected)
+        {
+            return false;
+        }
+        self.neighbours.retain(|_, old| old.peer != peer);
+        let cap = self.config.caps.iter().find(|cap| cap.to == peer.site && cap.to != self.me.site);
+        let mut outlet = Outlet::new(cap.map(|cap| Rate::from_mbit(cap.mbit)));
+        self.adverts.values().for_each(|advert| outlet.push_control(advert_frame(advert)));
+        self.generation += 1;
+        let neighbour = Neighbour {
+            peer,
+            session,
+            dialled_here,
+            outlet,
+            meter: Meter::new(now, control.counters().least_round_trip),
+            heard_at: now,
+            suspected: false,
+            generation: self.generation,
+            stop,
+            control,
+            lanes: Vec::new(),
+            unsent_limit_bytes: 0,
+        };
+        self.neighbours.insert(session.life, neighbour);
+        true
+    }
+
+    /// Returns what will end the lane's tasks, unless the lane is refused.
+    pub fn add_lane(
+        &mut self,
+        peer: Peer,
+        session: Session,
+        lane: Gauge,
+    ) -> Option<CancellationToken> {
+        if peer.site != self.me.site {
+            lane.suit_wide_area_bulk();
+        }
+        let neighbour = self.neighbour(session)?;
+        (neighbour.peer == peer && neighbour.lanes.len() < MAX_LANES).then(|| {
+            neighbour.add_lane(lane);
+            neighbour.stop.clone()
+        })
+    }
+
+    pub fn end_session(&mut self, now: Time, session: Session) {
+        if self.neighbour(session).is_some() {
+            self.neighbours.remove(&session.life);
+            self.advertise(now);
+        }
+    }
+
+    pub fn note_death(&mut self, life: Life) {
+        if !self.draft.dead.contains(&life) {
+            self.draft.dead.insert(0, life);
+            self.draft.dead.truncate(DEATHS_LISTED);
+        }
+    }
+
+    pub fn set_precedence(&mut self, precedence: u64) {
+        self.draft.precedence = precedence;
+    }
+
+    /// `absent` is how long this process itself did not run, which is no fault of the neighbours.
+    pub(super) fn watch_neighbours(&mut self, now: Time, absent: Duration) {
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.heard_at = now.min(neighbour.heard_at + absent);
+            let suspected = now - neighbour.heard_at > neighbour.suspect_after();
+            if suspected && !neighbour.suspected {
+                tracing::info!(peer = %neighbour.peer, "a neighbour has gone silent");
+                self.generation += 1;
+                neighbour.generation = self.generation;
+                neighbour.outlet.clear_bulk();
+            }
+            neighbour.suspected = suspected;
+        }
+        self.neighbours.retain(|_, neighbour| now - neighbour.heard_at < neighbour.close_after());
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let heartbeat = Frame::new(&Header::Heartbeat, Bytes::new());
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.outlet.push_control(heartbeat.clone());
+            let (old, new) =
+                (neighbour.meter.round_trip, neighbour.control.counters().least_round_trip);
+            if new.abs_diff(old) > ROUND_TRIP_NOISE.max(old / 10) {
+                neighbour.meter.round_trip = new;
+            }
+        }
+    }
+
+    /// Floods this member's advert, if it has changed.
+    pub(super) fn advertise(&mut self, now: Time) {
+        let heard = self.neighbours.values().filter(|neighbour| !neighbour.suspected);
+        let adjacency = |neighbour: &Neighbour| Adjacency {
+            life: neighbour.session.life,
+            round_trip: neighbour.meter.round_trip,
+            generation: neighbour.generation,
+        };
+        self.draft.neighbours = heard.map(adjacency).collect();
+        if self.draft != *self.adverts[&self.me] {
+            self.draft.version = self.draft.version.saturating_add(1);
+            self.adopt(now, Arc::new(self.draft.clone()), self.life);
+        }
+    }
+
+    pub(super) fn hear_advert(&mut self, now: Time, advert: Arc<Advert>, from: Life) {
+        if advert.peer == self.me {
+            // An earlier life of this member got further, perhaps under a clock that was ahead.
+            if advert.life != self.life {
+                self.draft.version = self.draft.version.max(advert.version);
+            }
+            return;
+        }
+        let news = match self.adverts.get(&advert.peer) {
+            Some(known) => advert.version > known.version,
+            None => self.adverts.len() < MAX_MEMBERS,
+        };
+        if news && advert.life != self.life {
+            self.adopt(now, advert, from);
+        }
+    }
+
+    fn adopt(&mut self, now: Time, advert: Arc<Advert>, from: Life) {
+        let frame = advert_frame(&advert);
+        for (_, neighbour) in self.neighbours.iter_mut().filter(|(life, _)| **life != from) {
+            neighbour.outlet.push_control(frame.clone());
+        }
+        self.adverts.insert(advert.peer, advert);
+        self.rebuild_topology(now);
+    }
+
+    fn rebuild_topology(&mut self, now: Time) {
+        let topology = Arc::new(Topology::new(self.me, &self.adverts));
+        let earlier = std::mem::replace(&mut self.topology, topology.clone());
+        for member in &topology.members {
+            let mourned = self.adverts.values().any(|advert| advert.dead.contains(&member.life));
+            self.streams.note_life(member.peer, member.life, mourned && member.quickest.is_none());
+        }
+        let broken = topology.broken_since(&earlier);
+        if !broken.is_empty() {
+            self.streams.resend_over(&broken);
+        }
+        let grew = topology.reachable().count() > earlier.reachable().count();
+        if grew || !broken.is_empty() {
+            self.streams.repeat_acks();
+        }
+        self.view.note_topology(now, &topology, &earlier);
+        self.survey.report_soon();
+    }
+}
+
+fn advert_frame(advert: &Arc<Advert>) -> Frame {
+    Frame::new(&Header::Advert(advert.clone()), Bytes::new())
+}

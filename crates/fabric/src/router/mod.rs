@@ -1,0 +1,145 @@
+//! One member's whole state, behind one lock. Bytes are never copied or encrypted under it.
+
+mod dispatch;
+mod forward;
+mod membership;
+mod neighbour;
+mod outlet;
+mod survey;
+mod view;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+pub use forward::Channel;
+use gridspan_model::{Peer, Time, config::Config};
+pub use neighbour::Session;
+pub use outlet::Batch;
+
+use self::{neighbour::Neighbour, survey::Survey, view::View};
+use crate::{
+    frame::{Advert, Life, Terms},
+    route::Topology,
+    streams::{Handle, Streams},
+};
+
+/// The pace of measuring, of acknowledgements and of adverts.
+const TICK: Duration = Duration::from_millis(25);
+
+/// While segments wait for a link to open, they are offered again this often.
+const RETRY: Duration = Duration::from_millis(3);
+
+const HEARTBEAT: Duration = Duration::from_millis(200);
+
+/// How often stalled streams are looked for, and acknowledgements repeated.
+const SWEEP: Duration = Duration::from_secs(2);
+
+/// Of the process's memory, this part each goes to streams being sent, being read and relayed.
+const MEMORY_PARTS: u64 = 4;
+
+/// For the daemon, to be handed over once the lock is free.
+pub enum Arrival {
+    Message(Peer, Bytes),
+    Stream(Peer, Handle, Terms),
+}
+
+/// Something that recurs.
+#[derive(Default)]
+struct Timer {
+    last: Time,
+}
+
+impl Timer {
+    fn fires(&mut self, now: Time, period: Duration) -> bool {
+        let due = now - self.last >= period;
+        if due {
+            self.last = now;
+        }
+        due
+    }
+}
+
+pub struct Router {
+    me: Peer,
+    life: Life,
+    config: Config,
+    neighbours: BTreeMap<Life, Neighbour>,
+    /// The latest from every member ever heard of, this one included.
+    adverts: BTreeMap<Peer, Arc<Advert>>,
+    /// This member's next advert.
+    draft: Advert,
+    topology: Arc<Topology>,
+    /// The last generation given to a neighbour.
+    generation: u64,
+    survey: Survey,
+    view: View,
+    pub streams: Streams,
+    /// By peer: when its small segments will have used up their share of the control connections.
+    express_free_at: HashMap<Peer, Time>,
+    pub arrivals: Vec<Arrival>,
+    tick: Timer,
+    heartbeat: Timer,
+    sweep: Timer,
+}
+
+impl Router {
+    /// `version` should exceed that of this member's earlier lives, though it need not.
+    pub fn new(me: Peer, life: Life, version: u64, config: Config) -> Self {
+        let draft =
+            Advert { peer: me, life, version, precedence: 0, neighbours: vec![], dead: vec![] };
+        let adverts = BTreeMap::from([(me, Arc::new(draft.clone()))]);
+        Self {
+            me,
+            life,
+            neighbours: BTreeMap::new(),
+            topology: Arc::new(Topology::new(me, &adverts)),
+            adverts,
+            draft,
+            generation: 0,
+            survey: Survey::default(),
+            view: View::default(),
+            streams: Streams::new(config.memory_bytes() / MEMORY_PARTS),
+            express_free_at: HashMap::new(),
+            arrivals: Vec::new(),
+            tick: Timer::default(),
+            heartbeat: Timer::default(),
+            sweep: Timer::default(),
+            config,
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.streams.has_fresh() || self.streams.is_feedback_urgent()
+    }
+
+    /// Does all that is due, and says how soon to call again.
+    pub fn advance(&mut self, now: Time) -> Duration {
+        let since_tick = now - self.tick.last;
+        if self.tick.fires(now, TICK) {
+            self.watch_neighbours(now, since_tick.saturating_sub(TICK));
+            if self.heartbeat.fires(now, HEARTBEAT) {
+                self.send_heartbeats();
+            }
+            if self.sweep.fires(now, SWEEP) {
+                self.streams.check_progress(now);
+                self.streams.repeat_acks();
+            }
+            self.advertise(now);
+            self.measure(now);
+            self.send_feedback(now);
+        } else if self.streams.is_feedback_urgent() {
+            self.send_feedback(now);
+        }
+        let until_tick = self.tick.last + TICK - now;
+        if self.dispatch(now) { until_tick.min(RETRY) } else { until_tick }
+    }
+
+    pub fn stop(&mut self) {
+        self.neighbours.clear();
+        self.streams.abandon_all();
+    }
+}

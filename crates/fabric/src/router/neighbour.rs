@@ -1,0 +1,100 @@
+//! A session with one neighbour: a control connection, and several lanes for bulk.
+
+use std::time::Duration;
+
+use gridspan_model::{Peer, Rate, Time};
+use tokio_util::sync::CancellationToken;
+
+use super::outlet::Outlet;
+use crate::{
+    frame::Life,
+    measure::{Meter, Reading},
+    socket::Gauge,
+};
+
+/// A neighbour is suspected after this much silence and two round trips: three heartbeats, or a
+/// lost one and its repair. Suspicion moves traffic away, and ends with the next frame.
+const SUSPECT_AFTER: Duration = Duration::from_millis(700);
+
+/// A session is closed after this many times as much, because a new connection comes up sooner than
+/// TCP's doubling timer would find that the link is back.
+const CLOSE_FACTOR: u32 = 3;
+
+/// A lane leaves this much of the link's time with the kernel, to ride out a late wake-up.
+const UNSENT_TIME: Duration = Duration::from_millis(4);
+const MIN_UNSENT_BYTES: u64 = 16 << 10;
+const MAX_UNSENT_BYTES: u64 = 1 << 20;
+
+/// Several, so that one can stall on a lost packet while the others carry on.
+pub const MIN_LANES: usize = 3;
+pub const MAX_LANES: usize = 32;
+
+/// A connection's default send buffer keeps about 3 MB in flight, and BBR wants twice the path's.
+const PATH_BYTES_PER_LANE: u64 = 1_500_000;
+
+/// Names a session to the tasks that serve it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Session {
+    pub life: Life,
+    pub number: u64,
+}
+
+pub struct Neighbour {
+    pub peer: Peer,
+    pub session: Session,
+    pub dialled_here: bool,
+    pub outlet: Outlet,
+    pub meter: Meter,
+    pub heard_at: Time,
+    pub suspected: bool,
+    pub generation: u64,
+    /// Ends the session's tasks.
+    pub stop: CancellationToken,
+    pub control: Gauge,
+    pub lanes: Vec<Gauge>,
+    pub unsent_limit_bytes: u64,
+}
+
+impl Neighbour {
+    pub fn suspect_after(&self) -> Duration {
+        SUSPECT_AFTER + self.meter.round_trip * 2
+    }
+
+    pub fn close_after(&self) -> Duration {
+        self.suspect_after() * CLOSE_FACTOR
+    }
+
+    pub fn lanes_for(&self, capacity: Rate) -> usize {
+        let lanes = capacity.bytes_in(self.meter.round_trip).div_ceil(PATH_BYTES_PER_LANE);
+        (lanes as usize).clamp(MIN_LANES, MAX_LANES)
+    }
+
+    pub fn read_lanes(&self, now: Time) -> Reading {
+        let (mut delivered_bytes, mut all_waiting) = (0, !self.lanes.is_empty());
+        for counters in self.lanes.iter().map(Gauge::counters) {
+            delivered_bytes += counters.delivered_bytes;
+            all_waiting &= counters.unsent_bytes > 0;
+        }
+        let backlogged = !self.suspected && (all_waiting || self.outlet.is_backlogged());
+        Reading { at: now, delivered_bytes, backlogged }
+    }
+
+    pub fn add_lane(&mut self, lane: Gauge) {
+        lane.limit_unsent(self.unsent_limit_bytes.max(MIN_UNSENT_BYTES) as u32);
+        self.lanes.push(lane);
+    }
+
+    pub fn fit_lanes_to(&mut self, capacity: Rate) {
+        let bytes = capacity.bytes_in(UNSENT_TIME).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        if bytes.abs_diff(self.unsent_limit_bytes) > bytes / 4 {
+            self.unsent_limit_bytes = bytes;
+            self.lanes.iter().for_each(|lane| lane.limit_unsent(bytes as u32));
+        }
+    }
+}
+
+impl Drop for Neighbour {
+    fn drop(&mut self) {
+        self.stop.cancel();
+    }
+}

@@ -1,0 +1,132 @@
+//! The frames that wait for one neighbour's connections.
+
+use std::{
+    collections::VecDeque,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridspan_model::{Priority, Rate, Time};
+
+use crate::frame::{Frame, Header, PRIORITIES};
+
+/// Small control frames are written together, up to this much.
+const CONTROL_BATCH_BYTES: u64 = 64 << 10;
+
+/// A capped link may catch up by this much after a late timer.
+const CAP_BURST: Duration = Duration::from_millis(10);
+
+static FILLER: [u8; 32 << 10] = [0; _];
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<Frame>,
+    bytes: u64,
+}
+
+impl Queue {
+    fn push(&mut self, frame: Frame) {
+        self.bytes += frame.bytes();
+        self.frames.push_back(frame);
+    }
+
+    fn pop(&mut self) -> Option<Frame> {
+        let frame = self.frames.pop_front()?;
+        self.bytes -= frame.bytes();
+        Some(frame)
+    }
+}
+
+/// What a connection is to write next, and not before when.
+pub struct Batch {
+    pub frames: Vec<Frame>,
+    pub delay: Duration,
+}
+
+#[derive(Default)]
+pub struct Outlet {
+    control: Queue,
+    control_writer: Option<Waker>,
+    bulk: [Queue; PRIORITIES.len()],
+    /// They take turns, which keeps every connection's congestion window warm.
+    idle_lanes: VecDeque<Waker>,
+    /// A probe is running, so lanes send filler when nothing else waits.
+    filling: bool,
+    /// The operator's limit.
+    cap: Option<Rate>,
+    cap_free_at: Time,
+}
+
+impl Outlet {
+    pub fn new(cap: Option<Rate>) -> Self {
+        Self { cap, ..Self::default() }
+    }
+
+    pub fn push_control(&mut self, frame: Frame) {
+        self.control.push(frame);
+        self.control_writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
+        self.bulk[priority as usize].push(frame);
+        self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn set_filling(&mut self, filling: bool) {
+        self.filling = filling;
+        if filling {
+            self.idle_lanes.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    pub fn clear_bulk(&mut self) {
+        self.bulk = Default::default();
+    }
+
+    pub fn control_bytes(&self) -> u64 {
+        self.control.bytes
+    }
+
+    /// What a new segment of this priority would wait behind.
+    pub fn ahead_bytes(&self, priority: Priority) -> u64 {
+        self.bulk[..=priority as usize].iter().map(|queue| queue.bytes).sum()
+    }
+
+    pub fn bulk_bytes(&self) -> u64 {
+        self.ahead_bytes(Priority::Spare)
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.filling || self.bulk_bytes() > 0
+    }
+
+    pub fn poll_control(&mut self, waker: &Waker) -> Poll<Batch> {
+        let rest_bytes = self.control.bytes.saturating_sub(CONTROL_BATCH_BYTES);
+        let next = || if self.control.bytes > rest_bytes { self.control.pop() } else { None };
+        let frames: Vec<Frame> = std::iter::from_fn(next).collect();
+        if frames.is_empty() {
+            self.control_writer = Some(waker.clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(Batch { frames, delay: Duration::ZERO })
+    }
+
+    pub fn poll_bulk(&mut self, now: Time, waker: &Waker) -> Poll<Batch> {
+        self.idle_lanes.retain(|idle| !idle.will_wake(waker));
+        let filler = || Frame::new(&Header::Filler, Bytes::from_static(&FILLER));
+        let frame = self.bulk.iter_mut().find_map(Queue::pop).or_else(|| self.filling.then(filler));
+        let Some(frame) = frame else {
+            self.idle_lanes.push_back(waker.clone());
+            return Poll::Pending;
+        };
+        Poll::Ready(Batch { delay: self.pace(now, frame.bytes()), frames: vec![frame] })
+    }
+
+    fn pace(&mut self, now: Time, bytes: u64) -> Duration {
+        let Some(cap) = self.cap else { return Duration::ZERO };
+        let start = self.cap_free_at.max(Time(now.0.saturating_sub(CAP_BURST)));
+        self.cap_free_at = start + cap.time_for(bytes);
+        start - now
+    }
+}

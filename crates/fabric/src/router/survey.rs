@@ -1,0 +1,159 @@
+//! Measures this member's own links, and reports on them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridspan_model::{Rate, Time};
+
+use super::{
+    Channel, Router, Session, Timer,
+    neighbour::{MIN_LANES, Neighbour},
+};
+use crate::{
+    frame::{Body, Life, LinkReport, PRIORITIES, Report},
+    measure::{self, Meter, Prober, Subject, UplinkFinder},
+    route::Edge,
+};
+
+/// A member whose segments this one has relayed gets a report every tick, for this long.
+const SUBSCRIPTION: Duration = Duration::from_millis(500);
+
+/// Bounds the subscribers that made-up paths could add.
+const MAX_SUBSCRIBERS: usize = 1024;
+
+/// How often everybody else gets one.
+const BUSY_REPORTS: Duration = Duration::from_millis(250);
+const IDLE_REPORTS: Duration = Duration::from_secs(2);
+
+/// The span over which a link's use is reported.
+const USE_WINDOW: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Survey {
+    prober: Prober,
+    /// While this gateway carries its site's bulk.
+    uplink: Option<UplinkFinder>,
+    subscribers: BTreeMap<Life, Time>,
+    broadcast: Timer,
+    broadcast_period: Duration,
+}
+
+impl Survey {
+    pub fn note_source(&mut self, now: Time, source: Life) {
+        if self.subscribers.len() < MAX_SUBSCRIBERS {
+            self.subscribers.insert(source, now);
+        }
+    }
+
+    pub fn report_soon(&mut self) {
+        self.broadcast_period = self.broadcast_period.min(BUSY_REPORTS);
+    }
+}
+
+impl Router {
+    pub(super) fn measure(&mut self, now: Time) {
+        let mine = |edge: &&Edge| edge.lives.0 == self.life;
+        let links: Vec<Edge> = self.topology.links().filter(mine).copied().collect();
+        self.read_meters(now, &links);
+        self.find_uplink(&links);
+        self.probe(now, &links);
+        self.report(now, &links);
+        self.view.check_measured(now, &self.topology, &self.config);
+    }
+
+    fn meters(&self, links: &[Edge]) -> Vec<&Meter> {
+        links.iter().filter_map(|edge| Some(&self.neighbours.get(&edge.lives.1)?.meter)).collect()
+    }
+
+    fn read_meters(&mut self, now: Time, links: &[Edge]) {
+        let outbound = measure::total(self.meters(links).iter().map(|meter| meter.rate_now()));
+        let full_here = UplinkFinder::is_full(outbound, self.view.uplink(self.me.site).outbound);
+        for neighbour in self.neighbours.values_mut() {
+            let sites = (self.me.site, neighbour.peer.site);
+            neighbour.fit_lanes_to(self.view.capacity(sites));
+            if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
+                neighbour.meter.forget_capacity();
+                continue;
+            }
+            if let (None, Some(inherited)) =
+                (neighbour.meter.capacity(), self.view.measured_capacity(sites))
+            {
+                neighbour.meter.raise(inherited);
+            }
+            let inbound = self.view.inbound(&self.topology, sites.1);
+            let full_there = UplinkFinder::is_full(inbound, self.view.uplink(sites.1).inbound);
+            neighbour.meter.record(neighbour.read_lanes(now), full_here || full_there);
+        }
+    }
+
+    fn find_uplink(&mut self, links: &[Edge]) {
+        let inherited = || UplinkFinder::inherit(self.view.uplink(self.me.site));
+        let mut finder = self.survey.uplink.take().unwrap_or_else(inherited);
+        finder.observe(&self.meters(links), self.view.inbound(&self.topology, self.me.site));
+        self.survey.uplink = (!links.is_empty()).then_some(finder);
+    }
+
+    fn probe(&mut self, now: Time, links: &[Edge]) {
+        let mut chosen: Vec<&mut Neighbour> = self.neighbours.values_mut().collect();
+        chosen.retain(|neighbour| links.iter().any(|edge| edge.lives.1 == neighbour.session.life));
+        // Each site starts with the next one by name, so that few probe the same site at once.
+        chosen.sort_by_key(|neighbour| (neighbour.peer.site < self.me.site, neighbour.peer.site));
+        let subjects = chosen.into_iter().map(|neighbour| Subject {
+            to: neighbour.session.life,
+            lanes: if neighbour.lanes.len() < MIN_LANES { 0 } else { neighbour.lanes.len() },
+            meter: &mut neighbour.meter,
+        });
+        self.survey.prober.advance(now, &mut subjects.collect::<Vec<_>>());
+        for (&life, neighbour) in &mut self.neighbours {
+            let is_link = links.iter().any(|edge| edge.lives.1 == life);
+            neighbour.outlet.set_filling(is_link && self.survey.prober.fills(life));
+        }
+    }
+
+    fn report(&mut self, now: Time, links: &[Edge]) {
+        let report = Arc::new(self.write_report(links));
+        let survey = &mut self.survey;
+        survey.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
+        let busy = report.links.iter().any(|link| link.used > Rate::default());
+        if busy {
+            survey.report_soon();
+        }
+        let to_all = survey.broadcast.fires(now, survey.broadcast_period) && !links.is_empty();
+        if to_all && !busy {
+            survey.broadcast_period = IDLE_REPORTS;
+        }
+        let wanted =
+            |life| to_all || life == self.life || self.survey.subscribers.contains_key(&life);
+        let members = self.topology.reachable().filter(|member| wanted(member.life));
+        for path in members.filter_map(|member| member.quickest.clone()).collect::<Vec<_>>() {
+            self.originate(now, path, Channel::Control, Body::Report(report.clone()), Bytes::new());
+        }
+    }
+
+    fn write_report(&self, links: &[Edge]) -> Report {
+        let carries_bulk = |neighbour: &&Neighbour| {
+            neighbour.peer.site == self.me.site
+                || links.iter().any(|edge| edge.lives.1 == neighbour.session.life)
+        };
+        let describe = |neighbour: &Neighbour| LinkReport {
+            to: neighbour.session.life,
+            capacity: neighbour.meter.capacity(),
+            used: neighbour.meter.rate_over(USE_WINDOW),
+            ahead_bytes: PRIORITIES.map(|priority| neighbour.outlet.ahead_bytes(priority)),
+            probed: self.survey.prober.has_probed(neighbour.session.life),
+        };
+        Report {
+            links: self.neighbours.values().filter(carries_bulk).map(describe).collect(),
+            uplink: self.survey.uplink.as_ref().map(UplinkFinder::uplink),
+        }
+    }
+
+    /// How many more lanes a session needs for the faster of its link's two directions.
+    pub fn lanes_missing(&self, session: Session) -> usize {
+        let Some(neighbour) = self.neighbours.get(&session.life) else { return 0 };
+        let (here, there) = (self.me.site, neighbour.peer.site);
+        let wanted =
+            |sites| neighbour.lanes_for(self.view.measured_capacity(sites).unwrap_or_default());
+        wanted((here, there)).max(wanted((there, here))).saturating_sub(neighbour.lanes.len())
+    }
+}

@@ -1,0 +1,164 @@
+//! What the members' reports say about the links, this member's own included.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{Link, Network, Priority, Rate, Site, Time, Uplink, config::Config};
+
+use super::Router;
+use crate::{
+    frame::{Life, Report},
+    measure::{self, UplinkFinder},
+    route::{Edge, Forecast, Topology},
+};
+
+/// Assumed of a link between sites until its first probe ends.
+const UNMEASURED: Rate = Rate { bytes_per_second: 12.5e6 };
+
+/// Assumed inside a site. Where it is less, the reported queues hold senders back.
+const INSIDE_SITE: Rate = Rate { bytes_per_second: 1.25e9 };
+
+/// Reported rates are kept within these, so that arithmetic on them is safe.
+const SLOWEST_BYTES_PER_SECOND: f64 = 1e3;
+const FASTEST_BYTES_PER_SECOND: f64 = 1e12;
+
+/// The first measurement is not over until no link has appeared for this long,
+const SETTLING: Duration = Duration::from_millis(700);
+
+/// nor, for this long after the start, while a configured site has yet to show up.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    capacity: Option<Rate>,
+    used: Rate,
+}
+
+#[derive(Default)]
+pub struct View {
+    /// By site and not by gateway, so that a gateway that takes over inherits them.
+    links: BTreeMap<(Site, Site), Known>,
+    uplinks: BTreeMap<Site, Uplink>,
+    forecasts: HashMap<(Life, Life), Forecast>,
+    probed: BTreeSet<(Life, Life)>,
+    link_appeared_at: Time,
+    /// Stays true once it is.
+    measured: bool,
+    /// Until something changes.
+    network: Option<Arc<Network>>,
+}
+
+impl View {
+    pub fn hear(&mut self, now: Time, topology: &Topology, from: Life, report: &Report) {
+        let Some(member) = topology.living(from) else { return };
+        for edge in topology.edges[member.edges.clone()].iter().filter(|edge| edge.carries_bulk) {
+            let Some(link) = report.links.iter().find(|link| link.to == edge.lives.1) else {
+                continue;
+            };
+            if edge.is_wide() {
+                let known = self.links.entry(edge.sites).or_default();
+                *known =
+                    Known { capacity: link.capacity.map(sane).or(known.capacity), used: link.used };
+                self.probed.extend(link.probed.then_some(edge.lives));
+            }
+            let capacity = self.capacity(edge.sites);
+            self.forecast(edge).reported(now, member.delay, link.ahead_bytes, capacity);
+        }
+        if let Some(Uplink { inbound, outbound }) = report.uplink {
+            let uplink = Uplink { inbound: inbound.map(sane), outbound: outbound.map(sane) };
+            self.uplinks.insert(member.peer.site, uplink);
+        }
+        self.network = None;
+    }
+
+    pub fn note_topology(&mut self, now: Time, topology: &Topology, earlier: &Topology) {
+        let alive =
+            |(from, to): &(Life, Life)| topology.living(*from).and(topology.living(*to)).is_some();
+        self.forecasts.retain(|lives, _| alive(lives));
+        self.probed.retain(alive);
+        if topology.links().count() > earlier.links().count() {
+            self.link_appeared_at = now;
+        }
+        self.network = None;
+    }
+
+    pub fn check_measured(&mut self, now: Time, topology: &Topology, config: &Config) {
+        if self.measured {
+            return;
+        }
+        let present = |site: Site| topology.reachable().any(|member| member.peer.site == site);
+        self.measured = now - self.link_appeared_at >= SETTLING
+            && (now.0 >= PATIENCE || config.sites.iter().all(|site| present(site.name)))
+            && topology.links().all(|edge| self.probed.contains(&edge.lives));
+        self.network = None;
+    }
+
+    pub fn measured_capacity(&self, sites: (Site, Site)) -> Option<Rate> {
+        self.links.get(&sites)?.capacity
+    }
+
+    pub fn capacity(&self, sites: (Site, Site)) -> Rate {
+        if sites.0 == sites.1 {
+            INSIDE_SITE
+        } else {
+            self.measured_capacity(sites).unwrap_or(UNMEASURED)
+        }
+    }
+
+    pub fn uplink(&self, site: Site) -> Uplink {
+        self.uplinks.get(&site).copied().unwrap_or_default()
+    }
+
+    /// All that working links bring into a site.
+    pub fn inbound(&self, topology: &Topology, site: Site) -> Rate {
+        let edges = topology.links().filter(|edge| edge.sites.1 == site);
+        measure::total(edges.filter_map(|edge| Some(self.links.get(&edge.sites)?.used)))
+    }
+
+    /// They cannot where the direct link alone fills an uplink at either end.
+    pub fn detours_help(&self, from: Site, to: Site) -> bool {
+        let caps = [self.uplink(from).outbound, self.uplink(to).inbound];
+        !caps.into_iter().any(|cap| UplinkFinder::is_full(self.capacity((from, to)), cap))
+    }
+
+    pub fn forecast(&mut self, edge: &Edge) -> &mut Forecast {
+        self.forecasts.entry(edge.lives).or_default()
+    }
+
+    pub fn ahead_bytes(&self, now: Time, edge: &Edge, priority: Priority, capacity: Rate) -> u64 {
+        let forecast = self.forecasts.get(&edge.lives);
+        forecast.map_or(0, |forecast| forecast.ahead_bytes(now, priority, capacity))
+    }
+
+    fn describe(&self, topology: &Topology) -> Network {
+        let link = |edge: &Edge| Link {
+            from: edge.sites.0,
+            to: edge.sites.1,
+            capacity: self.capacity(edge.sites),
+            used: self.links.get(&edge.sites).map(|known| known.used).unwrap_or_default(),
+            round_trip: edge.round_trip,
+        };
+        let mut links: Vec<Link> = topology.links().map(link).collect();
+        links.sort_by_key(|link| (link.from, link.to));
+        let mut uplinks = self.uplinks.clone();
+        uplinks.retain(|_, uplink| *uplink != Uplink::default());
+        let reachable = topology.reachable().map(|member| member.peer).collect();
+        Network { links, uplinks, reachable, measured: self.measured }
+    }
+}
+
+impl Router {
+    pub fn network(&mut self) -> Arc<Network> {
+        let cached = self.view.network.take();
+        let network = cached.unwrap_or_else(|| Arc::new(self.view.describe(&self.topology)));
+        self.view.network.insert(network).clone()
+    }
+}
+
+fn sane(rate: Rate) -> Rate {
+    let within = rate.bytes_per_second.clamp(SLOWEST_BYTES_PER_SECOND, FASTEST_BYTES_PER_SECOND);
+    Rate { bytes_per_second: if within.is_nan() { SLOWEST_BYTES_PER_SECOND } else { within } }
+}

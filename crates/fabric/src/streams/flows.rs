@@ -1,0 +1,135 @@
+//! The order in which streams send.
+//!
+//! A flow is the streams of one priority to one peer. Within it the oldest goes first, so that
+//! chunks finish one after another. Flows of one priority get equal bytes where they compete.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use gridspan_model::{Peer, Priority, Route, Time};
+
+use super::{Entry, FIRST_RESEND, Handle, Streams};
+use crate::frame::{Path, Segment};
+
+/// A flow that was idle or held back may catch up by this much, and no more.
+const MAX_LAG_BYTES: u64 = 4 << 20;
+
+/// A flow's demand is summed over this many streams at most, since it is asked for each segment.
+const STREAMS_COUNTED: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlowKey {
+    pub priority: Priority,
+    pub peer: Peer,
+    pub direct: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Flow {
+    ready: BTreeSet<Handle>,
+    served_bytes: u64,
+    waiting_since: Time,
+}
+
+pub struct Backlog {
+    pub key: FlowKey,
+    pub oldest: Handle,
+    pub waiting_bytes: u64,
+    pub served_bytes: u64,
+    pub stalled: Duration,
+}
+
+impl Entry {
+    fn flow(&self) -> FlowKey {
+        let direct = self.terms.route == Route::Direct;
+        FlowKey { priority: self.terms.priority, peer: self.peer, direct }
+    }
+}
+
+impl Streams {
+    fn waiting_bytes(&self, handle: Handle) -> Option<u64> {
+        let entry = &self.entries[&handle];
+        entry.sending.waiting_bytes(self.conversations[&entry.peer].window_bytes)
+    }
+
+    pub(super) fn file_in_flow(&mut self, handle: Handle) {
+        let waiting = self.waiting_bytes(handle).is_some();
+        let flow = self.flows.entry(self.entries[&handle].flow()).or_default();
+        if !waiting {
+            flow.ready.remove(&handle);
+            self.fresh.remove(&handle);
+        } else if !flow.ready.contains(&handle) {
+            self.fresh.insert(handle);
+        }
+    }
+
+    pub fn has_fresh(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// Moves a stream that has new bytes into its flow, and says how many it has.
+    pub fn admit_fresh(&mut self, now: Time) -> Option<(Handle, FlowKey, u64)> {
+        let (handle, bytes) = loop {
+            let handle = self.fresh.pop_first()?;
+            if let Some(bytes) = self.waiting_bytes(handle) {
+                break (handle, bytes);
+            }
+        };
+        let key = self.entries[&handle].flow();
+        let flow = self.flows.entry(key).or_default();
+        if flow.ready.is_empty() {
+            flow.waiting_since = now;
+        }
+        flow.ready.insert(handle);
+        Some((handle, key, bytes))
+    }
+
+    pub fn backlogs(&self, now: Time, priority: Priority) -> impl Iterator<Item = Backlog> {
+        let flows = self.flows.iter().filter(move |(key, _)| key.priority == priority);
+        flows.filter_map(move |(&key, flow)| {
+            // A window that has shrunk leaves streams here that cannot send after all.
+            let waiting = |&handle: &Handle| Some((handle, self.waiting_bytes(handle)?));
+            let mut streams = flow.ready.iter().filter_map(waiting).take(STREAMS_COUNTED);
+            let (oldest, first_bytes) = streams.next()?;
+            Some(Backlog {
+                key,
+                oldest,
+                waiting_bytes: first_bytes + streams.map(|(_, bytes)| bytes).sum::<u64>(),
+                served_bytes: flow.served_bytes,
+                stalled: now - flow.waiting_since,
+            })
+        })
+    }
+
+    /// Takes a segment from a stream that has one waiting.
+    pub fn take(
+        &mut self,
+        now: Time,
+        handle: Handle,
+        most_bytes: u64,
+        path: Path,
+    ) -> (Segment, Bytes) {
+        let Entry { peer, id, terms, .. } = self.entries[&handle];
+        let (key, window_bytes) =
+            (self.entries[&handle].flow(), self.conversations[&peer].window_bytes);
+        let piece = self.update(handle, |entry| {
+            if !entry.sending.has_in_flight() {
+                (entry.progress_at, entry.resend_after) = (now, FIRST_RESEND);
+            }
+            entry.sending.take(most_bytes, window_bytes, path)
+        });
+        self.note_served(now, key, piece.payload.len() as u64);
+        (Segment { stream: id, terms, index: piece.index, last: piece.last }, piece.payload)
+    }
+
+    fn note_served(&mut self, now: Time, key: FlowKey, bytes: u64) {
+        let flow = self.flows.entry(key).or_default();
+        flow.served_bytes += bytes;
+        flow.waiting_since = now;
+        let floor = flow.served_bytes.saturating_sub(MAX_LAG_BYTES);
+        for (_, other) in self.flows.iter_mut().filter(|(other, _)| other.priority == key.priority)
+        {
+            other.served_bytes = other.served_bytes.max(floor);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What a stream's owner does with it.
+
+use std::{
+    io,
+    task::{Poll, Waker},
+};
+
+use bytes::{Bytes, BytesMut};
+use gridspan_model::{Peer, Time};
+
+use super::{Failure, Handle, Streams};
+use crate::frame::{StreamId, Terms};
+
+/// A stream dropped without a shutdown still delivers this much before it is reset, so that a last
+/// word, such as the reason for a refusal, is not lost.
+const LAST_WORD_BYTES: u64 = 64 << 10;
+
+impl Streams {
+    pub fn open(&mut self, now: Time, peer: Peer, terms: Terms) -> Result<Handle, Failure> {
+        let conversation = self.conversation(peer);
+        if conversation.dead {
+            return Err(Failure::Died(peer));
+        }
+        let id = StreamId { number: conversation.next_number, opened_here: true };
+        conversation.next_number += 1;
+        Ok(self.insert(now, peer, id, terms))
+    }
+
+    /// None at the stream's end.
+    pub fn poll_read(
+        &mut self,
+        handle: Handle,
+        waker: &Waker,
+    ) -> Poll<Result<Option<Bytes>, Failure>> {
+        let poll = self.update(handle, |entry| match (entry.receiving.read(), entry.failure) {
+            (Some(bytes), _) => Poll::Ready(Ok(Some(bytes))),
+            (None, _) if entry.receiving.complete => Poll::Ready(Ok(None)),
+            (None, Some(failure)) => Poll::Ready(Err(failure)),
+            (None, None) => {
+                entry.reader = Some(waker.clone());
+                Poll::Pending
+            }
+        });
+        if let Poll::Ready(Ok(Some(bytes))) = &poll {
+            self.unreported_bytes += bytes.len() as u64;
+            self.owe_ack(handle);
+        }
+        poll
+    }
+
+    /// Ready when one more block may be written.
+    pub fn poll_room(&mut self, handle: Handle, waker: &Waker) -> Poll<io::Result<()>> {
+        let limit_bytes = self.unsent_limit_bytes();
+        self.update(handle, |entry| match entry.failure {
+            Some(failure) => Poll::Ready(Err(failure.into())),
+            None if entry.sending.is_finished() => {
+                Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()))
+            }
+            None if entry.sending.unsent_bytes() < limit_bytes => Poll::Ready(Ok(())),
+            None => {
+                entry.writer = Some(waker.clone());
+                Poll::Pending
+            }
+        })
+    }
+
+    pub fn write(&mut self, handle: Handle, block: BytesMut) {
+        self.update(handle, |entry| entry.sending.write(block));
+    }
+
+    pub fn finish(&mut self, handle: Handle) -> Result<(), Failure> {
+        self.update(handle, |entry| {
+            entry.sending.finish();
+            // An end that has said all it had to say may leave without waiting for ours.
+            entry.failure.filter(|_| !entry.receiving.complete).map_or(Ok(()), Err)
+        })
+    }
+
+    pub fn release(&mut self, now: Time, handle: Handle) {
+        self.update(handle, |entry| {
+            (entry.dropped, entry.progress_at) = (true, now);
+            if !entry.sending.is_finished() && entry.sending.held_bytes() > LAST_WORD_BYTES {
+                entry.failure = Some(Failure::Abandoned);
+            }
+        });
+    }
+
+    /// Fails every stream, as the process's fabric stops.
+    pub fn abandon_all(&mut self) {
+        self.conversations.values_mut().for_each(|conversation| conversation.dead = true);
+        self.handles().into_iter().for_each(|handle| self.fail(handle, Failure::Abandoned));
+    }
+}

@@ -1,0 +1,228 @@
+//! All of a member's streams across the overlay. Nothing here touches a socket or a clock.
+//!
+//! Only the two ends know of a stream. Its segments are numbered, take any paths, and are kept by
+//! the sender until a cumulative acknowledgement covers them. They are resent when an edge on
+//! their path is known to have broken, so no timer has to guess how long a full link may take.
+
+mod flows;
+mod local;
+mod receiving;
+mod remote;
+mod sending;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io,
+    task::Waker,
+    time::Duration,
+};
+
+pub use flows::FlowKey;
+use gridspan_model::{Peer, Time};
+use rangemap::RangeSet;
+
+use self::{flows::Flow, receiving::Receiving, sending::Sending};
+use crate::frame::{Life, StreamId, Terms};
+
+/// How far a stream may run ahead of its reader: 1 Gb/s for a round trip of 150 ms, with queues.
+const MAX_WINDOW_BYTES: u64 = 32 << 20;
+
+/// Each stream keeps this much in each direction when memory is short, so none can block another.
+const MIN_WINDOW_BYTES: u64 = 256 << 10;
+
+/// How far a writer may run ahead of the links. Routing sees only this much of its demand.
+const MAX_UNSENT_BYTES: u64 = 8 << 20;
+
+/// No stream may take more than this part of the memory that is still free.
+const FREE_MEMORY_PARTS: u64 = 6;
+
+/// A stream that makes no progress for this long is resent anyway, and then ever more rarely. It
+/// covers a segment that outran its sender's advert, or that starves in a relay's queue.
+const FIRST_RESEND: Duration = Duration::from_secs(4);
+
+/// A stream's place in the table. Older streams have lower handles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(u64);
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0} dropped the stream")]
+    Reset(Peer),
+    #[error("{0} has died or restarted")]
+    Died(Peer),
+    #[error("{0} overran the stream's window")]
+    Overrun(Peer),
+    #[error("the stream was given up")]
+    Abandoned,
+}
+
+impl From<Failure> for io::Error {
+    fn from(failure: Failure) -> Self {
+        Self::new(io::ErrorKind::ConnectionReset, failure)
+    }
+}
+
+struct Entry {
+    peer: Peer,
+    id: StreamId,
+    terms: Terms,
+    sending: Sending,
+    receiving: Receiving,
+    failure: Option<Failure>,
+    /// Its owner has let go, and it stays only to deliver what was written.
+    dropped: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+    progress_at: Time,
+    resend_after: Duration,
+}
+
+/// What all streams with one peer share.
+struct Conversation {
+    /// None until the peer has been heard of.
+    life: Option<Life>,
+    dead: bool,
+    handles: HashMap<StreamId, Handle>,
+    next_number: u64,
+    /// The streams that the peer has opened, so that a late duplicate cannot open one again.
+    seen: RangeSet<u64>,
+    /// What the peer last allowed.
+    window_bytes: u64,
+    acks_due: BTreeSet<Handle>,
+    resets_due: Vec<StreamId>,
+}
+
+impl Default for Conversation {
+    fn default() -> Self {
+        Self {
+            life: None,
+            dead: false,
+            handles: HashMap::new(),
+            next_number: 0,
+            seen: RangeSet::new(),
+            window_bytes: MAX_WINDOW_BYTES,
+            acks_due: BTreeSet::new(),
+            resets_due: Vec::new(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Streams {
+    entries: HashMap<Handle, Entry>,
+    next_handle: u64,
+    conversations: HashMap<Peer, Conversation>,
+    /// Streams with something to send that have not joined their flow, and may be small enough
+    /// to skip it.
+    fresh: BTreeSet<Handle>,
+    flows: BTreeMap<FlowKey, Flow>,
+    /// For each direction.
+    budget_bytes: u64,
+    sending_bytes: u64,
+    receiving_bytes: u64,
+    /// Read since the last feedback.
+    unreported_bytes: u64,
+}
+
+impl Streams {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes, ..Self::default() }
+    }
+
+    fn insert(&mut self, now: Time, peer: Peer, id: StreamId, terms: Terms) -> Handle {
+        let handle = Handle(self.next_handle);
+        self.next_handle += 1;
+        self.conversation(peer).handles.insert(id, handle);
+        let entry = Entry {
+            peer,
+            id,
+            terms,
+            sending: Sending::new(id.opened_here),
+            receiving: Receiving::default(),
+            failure: None,
+            dropped: false,
+            reader: None,
+            writer: None,
+            progress_at: now,
+            resend_after: FIRST_RESEND,
+        };
+        self.entries.insert(handle, entry);
+        self.update(handle, |_| ());
+        handle
+    }
+
+    fn conversation(&mut self, peer: Peer) -> &mut Conversation {
+        self.conversations.entry(peer).or_default()
+    }
+
+    fn share_of_free_memory(&self, used_bytes: u64, most_bytes: u64) -> u64 {
+        let share = self.budget_bytes.saturating_sub(used_bytes) / FREE_MEMORY_PARTS;
+        share.clamp(MIN_WINDOW_BYTES, most_bytes)
+    }
+
+    fn unsent_limit_bytes(&self) -> u64 {
+        self.share_of_free_memory(self.sending_bytes, MAX_UNSENT_BYTES)
+    }
+
+    fn window_bytes(&self) -> u64 {
+        self.share_of_free_memory(self.receiving_bytes, MAX_WINDOW_BYTES)
+    }
+
+    /// Every change to a stream goes through here, which keeps the totals, the flows and the
+    /// waiting tasks in step with it.
+    fn update<T>(&mut self, handle: Handle, change: impl FnOnce(&mut Entry) -> T) -> T {
+        let unsent_limit_bytes = self.unsent_limit_bytes();
+        let entry = self.entries.get_mut(&handle).expect("a handle outlives its stream");
+        self.sending_bytes -= entry.sending.held_bytes();
+        self.receiving_bytes -= entry.receiving.held_bytes;
+        let result = change(entry);
+        entry.settle(unsent_limit_bytes);
+        self.sending_bytes += entry.sending.held_bytes();
+        self.receiving_bytes += entry.receiving.held_bytes;
+        let over = entry.dropped && entry.sending.is_delivered();
+        if over || entry.failure.is_some() {
+            self.detach(handle);
+        }
+        self.file_in_flow(handle);
+        if over {
+            let entry = self.entries.remove(&handle).expect("it was there just now");
+            self.receiving_bytes -= entry.receiving.held_bytes;
+        }
+        result
+    }
+
+    /// Ends the stream on the wire. A reset is harmless to an end that has received everything.
+    fn detach(&mut self, handle: Handle) {
+        let Entry { peer, id, failure, .. } = self.entries[&handle];
+        let conversation = self.conversation(peer);
+        if conversation.handles.get(&id) == Some(&handle) {
+            conversation.handles.remove(&id);
+            conversation.acks_due.remove(&handle);
+            if !matches!(failure, Some(Failure::Reset(_) | Failure::Died(_))) {
+                conversation.resets_due.push(id);
+            }
+        }
+    }
+
+    fn fail(&mut self, handle: Handle, failure: Failure) {
+        self.update(handle, |entry| entry.failure = entry.failure.or(Some(failure)));
+    }
+
+    fn handles(&self) -> Vec<Handle> {
+        self.entries.keys().copied().collect()
+    }
+}
+
+impl Entry {
+    /// Frees what nobody wants any more, and wakes whoever can go on.
+    fn settle(&mut self, unsent_limit_bytes: u64) {
+        if self.failure.is_some() {
+            self.sending = Sending::default();
+        }
+        while self.dropped && self.receiving.read().is_some() {}
+        let readable = self.receiving.is_readable() || self.failure.is_some();
+        let writable = self.sending.unsent_bytes() <= unsent_limit_bytes / 2;
+        let wakers = [self.reader.take_if(|_| readable), self.writer.take_if(|_| writable)];
+        wakers.into_iter().flatten().for_each(Waker::wake);
+    }
+}

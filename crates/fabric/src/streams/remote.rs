@@ -1,0 +1,168 @@
+//! What the other ends say about streams, what we owe them, and what time and broken edges do.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridspan_model::{Peer, Time};
+
+use super::{
+    FIRST_RESEND, Failure, Handle, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Streams, sending::Piece,
+};
+use crate::frame::{Ack, Feedback, Life, Segment, StreamId};
+
+/// Of each kind in one frame, which keeps it within a header's bound.
+const BATCH: usize = 4096;
+
+/// A dropped stream that makes no progress for this long is given up.
+const LINGER: Duration = Duration::from_secs(600);
+
+impl Streams {
+    /// Returns the stream's handle if this segment opened it.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        peer: Peer,
+        segment: Segment,
+        payload: Bytes,
+    ) -> Option<Handle> {
+        let id = segment.stream.flipped();
+        let opened = self.is_unseen(peer, id).then(|| {
+            self.mark_seen(peer, id);
+            self.insert(now, peer, id, segment.terms)
+        });
+        let handle = self.find_or_reset(peer, id)?;
+        self.owe_ack(handle);
+        self.update(handle, |entry| {
+            let piece = Piece { index: segment.index, last: segment.last, payload };
+            if entry.receiving.receive(piece).is_err() {
+                entry.failure = Some(Failure::Overrun(peer));
+            }
+        });
+        opened
+    }
+
+    fn is_unseen(&mut self, peer: Peer, id: StreamId) -> bool {
+        !id.opened_here
+            && id.number < u64::MAX
+            && !self.conversation(peer).seen.contains(&id.number)
+    }
+
+    fn mark_seen(&mut self, peer: Peer, id: StreamId) {
+        self.conversation(peer).seen.insert(id.number..id.number + 1);
+    }
+
+    /// A peer that speaks of a stream that is over has missed its reset.
+    fn find_or_reset(&mut self, peer: Peer, id: StreamId) -> Option<Handle> {
+        let conversation = self.conversation(peer);
+        let handle = conversation.handles.get(&id).copied();
+        if handle.is_none() && conversation.resets_due.len() < BATCH {
+            conversation.resets_due.push(id);
+        }
+        handle
+    }
+
+    pub fn hear(&mut self, now: Time, peer: Peer, feedback: Feedback) {
+        let window_bytes = feedback.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.conversation(peer).window_bytes = window_bytes;
+        feedback.acks.into_iter().for_each(|ack| self.hear_ack(now, peer, ack));
+        for id in feedback.resets.into_iter().map(StreamId::flipped) {
+            if self.is_unseen(peer, id) {
+                self.mark_seen(peer, id);
+            } else if let Some(&handle) = self.conversation(peer).handles.get(&id) {
+                self.fail(handle, Failure::Reset(peer));
+            }
+        }
+    }
+
+    fn hear_ack(&mut self, now: Time, peer: Peer, ack: Ack) {
+        let id = ack.stream.flipped();
+        if self.is_unseen(peer, id) {
+            return;
+        }
+        let Some(handle) = self.find_or_reset(peer, id) else { return };
+        self.update(handle, |entry| {
+            if entry.sending.acknowledge(ack.next_index, ack.read_bytes) {
+                (entry.progress_at, entry.resend_after) = (now, FIRST_RESEND);
+            }
+        });
+    }
+
+    pub(super) fn owe_ack(&mut self, handle: Handle) {
+        let entry = &self.entries[&handle];
+        if entry.failure.is_none() {
+            self.conversation(entry.peer).acks_due.insert(handle);
+        }
+    }
+
+    /// Feedback may be lost with a connection, so it is all repeated now and then.
+    pub fn repeat_acks(&mut self) {
+        self.handles().into_iter().for_each(|handle| self.owe_ack(handle));
+    }
+
+    /// Whether a sender may stall if feedback waits for its usual turn.
+    pub fn is_feedback_urgent(&self) -> bool {
+        self.unreported_bytes > self.window_bytes() / 4
+    }
+
+    /// All that is owed to the peers that can be reached.
+    pub fn take_feedback(&mut self, reachable: impl Fn(Peer) -> bool) -> Vec<(Peer, Feedback)> {
+        self.unreported_bytes = 0;
+        let (window_bytes, mut batches) = (self.window_bytes(), Vec::new());
+        let ack = |handle| {
+            let entry = &self.entries[&handle];
+            let (next_index, read_bytes) = (entry.receiving.next_index, entry.receiving.read_bytes);
+            Ack { stream: entry.id, next_index, read_bytes }
+        };
+        for (&peer, owed) in &mut self.conversations {
+            if !reachable(peer) {
+                // The peer's repeated acknowledgements will ask for the rest again.
+                owed.resets_due.truncate(BATCH);
+                continue;
+            }
+            while !owed.acks_due.is_empty() || !owed.resets_due.is_empty() {
+                let acks = std::iter::from_fn(|| owed.acks_due.pop_first()).take(BATCH).map(ack);
+                let resets = owed.resets_due.split_off(owed.resets_due.len().saturating_sub(BATCH));
+                batches.push((peer, Feedback { window_bytes, acks: acks.collect(), resets }));
+            }
+        }
+        batches
+    }
+
+    /// Fails the streams with a process that has died or been replaced.
+    pub fn note_life(&mut self, peer: Peer, life: Life, dead: bool) {
+        let conversation = self.conversation(peer);
+        let replaced = conversation.life.replace(life).is_some_and(|former| former != life);
+        conversation.dead = dead;
+        if replaced {
+            conversation.seen.clear();
+            conversation.resets_due.clear();
+            conversation.next_number = 0;
+            conversation.window_bytes = MAX_WINDOW_BYTES;
+        }
+        if replaced || dead {
+            let handles: Vec<Handle> = conversation.handles.values().copied().collect();
+            handles.into_iter().for_each(|handle| self.fail(handle, Failure::Died(peer)));
+        }
+    }
+
+    pub fn resend_over(&mut self, broken: &[(Life, Life)]) {
+        let crosses = |path: &[Life]| path.windows(2).any(|hop| broken.contains(&(hop[0], hop[1])));
+        for handle in self.handles() {
+            self.update(handle, |entry| entry.sending.lose(crosses));
+        }
+    }
+
+    pub fn check_progress(&mut self, now: Time) {
+        for handle in self.handles() {
+            self.update(handle, |entry| {
+                let stalled = now - entry.progress_at;
+                if entry.dropped && stalled > LINGER {
+                    entry.failure = Some(Failure::Abandoned);
+                } else if entry.sending.has_in_flight() && stalled > entry.resend_after {
+                    entry.resend_after = stalled * 2;
+                    entry.sending.lose(|_| true);
+                }
+            });
+        }
+    }
+}
