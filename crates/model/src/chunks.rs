@@ -39,6 +39,11 @@ impl ChunkSet {
             .filter(|part| !part.is_empty())
     }
 
+    /// The parts of `range` that are not in the set, ascending.
+    pub fn gaps(&self, range: Range<Chunk>) -> Vec<Range<Chunk>> {
+        self.0.gaps(&range).collect()
+    }
+
     pub fn count_within(&self, range: Range<Chunk>) -> u64 {
         self.within(range).map(|part| part.end - part.start).sum()
     }
@@ -76,6 +81,18 @@ impl ChunkSet {
     pub fn shared_with(&self, other: &Self) -> Self {
         other.ranges().flat_map(|range| self.within(range)).collect()
     }
+}
+
+/// The first `count` chunks of a sequence of ranges.
+pub fn first_chunks(
+    ranges: impl IntoIterator<Item = Range<Chunk>>,
+    count: u64,
+) -> impl Iterator<Item = Range<Chunk>> {
+    ranges.into_iter().scan(count, |left, range| {
+        let taken = Some((range.end - range.start).min(*left)).filter(|&taken| taken > 0)?;
+        *left -= taken;
+        Some(range.start..range.start + taken)
+    })
 }
 
 impl Extend<Range<Chunk>> for ChunkSet {

@@ -43,6 +43,21 @@ impl Network {
     pub fn link(&self, from: Site, to: Site) -> Option<&Link> {
         self.links.iter().find(|link| link.from == from && link.to == to)
     }
+
+    /// The most that `site` can receive over all of its links together.
+    pub fn inbound(&self, site: Site) -> Rate {
+        self.total(|link| link.to == site, self.uplinks.get(&site).and_then(|up| up.inbound))
+    }
+
+    /// The most that `site` can send over all of its links together.
+    pub fn outbound(&self, site: Site) -> Rate {
+        self.total(|link| link.from == site, self.uplinks.get(&site).and_then(|up| up.outbound))
+    }
+
+    fn total(&self, counts: impl Fn(&&Link) -> bool, uplink: Option<Rate>) -> Rate {
+        let sum: f64 = self.links.iter().filter(counts).map(|l| l.capacity.bytes_per_second).sum();
+        Rate { bytes_per_second: uplink.map_or(sum, |uplink| sum.min(uplink.bytes_per_second)) }
+    }
 }
 
 /// Which bytes a full link sends first.

@@ -1,0 +1,54 @@
+//! What keeps a job from finishing sooner, by name.
+
+use std::{collections::BTreeSet, fmt};
+
+use gridspan_model::Site;
+use serde::Serialize;
+
+/// A minimum cut: more of any one of these would shorten the job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Bottleneck(pub BTreeSet<Limit>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Limit {
+    Nodes(Site),
+    Uplink(Site),
+    Link(Site, Site),
+}
+
+impl fmt::Display for Bottleneck {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (mut nodes, mut uplinks, mut links) = (Vec::new(), Vec::new(), Vec::new());
+        for limit in &self.0 {
+            match *limit {
+                Limit::Nodes(site) => nodes.push(site.to_string()),
+                Limit::Uplink(site) => uplinks.push(format!("the uplink of {site}")),
+                Limit::Link(from, to) => links.push((from, to)),
+            }
+        }
+        let mut phrases = uplinks;
+        phrases.extend(name_links(links));
+        phrases.extend((!nodes.is_empty()).then(|| format!("the nodes at {}", nodes.join(", "))));
+        match phrases.is_empty() {
+            true => f.write_str("the last chunks"),
+            false => f.write_str(&phrases.join("; ")),
+        }
+    }
+}
+
+/// Names links by the site that most of them share, as long as two do.
+fn name_links(mut links: Vec<(Site, Site)>) -> Vec<String> {
+    let mut phrases = Vec::new();
+    loop {
+        let groups = links.iter().flat_map(|&(from, to)| [("out of", from), ("into", to)]);
+        let is_in =
+            |(way, site), &(from, to): &(Site, Site)| site == if way == "into" { to } else { from };
+        let sized = groups.map(|group| (links.iter().filter(|l| is_in(group, l)).count(), group));
+        let Some((count @ 2.., group @ (way, site))) = sized.max() else { break };
+        phrases.push(format!("{count} links {way} {site}"));
+        links.retain(|link| !is_in(group, link));
+    }
+    phrases.extend(links.iter().map(|(from, to)| format!("the link from {from} to {to}")));
+    phrases
+}
