@@ -59,7 +59,11 @@ pub struct Order {
     /// What the site must get onto the replicas, in the order in which to compute it. `None` from
     /// a new scheduler that has yet to learn the shares: carry on.
     pub share: Option<Vec<Range<Chunk>>>,
+    /// How many more chunks the site should take from each site's files, to draw on them evenly.
+    pub mix: BTreeMap<Site, u64>,
     pub saved: ChunkSet,
+    /// What the site has computed so far, for a new leader to carry forward.
+    pub computed: ChunkSet,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,12 +72,11 @@ pub struct Report {
     pub serial: Serial,
     pub nodes: u64,
     /// Empty unless the gateway leads, and has heard what its nodes hold.
-    pub jobs: Vec<JobReport>,
+    pub jobs: BTreeMap<JobId, JobReport>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobReport {
-    pub job: JobId,
     pub share: Vec<Range<Chunk>>,
     /// Granted to a node, or computed and not yet saved.
     pub started: ChunkSet,
@@ -85,6 +88,8 @@ pub struct JobReport {
     pub nodes: u64,
     pub granted: u64,
     pub has_files: bool,
+    /// For how long the site has had chunks to compute, and none in a node's hands.
+    pub stalled: Duration,
     /// How many chunks the site would hold ahead of its nodes.
     pub appetite: u64,
     /// Computed here since the job began.
@@ -115,6 +120,8 @@ pub struct Holding {
     pub partials: Vec<PartialId>,
     /// The result, once it is synced to this replica's disk.
     pub result: Option<Blob>,
+    /// Why the partials cannot be combined.
+    pub failure: Option<String>,
 }
 
 /// How a node introduces itself when it opens a session with a gateway.
@@ -174,6 +181,11 @@ pub enum FromNode {
     /// The answer to `Lead`.
     Inventory(BTreeMap<JobId, Stock>),
     Heartbeat,
+    /// The gateway need no longer keep the chunk.
+    Loaded {
+        job: JobId,
+        chunk: Chunk,
+    },
     Prepared {
         job: JobId,
         outcome: Result<(), String>,

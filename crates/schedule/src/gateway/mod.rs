@@ -1,7 +1,155 @@
 //! A gateway: it stands by, or it leads its site.
+//!
+//! A leader holds the only copy of nothing. Its share comes from the scheduler, and all else from
+//! asking its nodes, which keep a session with the standby too.
 
+mod feed;
+mod grants;
+mod hosts;
 mod interface;
+mod job;
+mod leader;
+mod pace;
+mod partials;
+mod retries;
+mod roster;
+mod shipping;
 
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{Network, NodeId, Peer, Role, Site, Time};
 pub use interface::*;
+use leader::Leader;
 
-pub const TICK: std::time::Duration = std::time::Duration::from_millis(50);
+use crate::message::{Directive, Hello, Message, Report, Serial};
+
+pub const TICK: Duration = Duration::from_millis(50);
+/// The plan's error in a site's finishing time is about half of this.
+const REPORT_INTERVAL: Duration = Duration::from_millis(150);
+
+pub struct Gateway {
+    site: Surroundings,
+    sessions: BTreeMap<NodeId, Hello>,
+    scheduler: Option<Peer>,
+    obeyed: Serial,
+    next_report: Time,
+    leader: Option<Leader>,
+}
+
+/// What every part of a gateway can see, and where it puts its effects.
+struct Surroundings {
+    me: Peer,
+    now: Time,
+    buffer_bytes: u64,
+    network: Arc<Network>,
+    leaders: BTreeMap<Site, Peer>,
+    keepers: Vec<Peer>,
+    effects: VecDeque<Effect>,
+}
+
+impl Surroundings {
+    fn emit(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    /// A gateway through which a site's files can be read just now: its leader, or failing that any.
+    fn gateway_of(&self, site: Site) -> Option<Peer> {
+        if site == self.me.site {
+            return Some(self.me);
+        }
+        let reachable = &self.network.reachable;
+        let leader = self.leaders.get(&site).filter(|leader| reachable.contains(leader));
+        leader
+            .or_else(|| reachable.iter().find(|p| p.site == site && p.role == Role::Gateway))
+            .copied()
+    }
+}
+
+impl Gateway {
+    /// `buffer_bytes` bounds the chunks that it fetches ahead of its nodes.
+    pub fn new(me: Peer, buffer_bytes: u64) -> Self {
+        let site = Surroundings {
+            me,
+            now: Time::default(),
+            buffer_bytes,
+            network: Arc::default(),
+            leaders: BTreeMap::new(),
+            keepers: Vec::new(),
+            effects: VecDeque::new(),
+        };
+        Self {
+            site,
+            sessions: BTreeMap::new(),
+            scheduler: None,
+            obeyed: Serial::default(),
+            next_report: Time::default(),
+            leader: None,
+        }
+    }
+
+    pub fn scheduler(&self) -> Option<Peer> {
+        self.scheduler
+    }
+
+    pub fn leader_of(&self, site: Site) -> Option<Peer> {
+        self.site.leaders.get(&site).copied()
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.site.effects.pop_front()
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.site.now = now;
+        match &event {
+            Event::Tick(network) => self.site.network = network.clone(),
+            Event::Message { from, message: Message::Directive(directive) } => {
+                if from.role != Role::Replica || directive.serial <= self.obeyed {
+                    return;
+                }
+                self.note_reign(*from, directive);
+            }
+            Event::NodeJoined(hello) => drop(self.sessions.insert(hello.node, *hello)),
+            Event::NodeLeft(node) => drop(self.sessions.remove(node)),
+            _ => {}
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle(&mut self.site, event);
+        }
+        if now >= self.next_report {
+            self.report();
+        }
+    }
+
+    fn note_reign(&mut self, scheduler: Peer, directive: &Directive) {
+        if self.scheduler.replace(scheduler) != Some(scheduler) {
+            self.next_report = self.site.now;
+        }
+        self.obeyed = directive.serial;
+        self.site.leaders.clone_from(&directive.leaders);
+        self.site.keepers.clone_from(&directive.keepers);
+        let epoch = directive.reign.filter(|r| r.gateway == self.site.me).map(|r| r.epoch);
+        if epoch == self.leader.as_ref().map(Leader::epoch) {
+            return;
+        }
+        if let Some(deposed) = self.leader.take() {
+            deposed.resign(&mut self.site);
+        }
+        self.site.emit(Effect::Reign(epoch));
+        self.leader = epoch.map(|epoch| Leader::new(&mut self.site, epoch, self.sessions.values()));
+    }
+
+    fn report(&mut self) {
+        let Some(scheduler) = self.scheduler else { return };
+        self.next_report = self.site.now + REPORT_INTERVAL;
+        let mut report = Report { serial: self.obeyed, ..Report::default() };
+        if let Some(leader) = &mut self.leader {
+            leader.report(&self.site, &mut report);
+        }
+        self.site.emit(Effect::Send(scheduler, Message::Report(report)));
+    }
+}

@@ -2,6 +2,175 @@
 
 mod interface;
 
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use gridspan_model::{Chunk, Epoch, Extent, JobId, PartialId, Peer, Time};
 pub use interface::*;
 
-pub const TICK: std::time::Duration = std::time::Duration::from_secs(1);
+use crate::message::{ChunkFault, Computed, FromNode, Stock, ToNode};
+
+/// How often a node tells its leader that it is alive.
+pub const TICK: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Worker {
+    /// The highest epoch seen, which fences every earlier leader.
+    epoch: Epoch,
+    leader: Option<Peer>,
+    jobs: BTreeMap<JobId, Job>,
+    /// In the order of granting.
+    queue: Vec<Task>,
+    effects: VecDeque<Effect>,
+}
+
+#[derive(Default)]
+struct Job {
+    prepared: bool,
+    partials: BTreeMap<PartialId, Extent>,
+    combining: BTreeSet<PartialId>,
+}
+
+struct Task {
+    job: JobId,
+    chunk: Chunk,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Loading,
+    Loaded,
+    Running,
+}
+
+impl Worker {
+    pub fn handle(&mut self, _now: Time, event: Event) {
+        match event {
+            Event::Tick => self.say(FromNode::Heartbeat),
+            Event::Told(gateway, ToNode::Lead(epoch)) => self.follow(gateway, epoch),
+            Event::Told(gateway, order) if self.leader == Some(gateway) => {
+                self.obey(gateway, order)
+            }
+            Event::Told(..) => {}
+            Event::SessionEnded(gateway) => drop(self.leader.take_if(|leader| *leader == gateway)),
+            Event::Prepared { job, outcome } => {
+                if let Some(state) = self.jobs.get_mut(&job) {
+                    state.prepared = outcome.is_ok();
+                    self.say(FromNode::Prepared { job, outcome });
+                }
+            }
+            Event::Loaded { job, chunk, outcome: Ok(()) } => self.loaded(job, chunk),
+            Event::Loaded { job, chunk, outcome: Err(fault) } => self.ran(job, chunk, Err(fault)),
+            Event::Ran { job, chunk, outcome } => self.ran(job, chunk, outcome),
+            Event::Combined { job, target, outcome } => {
+                if let Some(state) = self.jobs.get_mut(&job) {
+                    state.combining.remove(&target);
+                    state.partials.extend(outcome.iter().map(|extent| (target, extent.clone())));
+                    self.say(FromNode::Combined { job, target, outcome });
+                }
+            }
+        }
+        self.run_next();
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    fn say(&mut self, message: FromNode) {
+        self.effects.extend(self.leader.map(|leader| Effect::Say(leader, message)));
+    }
+
+    fn follow(&mut self, gateway: Peer, epoch: Epoch) {
+        if epoch < self.epoch {
+            return;
+        }
+        (self.leader, self.epoch) = (Some(gateway), epoch);
+        // The gateway that these were coming from may be frozen, or may have let them go.
+        self.abandon(|task| task.stage == Stage::Loading);
+        let stock = |(&id, job): (&JobId, &Job)| {
+            let granted = self.queue.iter().filter(|t| t.job == id).map(|t| t.chunk).collect();
+            (id, Stock { prepared: job.prepared, granted, partials: job.partials.clone() })
+        };
+        self.say(FromNode::Inventory(self.jobs.iter().map(stock).collect()));
+    }
+
+    fn obey(&mut self, leader: Peer, order: ToNode) {
+        match order {
+            ToNode::Describe { job, work, chunks } if !self.jobs.contains_key(&job) => {
+                self.jobs.insert(job, Job::default());
+                self.effects.push_back(Effect::Open { job, work, chunks });
+            }
+            ToNode::Prepare { job, from } if self.jobs.contains_key(&job) => {
+                let from = from.map_or(Upstream::Gateway(leader), Upstream::Node);
+                self.effects.push_back(Effect::Prepare { job, from });
+            }
+            ToNode::Compute { job, chunk }
+                if self.jobs.contains_key(&job) && self.position(job, chunk).is_none() =>
+            {
+                self.queue.push(Task { job, chunk, stage: Stage::Loading });
+                self.effects.push_back(Effect::Load { job, chunk, from: leader });
+            }
+            ToNode::Abandon { job, chunk } => self.abandon(|t| t.job == job && t.chunk == chunk),
+            ToNode::Combine { job, target, parts }
+                if self.jobs.get_mut(&job).is_some_and(|state| state.combining.insert(target)) =>
+            {
+                self.effects.push_back(Effect::Combine { job, target, parts });
+            }
+            ToNode::Discard { job, partial }
+                if self.jobs.get_mut(&job).and_then(|s| s.partials.remove(&partial)).is_some() =>
+            {
+                self.effects.push_back(Effect::Discard { job, partial });
+            }
+            ToNode::Forget(job) if self.jobs.contains_key(&job) => {
+                self.abandon(|task| task.job == job);
+                self.jobs.remove(&job);
+                self.effects.push_back(Effect::Close(job));
+            }
+            _ => {}
+        }
+    }
+
+    fn position(&self, job: JobId, chunk: Chunk) -> Option<usize> {
+        self.queue.iter().position(|task| task.job == job && task.chunk == chunk)
+    }
+
+    fn abandon(&mut self, unwanted: impl Fn(&Task) -> bool) {
+        let dropped = self.queue.extract_if(.., |task| unwanted(task));
+        self.effects.extend(dropped.map(|Task { job, chunk, .. }| Effect::Abandon { job, chunk }));
+    }
+
+    fn loaded(&mut self, job: JobId, chunk: Chunk) {
+        if let Some(position) = self.position(job, chunk) {
+            self.queue[position].stage = Stage::Loaded;
+            self.say(FromNode::Loaded { job, chunk });
+        }
+    }
+
+    fn ran(&mut self, job: JobId, chunk: Chunk, outcome: Result<Computed, ChunkFault>) {
+        let (Some(position), Some(state)) = (self.position(job, chunk), self.jobs.get_mut(&job))
+        else {
+            return;
+        };
+        self.queue.remove(position);
+        match &outcome {
+            Ok(computed) => {
+                state.partials.insert(PartialId::leaf(chunk), computed.extent.clone());
+            }
+            Err(fault) => state.prepared &= *fault != ChunkFault::Unprepared,
+        }
+        self.say(FromNode::Computed { job, chunk, outcome });
+    }
+
+    fn run_next(&mut self) {
+        if self.queue.iter().all(|task| task.stage != Stage::Running)
+            && let Some(task) = self.queue.iter_mut().find(|task| task.stage == Stage::Loaded)
+        {
+            task.stage = Stage::Running;
+            self.effects.push_back(Effect::Run { job: task.job, chunk: task.chunk });
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Brings a site's share of the survey to its gateway, ahead of the nodes.
+//!
+//! What the nodes will want within a second or two is fetched at full priority. Beyond that the site
+//! reads ahead with whatever the links have to spare, so that a later drop or cut finds it stocked.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use gridspan_model::{Chunk, ChunkSet, Peer, Priority, Site, Time, first_chunks, job::Source};
+
+use super::{Effect, job::Context};
+
+/// Reading ahead keeps this much on its way from one source: a gigabit link for a quarter second.
+const SPARE_WINDOW_BYTES: u64 = 32 << 20;
+/// Each fetch is a stream with state at both ends; tiny chunks must not open thousands.
+const MOST_FETCHES: u64 = 256;
+/// Bounds the bookkeeping when chunks are tiny.
+const MOST_BUFFERED: u64 = 8192;
+/// Even huge chunks need one to arrive while another is loaded.
+const LEAST_BUFFERED: u64 = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A source that has had nothing ready may catch up by this part of what is left, and no more.
+const GREATEST_ARREARS: f64 = 0.05;
+
+pub struct Feed {
+    taps: Vec<Tap>,
+    /// Here, whether or not a node has been sent for them.
+    kept: ChunkSet,
+    /// Here, and waiting for a node.
+    ready: ChunkSet,
+    room: u64,
+}
+
+pub struct Demand {
+    /// How many chunks the nodes will want soon.
+    pub soon: u64,
+    pub chunk_bytes: u64,
+}
+
+/// The chunks that come from one site.
+struct Tap {
+    source: Source,
+    /// Its part of what this site has yet to compute, in chunks.
+    weight: u64,
+    /// Grows as it is drawn on, slower for a greater weight. The lowest is drawn on next.
+    drawn: f64,
+    gateway: Option<Peer>,
+    needed: ChunkSet,
+    spare: ChunkSet,
+    paused_until: Time,
+}
+
+impl Feed {
+    pub fn new(sources: Vec<Source>) -> Self {
+        let taps = sources.into_iter().map(|source| Tap {
+            source,
+            weight: 0,
+            drawn: 0.0,
+            gateway: None,
+            needed: ChunkSet::default(),
+            spare: ChunkSet::default(),
+            paused_until: Time::default(),
+        });
+        Self {
+            taps: taps.collect(),
+            kept: ChunkSet::default(),
+            ready: ChunkSet::default(),
+            room: 0,
+        }
+    }
+
+    pub fn ready(&self) -> &ChunkSet {
+        &self.ready
+    }
+
+    /// How many chunks may be here or on their way.
+    pub fn room(&self) -> u64 {
+        self.room
+    }
+
+    pub fn set_mix(&mut self, mix: &BTreeMap<Site, u64>) {
+        for tap in &mut self.taps {
+            tap.weight = mix.get(&tap.source.site).copied().unwrap_or(0);
+        }
+    }
+
+    pub fn ready_in_order(&self, share: &[Range<Chunk>]) -> impl Iterator<Item = Chunk> {
+        self.taps.iter().flat_map(|tap| tap.in_order(share, &self.ready)).flatten()
+    }
+
+    /// Counts a granted chunk against its source.
+    pub fn draw(&mut self, chunk: Chunk) {
+        let Some(tap) = self.tap(chunk) else { return };
+        let least = tap.drawn - GREATEST_ARREARS;
+        tap.drawn += 1.0 / tap.weight.max(1) as f64;
+        self.taps.iter_mut().for_each(|tap| tap.drawn = tap.drawn.max(least));
+        self.taps.sort_by(|a, b| a.drawn.total_cmp(&b.drawn));
+    }
+
+    /// These chunks no longer wait for a node.
+    pub fn claim(&mut self, chunks: Range<Chunk>) {
+        self.ready.remove(chunks);
+    }
+
+    fn tap(&mut self, chunk: Chunk) -> Option<&mut Tap> {
+        self.taps.iter_mut().find(|tap| tap.source.chunks.contains(chunk))
+    }
+
+    pub fn release(&mut self, cx: &mut Context, chunk: Chunk) {
+        if let Some(tap) = self.tap(chunk) {
+            tap.end_fetch(chunk);
+        }
+        self.kept.remove(chunk..chunk + 1);
+        self.ready.remove(chunk..chunk + 1);
+        cx.site.emit(Effect::Release { job: cx.job, chunk });
+    }
+
+    pub fn fetched(&mut self, now: Time, chunk: Chunk, arrived: bool, waiting: bool) {
+        let Some(tap) = self.tap(chunk) else { return };
+        match (tap.end_fetch(chunk), arrived) {
+            (false, _) => {}
+            (true, false) => tap.paused_until = now + RETRY_DELAY,
+            (true, true) => {
+                self.kept.insert(chunk..chunk + 1);
+                self.ready.extend(waiting.then_some(chunk..chunk + 1));
+            }
+        }
+    }
+
+    /// Lets go of what is no longer `expected`, and of fetches through a gateway that has gone.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        waiting: &ChunkSet,
+        expected: impl Fn(Chunk) -> bool,
+        room: u64,
+    ) {
+        self.room = room.clamp(LEAST_BUFFERED, MOST_BUFFERED);
+        let mut unwanted: Vec<Chunk> = self
+            .kept
+            .clone()
+            .without(waiting)
+            .ranges()
+            .flatten()
+            .filter(|&c| !expected(c))
+            .collect();
+        for tap in &mut self.taps {
+            let gateway = cx.site.gateway_of(tap.source.site);
+            let mut stale = tap.needed.clone().with(&tap.spare);
+            if std::mem::replace(&mut tap.gateway, gateway) == gateway {
+                stale = stale.without(waiting);
+            }
+            unwanted.extend(stale.ranges().flatten());
+            tap.weight = tap.weight.max(waiting.shared_with(&tap.source.chunks).count());
+        }
+        unwanted.into_iter().for_each(|chunk| self.release(cx, chunk));
+        self.ready = self.kept.shared_with(waiting);
+    }
+
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        share: &[Range<Chunk>],
+        waiting: &ChunkSet,
+        demand: Demand,
+    ) {
+        let in_reach = self.taps.iter().filter(|tap| tap.gateway.is_some());
+        let total: u64 = in_reach.map(|tap| tap.weight).sum();
+        let now = cx.site.now;
+        for tap in self.taps.iter_mut().filter(|tap| now >= tap.paused_until) {
+            let Some(from) = tap.gateway.filter(|_| tap.weight > 0 && demand.soon > 0) else {
+                continue;
+            };
+            let part = |chunks: u64| (chunks * tap.weight).div_ceil(total).max(LEAST_BUFFERED);
+            let (soon, room) = (part(demand.soon.min(self.room)), part(self.room));
+            let missing = |count| -> Vec<Range<Chunk>> {
+                let next = first_chunks(tap.in_order(share, waiting), count);
+                next.flat_map(|range| self.kept.gaps(range))
+                    .flat_map(|gap| tap.needed.gaps(gap))
+                    .collect()
+            };
+            // A chunk that was being read ahead is asked for again: spare capacity may never come.
+            let slots = MOST_FETCHES.saturating_sub(tap.needed.count());
+            let needed: Vec<_> = first_chunks(missing(soon), slots).collect();
+            let window =
+                (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
+            let slots = window.saturating_sub(tap.spare.count());
+            let ahead = match from != cx.site.me && needed.is_empty() && slots > 0 {
+                true => missing(room),
+                false => Vec::new(),
+            };
+            let ahead: Vec<_> =
+                first_chunks(ahead.into_iter().flat_map(|gap| tap.spare.gaps(gap)), slots)
+                    .collect();
+            tap.start_fetches(cx, from, needed, Priority::Feed);
+            tap.start_fetches(cx, from, ahead, Priority::Spare);
+        }
+    }
+}
+
+impl Tap {
+    /// Its chunks among `set`, in the share's order.
+    fn in_order(
+        &self,
+        share: &[Range<Chunk>],
+        set: &ChunkSet,
+    ) -> impl Iterator<Item = Range<Chunk>> {
+        let own = share.iter().flat_map(|block| self.source.chunks.within(block.clone()));
+        own.flat_map(|range| set.within(range))
+    }
+
+    fn start_fetches(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        chunks: Vec<Range<Chunk>>,
+        priority: Priority,
+    ) {
+        for chunk in chunks.into_iter().flatten() {
+            self.end_fetch(chunk);
+            let fetches =
+                if priority == Priority::Spare { &mut self.spare } else { &mut self.needed };
+            fetches.insert(chunk..chunk + 1);
+            cx.site.emit(Effect::Fetch { job: cx.job, chunk, from, priority });
+        }
+    }
+
+    /// Whether one was under way.
+    fn end_fetch(&mut self, chunk: Chunk) -> bool {
+        let under_way = self.needed.contains(chunk) || self.spare.contains(chunk);
+        self.needed.remove(chunk..chunk + 1);
+        self.spare.remove(chunk..chunk + 1);
+        under_way
+    }
+}

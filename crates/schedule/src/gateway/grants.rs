@@ -1,0 +1,187 @@
+//! Which node computes which chunk, and what is done about those that fail or lag.
+
+use std::{ops::Range, time::Duration};
+
+use gridspan_model::{Chunk, ChunkSet, NodeId, PartialId, Time, status::NoteKind};
+
+use super::{
+    job::{Context, Job},
+    roster::{Grant, LOADING_TIME, Node, Roster},
+};
+use crate::message::{ChunkFault, Computed, ToNode};
+
+/// Very short chunks are granted in aligned runs of up to this many, which one node can combine.
+const LONGEST_RUN: u64 = 16;
+/// Once nothing else waits, a chunk that has taken this many times the slow pace runs again here.
+const LATE: f64 = 1.25;
+/// And at this many times, at another site too.
+const VERY_LATE: f64 = 3.0;
+/// Less than this is the noise of a busy machine, not a straggler.
+const JITTER: Duration = Duration::from_millis(100);
+
+impl Job {
+    pub fn has_work_ready(&self) -> bool {
+        !self.feed.ready().is_empty() && self.hosts.any_ready() && self.record.failure.is_none()
+    }
+
+    /// How much of the site the job has, for its weight.
+    pub fn usage(&self) -> f64 {
+        self.grants.len() as f64 / self.weight
+    }
+
+    pub(super) fn is_usable(&self, now: Time, node: &Node) -> bool {
+        !self.retries.is_resting(now, node.hello.node) && !self.hosts.is_resting(node.hello.host)
+    }
+
+    /// The chunk that this job would give the node, if any.
+    pub fn offer(&self, now: Time, node: &Node) -> Option<Chunk> {
+        let id = node.hello.node;
+        if !(self.has_work_ready()
+            && self.hosts.is_ready(node.hello.host)
+            && self.is_usable(now, node))
+        {
+            return None;
+        }
+        // Towards the end, chunks go only to nodes that can start them at once and finish in time.
+        let rounds_left = self.waiting.count() as f64 / self.usable_nodes.max(1) as f64;
+        let too_slow = self.pace.lag(id).is_some_and(|lag| !node.is_idle() || lag > rounds_left);
+        if (too_slow && !self.grants.is_empty()) || (!node.is_idle() && rounds_left < 1.0) {
+            return None;
+        }
+        let trying_new = || self.grants.keys().any(|&chunk| !self.retries.has_failed(chunk));
+        self.feed.ready_in_order(&self.share).find(|&chunk| {
+            self.grants.get(&chunk).is_none_or(|nodes| !nodes.contains(&id))
+                && self.retries.allows(id, chunk, self.usable_nodes, trying_new)
+        })
+    }
+
+    pub fn grant(&mut self, cx: &mut Context, node: NodeId, first: Chunk) {
+        self.introduce(cx, node);
+        let run = self.run_length();
+        for chunk in first..(first / run + 1) * run {
+            let plain = !self.grants.contains_key(&chunk) && !self.retries.has_failed(chunk);
+            if chunk != first && !(plain && self.feed.ready().contains(chunk)) {
+                break;
+            }
+            self.feed.draw(chunk);
+            self.note_grant(cx, node, chunk);
+            cx.tell(node, ToNode::Compute { job: cx.job, chunk });
+        }
+    }
+
+    /// Factoring: runs shrink with what is left for each node.
+    fn run_length(&self) -> u64 {
+        let by_time = self.pace.pace().map_or(1.0, |pace| LOADING_TIME.div_duration_f64(pace.mean));
+        let by_remainder = self.waiting.count() / (2 * self.usable_nodes.max(1));
+        1 << (by_time as u64).min(by_remainder).clamp(1, LONGEST_RUN).ilog2()
+    }
+
+    pub(super) fn note_grant(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        let expected = self.pace.pace().map(|pace| pace.mean);
+        cx.roster.grant(cx.site.now, node, Grant { job: cx.job, chunk, expected });
+        self.grants.entry(chunk).or_default().push(node);
+        self.waiting.remove(chunk..chunk + 1);
+        self.feed.claim(chunk..chunk + 1);
+    }
+
+    pub(super) fn withdraw_grants(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
+        for (chunk, nodes) in self.grants.extract_if(chunks, |_, _| true) {
+            for node in nodes {
+                cx.roster.withdraw(cx.site.now, node, cx.job, chunk);
+                cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
+            }
+        }
+    }
+
+    pub fn loaded(&mut self, cx: &mut Context, chunk: Chunk) {
+        if self.grants.get(&chunk).is_some_and(|nodes| nodes.len() == 1)
+            && !self.waiting.contains(chunk)
+        {
+            self.feed.release(cx, chunk);
+        }
+    }
+
+    pub fn computed(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        chunk: Chunk,
+        outcome: Result<Computed, ChunkFault>,
+    ) {
+        let Some(hello) = cx.roster.get(node).map(|node| node.hello) else { return };
+        if chunk >= self.tree.chunks() {
+            return;
+        }
+        let now = cx.site.now;
+        cx.roster.withdraw(now, node, cx.job, chunk);
+        let gone = self.grants.extract_if(chunk..=chunk, |_, nodes| {
+            nodes.retain(|&other| other != node);
+            nodes.is_empty()
+        });
+        gone.for_each(drop);
+        match outcome {
+            Ok(computed) => self.succeeded(cx, node, chunk, computed),
+            Err(ChunkFault::Kernel(why)) => {
+                let place = format!("{} at {}", hello.address.ip(), cx.site.me.site);
+                if let Some(nodes) = self.retries.fail(node, chunk) {
+                    let text = format!("chunk {chunk} failed {nodes}, last on {place}: {why}");
+                    self.record.failure.get_or_insert(text);
+                }
+                self.record
+                    .note(NoteKind::Fault, format!("chunk {chunk} failed on {place}: {why}"));
+            }
+            Err(ChunkFault::Input) => self.feed.release(cx, chunk),
+            Err(ChunkFault::Unprepared) => self.hosts.spoil(hello.host),
+            Err(ChunkFault::Node(why)) => {
+                self.retries.rest(now, node);
+                self.record.note(NoteKind::Fault, format!("node {}: {why}", hello.address));
+            }
+        }
+    }
+
+    fn succeeded(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk, computed: Computed) {
+        self.pace.record(node, computed.took);
+        for culprit in self.retries.succeed(cx.site.now, node, chunk) {
+            let Some(address) = cx.roster.get(culprit).map(|n| n.hello.address) else { continue };
+            let text =
+                format!("node {address} is set aside: the chunks that it fails succeed elsewhere");
+            self.record.note(NoteKind::Fault, text);
+        }
+        if !computed.stderr.is_empty() {
+            self.record.note(NoteKind::Output, format!("chunk {chunk}: {}", computed.stderr));
+        }
+        self.record.last_computed = Some(cx.site.now);
+        self.record.output_bytes = computed.extent.bytes;
+        self.hold(cx, node, PartialId::leaf(chunk), computed.extent);
+    }
+
+    /// For how long each granted chunk's earliest node has been at its present chunk.
+    pub(super) fn running_times<'a>(
+        &'a self,
+        now: Time,
+        roster: &'a Roster,
+    ) -> impl Iterator<Item = (Chunk, Duration)> + 'a {
+        self.grants.iter().filter_map(move |(&chunk, nodes)| {
+            Some((chunk, roster.get(*nodes.first()?)?.busy_for(now)))
+        })
+    }
+
+    fn later_than(&self, now: Time, roster: &Roster, factor: f64) -> impl Iterator<Item = Chunk> {
+        let limit = self.pace.usual_slow().map(|slow| slow.mul_f64(factor) + JITTER);
+        let late = self.running_times(now, roster).filter(|&(_, t)| limit.is_some_and(|l| t > l));
+        late.map(|(chunk, _)| chunk).collect::<Vec<_>>().into_iter()
+    }
+
+    /// Chunks to run a second time, on nodes that would otherwise soon stand idle.
+    pub(super) fn stragglers(&self, now: Time, roster: &Roster) -> ChunkSet {
+        if self.waiting.count() > self.usable_nodes / 4 || self.usable_nodes < 2 {
+            return ChunkSet::default();
+        }
+        let once = self.later_than(now, roster, LATE).filter(|chunk| self.grants[chunk].len() == 1);
+        once.map(|chunk| chunk..chunk + 1).collect()
+    }
+
+    pub(super) fn overdue(&self, now: Time, roster: &Roster) -> ChunkSet {
+        self.later_than(now, roster, VERY_LATE).map(|chunk| chunk..chunk + 1).collect()
+    }
+}

@@ -1,0 +1,318 @@
+//! A site's part in one divisible job. Granting chunks is in `grants`.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree, job::Divisible, status::NoteKind,
+};
+
+use super::{
+    Effect, ShipFault, SourceFault, Surroundings,
+    feed::{Demand, Feed},
+    hosts::Hosts,
+    pace::PaceMeter,
+    partials::Partials,
+    retries::Retries,
+    roster::Roster,
+    shipping::Economy,
+};
+use crate::message::{CombineFault, Hello, JobReport, Order, Stock, ToNode};
+
+/// How far ahead of its nodes a site fetches at full priority: several of the longest round trips,
+/// and enough to ride out a change of route.
+const LOOKAHEAD: Duration = Duration::from_millis(1500);
+/// Keeps a talkative kernel from swelling the reports.
+const NOTES_PER_REPORT: usize = 8;
+/// How long a complaint about a source stands without being repeated.
+const COMPLAINT_LIFE: Duration = Duration::from_secs(3);
+
+/// What the parts of a job act through.
+pub struct Context<'a> {
+    pub job: JobId,
+    pub site: &'a mut Surroundings,
+    pub roster: &'a mut Roster,
+}
+
+impl Context<'_> {
+    pub fn tell(&mut self, node: NodeId, message: ToNode) {
+        self.site.emit(Effect::Tell(node, message));
+    }
+}
+
+pub struct Job {
+    pub(super) tree: Tree,
+    /// The job without its inputs, for the nodes.
+    outline: Arc<Divisible>,
+    chunk_bytes: u64,
+    pub(super) weight: f64,
+    pub(super) share: Vec<Range<Chunk>>,
+    pub(super) saved: ChunkSet,
+    /// What needs a node: the share, less what is saved, held or granted, and the chunks in `again`.
+    pub(super) waiting: ChunkSet,
+    /// Granted, but so late that a second node should try.
+    pub(super) again: ChunkSet,
+    /// All that this site will have held before long; so whether a partial's sibling is coming.
+    coming: ChunkSet,
+    pub(super) grants: BTreeMap<Chunk, Vec<NodeId>>,
+    pub(super) usable_nodes: u64,
+    pub(super) feed: Feed,
+    pub(super) hosts: Hosts,
+    pub(super) partials: Partials,
+    pub(super) retries: Retries,
+    pub(super) pace: PaceMeter,
+    pub(super) record: Record,
+}
+
+/// What the job only tells the scheduler.
+#[derive(Default)]
+pub struct Record {
+    pub computed: ChunkSet,
+    pub last_computed: Option<Time>,
+    pub output_bytes: u64,
+    pub failure: Option<String>,
+    last_busy: Time,
+    complaint: Option<(Time, String)>,
+    notes: Vec<(NoteKind, String)>,
+}
+
+impl Record {
+    pub fn note(&mut self, kind: NoteKind, text: String) {
+        if self.notes.len() < NOTES_PER_REPORT * if kind == NoteKind::Output { 1 } else { 2 } {
+            self.notes.push((kind, text));
+        }
+    }
+}
+
+impl Job {
+    pub fn new(now: Time, work: &Divisible) -> Self {
+        let Divisible { files, kernel, output, .. } = work;
+        let outline = Divisible {
+            inputs: Vec::new(),
+            files: files.clone(),
+            kernel: kernel.clone(),
+            output: *output,
+        };
+        Self {
+            tree: work.tree(),
+            outline: Arc::new(outline),
+            chunk_bytes: work.mean_chunk_bytes(),
+            weight: 1.0,
+            share: Vec::new(),
+            saved: ChunkSet::default(),
+            waiting: ChunkSet::default(),
+            again: ChunkSet::default(),
+            coming: ChunkSet::default(),
+            grants: BTreeMap::new(),
+            usable_nodes: 0,
+            feed: Feed::new(work.sources()),
+            hosts: Hosts::default(),
+            partials: Partials::new(work.tree()),
+            retries: Retries::default(),
+            pace: PaceMeter::default(),
+            record: Record { last_busy: now, ..Record::default() },
+        }
+    }
+
+    /// Takes effect at the review that follows.
+    pub fn obey(&mut self, order: Order) {
+        self.weight = order.weight;
+        self.record.computed.extend(order.computed.ranges());
+        if let Some(share) = order.share {
+            (self.share, self.saved) = (share, order.saved);
+            self.feed.set_mix(&order.mix);
+        }
+    }
+
+    /// Brings all that is derived up to date, and does what time alone has made due.
+    pub fn review(&mut self, cx: &mut Context, buffer_bytes: u64) {
+        self.partials.release(cx, &self.saved);
+        for range in self.saved.clone().ranges() {
+            self.withdraw_grants(cx, range);
+        }
+        let now = cx.site.now;
+        let usable = cx.roster.nodes().filter(|node| self.is_usable(now, node));
+        self.usable_nodes = usable.count() as u64;
+        self.pace.settle(
+            self.usable_nodes,
+            self.running_times(now, cx.roster).map(|(_, t)| t).collect(),
+        );
+
+        let (share, started) = (ChunkSet::from_iter(self.share.clone()), self.started());
+        self.waiting = share.clone().without(&self.saved).without(&started);
+        self.again = self.stragglers(now, cx.roster);
+        self.waiting.extend(self.again.ranges());
+        self.coming = share.with(&started).without(&self.saved);
+        self.retries.retain(|chunk| self.coming.contains(chunk));
+
+        let expected = |chunk| self.waiting.contains(chunk) || self.grants.contains_key(&chunk);
+        self.feed.review(cx, &self.waiting, expected, buffer_bytes / self.chunk_bytes);
+        self.hosts.review(cx, |cx, node| introduce(cx, node, &self.outline, self.tree));
+        self.partials.review(cx);
+        if self.waiting.is_empty() || !self.grants.is_empty() {
+            self.record.last_busy = now;
+        }
+    }
+
+    /// Follows every event.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let economy = Economy {
+            nodes: self.usable_nodes.max(1),
+            chunk_bytes: self.chunk_bytes,
+            pace: self.pace.pace(),
+        };
+        self.partials.advance(cx, &self.coming, &economy);
+        let demand = Demand { soon: self.wanted_soon(), chunk_bytes: self.chunk_bytes };
+        self.feed.fetch(cx, &self.share, &self.waiting, demand);
+    }
+
+    /// The chunks that the nodes will ask for before a fetch could bring them.
+    fn wanted_soon(&self) -> u64 {
+        let nodes = self.usable_nodes;
+        let rounds = self.pace.pace().map_or(0.5, |pace| LOOKAHEAD.div_duration_f64(pace.mean));
+        nodes.saturating_sub(self.grants.len() as u64)
+            + (nodes as f64 * rounds).min(1e6).ceil() as u64
+    }
+
+    fn started(&self) -> ChunkSet {
+        let granted = self.grants.keys().map(|&chunk| chunk..chunk + 1);
+        granted.chain(self.partials.spans()).collect()
+    }
+
+    pub fn report(&mut self, now: Time, roster: &Roster) -> JobReport {
+        let complaint = self.record.complaint.clone().filter(|(at, _)| now - *at < COMPLAINT_LIFE);
+        JobReport {
+            share: self.share.clone(),
+            started: self.started(),
+            buffered: self.feed.ready().clone(),
+            overdue: self.overdue(now, roster),
+            nodes: self.usable_nodes,
+            granted: self.grants.len() as u64,
+            has_files: self.hosts.any_ready(),
+            stalled: now - self.record.last_busy,
+            appetite: 2 * self.usable_nodes + self.wanted_soon() + self.feed.room(),
+            computed: self.record.computed.clone(),
+            since_computed: self.record.last_computed.map(|at| now - at),
+            pace: self.pace.pace(),
+            output_bytes: self.record.output_bytes,
+            failure: self.record.failure.clone(),
+            waiting_for: complaint.map(|(_, text)| text),
+            notes: std::mem::take(&mut self.record.notes),
+        }
+    }
+
+    pub(super) fn introduce(&self, cx: &mut Context, node: NodeId) {
+        introduce(cx, node, &self.outline, self.tree);
+    }
+
+    /// A node has joined, perhaps on a new host.
+    pub fn welcome(&mut self) {
+        self.hosts.unsettle();
+    }
+
+    /// Whatever the node had goes back to waiting, at the next review.
+    pub fn lose(&mut self, node: NodeId) {
+        self.grants.retain(|_, nodes| {
+            nodes.retain(|&other| other != node);
+            !nodes.is_empty()
+        });
+        self.partials.lose(node);
+        self.retries.lose(node);
+        self.pace.lose(node);
+        self.hosts.unsettle();
+    }
+
+    pub fn take_stock(&mut self, cx: &mut Context, hello: Hello, stock: Stock) {
+        if stock.prepared {
+            self.hosts.ready(hello);
+        }
+        for chunk in stock
+            .granted
+            .into_iter()
+            .filter(|&chunk| chunk < self.tree.chunks())
+            .collect::<Vec<_>>()
+        {
+            self.note_grant(cx, hello.node, chunk);
+        }
+        for (partial, extent) in stock.partials {
+            self.hold(cx, hello.node, partial, extent);
+        }
+    }
+
+    pub fn prepared(&mut self, cx: &mut Context, node: NodeId, outcome: Result<(), String>) {
+        let Some(hello) = cx.roster.get(node).map(|node| node.hello) else { return };
+        match outcome {
+            Ok(()) => self.hosts.ready(hello),
+            Err(why) => {
+                self.hosts.rest(cx.site.now, hello.host);
+                let text = format!("{} cannot take the job's files: {why}", hello.address.ip());
+                self.record.complaint = Some((cx.site.now, text.clone()));
+                self.record.note(NoteKind::Fault, text);
+            }
+        }
+    }
+
+    pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
+        self.feed.fetched(cx.site.now, chunk, outcome.is_ok(), self.waiting.contains(chunk));
+        if let Err(fault) = outcome {
+            self.source_failed(cx.site.now, fault);
+        }
+    }
+
+    pub fn source_failed(&mut self, now: Time, fault: SourceFault) {
+        match fault {
+            SourceFault::OutOfReach(why) => self.record.complaint = Some((now, why)),
+            SourceFault::Fatal(why) => drop(self.record.failure.get_or_insert(why)),
+        }
+    }
+
+    /// Enters a partial that a node has, and stops all work that it makes needless.
+    pub(super) fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
+        if !self.tree.has(id) {
+            return;
+        }
+        let span = self.tree.span(id);
+        if self.saved.covers(&span) {
+            return cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+        }
+        self.partials.accept(cx, node, id, extent);
+        self.record.computed.insert(span.clone());
+        self.coming.insert(span.clone());
+        self.waiting.remove(span.clone());
+        self.feed.claim(span.clone());
+        self.withdraw_grants(cx, span);
+    }
+
+    pub fn combined(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        target: PartialId,
+        outcome: Result<Extent, CombineFault>,
+    ) {
+        match outcome {
+            Ok(extent) => self.hold(cx, node, target, extent),
+            Err(CombineFault::Mismatch(why)) => drop(self.record.failure.get_or_insert(why)),
+            Err(CombineFault::Unreadable(part)) => {
+                self.partials.abort(cx, node, target, Some(part))
+            }
+            Err(CombineFault::Disk(why)) => {
+                self.retries.rest(cx.site.now, node);
+                self.partials.abort(cx, node, target, None);
+                self.record.note(NoteKind::Fault, format!("a node cannot write a partial: {why}"));
+            }
+        }
+    }
+
+    pub fn shipped(&mut self, cx: &mut Context, id: PartialId, outcome: Result<(), ShipFault>) {
+        self.partials.shipped(cx, id, outcome);
+    }
+}
+
+fn introduce(cx: &mut Context, node: NodeId, outline: &Arc<Divisible>, tree: Tree) {
+    if cx.roster.introduce(node, cx.job) {
+        cx.tell(
+            node,
+            ToNode::Describe { job: cx.job, work: outline.clone(), chunks: tree.chunks() },
+        );
+    }
+}

@@ -1,0 +1,225 @@
+//! The reduce's first tier: which node holds which partial, and who combines or ships it.
+//!
+//! No chunk is ever in two entries. A duplicate is discarded, and a parent replaces its children.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use gridspan_model::{Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree};
+
+use super::{
+    Effect, ShipFault,
+    job::Context,
+    shipping::{Economy, keepers_by_distance},
+};
+use crate::message::{Part, ToNode};
+
+/// A keeper has taken the partial, yet after this long it is not saved: that keeper has lost it.
+const SAVE_PATIENCE: Duration = Duration::from_secs(5);
+/// Between a failed shipment and the next.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Partials {
+    tree: Tree,
+    /// By first chunk.
+    held: BTreeMap<Chunk, Held>,
+    /// The chunks of those that are on their way to the replicas, or there.
+    leaving: ChunkSet,
+    /// Entries to look at again, by first chunk.
+    changed: Vec<Chunk>,
+}
+
+struct Held {
+    id: PartialId,
+    node: NodeId,
+    bytes: u64,
+    since: Time,
+    shipments: u32,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Idle,
+    Combining {
+        at: NodeId,
+        target: PartialId,
+    },
+    Shipping {
+        to: Peer,
+    },
+    /// Delivered or not, it is sent again if it is still unsaved by then.
+    Sent {
+        to: Peer,
+        until: Time,
+    },
+}
+
+impl Partials {
+    pub fn new(tree: Tree) -> Self {
+        Self { tree, held: BTreeMap::new(), leaving: ChunkSet::default(), changed: Vec::new() }
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = Range<Chunk>> {
+        self.held.values().map(|held| self.tree.span(held.id))
+    }
+
+    pub fn accept(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
+        let span = self.tree.span(id);
+        if let Some((_, held)) = self.held.range(..=span.start).next_back()
+            && self.tree.span(held.id).end >= span.end
+        {
+            if (held.id, held.node) != (id, node) {
+                cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+            }
+            return;
+        }
+        let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
+        descendants.into_iter().for_each(|at| self.discard(cx, at));
+        let (since, bytes) = (cx.site.now, extent.bytes);
+        self.held
+            .insert(span.start, Held { id, node, bytes, since, shipments: 0, state: State::Idle });
+        self.changed.push(span.start);
+    }
+
+    /// Frees the nodes of what is safe on the replicas.
+    pub fn release(&mut self, cx: &mut Context, saved: &ChunkSet) {
+        let safe = self.held.iter().filter(|(_, held)| saved.covers(&self.tree.span(held.id)));
+        for at in safe.map(|(&at, _)| at).collect::<Vec<_>>() {
+            self.discard(cx, at);
+        }
+    }
+
+    pub fn lose(&mut self, node: NodeId) {
+        let lost = self.held.iter().filter(|(_, held)| held.node == node);
+        for at in lost.map(|(&at, _)| at).collect::<Vec<_>>() {
+            self.remove(at);
+        }
+    }
+
+    fn discard(&mut self, cx: &mut Context, at: Chunk) {
+        if let Some(held) = self.remove(at) {
+            cx.tell(held.node, ToNode::Discard { job: cx.job, partial: held.id });
+        }
+    }
+
+    /// A combine that needed the entry is given up, and its other parts are free again.
+    fn remove(&mut self, at: Chunk) -> Option<Held> {
+        let held = self.held.remove(&at)?;
+        self.leaving.remove(self.tree.span(held.id));
+        if let State::Combining { target, .. } = held.state {
+            let others = self.held.range_mut(self.tree.span(target));
+            others.filter(|(_, o)| o.state == held.state).for_each(|(_, o)| o.state = State::Idle);
+        }
+        Some(held)
+    }
+
+    /// A combine has failed for want of `unreadable`, or else for the node's own disk. Either way a
+    /// part is given up and computed again, rather than waited for.
+    pub fn abort(
+        &mut self,
+        cx: &mut Context,
+        at: NodeId,
+        target: PartialId,
+        unreadable: Option<PartialId>,
+    ) {
+        let culprit = self.held.iter().find(|(_, held)| {
+            held.state == State::Combining { at, target }
+                && unreadable.map_or(held.node == at, |part| held.id == part)
+        });
+        if let Some((&first, _)) = culprit {
+            self.discard(cx, first);
+        } else {
+            let parts =
+                self.held.values_mut().filter(|h| h.state == State::Combining { at, target });
+            parts.for_each(|held| held.state = State::Idle);
+        }
+    }
+
+    pub fn shipped(&mut self, cx: &mut Context, id: PartialId, outcome: Result<(), ShipFault>) {
+        let Some(held) = self.held.values_mut().find(|held| held.id == id) else { return };
+        let State::Shipping { to } = held.state else { return };
+        let wait = match outcome {
+            Ok(()) => SAVE_PATIENCE.saturating_mul(held.shipments),
+            Err(ShipFault::Undelivered) => RETRY_DELAY,
+            Err(ShipFault::Unreadable) => return self.discard(cx, id.first_chunk()),
+        };
+        held.state = State::Sent { to, until: cx.site.now + wait };
+    }
+
+    /// Takes back shipments that will come to nothing, and has every idle entry looked at again.
+    pub fn review(&mut self, cx: &Context) {
+        let keepers = keepers_by_distance(cx.site);
+        for (&at, held) in &mut self.held {
+            let idle = match held.state {
+                State::Idle => true,
+                State::Combining { .. } => false,
+                State::Shipping { to } => !keepers.contains(&to),
+                State::Sent { to, until } => !keepers.contains(&to) || cx.site.now >= until,
+            };
+            if idle {
+                held.state = State::Idle;
+                self.changed.push(at);
+            }
+        }
+    }
+
+    /// Ships what is ripe or can grow no further, and combines the rest as far as siblings allow.
+    pub fn advance(&mut self, cx: &mut Context, coming: &ChunkSet, economy: &Economy) {
+        for at in std::mem::take(&mut self.changed) {
+            let Some(held) = self.held.get(&at).filter(|h| h.state == State::Idle) else {
+                continue;
+            };
+            let (id, span) = (held.id, self.tree.span(held.id));
+            let ripe = held.shipments > 0
+                || economy.is_ripe(
+                    cx.site,
+                    span.end - span.start,
+                    held.bytes,
+                    cx.site.now - held.since,
+                );
+            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, _)| {
+                let sibling = self.tree.span(sibling);
+                coming.covers(&sibling) && !self.leaving.touches(&sibling)
+            });
+            if ripe || !(self.combine(cx, id) || can_grow) {
+                self.ship(cx, at);
+            }
+        }
+    }
+
+    /// Climbs while the sibling is at hand, and has the holder of the largest part combine them all.
+    fn combine(&mut self, cx: &mut Context, id: PartialId) -> bool {
+        let (mut target, mut parts) = (id, vec![&self.held[&id.first_chunk()]]);
+        while let Some((sibling, parent)) = self.tree.sibling_and_parent(target)
+            && let Some(held) = self.held.get(&sibling.first_chunk())
+            && (held.id, held.state, held.shipments) == (sibling, State::Idle, 0)
+        {
+            parts.push(held);
+            target = parent;
+        }
+        let Some(at) =
+            parts.iter().max_by_key(|p| p.bytes).map(|p| p.node).filter(|_| target != id)
+        else {
+            return false;
+        };
+        let parts = self.held.range_mut(self.tree.span(target)).map(|(_, held)| {
+            held.state = State::Combining { at, target };
+            let holder = cx.roster.get(held.node).filter(|_| held.node != at);
+            Part { partial: held.id, from: holder.map(|node| node.hello.address) }
+        });
+        let parts = parts.collect();
+        cx.tell(at, ToNode::Combine { job: cx.job, target, parts });
+        true
+    }
+
+    /// Each new attempt tries the next keeper.
+    fn ship(&mut self, cx: &mut Context, at: Chunk) {
+        let keepers = keepers_by_distance(cx.site);
+        let held = self.held.get_mut(&at).expect("only held partials are shipped");
+        let Some(node) = cx.roster.get(held.node).filter(|_| !keepers.is_empty()) else { return };
+        let to = keepers[held.shipments as usize % keepers.len()];
+        (held.state, held.shipments) = (State::Shipping { to }, held.shipments + 1);
+        self.leaving.insert(self.tree.span(held.id));
+        cx.site.emit(Effect::Ship { job: cx.job, partial: held.id, from: node.hello.address, to });
+    }
+}

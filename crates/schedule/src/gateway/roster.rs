@@ -1,0 +1,161 @@
+//! A leader's nodes: who is alive, what each has in hand, and who wants more.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Bound, Range},
+    time::Duration,
+};
+
+use gridspan_model::{Chunk, JobId, NodeId, Time};
+
+use crate::{message::Hello, worker};
+
+/// Three missed heartbeats. A mistake costs only the node's chunks in hand being granted twice.
+const SILENCE: Duration = worker::TICK.saturating_mul(4);
+/// Long enough to grant a short chunk and load it, so that a node need not stop between two.
+pub const LOADING_TIME: Duration = Duration::from_millis(20);
+const NEVER: Time = Time(Duration::MAX);
+
+#[derive(Default)]
+pub struct Roster {
+    /// Those that have told this leader what they hold.
+    nodes: BTreeMap<NodeId, Node>,
+    /// Those that have been asked.
+    asked: BTreeMap<NodeId, Hello>,
+    /// By when each wants its next chunk; idle nodes first.
+    wanting: BTreeSet<Turn>,
+}
+
+pub type Turn = (Time, NodeId);
+
+pub struct Node {
+    pub hello: Hello,
+    /// The jobs that it has heard of.
+    pub jobs: BTreeSet<JobId>,
+    queue: Vec<Grant>,
+    /// When it began on the first chunk of its queue.
+    since: Time,
+    heard: Time,
+}
+
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub job: JobId,
+    pub chunk: Chunk,
+    pub expected: Option<Duration>,
+}
+
+impl Node {
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn busy_for(&self, now: Time) -> Duration {
+        now - self.since
+    }
+
+    /// The next chunk is bound as late as will surely have it loaded in time, and not at all to a
+    /// node that is running late.
+    fn wants_work(&self) -> Range<Time> {
+        let total: Option<Duration> = self.queue.iter().map(|grant| grant.expected).sum();
+        match (total, self.queue.last().and_then(|grant| grant.expected)) {
+            _ if self.is_idle() => Time::default()..NEVER,
+            (Some(total), Some(last)) => {
+                let early = total.saturating_sub(last * 2 / 5 + LOADING_TIME);
+                self.since + early..self.since + total + last / 2 + LOADING_TIME
+            }
+            _ => NEVER..NEVER,
+        }
+    }
+
+    fn turn(&self) -> Turn {
+        (self.wants_work().start, self.hello.node)
+    }
+}
+
+impl Roster {
+    pub fn get(&self, node: NodeId) -> Option<&Node> {
+        self.nodes.get(&node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.nodes.len() as u64
+    }
+
+    pub fn all_answered(&self) -> bool {
+        self.asked.is_empty()
+    }
+
+    pub fn ask(&mut self, hello: Hello) {
+        self.asked.insert(hello.node, hello);
+    }
+
+    /// Takes the node out, whether it has answered or not.
+    pub fn remove(&mut self, id: NodeId) -> Option<Hello> {
+        let node = self.nodes.remove(&id).inspect(|node| _ = self.wanting.remove(&node.turn()));
+        self.asked.remove(&id).or(node.map(|node| node.hello))
+    }
+
+    pub fn admit(&mut self, now: Time, hello: Hello, jobs: BTreeSet<JobId>) {
+        let node = Node { hello, jobs, queue: Vec::new(), since: now, heard: now };
+        self.wanting.insert(node.turn());
+        self.nodes.insert(hello.node, node);
+    }
+
+    /// Whether the node is one whose word counts.
+    pub fn hear(&mut self, now: Time, id: NodeId) -> bool {
+        self.nodes.get_mut(&id).map(|node| node.heard = now).is_some()
+    }
+
+    pub fn silent(&self, now: Time) -> Vec<Hello> {
+        self.nodes().filter(|node| now - node.heard > SILENCE).map(|node| node.hello).collect()
+    }
+
+    /// Notes that the node knows of the job, and says whether that is news.
+    pub fn introduce(&mut self, id: NodeId, job: JobId) -> bool {
+        self.nodes.get_mut(&id).is_some_and(|node| node.jobs.insert(job))
+    }
+
+    /// Drops all trace of the jobs that have ended, and returns who must be told.
+    pub fn forget(&mut self, now: Time, ended: impl Fn(JobId) -> bool) -> Vec<(NodeId, JobId)> {
+        let mut stale = Vec::new();
+        for (&id, node) in &mut self.nodes {
+            stale.extend(node.jobs.extract_if(.., |&job| ended(job)).map(|job| (id, job)));
+        }
+        for &(id, job) in &stale {
+            self.revise(now, id, |queue| queue.retain(|grant| grant.job != job));
+        }
+        stale
+    }
+
+    pub fn grant(&mut self, now: Time, id: NodeId, grant: Grant) {
+        self.revise(now, id, |queue| queue.push(grant));
+    }
+
+    pub fn withdraw(&mut self, now: Time, id: NodeId, job: JobId, chunk: Chunk) {
+        self.revise(now, id, |queue| queue.retain(|g| (g.job, g.chunk) != (job, chunk)));
+    }
+
+    fn revise(&mut self, now: Time, id: NodeId, change: impl FnOnce(&mut Vec<Grant>)) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        let head = |node: &Node| node.queue.first().map(|grant| (grant.job, grant.chunk));
+        let before = head(node);
+        self.wanting.remove(&node.turn());
+        change(&mut node.queue);
+        if head(node) != before {
+            node.since = now;
+        }
+        self.wanting.insert(node.turn());
+    }
+
+    /// The first node after `after` that wants a chunk now.
+    pub fn next_wanting(&self, now: Time, after: Option<Turn>) -> Option<(Turn, &Node)> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let due = self.wanting.range((from, Bound::Unbounded)).take_while(|(at, _)| *at <= now);
+        due.map(|turn| (*turn, &self.nodes[&turn.1])).find(|(_, n)| n.wants_work().contains(&now))
+    }
+}
