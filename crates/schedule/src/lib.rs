@@ -10,4 +10,7 @@ pub mod keeper;
 pub mod message;
 pub mod request;
 pub mod scheduler;
+mod view;
 pub mod worker;
+
+pub use view::View;

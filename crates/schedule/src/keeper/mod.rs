@@ -1,5 +1,161 @@
 //! A replica's part in a running job: it collects partials and makes the result.
+//!
+//! A site sends a partial to one keeper, and the keepers copy from each other whatever they lack.
+//! Each then makes the result for itself, so that saving it costs no transfer at the end.
 
 mod interface;
+mod shelf;
 
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use gridspan_model::{ChunkSet, JobId, Peer, Role, Time, Tree};
 pub use interface::*;
+use shelf::Shelf;
+
+use crate::{
+    View,
+    message::{Holding, Holdings, Message},
+};
+
+/// Holdings are sent when they change, and this often in case they were lost.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// After this long without news, what a replica said that it holds no longer counts.
+const CREDIT: Duration = Duration::from_secs(3);
+
+pub struct Keeper {
+    me: Peer,
+    keepers: Vec<Peer>,
+    shelves: BTreeMap<JobId, Shelf>,
+    /// What each replica last said, this one included.
+    claims: BTreeMap<Peer, (Time, BTreeMap<JobId, Claim>)>,
+    next_repeat: Time,
+    effects: VecDeque<Effect>,
+}
+
+/// What one replica holds of one job.
+pub struct Claim {
+    pub holding: Holding,
+    pub chunks: ChunkSet,
+}
+
+impl Claim {
+    fn new(tree: Tree, mut holding: Holding) -> Self {
+        holding.partials.retain(|&id| tree.has(id));
+        Self { chunks: holding.partials.iter().map(|&id| tree.span(id)).collect(), holding }
+    }
+}
+
+impl Keeper {
+    pub fn new(me: Peer) -> Self {
+        Self {
+            me,
+            keepers: Vec::new(),
+            shelves: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            next_repeat: Time::default(),
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// Whom the scheduler last named.
+    pub fn keepers(&self) -> &[Peer] {
+        &self.keepers
+    }
+
+    /// What the replicas that are in touch hold of a job.
+    pub fn claims(&self, now: Time, view: View, job: JobId) -> Vec<(Peer, &Claim)> {
+        live_claims(&self.claims, now, view, job)
+    }
+
+    pub fn handle(&mut self, now: Time, view: View, event: Event) {
+        self.follow_catalog(view);
+        let shelves = &mut self.shelves;
+        match event {
+            Event::Tick => {}
+            Event::Message { from, message } => self.hear(now, from, message),
+            Event::Stored { job, partial, extent } => match shelves.get_mut(&job) {
+                Some(shelf) => shelf.store(partial, extent),
+                None if job < view.catalog.next_job() => self.effects.push_back(Effect::Close(job)),
+                // The job's entry has yet to arrive. Its site sends the partial again.
+                None => self.effects.push_back(Effect::Discard { job, partial }),
+            },
+            Event::PullFailed { job, partial } => {
+                with(shelves, job, |s| s.pull_failed(now, partial))
+            }
+            Event::Damaged { job, partial } => with(shelves, job, |s| s.damaged(partial)),
+            Event::Combined { job, target, outcome } => {
+                with(shelves, job, |s| s.combined(now, target, outcome));
+            }
+            Event::Finished { job, outcome } => with(shelves, job, |s| s.finished(now, outcome)),
+        }
+        self.announce(now, view);
+        for (&job, shelf) in &mut self.shelves {
+            let claims = live_claims(&self.claims, now, view, job);
+            shelf.advance(now, view, &self.keepers, &claims, &mut self.effects);
+        }
+    }
+
+    fn follow_catalog(&mut self, view: View) {
+        let open: BTreeMap<_, _> = view.divisible_jobs().map(|(id, _, work)| (id, work)).collect();
+        for (job, _) in self.shelves.extract_if(.., |job, _| !open.contains_key(job)) {
+            self.effects.push_back(Effect::Close(job));
+        }
+        for (job, work) in open {
+            self.shelves.entry(job).or_insert_with(|| Shelf::new(self.me, job, work.tree()));
+        }
+    }
+
+    fn hear(&mut self, now: Time, from: Peer, message: Message) {
+        match message {
+            _ if from.role != Role::Replica => {}
+            Message::Keepers(keepers) => self.keepers = keepers,
+            Message::Holdings(holdings) => self.note_holdings(now, from, holdings),
+            _ => {}
+        }
+    }
+
+    fn note_holdings(&mut self, now: Time, replica: Peer, holdings: Holdings) {
+        let claims = holdings.into_iter().filter_map(|(job, holding)| {
+            Some((job, Claim::new(self.shelves.get(&job)?.tree(), holding)))
+        });
+        self.claims.insert(replica, (now, claims.collect()));
+    }
+
+    fn announce(&mut self, now: Time, view: View) {
+        let changed = self.shelves.values_mut().map(Shelf::take_change).fold(false, |a, b| a | b);
+        if self.shelves.is_empty() || !(changed || now >= self.next_repeat) {
+            return;
+        }
+        self.next_repeat = now + REPEAT_INTERVAL;
+        let holdings: Holdings = self.shelves.iter().map(|(&id, s)| (id, s.holding())).collect();
+        for &other in view.network.reachable.iter().filter(|p| p.role == Role::Replica) {
+            if other != self.me {
+                self.effects.push_back(Effect::Send(other, Message::Holdings(holdings.clone())));
+            }
+        }
+        self.note_holdings(now, self.me, holdings);
+    }
+}
+
+fn with(shelves: &mut BTreeMap<JobId, Shelf>, job: JobId, act: impl FnOnce(&mut Shelf)) {
+    shelves.get_mut(&job).map(act);
+}
+
+fn live_claims<'a>(
+    claims: &'a BTreeMap<Peer, (Time, BTreeMap<JobId, Claim>)>,
+    now: Time,
+    view: View,
+    job: JobId,
+) -> Vec<(Peer, &'a Claim)> {
+    let live = claims
+        .iter()
+        .filter(|(peer, (at, _))| now - *at < CREDIT && view.network.reachable.contains(peer));
+    live.filter_map(|(&peer, (_, jobs))| Some((peer, jobs.get(&job)?))).collect()
+}

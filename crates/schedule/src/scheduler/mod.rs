@@ -1,3 +1,173 @@
-//! The leading replica's decisions.
+//! The leading replica's decisions: who leads each site, each site's share, and what is saved.
+//!
+//! It sees sites and ranges of chunks, never nodes. Nothing here is in the log: a new scheduler
+//! learns it all again from one round of reports.
 
-pub const TICK: std::time::Duration = std::time::Duration::from_millis(50);
+mod chronicle;
+mod dealing;
+mod fairness;
+mod forecast;
+mod keepers;
+mod run;
+mod sites;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use gridspan_model::{JobId, Peer, Role, Site, Time, status::Story};
+use run::Run;
+use sites::Sites;
+
+use crate::{
+    View,
+    catalog::Command,
+    keeper::Keeper,
+    message::{Directive, Message, Report, Serial},
+};
+
+pub const TICK: Duration = Duration::from_millis(50);
+/// How often shares are revised and every gateway gets a directive.
+const ROUND: Duration = Duration::from_millis(150);
+/// How long a new scheduler waits to hear the shares of the jobs that it inherits.
+const LEARNING_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send(Peer, Message),
+    Propose(Command),
+}
+
+pub struct Scheduler {
+    serial: Serial,
+    began: Time,
+    /// Jobs before this one were there when this scheduler took over.
+    first_own_job: Option<JobId>,
+    next_round: Time,
+    sites: Sites,
+    keepers: Vec<Peer>,
+    runs: BTreeMap<JobId, Run>,
+    effects: VecDeque<Effect>,
+}
+
+impl Scheduler {
+    pub fn new(now: Time, term: u64) -> Self {
+        Self {
+            serial: Serial { term, count: 0 },
+            began: now,
+            first_own_job: None,
+            next_round: now,
+            sites: Sites::new(now),
+            keepers: Vec::new(),
+            runs: BTreeMap::new(),
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    pub fn story(&self, job: JobId) -> Option<&Story> {
+        self.runs.get(&job).map(Run::story)
+    }
+
+    pub fn nodes(&self, site: Site) -> u64 {
+        self.sites.nodes(site)
+    }
+
+    pub fn handle_report(&mut self, now: Time, view: View, from: Peer, report: Report) {
+        if from.role != Role::Gateway || !self.sites.hear(now, view, from, &report) {
+            return;
+        }
+        for (job, report) in report.jobs {
+            if let Some(run) = self.runs.get_mut(&job) {
+                run.hear(now, view, from.site, report);
+            }
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, view: View, keeper: &Keeper) {
+        let news = self.follow_catalog(now, view);
+        for run in self.runs.values_mut() {
+            let ending = run.conclude(now, view, &keeper.claims(now, view, run.job()));
+            self.effects.extend(ending.map(Effect::Propose));
+        }
+        self.effects.extend(self.sites.elect(now, view).into_iter().map(Effect::Propose));
+        if news || now >= self.next_round {
+            self.next_round = now + ROUND;
+            self.revise(now, view, keeper);
+            self.direct(now, view);
+        }
+    }
+
+    /// Whether there is anything that the gateways should hear at once.
+    fn follow_catalog(&mut self, now: Time, view: View) -> bool {
+        let first_own_job = *self.first_own_job.get_or_insert(view.catalog.next_job());
+        let open: BTreeMap<_, _> = view.divisible_jobs().map(|(id, s, w)| (id, (s, w))).collect();
+        let jobs_changed = !open.keys().eq(self.runs.keys());
+        self.runs.retain(|job, _| open.contains_key(job));
+        for (job, (spec, work)) in open {
+            self.runs
+                .entry(job)
+                .or_insert_with(|| Run::new(now, job, spec, work, job < first_own_job));
+        }
+        let changes = self.sites.follow_reigns(view);
+        for (site, text) in &changes {
+            self.runs.values_mut().for_each(|run| run.note_fault(view, Some(*site), text.clone()));
+        }
+        jobs_changed || !changes.is_empty()
+    }
+
+    fn revise(&mut self, now: Time, view: View, keeper: &Keeper) {
+        let crews = self.sites.crews(now, view);
+        let weights = fairness::weigh(self.runs.values().map(Run::applicant), crews.values().sum());
+        let total: f64 = self
+            .runs
+            .values()
+            .filter(|run| run.has_work_left())
+            .filter_map(|run| weights.get(&run.job()))
+            .sum();
+        let learnt = now - self.began >= LEARNING_TIME;
+        for (job, run) in &mut self.runs {
+            run.note_saved(now, &keeper.claims(now, view, *job));
+            if let Some(&weight) = weights.get(job) {
+                run.revise(now, view, &crews, fairness::Portion { weight, total }, learnt);
+            }
+            run.chronicle(now, view);
+        }
+        let stuck = self.runs.values().any(|run| run.is_stuck_saving(now));
+        let old = if self.keepers.is_empty() { keeper.keepers() } else { &self.keepers };
+        self.keepers = keepers::choose(view, old, stuck);
+    }
+
+    fn direct(&mut self, now: Time, view: View) {
+        self.serial.count += 1;
+        let open: Vec<JobId> = view.catalog.open_jobs().map(|(job, _)| job).collect();
+        for &peer in &view.network.reachable {
+            let message = match peer.role {
+                Role::Gateway => Message::Directive(self.directive(now, view, peer, open.clone())),
+                _ => Message::Keepers(self.keepers.clone()),
+            };
+            self.effects.push_back(Effect::Send(peer, message));
+        }
+    }
+
+    fn directive(&mut self, now: Time, view: View, gateway: Peer, open: Vec<JobId>) -> Directive {
+        let reign = view.catalog.reign(gateway.site);
+        let leads = reign.is_some_and(|reign| reign.gateway == gateway);
+        let runs = self.runs.values().filter(|run| leads && run.is_admitted());
+        let orders =
+            runs.map(|run| run.order(gateway.site, self.sites.needs_spec(now, gateway, run.job())));
+        Directive {
+            serial: self.serial,
+            reign,
+            orders: orders.collect(),
+            leaders: self.sites.leaders(),
+            keepers: self.keepers.clone(),
+            next_job: view.catalog.next_job(),
+            open,
+        }
+    }
+}

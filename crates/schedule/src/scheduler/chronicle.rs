@@ -1,0 +1,194 @@
+//! What users are told about a running job. Nothing is decided by it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridspan_model::{
+    Site, Time,
+    status::{LinkSample, Note, NoteKind, Progress, Sample, SiteProgress, SiteSample, Story},
+};
+
+use super::run::{Run, Share};
+use crate::{View, message::JobReport};
+
+/// A story goes into the log when its job ends, so it stays within about 100 kB.
+const MOST_SAMPLES: usize = 160;
+const MOST_NOTES: usize = 300;
+const MOST_NOTE_BYTES: usize = 2000;
+const FIRST_SAMPLE_INTERVAL_S: f64 = 0.25;
+/// Moves between the same two sites within this time are told as one.
+const MOVE_WINDOW_S: f64 = 2.0;
+
+pub struct Chronicle {
+    story: Story,
+    sample_interval_s: f64,
+    absent: BTreeSet<Site>,
+    /// When each site started its first chunk, and finished its latest.
+    spans_s: BTreeMap<Site, (Option<f64>, Option<f64>)>,
+    last_move: Option<(Site, Site, u64)>,
+    /// Whether to say, as soon as the time is known, that a new scheduler has taken over.
+    inherited: bool,
+}
+
+impl Chronicle {
+    pub fn new(chunks: u64, inherited: bool) -> Self {
+        Self {
+            story: Story {
+                progress: Progress { chunks, ..Progress::default() },
+                ..Story::default()
+            },
+            sample_interval_s: FIRST_SAMPLE_INTERVAL_S,
+            absent: BTreeSet::new(),
+            spans_s: BTreeMap::new(),
+            last_move: None,
+            inherited,
+        }
+    }
+
+    pub fn story(&self) -> &Story {
+        &self.story
+    }
+
+    pub fn hear(&mut self, at_s: f64, site: Site, report: &mut JobReport) {
+        let (started_s, finished_s) = self.spans_s.entry(site).or_default();
+        *started_s = started_s.or((!report.started.is_empty()).then_some(at_s));
+        *finished_s = report.since_computed.map(|ago| at_s - ago.as_secs_f64()).or(*finished_s);
+        for (kind, text) in std::mem::take(&mut report.notes) {
+            self.note(at_s, Some(site), kind, text);
+        }
+    }
+
+    pub fn attend(&mut self, at_s: f64, site: Site, present: bool) {
+        if if present { self.absent.remove(&site) } else { self.absent.insert(site) } {
+            let text = if present { "the site is back" } else { "the site is out of reach" };
+            self.note(at_s, Some(site), NoteKind::Fault, text.into());
+        }
+    }
+
+    pub fn note_move(&mut self, at_s: f64, from: Site, to: Site, mut chunks: u64) {
+        let recent =
+            |note: &mut Note| note.kind == NoteKind::Move && at_s - note.at_s < MOVE_WINDOW_S;
+        if let Some((.., earlier)) = self.last_move.filter(|last| (last.0, last.1) == (from, to))
+            && self.story.notes.pop_if(recent).is_some()
+        {
+            chunks += earlier;
+        }
+        self.last_move = Some((from, to, chunks));
+        self.note(
+            at_s,
+            Some(from),
+            NoteKind::Move,
+            format!("{chunks} chunks move from {from} to {to}"),
+        );
+    }
+
+    /// When there are too many, the oldest of the most common kind goes.
+    fn note(&mut self, at_s: f64, site: Option<Site>, kind: NoteKind, mut text: String) {
+        let notes = &mut self.story.notes;
+        text.truncate(text.floor_char_boundary(MOST_NOTE_BYTES));
+        notes.push(Note { at_s, site, kind, text });
+        if notes.len() > MOST_NOTES {
+            let kinds = [NoteKind::Fault, NoteKind::Move, NoteKind::Output].into_iter();
+            let common = kinds.max_by_key(|&kind| notes.iter().filter(|n| n.kind == kind).count());
+            notes.remove(notes.iter().position(|note| Some(note.kind) == common).unwrap_or(0));
+        }
+    }
+
+    fn record(&mut self, view: View, progress: Progress) {
+        let at_s = progress.elapsed_s;
+        if std::mem::take(&mut self.inherited) {
+            self.note(at_s, None, NoteKind::Fault, "a new scheduler has taken over".into());
+        }
+        let samples = &mut self.story.samples;
+        if samples.last().is_none_or(|last| at_s - last.at_s >= self.sample_interval_s) {
+            samples.push(sample(view, &progress));
+        }
+        if samples.len() > MOST_SAMPLES {
+            *samples = samples.drain(..).step_by(2).collect();
+            self.sample_interval_s *= 2.0;
+        }
+        self.story.progress = progress;
+    }
+}
+
+fn sample(view: View, progress: &Progress) -> Sample {
+    let sites =
+        progress.sites.iter().map(|&SiteProgress { site, chunks, planned, busy_nodes, .. }| {
+            SiteSample { site, chunks, planned, busy_nodes }
+        });
+    let links = view.network.links.iter().map(|link| LinkSample {
+        from: link.from,
+        to: link.to,
+        capacity_mbit: link.capacity.mbit() as f32,
+        used_mbit: link.used.mbit() as f32,
+    });
+    Sample { at_s: progress.elapsed_s, sites: sites.collect(), links: links.collect() }
+}
+
+impl Run {
+    pub(super) fn elapsed_s(&self, view: View) -> f64 {
+        view.wall_clock.saturating_sub(self.spec.submitted_at).as_secs_f64()
+    }
+
+    pub(super) fn note_fault(&mut self, view: View, site: Option<Site>, text: String) {
+        self.chronicle.note(self.elapsed_s(view), site, NoteKind::Fault, text);
+    }
+
+    pub(super) fn chronicle(&mut self, now: Time, view: View) {
+        let elapsed_s = self.elapsed_s(view);
+        let timed = self.shares.values().any(|share| share.report.pace.is_some());
+        let planned = timed && self.plan.stranded.is_empty() && !self.plan.flows.is_empty();
+        let forecast_s = elapsed_s + self.plan.finish_s - (now - self.planned_at).as_secs_f64();
+        let forecast_s = match planned {
+            true => Some(forecast_s),
+            false => self.story().progress.forecast_s.filter(|_| self.plan.stranded.is_empty()),
+        };
+        let computed = self.present().fold(self.kept.clone(), |all, (_, share)| {
+            all.with(&share.computed.shared_with(&share.report.started))
+        });
+        let sites =
+            self.shares.iter().map(|(&site, share)| self.site_progress(site, share, forecast_s));
+        let progress = Progress {
+            chunks: self.tree.chunks(),
+            computed: computed.count(),
+            saved: self.saved.count(),
+            elapsed_s,
+            forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
+            bottleneck: timed.then(|| self.plan.bottleneck.to_string()),
+            waiting_for: self.waiting_for(),
+            sites: sites.collect(),
+        };
+        self.chronicle.record(view, progress);
+    }
+
+    fn site_progress(&self, site: Site, share: &Share, forecast_s: Option<f64>) -> SiteProgress {
+        let (started_s, finished_s) =
+            self.chronicle.spans_s.get(&site).copied().unwrap_or_default();
+        let (nodes, granted) =
+            if share.present { (share.report.nodes, share.report.granted) } else { (0, 0) };
+        let ahead = granted + self.plan.share(site);
+        SiteProgress {
+            site,
+            nodes,
+            busy_nodes: granted.min(nodes),
+            chunks: share.computed.count(),
+            unsaved: share.computed.shared_with(&share.report.started).without(&self.saved).count(),
+            planned: share.computed.count() + ahead,
+            chunk_s: share.report.pace.map(|pace| pace.mean.as_secs_f64()),
+            started_s,
+            finished_s,
+            forecast_s: if ahead > 0 { forecast_s } else { finished_s },
+        }
+    }
+
+    fn waiting_for(&self) -> Option<String> {
+        let complaint = self.present().find_map(|(_, share)| share.report.waiting_for.clone());
+        match self.plan.stranded.first() {
+            _ if !self.is_admitted() => Some("earlier jobs are still running".into()),
+            Some(_) if self.present().all(|(_, share)| share.report.nodes == 0) => {
+                complaint.or(Some("no site has a node that can run it".into()))
+            }
+            Some(site) => Some(format!("the input at {site} is out of reach")),
+            None => complaint,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Plan early, bind late: turns the plan's numbers into ranges of chunks.
+//!
+//! A site is dealt about half of what the plan has for it, in one aligned block, whenever it runs
+//! low. So blocks shrink towards the end, and each is settled on fresher measurements than the last.
+//! When the pool is empty a site takes over the work of absent sites, and then the unstarted end of
+//! the share that is furthest behind.
+
+use std::ops::Range;
+
+use gridspan_model::{Chunk, ChunkSet, Network, Site};
+
+use super::run::Run;
+use crate::View;
+
+/// Each block ends as at least one partial, so it should hold this many times that partial's bytes.
+const INPUT_PER_OUTPUT: u64 = 8;
+/// A site is topped up only by this part of what it has left, or more. Smaller errors can wait, and
+/// most of them cancel out.
+const LEAST_TOP_UP: f64 = 0.25;
+/// A move must gain more than it costs to tell both sites and to fetch the chunks again.
+const LEAST_GAIN_S: f64 = 0.05;
+
+/// A site's standing in the chunks of one source.
+#[derive(Clone, Copy)]
+struct Balance {
+    planned: u64,
+    waiting: u64,
+}
+
+impl Run {
+    pub(super) fn deal(&mut self, view: View) {
+        let sites: Vec<Site> = self.present().map(|(site, _)| site).collect();
+        for &site in &sites {
+            for source in 0..self.sources.len() {
+                while let Some(wanted) = self.wanted(site, source)
+                    && let Some(chunks) = self.find(view, site, source, wanted)
+                {
+                    let chunks = ChunkSet::from(chunks);
+                    self.shares.values_mut().for_each(|share| share.remove(&chunks));
+                    self.shares.entry(site).or_default().add(chunks.ranges());
+                }
+            }
+        }
+        self.share_out_overdue();
+    }
+
+    pub(super) fn is_hungry(&self, site: Site) -> bool {
+        let share = &self.shares[&site];
+        share.report.nodes > 0 && share.waiting().count() < self.low_water(site)
+    }
+
+    /// A site should have enough to read ahead on, but not so much of its part that none is left to
+    /// adjust.
+    fn low_water(&self, site: Site) -> u64 {
+        let report = &self.shares[&site].report;
+        report.appetite.min((self.plan.share(site) / 2).max(2 * report.nodes)).max(1)
+    }
+
+    fn balance(&self, site: Site, source: usize) -> Balance {
+        let source = &self.sources[source];
+        let waiting = self.shares[&site].waiting().shared_with(&source.chunks).without(&self.kept);
+        Balance { planned: self.plan.share_from(site, source.site), waiting: waiting.count() }
+    }
+
+    /// The size of the site's next block from this source, a power of two, if one is due.
+    fn wanted(&self, site: Site, source: usize) -> Option<u64> {
+        let Balance { planned, waiting } = self.balance(site, source);
+        let lacking = planned.checked_sub(waiting).filter(|&lacking| lacking > 0)?;
+        let part = planned as f64 / self.plan.share(site) as f64;
+        if waiting as f64 >= self.low_water(site) as f64 * part
+            || (lacking as f64) < waiting as f64 * LEAST_TOP_UP
+        {
+            return None;
+        }
+        let report = &self.shares[&site].report;
+        let grain = report
+            .nodes
+            .max(INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes);
+        let size = match report.pace {
+            None => lacking.min(report.nodes.saturating_mul(4)),
+            Some(_) => lacking.min((lacking / 2).max(grain.saturating_mul(2))),
+        };
+        Some(1 << size.max(1).ilog2())
+    }
+
+    fn find(&mut self, view: View, site: Site, source: usize, wanted: u64) -> Option<Range<Chunk>> {
+        let chunks = &self.sources[source].chunks;
+        // An absent site may come back with its share done, so that is left until last.
+        let forsaken = || {
+            let left = self.unstarted().shared_with(chunks);
+            self.present().fold(left, |left, (_, share)| left.without(&share.chunks()))
+        };
+        let block = self.best_fit(&self.pool().shared_with(chunks), wanted);
+        block.or_else(|| self.best_fit(&forsaken(), wanted)).or_else(|| {
+            let (victim, block) = self.steal(view.network, site, source, wanted)?;
+            self.chronicle.note_move(self.elapsed_s(view), victim, site, block.end - block.start);
+            Some(block)
+        })
+    }
+
+    /// An aligned block of `wanted` chunks from the smallest subtree that has room, so that large
+    /// subtrees stay whole; failing that, the largest subtree.
+    fn best_fit(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
+        let spans = self.tree.subtrees(among).into_iter().map(|id| self.tree.span(id));
+        let span = spans.min_by_key(|span| {
+            let size = span.end - span.start;
+            (size < wanted, size.abs_diff(wanted))
+        })?;
+        Some(span.start..span.end.min(span.start + wanted))
+    }
+
+    /// The very end of the share that the plan would cut most, if that gains enough.
+    fn steal(
+        &self,
+        network: &Network,
+        thief: Site,
+        source: usize,
+        wanted: u64,
+    ) -> Option<(Site, Range<Chunk>)> {
+        let room = self.plan.share(thief).saturating_sub(self.shares[&thief].waiting().count());
+        let surpluses = self.present().filter_map(|(site, _)| {
+            let Balance { planned, waiting } = self.balance(site, source);
+            let surplus = waiting.checked_sub(planned).filter(|&surplus| surplus > 0)?;
+            Some((self.lateness_s(network, site, surplus), site, surplus))
+        });
+        let (lateness_s, victim, surplus) = surpluses.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        if room == 0 || lateness_s < LEAST_GAIN_S + self.shipping_time(network, thief).as_secs_f64()
+        {
+            return None;
+        }
+        let share = &self.shares[&victim];
+        let waiting = share.waiting().shared_with(&self.sources[source].chunks).without(&self.kept);
+        let last = share.blocks.iter().rev().find_map(|b| waiting.within(b.clone()).next_back())?;
+        let size = 1 << wanted.min(surplus).min(room).ilog2();
+        Some((victim, last.start.max((last.end - 1) / size * size)..last.end))
+    }
+
+    /// How much longer than planned `surplus` chunks would keep the site at work.
+    fn lateness_s(&self, network: &Network, site: Site, surplus: u64) -> f64 {
+        let share = &self.shares[&site];
+        let computing_s = self.pace(share).mean.as_secs_f64() / share.report.nodes as f64;
+        let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
+        match self.plan.share(site) {
+            0 => f64::INFINITY,
+            _ => surplus as f64 * computing_s.max(fetching_s),
+        }
+    }
+
+    /// At the very end, chunks that one site is far too slow over go to the idlest other one as well.
+    fn share_out_overdue(&mut self) {
+        let shared_twice = |chunk| {
+            self.shares.values().filter(|s| s.blocks.iter().any(|b| b.contains(&chunk))).count() > 1
+        };
+        let mut late: Vec<(Site, Chunk)> = Vec::new();
+        for (site, share) in self.present().filter(|_| !self.has_work_left()) {
+            let chunks = share.report.overdue.shared_with(&share.chunks());
+            late.extend(chunks.ranges().flatten().filter(|&c| !shared_twice(c)).map(|c| (site, c)));
+        }
+        for (slow, chunk) in late {
+            let others =
+                self.present().filter(|(site, s)| *site != slow && s.report.overdue.is_empty());
+            let idle = others.map(|(site, s)| {
+                (s.report.nodes.saturating_sub(s.report.granted + s.waiting().count()), site)
+            });
+            if let Some((1.., site)) = idle.max() {
+                self.shares.entry(site).or_default().add(Some(chunk..chunk + 1));
+            }
+        }
+    }
+}

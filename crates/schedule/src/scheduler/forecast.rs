@@ -1,0 +1,86 @@
+//! Turns the sites' reports and the measured links into a plan.
+
+use std::time::Duration;
+
+use gridspan_model::{Network, Site, Time};
+use gridspan_plan::{Crew, Problem};
+
+use super::run::{Run, Share};
+use crate::{View, message::Pace};
+
+/// Until some site has timed a chunk, chunks are taken to be slow, so shares go by numbers of nodes.
+const UNKNOWN_PACE: Duration = Duration::from_secs(60);
+/// The last round of a site's chunks ends in about this many partials.
+const LAST_PARTIALS: u32 = 2;
+/// A plan is good for this part of the time that it has to run, within the bound below.
+const PLAN_LIFE: f64 = 0.02;
+const LONGEST_PLAN_LIFE: Duration = Duration::from_secs(1);
+
+impl Run {
+    /// `fraction` is the job's part of the nodes and links.
+    pub(super) fn replan(&mut self, now: Time, view: View, fraction: f64) {
+        let life = Duration::from_secs_f64(self.plan.finish_s * PLAN_LIFE).min(LONGEST_PLAN_LIFE);
+        if now - self.planned_at < life && !self.present().any(|(site, _)| self.is_hungry(site)) {
+            return;
+        }
+        let unstarted = self.unstarted();
+        let supply =
+            self.sources.iter().map(|s| (s.site, s.chunks.shared_with(&unstarted).count()));
+        let crews =
+            self.present().map(|(site, s)| (site, self.crew(now, view.network, site, s, fraction)));
+        let problem = Problem {
+            network: view.network,
+            link_share: fraction,
+            chunk_bytes: self.chunk_bytes,
+            supply: supply.collect(),
+            crews: crews.collect(),
+        };
+        (self.plan, self.planned_at) = (problem.solve(), now);
+    }
+
+    fn crew(&self, now: Time, network: &Network, site: Site, share: &Share, fraction: f64) -> Crew {
+        let report = &share.report;
+        let pace = self.pace(share);
+        // Whatever has held a site up for this long is taken to hold it up for as long again.
+        let files =
+            network.inbound(site).time_for(if report.has_files { 0 } else { self.file_bytes });
+        let files = if files == Duration::MAX { Duration::ZERO } else { files };
+        let held_up = report.stalled.max(files.saturating_sub(report.stalled));
+        let waiting = share.waiting().shared_with(&report.buffered);
+        Crew {
+            nodes: report.nodes as f64 * fraction,
+            granted: report.granted,
+            chunk_time: pace.mean,
+            ready_in_s: held_up.as_secs_f64() - (now - share.heard).as_secs_f64(),
+            tail: pace.slow.saturating_add(self.shipping_time(network, site) * LAST_PARTIALS),
+            buffered: self
+                .sources
+                .iter()
+                .map(|s| (s.site, s.chunks.shared_with(&waiting).count()))
+                .collect(),
+        }
+    }
+
+    /// A site that has not timed a chunk yet is taken to be as slow as the slowest that has.
+    pub(super) fn pace(&self, share: &Share) -> Pace {
+        let slowest = || self.shares.values().filter_map(|s| s.report.pace).max_by_key(|p| p.mean);
+        share
+            .report
+            .pace
+            .or_else(slowest)
+            .unwrap_or(Pace { mean: UNKNOWN_PACE, slow: UNKNOWN_PACE })
+    }
+
+    pub(super) fn output_bytes(&self) -> u64 {
+        self.shares.values().map(|share| share.report.output_bytes).max().unwrap_or(0)
+    }
+
+    /// How long the least partial takes to leave the site. Nothing for a site with no links: its
+    /// nodes may as well compute while it waits for one.
+    pub(super) fn shipping_time(&self, network: &Network, site: Site) -> Duration {
+        let links = network.links.iter().filter(|link| link.from == site);
+        links.map(|link| link.round_trip / 2).min().map_or(Duration::ZERO, |delay| {
+            delay + network.outbound(site).time_for(self.output_bytes()).min(UNKNOWN_PACE * 1000)
+        })
+    }
+}

@@ -1,0 +1,276 @@
+//! One divisible job at the scheduler: who has which chunks, and when it is over.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Chunk, ChunkSet, JobId, Peer, Site, Time, Tree,
+    job::{Divisible, JobSpec, Source},
+    status::{Outcome, Story},
+};
+use gridspan_plan::Plan;
+
+use super::{
+    chronicle::Chronicle,
+    fairness::{Applicant, Portion},
+    keepers,
+};
+use crate::{
+    View,
+    catalog::{Command, Ending},
+    keeper::Claim,
+    message::{JobReport, Order},
+};
+
+/// A site that has not reported for this long is absent. A change of leader takes less.
+const ABSENCE: Duration = Duration::from_secs(3);
+/// Between two proposals of a job's end.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// With every chunk on some replica, a save that takes longer than this gets help from all of them.
+const SAVE_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Run {
+    job: JobId,
+    pub(super) spec: Arc<JobSpec>,
+    pub(super) tree: Tree,
+    pub(super) sources: Vec<Source>,
+    pub(super) chunk_bytes: u64,
+    pub(super) file_bytes: u64,
+    pub(super) shares: BTreeMap<Site, Share>,
+    /// On replicas at two sites: the nodes may let go.
+    pub(super) saved: ChunkSet,
+    /// On any replica: nobody need compute them.
+    pub(super) kept: ChunkSet,
+    pub(super) plan: Plan,
+    pub(super) planned_at: Time,
+    pub(super) chronicle: Chronicle,
+    weight: Option<f64>,
+    /// Taken over from an earlier scheduler, and not all its shares heard yet.
+    learning: bool,
+    failure: Option<String>,
+    all_kept_since: Option<Time>,
+    ending_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Share {
+    /// In the order in which to compute them.
+    pub blocks: Vec<Range<Chunk>>,
+    /// The site's last word; until its first, a guess.
+    pub report: JobReport,
+    pub heard: Time,
+    pub has_reported: bool,
+    pub present: bool,
+    /// The chunks credited to the site.
+    pub computed: ChunkSet,
+}
+
+impl Share {
+    pub fn chunks(&self) -> ChunkSet {
+        self.blocks.iter().cloned().collect()
+    }
+
+    pub fn waiting(&self) -> ChunkSet {
+        self.chunks().without(&self.report.started)
+    }
+
+    pub fn add(&mut self, chunks: impl IntoIterator<Item = Range<Chunk>>) {
+        for range in chunks {
+            match self.blocks.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => self.blocks.push(range),
+            }
+        }
+    }
+
+    pub fn remove(&mut self, chunks: &ChunkSet) {
+        self.blocks = self.blocks.iter().flat_map(|block| chunks.gaps(block.clone())).collect();
+    }
+}
+
+impl Run {
+    pub fn new(
+        now: Time,
+        job: JobId,
+        spec: &Arc<JobSpec>,
+        work: &Divisible,
+        inherited: bool,
+    ) -> Self {
+        Self {
+            job,
+            spec: spec.clone(),
+            tree: work.tree(),
+            sources: work.sources(),
+            chunk_bytes: work.mean_chunk_bytes(),
+            file_bytes: work.file_bytes(),
+            shares: BTreeMap::new(),
+            saved: ChunkSet::default(),
+            kept: ChunkSet::default(),
+            plan: Plan::default(),
+            planned_at: now,
+            chronicle: Chronicle::new(work.chunks(), inherited),
+            weight: None,
+            learning: inherited,
+            failure: None,
+            all_kept_since: None,
+            ending_at: None,
+        }
+    }
+
+    pub fn job(&self) -> JobId {
+        self.job
+    }
+
+    pub fn story(&self) -> &Story {
+        self.chronicle.story()
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.weight.is_some()
+    }
+
+    pub fn has_work_left(&self) -> bool {
+        !self.unstarted().is_empty()
+    }
+
+    pub fn applicant(&self) -> Applicant {
+        Applicant {
+            job: self.job,
+            owner: self.spec.owner,
+            priority: self.spec.priority,
+            chunks: self.tree.chunks(),
+            admitted: self.is_admitted() || !self.shares.is_empty(),
+            has_work_left: self.has_work_left(),
+        }
+    }
+
+    pub(super) fn present(&self) -> impl Iterator<Item = (Site, &Share)> {
+        self.shares.iter().filter(|(_, share)| share.present).map(|(&site, share)| (site, share))
+    }
+
+    fn unkept(&self) -> ChunkSet {
+        ChunkSet::from(0..self.tree.chunks()).without(&self.kept)
+    }
+
+    /// What somebody must yet start. The work of absent sites counts as lost.
+    pub(super) fn unstarted(&self) -> ChunkSet {
+        self.present().fold(self.unkept(), |left, (_, share)| left.without(&share.report.started))
+    }
+
+    /// What is in nobody's share.
+    pub(super) fn pool(&self) -> ChunkSet {
+        self.shares.values().fold(self.unstarted(), |left, share| left.without(&share.chunks()))
+    }
+
+    pub fn hear(&mut self, now: Time, view: View, site: Site, mut report: JobReport) {
+        let all = ChunkSet::from(0..self.tree.chunks());
+        report.started = report.started.shared_with(&all);
+        report.computed = report.computed.shared_with(&all);
+        self.chronicle.hear(self.elapsed_s(view), site, &mut report);
+        self.failure = self.failure.take().or(report.failure.take());
+
+        let unclaimed = self.learning.then(|| self.pool());
+        let mut share = self.shares.remove(&site).unwrap_or_default();
+        if let Some(unclaimed) = unclaimed.filter(|_| !share.has_reported) {
+            let blocks = report.share.iter().filter(|block| !block.is_empty());
+            share.add(blocks.flat_map(|block| unclaimed.within(block.clone())));
+        }
+        // Whoever starts a chunk first keeps it, even if it was being moved or given up for lost.
+        let mut taken = report.started.clone().without(&self.saved).without(&share.chunks());
+        taken = self.present().fold(taken, |left, (_, other)| left.without(&other.report.started));
+        let newly_computed = report.computed.clone().without(&share.report.computed);
+        for other in self.shares.values_mut() {
+            other.remove(&taken);
+            other.computed = std::mem::take(&mut other.computed).without(&newly_computed);
+        }
+        share.add(taken.ranges());
+        share.computed.extend(newly_computed.ranges());
+        (share.report, share.heard, share.has_reported, share.present) = (report, now, true, true);
+        self.shares.insert(site, share);
+    }
+
+    /// What is saved stays so for as long as one copy is in reach, and the keepers copy it again.
+    pub fn note_saved(&mut self, now: Time, claims: &[(Peer, &Claim)]) {
+        let (anywhere, at_two_sites) = keepers::coverage(claims);
+        self.saved = at_two_sites.with(&self.saved).shared_with(&anywhere);
+        self.kept = anywhere;
+        self.shares.values_mut().for_each(|share| share.remove(&self.saved));
+        self.all_kept_since = self.unkept().is_empty().then(|| self.all_kept_since.unwrap_or(now));
+    }
+
+    pub fn is_stuck_saving(&self, now: Time) -> bool {
+        self.all_kept_since.is_some_and(|since| now - since > SAVE_PATIENCE)
+    }
+
+    /// `crews` has the number of nodes at each site that is in touch.
+    pub fn revise(
+        &mut self,
+        now: Time,
+        view: View,
+        crews: &BTreeMap<Site, u64>,
+        portion: Portion,
+        learnt: bool,
+    ) {
+        self.weight = Some(portion.weight);
+        self.take_attendance(now, view, crews);
+        self.learning &= !learnt && self.present().any(|(_, share)| !share.has_reported);
+        if !self.learning {
+            self.replan(now, view, portion.fraction());
+            self.deal(view);
+        }
+    }
+
+    fn take_attendance(&mut self, now: Time, view: View, crews: &BTreeMap<Site, u64>) {
+        for (&site, &nodes) in crews {
+            let share = self.shares.entry(site).or_insert_with(|| Share {
+                heard: now,
+                present: true,
+                ..Share::default()
+            });
+            if !share.has_reported {
+                (share.report.nodes, share.report.appetite) = (nodes, 2 * nodes);
+            }
+        }
+        let elapsed_s = self.elapsed_s(view);
+        for (&site, share) in &mut self.shares {
+            share.present = crews.contains_key(&site) && now - share.heard < ABSENCE;
+            self.chronicle.attend(elapsed_s, site, share.present);
+        }
+    }
+
+    pub fn order(&self, site: Site, with_spec: bool) -> Order {
+        let share = self.shares.get(&site);
+        let mix = self.sources.iter().map(|s| (s.site, self.plan.share_from(site, s.site)));
+        Order {
+            job: self.job,
+            spec: with_spec.then(|| self.spec.clone()),
+            weight: self.weight.unwrap_or(1.0),
+            share: share.filter(|_| !self.learning).map(|share| share.blocks.clone()),
+            mix: mix.collect(),
+            saved: self.saved.clone(),
+            computed: share.map(|share| share.computed.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// The job's end, if it has come and is due to be proposed.
+    pub fn conclude(
+        &mut self,
+        now: Time,
+        view: View,
+        claims: &[(Peer, &Claim)],
+    ) -> Option<Command> {
+        let failure = self
+            .failure
+            .as_ref()
+            .or_else(|| claims.iter().find_map(|(_, c)| c.holding.failure.as_ref()));
+        let outcome = match (keepers::saved_result(view, claims), failure) {
+            _ if self.ending_at.is_some_and(|at| now - at < REPEAT_INTERVAL) => return None,
+            (Some(result), _) => Outcome::Saved(result),
+            (None, failure) => Outcome::Failed(failure?.clone()),
+        };
+        self.ending_at = Some(now);
+        self.note_saved(now, claims);
+        self.chronicle(now, view);
+        let story = Arc::new(self.story().clone());
+        Some(Command::End { job: self.job, ending: Ending { outcome, story } })
+    }
+}

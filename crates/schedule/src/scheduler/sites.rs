@@ -1,0 +1,125 @@
+//! Which gateways are alive, and which of each site's leads it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gridspan_model::{Epoch, JobId, Peer, Role, Site, Time};
+
+use crate::{
+    View,
+    catalog::{Command, Reign},
+    message::{Report, Serial},
+};
+
+/// The fabric notices a dead or frozen gateway sooner. This is for one that routes but does not think.
+const SILENCE: Duration = Duration::from_millis(2500);
+/// A successor must have reported this recently, and have been reporting for this long. Otherwise a
+/// site that is just being cut off, or just coming back, would change its leader for nothing.
+const STEADY: Duration = Duration::from_millis(600);
+/// Between two proposals of one election, and two sendings of one job's description.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(700);
+
+pub struct Sites {
+    began: Time,
+    gateways: BTreeMap<Peer, Contact>,
+    reigns: BTreeMap<Site, Reign>,
+    elected_at: BTreeMap<Site, Time>,
+}
+
+#[derive(Default)]
+struct Contact {
+    last: Option<Time>,
+    steady_since: Time,
+    serial: Serial,
+    nodes: u64,
+    jobs: BTreeSet<JobId>,
+    described_at: BTreeMap<JobId, Time>,
+}
+
+impl Sites {
+    pub fn new(began: Time) -> Self {
+        Self {
+            began,
+            gateways: BTreeMap::new(),
+            reigns: BTreeMap::new(),
+            elected_at: BTreeMap::new(),
+        }
+    }
+
+    pub fn leaders(&self) -> BTreeMap<Site, Peer> {
+        self.reigns.iter().map(|(&site, reign)| (site, reign.gateway)).collect()
+    }
+
+    pub fn nodes(&self, site: Site) -> u64 {
+        self.reigns.get(&site).and_then(|r| self.gateways.get(&r.gateway)).map_or(0, |c| c.nodes)
+    }
+
+    /// The number of nodes at each site that has a gateway in touch.
+    pub fn crews(&self, now: Time, view: View) -> BTreeMap<Site, u64> {
+        let gateways = view.network.reachable.iter().filter(|peer| peer.role == Role::Gateway);
+        let alive = gateways.filter(|&&gateway| self.is_alive(now, view, gateway));
+        alive.map(|gateway| (gateway.site, self.nodes(gateway.site))).collect()
+    }
+
+    /// Whether the report is the latest word of the site's leader.
+    pub fn hear(&mut self, now: Time, view: View, from: Peer, report: &Report) -> bool {
+        let contact = self.gateways.entry(from).or_default();
+        if report.serial < contact.serial {
+            return false;
+        }
+        if contact.last.replace(now).is_none_or(|last| now - last > 2 * STEADY) {
+            contact.steady_since = now;
+        }
+        (contact.serial, contact.nodes) = (report.serial, report.nodes);
+        contact.jobs = report.jobs.keys().copied().collect();
+        contact.described_at.retain(|_, at| now - *at < REPEAT_INTERVAL);
+        view.catalog.reign(from.site).is_some_and(|reign| reign.gateway == from)
+    }
+
+    /// Whether to send the gateway a job's description, which may be large.
+    pub fn needs_spec(&mut self, now: Time, gateway: Peer, job: JobId) -> bool {
+        let contact = self.gateways.entry(gateway).or_default();
+        let due = contact.described_at.get(&job).is_none_or(|&at| now - at >= REPEAT_INTERVAL);
+        let needed = due && !contact.jobs.contains(&job);
+        contact.described_at.extend(needed.then_some((job, now)));
+        needed
+    }
+
+    /// Takes up the elections that the log has committed, and describes each change of leader.
+    pub fn follow_reigns(&mut self, view: View) -> Vec<(Site, String)> {
+        let reigns = view.network.reachable.iter().filter_map(|peer| view.catalog.reign(peer.site));
+        let changes = reigns.filter_map(|reign| {
+            let (site, name) = (reign.gateway.site, reign.gateway.name);
+            let old = self.reigns.insert(site, reign).filter(|&old| old != reign)?;
+            Some((site, format!("gateway {name} has taken over from {}", old.gateway.name)))
+        });
+        changes.collect()
+    }
+
+    fn is_alive(&self, now: Time, view: View, gateway: Peer) -> bool {
+        let last = self.gateways.get(&gateway).and_then(|contact| contact.last);
+        view.network.reachable.contains(&gateway) && now - last.unwrap_or(self.began) < SILENCE
+    }
+
+    /// Proposes a successor for each leader that is missing.
+    pub fn elect(&mut self, now: Time, view: View) -> Vec<Command> {
+        let mut elections = Vec::new();
+        for (&gateway, contact) in &self.gateways {
+            let reign = view.catalog.reign(gateway.site);
+            let vacant = reign.is_none_or(|reign| !self.is_alive(now, view, reign.gateway));
+            let fit = view.network.reachable.contains(&gateway)
+                && contact.last.is_some_and(|last| now - last < STEADY)
+                && (reign.is_none() || now - contact.steady_since >= STEADY);
+            let due =
+                self.elected_at.get(&gateway.site).is_none_or(|&at| now - at >= REPEAT_INTERVAL);
+            if vacant && fit && due {
+                self.elected_at.insert(gateway.site, now);
+                let epoch = Epoch(reign.map_or(1, |reign| reign.epoch.0 + 1));
+                elections.push(Command::Elect(Reign { gateway, epoch }));
+            }
+        }
+        elections
+    }
+}
