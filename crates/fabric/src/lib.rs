@@ -16,6 +16,7 @@
 mod dialled;
 mod fabric;
 mod frame;
+pub mod heartbeat;
 mod identity;
 mod listener;
 mod measure;

@@ -1,24 +1,40 @@
 //! The command line. Each family of commands has a module of its own.
 
 mod daemons;
+mod jobs;
 mod lab;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
     #[command(flatten)]
+    Job(Box<jobs::Command>),
+    #[command(flatten)]
     Daemon(daemons::Command),
     /// Emulates a consortium on this machine, in the folder $GRIDSPAN_LAB
     #[command(subcommand)]
     Lab(lab::Command),
+    /// Print a script with which a shell completes these commands
+    #[command(after_help = "Example:\n  source <(gridspan completions bash)")]
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Job(command) => command.run(),
+        Command::Completions { shell } => {
+            clap_complete::generate(
+                shell,
+                &mut Command::command(),
+                "gridspan",
+                &mut std::io::stdout(),
+            );
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Daemon(command) => command.run().map(|()| ExitCode::SUCCESS),
         Command::Lab(command) => command.run(),
     };

@@ -1,6 +1,6 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{num::NonZeroU64, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,19 @@ pub struct Input {
     pub header_bytes: u64,
     /// The chunks that follow the header, back to back.
     pub runs: Vec<Run>,
+}
+
+/// Where an input's chunks begin and end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Split {
+    /// One chunk a file.
+    File,
+    /// The last chunk of each file may be shorter.
+    Bytes(NonZeroU64),
+    /// One chunk for each stretch of traces in which this header key keeps its value.
+    Gathers(TraceFormat, String),
+    /// So many SEG-Y or SU traces.
+    Traces(NonZeroU64),
 }
 
 /// Consecutive chunks of one size.

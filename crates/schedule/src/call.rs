@@ -8,12 +8,21 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::message::Hello;
+use crate::{
+    desk::{Inspection, Look},
+    message::Hello,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// A node's session with a gateway: `FromNode` one way, `ToNode` the other.
     Session(Hello),
+    /// A user's call on a gateway. One [`Ask`](crate::desk::Ask) follows.
+    Desk,
+    /// Asks a gateway about files at its own site.
+    Inspect(Inspection),
+    /// Asks a node about the files that its host can see.
+    Look(Look),
     /// Asks a gateway for a chunk that it has granted.
     Chunk { job: JobId, chunk: Chunk },
     /// Asks a gateway or a node for the pieces of a job's files that the caller's host lacks.
@@ -37,6 +46,9 @@ impl Call {
         let near = caller.site == callee.site;
         match (self, caller.role, callee.role) {
             (Self::Session(_) | Self::Chunk { .. }, Node, Gateway) => near,
+            (Self::Desk, User, Gateway) => true,
+            (Self::Inspect(_), Gateway, Gateway) => true,
+            (Self::Look(_), Gateway, Node) => near,
             (Self::Pieces(_), Node, Gateway | Node) => near,
             (Self::Swarm(_) | Self::Read { .. }, Gateway, Gateway) => true,
             (Self::Read { .. }, Gateway, Node) => near,

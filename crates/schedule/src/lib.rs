@@ -5,6 +5,7 @@
 
 pub mod call;
 pub mod catalog;
+pub mod desk;
 pub mod gateway;
 pub mod keeper;
 pub mod message;

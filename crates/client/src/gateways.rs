@@ -1,0 +1,133 @@
+//! Reaches the desk of whichever of the site's gateways is answering.
+
+use std::{
+    io,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::select_ok;
+use gridspan_fabric::{Credentials, heartbeat, wire};
+use gridspan_model::Role;
+use gridspan_schedule::{
+    call::Call,
+    desk::{Ask, Trouble},
+};
+use serde::de::DeserializeOwned;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::UnixStream,
+    time::{sleep, timeout},
+};
+
+use crate::Error;
+
+/// A gateway in the same site that has not shaken hands by now is raced against the next one.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
+
+pub enum Gateways {
+    /// A user dials them with a certificate.
+    Dialled { credentials: Box<Credentials>, addresses: Vec<String>, preferred: AtomicUsize },
+    /// A rank's node relays, and vouches that the rank acts for its job's owner.
+    Relayed(gridspan_rank::Node),
+}
+
+/// One question's stream.
+pub struct Line {
+    pub stream: Box<dyn Duplex>,
+    gateway: String,
+}
+
+impl Gateways {
+    /// Asks one question that has no bytes after it.
+    pub async fn ask<T: DeserializeOwned>(&self, ask: &Ask) -> Result<T, Error> {
+        let mut line = self.connect().await?;
+        line.send(ask).await?;
+        line.answer().await
+    }
+
+    pub async fn connect(&self) -> Result<Line, Error> {
+        let (credentials, addresses, preferred) = match self {
+            Self::Dialled { credentials, addresses, preferred } => {
+                (credentials, addresses, preferred)
+            }
+            Self::Relayed(node) => {
+                let stream = node.desk().and_then(|stream| {
+                    stream.set_nonblocking(true)?;
+                    UnixStream::from_std(stream)
+                });
+                let stream = stream.map_err(|error| unreachable("this rank's node", error))?;
+                return Ok(Line { stream: Box::new(stream), gateway: "this rank's node".into() });
+            }
+        };
+        let first = preferred.load(Relaxed);
+        let attempts = (0..addresses.len()).map(|turn| {
+            Box::pin(async move {
+                let index = (first + turn) % addresses.len();
+                if turn > 0 {
+                    sleep(HEAD_START * turn as u32).await;
+                }
+                dial(credentials, &addresses[index]).await.map(|line| (index, line))
+            })
+        });
+        let ((index, line), _) = select_ok(attempts).await?;
+        preferred.store(index, Relaxed);
+        Ok(line)
+    }
+
+    /// A gateway may shake hands and yet be cut off from the rest, so each retry starts at another.
+    pub fn rotate(&self) {
+        if let Self::Dialled { preferred, .. } = self {
+            preferred.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Line {
+    pub async fn send(&mut self, ask: &Ask) -> Result<(), Error> {
+        let sent = timeout(heartbeat::SILENCE, wire::write(&mut self.stream, ask)).await;
+        sent.unwrap_or_else(|late| Err(late.into())).map_err(|error| self.broken(error))
+    }
+
+    pub async fn answer<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        match heartbeat::listen(&mut self.stream).await.map_err(|error| self.broken(error))? {
+            Ok(answer) => Ok(answer),
+            Err(Trouble::Unavailable(why)) => Err(Error::Unavailable(why)),
+            Err(Trouble::Invalid(why)) => Err(Error::Invalid(why)),
+        }
+    }
+
+    /// The gateway may have acted on whatever it was sent.
+    pub fn broken(&self, error: io::Error) -> Error {
+        match unreachable(&self.gateway, error) {
+            Error::Unavailable(why) => Error::Unknown(why),
+            refusal => refusal,
+        }
+    }
+}
+
+async fn dial(credentials: &Credentials, address: &str) -> Result<Line, Error> {
+    let gateway = format!("the gateway at {address}");
+    let opening = async {
+        let (peer, mut stream) = gridspan_fabric::dial(credentials, address).await?;
+        if peer.role != Role::Gateway {
+            return Err(io::Error::other(format!("it is {peer}")));
+        }
+        wire::write(&mut stream, &Call::Desk).await?;
+        Ok(stream)
+    };
+    match timeout(heartbeat::SILENCE, opening).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stream) => Ok(Line { stream: Box::new(stream), gateway }),
+        Err(error) => Err(unreachable(&gateway, error)),
+    }
+}
+
+fn unreachable(gateway: &str, error: io::Error) -> Error {
+    if error.kind() == io::ErrorKind::PermissionDenied {
+        return Error::Forbidden(format!("{gateway} and this certificate do not agree: {error}"));
+    }
+    Error::Unavailable(format!("{gateway} does not answer: {error}"))
+}

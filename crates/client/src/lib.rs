@@ -1,0 +1,33 @@
+//! The Rust API, on which the command line, the C library and the Python package are built.
+//!
+//! ```no_run
+//! # async fn night() -> Result<(), gridspan_client::Error> {
+//! use gridspan_client::{Client, JobOptions, OutputFile};
+//!
+//! let job = JobOptions::from_file("night.toml".as_ref())?.check()?;
+//! let client = Client::from_environment()?;
+//! client.submit(&job).await?;
+//! client.wait(&job.id).await?;
+//! let mut image = OutputFile::create("image.bin".as_ref())?;
+//! client.fetch(&job.id, &mut image).await?;
+//! image.keep()
+//! # }
+//! ```
+
+mod client;
+mod describe;
+mod error;
+mod fetch;
+mod gateways;
+pub mod local;
+mod options;
+mod output;
+mod submit;
+
+pub use client::Client;
+pub use error::Error;
+pub use gridspan_model::status::Outcome;
+pub use gridspan_schedule::request::{ClusterStatus, JobStatus, JobSummary};
+pub use options::{Job, JobOptions, Location};
+pub use output::OutputFile;
+pub use submit::Submitted;

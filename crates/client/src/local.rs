@@ -1,0 +1,227 @@
+//! Runs a job on this machine alone, with the same kernel runner and combine tree as a cluster.
+//!
+//! Chunks are taken in order and a partial is combined as soon as its sibling exists, so scratch
+//! space grows with the cores and the tree's height, and never with the survey.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{self, Read, Seek, SeekFrom, Write},
+    num::NonZeroUsize,
+    path::Path,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use futures::future::try_join_all;
+use gridspan_model::{
+    Chunk, Digest, JobId, PartialId, Site,
+    job::{Blob, ChunkIndex, Divisible, NamedFile, Origin, SiteFile},
+};
+use gridspan_runner::{Runner, Setup};
+use gridspan_store::{
+    input::{self, Shelf},
+    partial::{self, Partials},
+};
+use tempfile::{NamedTempFile, TempDir};
+
+use crate::{Error, Job};
+
+/// As many as the nodes on which a cluster tries a chunk.
+const ATTEMPTS: usize = 3;
+
+/// A job whose inputs have been found and divided.
+pub struct LocalJob {
+    work: Arc<Divisible>,
+    shelf: Shelf,
+    files: Vec<(String, SiteFile)>,
+    index: ChunkIndex,
+    partials: Partials,
+    next: AtomicU64,
+    computed: AtomicU64,
+    /// Partials whose siblings are not there yet.
+    waiting: Mutex<BTreeSet<PartialId>>,
+    scratch: TempDir,
+}
+
+impl LocalJob {
+    /// Blocks while it reads the inputs' headers. A `SITE:` before a path is ignored.
+    pub fn new(job: &Job) -> Result<Arc<Self>, Error> {
+        let shelf = Shelf::unrestricted("local".parse().expect("it is a name"));
+        let mut inputs = Vec::new();
+        for location in &job.inputs {
+            for file in find(&shelf, &location.path)? {
+                inputs.push(shelf.divide(file, &job.split).map_err(Error::Invalid)?);
+            }
+        }
+        let mut files = Vec::new();
+        for (name, location) in &job.files {
+            files.push((
+                name.clone(),
+                crate::describe::only(find(&shelf, &location.path)?, location)?,
+            ));
+        }
+        let named = |(name, file)| NamedFile { name, origin: Origin::Exported(file) };
+        let work = Arc::new(job.divisible(inputs, files.iter().cloned().map(named).collect())?);
+        let scratch = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
+        let partials =
+            Partials::new(scratch.path().join("partials"), JobId(0), work.tree(), work.output);
+        Ok(Arc::new(Self {
+            index: ChunkIndex::new(work.clone()),
+            partials: partials.map_err(scratch_failed)?,
+            next: 0.into(),
+            computed: 0.into(),
+            waiting: Mutex::default(),
+            work,
+            shelf,
+            files,
+            scratch,
+        }))
+    }
+
+    pub fn site(&self) -> Site {
+        self.shelf.site
+    }
+
+    pub fn chunks(&self) -> u64 {
+        self.work.chunks()
+    }
+
+    pub fn computed(&self) -> u64 {
+        self.computed.load(Relaxed)
+    }
+
+    /// Runs a kernel on each core. Unless this succeeds, discard what was written to `sink`.
+    pub async fn run(self: &Arc<Self>, sink: &mut impl Write) -> Result<Blob, Error> {
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get) as u64;
+        try_join_all((0..cores.min(self.chunks())).map(|_| self.work_through())).await?;
+        for (_, file) in &self.files {
+            self.shelf.open(file).map_err(Error::Failed)?;
+        }
+        let mut sink = Hashing { sink, hasher: blake3::Hasher::new() };
+        let finished = self.partials.finish(&[self.work.tree().root()], &mut sink);
+        let bytes = finished.map_err(|error| Error::Failed(error.to_string()))?;
+        Ok(Blob { digest: Digest(sink.hasher.finalize().into()), bytes })
+    }
+
+    async fn work_through(self: &Arc<Self>) -> Result<(), Error> {
+        let chunks = self.chunks();
+        let runner = Runner::new(Setup {
+            kernel: self.work.kernel.clone(),
+            files: self
+                .files
+                .iter()
+                .map(|(name, file)| (name.clone(), file.path.clone()))
+                .collect(),
+            chunks,
+            site: self.site(),
+            scratch: self.scratch.path().to_owned(),
+            hidden: Vec::new(),
+            environment_file: None,
+        });
+        while let Some(chunk) = Some(self.next.fetch_add(1, Relaxed)).filter(|&next| next < chunks)
+        {
+            self.compute(&runner, chunk).await?;
+            self.computed.fetch_add(1, Relaxed);
+            self.blocking(move |job| job.climb(PartialId::leaf(chunk))).await?;
+        }
+        Ok(())
+    }
+
+    async fn compute(self: &Arc<Self>, runner: &Runner, chunk: Chunk) -> Result<(), Error> {
+        let mut fault = String::new();
+        for _ in 0..ATTEMPTS {
+            let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
+            let stderr = match runner.run(chunk, &input, output.as_file()).await {
+                Ok(stderr) => stderr,
+                Err(error) => {
+                    fault = error.to_string();
+                    continue;
+                }
+            };
+            match self.blocking(move |job| job.partials.adopt_leaf(chunk, output)).await {
+                Ok(_) => return Ok(()),
+                Err(partial::Error::Disk(error)) => return Err(scratch_failed(error)),
+                Err(error) => fault = gridspan_runner::with_stderr(error, &stderr),
+            }
+        }
+        Err(Error::Failed(format!("chunk {chunk} failed {ATTEMPTS} times: {}", fault.trim_end())))
+    }
+
+    /// The kernel's standard input and output.
+    fn load(&self, chunk: Chunk) -> Result<(File, NamedTempFile), Error> {
+        let (input, range) = self.index.locate(chunk).expect("the chunk is the job's");
+        let mut source = self.shelf.open(&input.file).map_err(Error::Failed)?;
+        let mut copy = || {
+            let mut copy = tempfile::tempfile_in(self.scratch.path())?;
+            if input.header_bytes > 0 {
+                let headers = gridspan_seismic::chunk_headers(&source, input.header_bytes);
+                copy.write_all(&headers.map_err(io::Error::other)?)?;
+            }
+            source.seek(SeekFrom::Start(range.start))?;
+            io::copy(&mut (&source).take(range.end - range.start), &mut copy)?;
+            copy.rewind()?;
+            Ok((copy, self.partials.scratch()?))
+        };
+        let loaded = copy().map_err(scratch_failed);
+        self.shelf.open(&input.file).map_err(Error::Failed)?;
+        loaded
+    }
+
+    /// Combines `partial` with its sibling, and so on upwards, as far as siblings exist.
+    fn climb(&self, mut partial: PartialId) -> Result<(), Error> {
+        let tree = self.work.tree();
+        while let Some((sibling, parent)) = tree.sibling_and_parent(partial) {
+            let mut waiting = self.waiting.lock().expect("no holder panics");
+            if !waiting.remove(&sibling) {
+                waiting.insert(partial);
+                break;
+            }
+            drop(waiting);
+            let children = tree.children(parent).expect("a parent has children");
+            self.partials
+                .combine(parent, &children)
+                .map_err(|why| Error::Failed(why.to_string()))?;
+            children.into_iter().for_each(|child| self.partials.remove(child));
+            partial = parent;
+        }
+        Ok(())
+    }
+
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        step: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let job = self.clone();
+        tokio::task::spawn_blocking(move || step(&job)).await.expect("no step panics")
+    }
+}
+
+fn find(shelf: &Shelf, pattern: &Path) -> Result<Vec<SiteFile>, Error> {
+    let pattern = std::path::absolute(pattern).map_err(|error| Error::in_file(pattern, error))?;
+    let files = shelf.find(&pattern).map_err(Error::Invalid)?;
+    if files.is_empty() { Err(Error::Invalid(input::no_match(&pattern))) } else { Ok(files) }
+}
+
+fn scratch_failed(error: io::Error) -> Error {
+    Error::Failed(format!("scratch space in {}: {error}", std::env::temp_dir().display()))
+}
+
+struct Hashing<W> {
+    sink: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.sink.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
+    }
+}

@@ -1,0 +1,96 @@
+//! A job as a TOML file. Its keys are the options' names, and its paths are relative to it.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use serde::Deserialize;
+
+use super::{JobOptions, values};
+use crate::Error;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+struct JobFile {
+    input: Option<Paths>,
+    split: Option<String>,
+    broadcast: BTreeMap<String, String>,
+    reduce: Option<String>,
+    cells: Option<u64>,
+    windows: bool,
+    output: Option<PathBuf>,
+    id: Option<String>,
+    chunk_timeout: Option<Time>,
+    priority: Option<i8>,
+    env: BTreeMap<String, String>,
+    long_lived: bool,
+    kernel: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a path, or a list of paths")]
+enum Paths {
+    One(String),
+    Many(Vec<String>),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected seconds, or a time such as \"10m\"")]
+enum Time {
+    Seconds(f64),
+    Text(String),
+}
+
+impl JobOptions {
+    pub fn from_file(path: &Path) -> Result<Self, Error> {
+        if path.extension().is_none_or(|extension| extension != "toml") {
+            return Err(Error::in_file(path, "not a .toml job file; a kernel goes after `--`"));
+        }
+        let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
+        let file: JobFile = toml::from_str(&text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let line = before.matches('\n').count() + 1;
+            Error::Invalid(format!("{}:{line}: {}", path.display(), error.message()))
+        })?;
+        Ok(file.options(path.parent().unwrap_or(Path::new(""))))
+    }
+}
+
+impl JobFile {
+    fn options(mut self, folder: &Path) -> JobOptions {
+        let beside = |path: String| match values::site_prefix(&path) {
+            Some(_) => path,
+            None => folder.join(path).to_string_lossy().into_owned(),
+        };
+        if let Some(program) = self.kernel.first_mut().filter(|program| program.contains('/')) {
+            *program = beside(std::mem::take(program));
+        }
+        let input = match self.input {
+            Some(Paths::One(path)) => vec![path],
+            Some(Paths::Many(paths)) => paths,
+            None => Vec::new(),
+        };
+        let broadcast =
+            self.broadcast.into_iter().map(|(name, it)| format!("{name}={}", beside(it)));
+        JobOptions {
+            file: None,
+            input: input.into_iter().map(beside).collect(),
+            split: self.split,
+            broadcast: broadcast.collect(),
+            reduce: self.reduce,
+            cells: self.cells,
+            windows: self.windows,
+            output: self.output.map(|path| folder.join(path)),
+            id: self.id,
+            chunk_timeout: self.chunk_timeout.map(|time| match time {
+                Time::Seconds(seconds) => seconds.to_string(),
+                Time::Text(text) => text,
+            }),
+            priority: self.priority,
+            env: self.env.into_iter().map(|(name, value)| format!("{name}={value}")).collect(),
+            long_lived: self.long_lived,
+            kernel: self.kernel,
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A job whose options are sound, and whose files have yet to be looked at.
+
+use std::{
+    ops::RangeInclusive,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use gridspan_model::{
+    Tree,
+    job::{Divisible, Input, Kernel, NamedFile, Output, Program, Split},
+};
+
+use super::{JobOptions, Location, values};
+use crate::Error;
+
+const PRIORITIES: RangeInclusive<i8> = -8..=8;
+
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub id: String,
+    /// The user chose the id, so the job may exist already.
+    pub is_named: bool,
+    pub priority: i8,
+    pub inputs: Vec<Location>,
+    pub split: Split,
+    /// The broadcast files, and the kernel if it is to be sent.
+    pub files: Vec<(String, Location)>,
+    pub kernel: Kernel,
+    pub output: Output,
+    pub output_path: Option<PathBuf>,
+}
+
+impl Job {
+    pub(super) fn new(options: JobOptions) -> Result<Self, Error> {
+        if options.input.is_empty() {
+            return Err(missing("--input"));
+        }
+        let split = options.split.as_deref().ok_or_else(|| missing("--split"))?;
+        let reduce = options.reduce.as_deref().ok_or_else(|| missing("--reduce"))?;
+        let priority = options.priority.unwrap_or_default();
+        if !PRIORITIES.contains(&priority) {
+            return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));
+        }
+        let mut files = broadcasts(&options.broadcast)?;
+        Ok(Self {
+            id: options.id.as_deref().map_or_else(|| Ok(Self::new_id()), Self::checked_id)?,
+            is_named: options.id.is_some(),
+            priority,
+            inputs: each("--input", &options.input, Location::parse)?,
+            split: one("--split", split, values::split)?,
+            output: one("--reduce", reduce, |it| {
+                values::output(it, options.cells, options.windows)
+            })?,
+            kernel: kernel(&options, &mut files)?,
+            files,
+            output_path: options.output,
+        })
+    }
+
+    /// 48 random bits: no user has enough jobs for two to meet.
+    pub fn new_id() -> String {
+        format!("job-{:012x}", rand::random::<u64>() >> 16)
+    }
+
+    pub fn checked_id(id: &str) -> Result<String, Error> {
+        one("--id", id, values::word)
+    }
+
+    pub(crate) fn divisible(
+        &self,
+        mut inputs: Vec<Input>,
+        files: Vec<NamedFile>,
+    ) -> Result<Divisible, Error> {
+        let first = inputs.first().map(|input| input.file.path.clone()).unwrap_or_default();
+        inputs.retain(|input| input.chunks() > 0);
+        let work = Divisible { inputs, files, kernel: self.kernel.clone(), output: self.output };
+        self.check_program()?;
+        match work.chunks() {
+            0 => Err(Error::in_file(&first, "it is empty")),
+            1..=Tree::MAX_CHUNKS => Ok(work),
+            chunks => Err(Error::Invalid(format!("--split: {chunks} chunks are too many"))),
+        }
+    }
+
+    fn check_program(&self) -> Result<(), Error> {
+        let Program::Sent(program) = &self.kernel.program else { return Ok(()) };
+        let paths = self.files.iter().filter(|(name, _)| name == program).map(|(_, it)| &it.path);
+        for path in paths {
+            if path.metadata().is_ok_and(|file| file.permissions().mode() & 0o111 == 0) {
+                return Err(Error::in_file(path, "the kernel is not executable"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn broadcasts(entries: &[String]) -> Result<Vec<(String, Location)>, Error> {
+    let mut files: Vec<(String, Location)> = Vec::new();
+    for entry in entries {
+        files.push(one("--broadcast", entry, |entry| match entry.split_once('=') {
+            Some((name, _)) if files.iter().any(|(known, _)| known == name) => {
+                Err("that name is given twice".into())
+            }
+            Some((name, path)) => Ok((values::word(name)?, Location::parse(path)?)),
+            None => Err("use NAME=PATH".into()),
+        })?);
+    }
+    Ok(files)
+}
+
+fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<Kernel, Error> {
+    let (program, arguments) = (options.kernel.split_first())
+        .ok_or_else(|| Error::Invalid("no kernel is given: put its command after `--`".into()))?;
+    let timeout = options.chunk_timeout.as_deref();
+    Ok(Kernel {
+        program: self::program(program, files)?,
+        arguments: arguments.to_vec(),
+        environment: each("--env", &options.env, values::variable)?,
+        timeout: timeout.map(|time| one("--chunk-timeout", time, values::duration)).transpose()?,
+        long_lived: options.long_lived,
+    })
+}
+
+/// A program that is sent keeps its file's name where it can, since some act on that name.
+fn program(text: &str, files: &mut Vec<(String, Location)>) -> Result<Program, Error> {
+    if let Some((name, _)) = files.iter().find(|(name, _)| text == format!("{{{name}}}")) {
+        return Ok(Program::Sent(name.clone()));
+    }
+    if !text.contains('/') {
+        return Ok(Program::Installed(text.into()));
+    }
+    let name = Path::new(text).file_name().and_then(|name| values::word(name.to_str()?).ok());
+    let mut name = name.unwrap_or_else(|| "kernel".into());
+    while files.iter().any(|(taken, _)| *taken == name) {
+        name.push('_');
+    }
+    files.push((name.clone(), one("the kernel", text, Location::parse)?));
+    Ok(Program::Sent(name))
+}
+
+fn one<T>(
+    option: &str,
+    text: &str,
+    parse: impl FnOnce(&str) -> Result<T, String>,
+) -> Result<T, Error> {
+    parse(text).map_err(|why| Error::Invalid(format!("{option} {text}: {why}")))
+}
+
+fn each<T>(
+    option: &str,
+    texts: &[String],
+    parse: impl Fn(&str) -> Result<T, String>,
+) -> Result<Vec<T>, Error> {
+    texts.iter().map(|text| one(option, text, &parse)).collect()
+}
+
+fn missing(option: &str) -> Error {
+    Error::Invalid(format!("{option} is missing; see `gridspan run --help`"))
+}

@@ -1,0 +1,110 @@
+//! A job as its user writes it: on the command line, in a TOML file, or from C or Python.
+
+mod file;
+mod job;
+mod values;
+
+use std::path::PathBuf;
+
+use clap::{Args, FromArgMatches};
+
+pub use job::Job;
+pub use values::Location;
+
+use crate::Error;
+
+/// Not yet checked: see [`check`](Self::check).
+#[derive(Args, Clone, Debug, Default)]
+pub struct JobOptions {
+    /// A TOML file with these same options; those given here take precedence
+    #[arg(value_name = "JOB.toml")]
+    pub file: Option<PathBuf>,
+    /// Files to divide, in order; globs are expanded at the site, which is yours by default
+    #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
+    pub input: Vec<String>,
+    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather), traces:N, or file
+    #[arg(long, value_name = "HOW")]
+    pub split: Option<String>,
+    /// A file that every node gets; {NAME} in the kernel's arguments becomes its path there
+    #[arg(short, long, value_name = "NAME=[SITE:]PATH")]
+    pub broadcast: Vec<String>,
+    /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; or concat
+    #[arg(long, value_name = "OP:TYPE")]
+    pub reduce: Option<String>,
+    /// The result's length
+    #[arg(long, value_name = "N")]
+    pub cells: Option<u64>,
+    /// The kernel writes windows (u64 first cell, u64 count, the cells) instead of a whole array
+    #[arg(long)]
+    pub windows: bool,
+    /// Where to write the result
+    #[arg(short, long, value_name = "PATH")]
+    pub output: Option<PathBuf>,
+    /// The job's name. Submitting it again attaches to the same job, so a retry is safe
+    #[arg(long, value_name = "NAME")]
+    pub id: Option<String>,
+    /// Kill a kernel that takes longer over one chunk, and try elsewhere: seconds, or such as 10m
+    #[arg(long, value_name = "TIME")]
+    pub chunk_timeout: Option<String>,
+    /// From -8 to 8; each step up doubles the job's share of the nodes [default: 0]
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    pub priority: Option<i8>,
+    /// A variable for the kernel's environment; without a value it takes yours
+    #[arg(short = 'x', long, value_name = "NAME[=VALUE]")]
+    pub env: Vec<String>,
+    /// The kernel stays alive between chunks, through Gridspan's C, Python or Rust library
+    #[arg(long)]
+    pub long_lived: bool,
+    /// The program to run on each chunk. One named by a path is sent to the nodes
+    #[arg(last = true, value_name = "KERNEL")]
+    pub kernel: Vec<String>,
+}
+
+impl JobOptions {
+    /// From the words that would follow `gridspan submit`.
+    pub fn from_words(words: impl IntoIterator<Item = String>) -> Result<Self, Error> {
+        let command = Self::augment_args(clap::Command::new("job").no_binary_name(true));
+        let parsed = command.try_get_matches_from(words).and_then(|it| Self::from_arg_matches(&it));
+        parsed.map_err(|error| {
+            let text = error.to_string();
+            Error::Invalid(text.lines().next().unwrap_or_default().replacen("error: ", "", 1))
+        })
+    }
+
+    /// Checks all that can be checked without reading the job's files.
+    pub fn check(self) -> Result<Job, Error> {
+        match &self.file {
+            Some(path) => Job::new(Self::from_file(path)?.overridden_by(self)),
+            None => Job::new(self),
+        }
+    }
+
+    fn overridden_by(self, other: Self) -> Self {
+        let either =
+            |own: Vec<String>, other: Vec<String>| if other.is_empty() { own } else { other };
+        Self {
+            file: None,
+            input: either(self.input, other.input),
+            split: other.split.or(self.split),
+            broadcast: merged(self.broadcast, other.broadcast),
+            reduce: other.reduce.or(self.reduce),
+            cells: other.cells.or(self.cells),
+            windows: other.windows || self.windows,
+            output: other.output.or(self.output),
+            id: other.id.or(self.id),
+            chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
+            priority: other.priority.or(self.priority),
+            env: merged(self.env, other.env),
+            long_lived: other.long_lived || self.long_lived,
+            kernel: either(self.kernel, other.kernel),
+        }
+    }
+}
+
+/// Lists of `NAME=VALUE`, in which the later list wins.
+fn merged(mut earlier: Vec<String>, later: Vec<String>) -> Vec<String> {
+    let name = |entry: &str| entry.split('=').next().map(str::to_owned);
+    earlier.retain(|old| later.iter().all(|new| name(new) != name(old)));
+    earlier.extend(later);
+    earlier
+}

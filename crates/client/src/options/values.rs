@@ -1,0 +1,111 @@
+//! The syntax of single options. An error says what would have been right.
+
+use std::{num::NonZeroU64, path::PathBuf, time::Duration};
+
+use gridspan_model::{
+    Site,
+    job::{Cell, Operator, Output, Split, TraceFormat},
+};
+
+/// A path or a glob at a site.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Location {
+    /// `None` for the user's own.
+    pub site: Option<Site>,
+    /// Relative only after a site, and then to that site's exports.
+    pub path: PathBuf,
+}
+
+impl Location {
+    /// From `[SITE:]PATH`. A file here whose name has a colon in it is still a file.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        match site_prefix(text).filter(|_| !std::path::Path::new(text).exists()) {
+            Some((site, path)) => Ok(Self { site: Some(site), path: path.into() }),
+            None => {
+                Ok(Self { site: None, path: std::path::absolute(text).map_err(|e| e.to_string())? })
+            }
+        }
+    }
+}
+
+pub fn site_prefix(text: &str) -> Option<(Site, &str)> {
+    let (site, path) = text.split_once(':').filter(|(_, path)| !path.is_empty())?;
+    Some((site.parse().ok()?, path))
+}
+
+pub fn split(text: &str) -> Result<Split, String> {
+    let gathers = |format, key: &str| match key.parse::<gridspan_seismic::Key>() {
+        Ok(_) => Ok(Split::Gathers(format, key.into())),
+        Err(error) => Err(error.to_string()),
+    };
+    match text.split_once(':').unwrap_or((text, "")) {
+        ("file", "") => Ok(Split::File),
+        ("bytes", size) => (parse_size::parse_size(size).ok().and_then(NonZeroU64::new))
+            .map(Split::Bytes)
+            .ok_or("give a size above zero, such as bytes:4000000 or bytes:4MB".into()),
+        ("traces", count) => {
+            count.parse().map(Split::Traces).map_err(|_| "give a count above zero".into())
+        }
+        ("segy", key) => gathers(TraceFormat::Segy, key),
+        ("su", key) => gathers(TraceFormat::Su, key),
+        _ => Err("use bytes:N, segy:KEY, su:KEY, traces:N or file".into()),
+    }
+}
+
+pub fn output(reduce: &str, cells: Option<u64>, windows: bool) -> Result<Output, String> {
+    let without_cells = |output| match (cells, windows) {
+        (None, false) => Ok(output),
+        _ => Err("it takes neither --cells nor --windows".to_owned()),
+    };
+    let (operator, kind) = match reduce.split_once(':').unwrap_or((reduce, "")) {
+        ("concat", "") => return without_cells(Output::Concat),
+        ("sum", kind) => (Operator::Sum, kind),
+        ("min", kind) => (Operator::Min, kind),
+        ("max", kind) => (Operator::Max, kind),
+        _ => return Err("use sum:TYPE, min:TYPE, max:TYPE or concat".into()),
+    };
+    let cell = match kind {
+        "su" => return without_cells(Output::Traces { operator, format: TraceFormat::Su }),
+        "segy" => return without_cells(Output::Traces { operator, format: TraceFormat::Segy }),
+        "f32" => Cell::F32,
+        "f64" => Cell::F64,
+        "i32" => Cell::I32,
+        "i64" => Cell::I64,
+        "u32" => Cell::U32,
+        "u64" => Cell::U64,
+        _ => return Err("the type must be f32, f64, i32, i64, u32, u64, su or segy".into()),
+    };
+    match cells {
+        None | Some(0) => Err("it needs --cells, the result's length, above zero".into()),
+        Some(cells) if cells > i64::MAX as u64 / cell.bytes() => {
+            Err("no file holds so many --cells".into())
+        }
+        Some(cells) => Ok(Output::Cells { operator, cell, cells, windows }),
+    }
+}
+
+pub fn duration(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    (seconds.or_else(|| humantime::parse_duration(text).ok()).filter(|time| !time.is_zero()))
+        .ok_or("give a time above zero: seconds, or such as 500ms, 90s or 10m".into())
+}
+
+pub fn variable(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some(("", _)) => Err("the variable has no name".into()),
+        Some((name, value)) => Ok((name.into(), value.into())),
+        None => Ok((text.into(), std::env::var(text).map_err(|error| error.to_string())?)),
+    }
+}
+
+/// A name that is safe in a path and on a command line.
+pub fn word(text: &str) -> Result<String, String> {
+    const MAX_BYTES: usize = 128;
+    let plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "-_.+:@".contains(c));
+    if !plain || text.is_empty() || text.len() > MAX_BYTES || text.starts_with(['-', '.']) {
+        return Err(format!(
+            "use 1 to {MAX_BYTES} letters, digits or any of -_.+:@, and start with neither - nor ."
+        ));
+    }
+    Ok(text.into())
+}

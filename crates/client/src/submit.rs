@@ -1,0 +1,112 @@
+//! Submits a job. The majority is confirmed while the job's files are being inspected and sent.
+
+use std::{sync::Arc, time::Duration, time::SystemTime};
+
+use gridspan_fabric::wire;
+use gridspan_model::{
+    Peer, Role,
+    job::{JobSpec, Work},
+};
+use gridspan_schedule::request::{JobStatus, Request, Response};
+use tokio::time::Instant;
+
+use crate::{Client, Error, Job, client::job_in};
+
+/// An older confirmation is repeated, or a partition during a long upload would make the outcome
+/// unknown where it could have been a plain refusal.
+const CONFIRMATION_LIFE: Duration = Duration::from_secs(1);
+
+/// Leaves room in a frame for whatever travels with a job's description.
+const MAX_DESCRIPTION_BYTES: usize = wire::MAX_VALUE_BYTES / 2;
+
+#[derive(Clone, Debug)]
+pub struct Submitted {
+    pub status: JobStatus,
+    /// The job was there before this call.
+    pub attached: bool,
+}
+
+impl Client {
+    /// Returns once the job is committed. If one with this id exists, that job is returned instead.
+    pub async fn submit(&self, job: &Job) -> Result<Submitted, Error> {
+        let work = async { Ok(Work::Divisible(Arc::new(self.describe(job).await?))) };
+        if !job.is_named {
+            return self.submit_new(&job.id, job.priority, work).await;
+        }
+        self.submit_work(&job.id, job.priority, work).await
+    }
+
+    /// As [`submit`](Self::submit), for any kind of work. An existing job is attached to without
+    /// waiting for `work`, whose inputs may be gone by now.
+    pub async fn submit_work(
+        &self,
+        id: &str,
+        priority: i8,
+        work: impl Future<Output = Result<Work, Error>>,
+    ) -> Result<Submitted, Error> {
+        let mut existing = std::pin::pin!(self.attach(id));
+        let mut new = std::pin::pin!(self.prepare(work));
+        let work = tokio::select! {
+            found = &mut existing => match found? {
+                Some(found) => return Ok(found),
+                None => new.await?,
+            },
+            work = &mut new => match existing.await? {
+                Some(found) => return Ok(found),
+                None => work?,
+            },
+        };
+        self.propose(id, priority, work).await
+    }
+
+    /// An id that was made just now needs no search, so bad input is reported at once.
+    async fn submit_new(
+        &self,
+        id: &str,
+        priority: i8,
+        work: impl Future<Output = Result<Work, Error>>,
+    ) -> Result<Submitted, Error> {
+        self.propose(id, priority, self.prepare(work).await?).await
+    }
+
+    async fn attach(&self, id: &str) -> Result<Option<Submitted>, Error> {
+        Ok(match self.read(Request::Status(id.into())).await? {
+            Response::NoSuchJob => None,
+            found => Some(Submitted { status: job_in(found, id)?, attached: true }),
+        })
+    }
+
+    /// The work, and when the majority was confirmed.
+    async fn prepare(
+        &self,
+        work: impl Future<Output = Result<Work, Error>>,
+    ) -> Result<(Work, Instant), Error> {
+        tokio::try_join!(work, async { self.confirm().await.map(|()| Instant::now()) })
+    }
+
+    async fn propose(
+        &self,
+        id: &str,
+        priority: i8,
+        (work, confirmed): (Work, Instant),
+    ) -> Result<Submitted, Error> {
+        // The gateway puts in the owner that the certificate names.
+        let owner = Peer { site: self.site, role: Role::User, name: self.site.0 };
+        let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let spec = JobSpec { name: id.into(), owner, priority, submitted_at, work };
+        if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
+            let why = "--input: too many files or chunks of different sizes; use larger ones";
+            return Err(Error::Invalid(why.into()));
+        }
+        if confirmed.elapsed() > CONFIRMATION_LIFE {
+            self.confirm().await?;
+        }
+        let response = self.change(Request::Submit(Arc::new(spec))).await;
+        let response = response.map_err(|error| match error {
+            Error::Unknown(why) => Error::Unknown(format!("{why}; retry with --id {id}")),
+            other => other,
+        })?;
+        let status = job_in(response, id)?;
+        Ok(Submitted { attached: status.spec.submitted_at != submitted_at, status })
+    }
+}

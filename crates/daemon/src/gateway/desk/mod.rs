@@ -1,0 +1,35 @@
+//! What a gateway does for users. Any gateway will do, whether or not it leads its site.
+
+mod inspect;
+mod relay;
+mod vault;
+
+use std::{fmt::Display, io};
+
+use gridspan_fabric::{heartbeat, wire};
+use gridspan_model::Peer;
+use gridspan_schedule::desk::{Ask, Trouble};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+pub use self::inspect::here as inspect_here;
+use super::Context;
+use crate::transfer::{FAR_STALL, within};
+
+/// Reads one question from `user`, and answers it.
+pub async fn serve(
+    context: &Context,
+    user: Peer,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    match within(FAR_STALL, wire::read(stream)).await? {
+        Ask::Scheduler(request) => relay::serve(context, user, request, stream).await,
+        Ask::Inspect(what) => heartbeat::answer(stream, inspect::anywhere(context, what)).await,
+        Ask::Upload(blob) => vault::upload(context, blob, stream).await,
+        Ask::Download { job, offset } => vault::download(context, user, job, offset, stream).await,
+    }?;
+    stream.shutdown().await
+}
+
+fn unavailable(who: impl Display, error: impl Display) -> Trouble {
+    Trouble::Unavailable(format!("{who}: {error}"))
+}

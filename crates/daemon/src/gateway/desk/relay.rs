@@ -1,0 +1,104 @@
+//! Passes a user's request to the scheduler, in that user's name.
+
+use std::{io, sync::Arc, time::Duration};
+
+use gridspan_fabric::{Stream, heartbeat, wire};
+use gridspan_model::{Peer, Priority, Route};
+use gridspan_schedule::{
+    call::Call,
+    desk::Trouble,
+    request::{Request, Response},
+};
+use rand::seq::IteratorRandom;
+use tokio::io::AsyncWrite;
+
+use super::Context;
+use crate::transfer::within;
+
+/// For a frozen scheduler that nobody replaces. A commit takes a few round trips.
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+
+/// A replica that does not lead names the one that does, which may be news out of date in turn.
+const REDIRECTS: usize = 2;
+
+/// A request that has been written to a replica.
+struct Exchange {
+    replica: Peer,
+    stream: Stream,
+}
+
+pub async fn serve(
+    context: &Context,
+    user: Peer,
+    mut request: Request,
+    client: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    if let Request::Submit(spec) = &mut request {
+        Arc::make_mut(spec).owner = user;
+    }
+    let repeats = matches!(request, Request::Wait(_));
+    let (mut response, mut exchange) =
+        heartbeat::during(client, begin(context, user, request)).await?;
+    loop {
+        wire::write(client, &Some(Ok::<_, Trouble>(&response))).await?;
+        let is_running = matches!(&response, Response::Job(job) if job.outcome.is_none());
+        let Some(exchange) = exchange.as_mut().filter(|_| repeats && is_running) else {
+            return Ok(());
+        };
+        response = heartbeat::during(client, exchange.response(context)).await?;
+    }
+}
+
+pub async fn ask(context: &Context, user: Peer, request: Request) -> Response {
+    begin(context, user, request).await.0
+}
+
+async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Option<Exchange>) {
+    let call = Call::Ask { user, request };
+    let mut target = likely_scheduler(context);
+    let mut why = "no replica can be reached from this site".to_owned();
+    for _ in 0..=REDIRECTS {
+        let Some(replica) = target.take() else { break };
+        let Ok(stream) = context.fabric.open(replica, Priority::Interactive, Route::Any) else {
+            break;
+        };
+        let mut exchange = Exchange { replica, stream };
+        if within(ANSWER_LIMIT, wire::write(&mut exchange.stream, &call)).await.is_err() {
+            return (Response::Unknown, None);
+        }
+        match exchange.response(context).await {
+            Response::Unavailable { leader, why: reason } => {
+                target =
+                    leader.filter(|leader| *leader != replica && is_reachable(context, leader));
+                why = format!("{replica}: {reason}");
+            }
+            response => return (response, Some(exchange)),
+        }
+    }
+    (Response::Unavailable { leader: None, why }, None)
+}
+
+fn likely_scheduler(context: &Context) -> Option<Peer> {
+    let known = context.scheduler().borrow().filter(|known| is_reachable(context, known));
+    let others = context.home.config.replicas().filter(|replica| is_reachable(context, replica));
+    known.or_else(|| others.choose(&mut rand::rng()))
+}
+
+fn is_reachable(context: &Context, replica: &Peer) -> bool {
+    context.fabric.network().reachable.contains(replica)
+}
+
+impl Exchange {
+    /// `Unknown` as soon as another replica takes over, since this one may never answer.
+    async fn response(&mut self, context: &Context) -> Response {
+        let mut scheduler = context.scheduler();
+        let before = *scheduler.borrow();
+        let has_moved =
+            |now: &Option<Peer>| *now != before && now.is_some_and(|now| now != self.replica);
+        tokio::select! {
+            biased;
+            read = within(ANSWER_LIMIT, wire::read(&mut self.stream)) => read.unwrap_or(Response::Unknown),
+            _ = scheduler.wait_for(has_moved) => Response::Unknown,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Carries users' files to the replicas' vault, and results back.
+
+use std::io;
+
+use gridspan_fabric::{heartbeat, wire};
+use gridspan_model::{Digest, Peer, Priority, job::Blob, status::Outcome};
+use gridspan_schedule::{
+    desk::Trouble,
+    request::{Request, Response},
+};
+use tempfile::NamedTempFile;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+
+use super::{Context, relay, unavailable};
+use crate::{
+    transfer::{self, FAR_STALL, STEP_BYTES},
+    vault,
+};
+
+pub async fn upload(
+    context: &Context,
+    blob: Blob,
+    client: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let mut spool = NamedTempFile::new_in(&context.data)?;
+    transfer::receive_bytes(client, &mut spool, blob.bytes, FAR_STALL).await?;
+    heartbeat::answer(client, save(context, blob, &spool)).await
+}
+
+async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<(), Trouble> {
+    let failed = |error: io::Error| unavailable("the replicas did not take the job's files", error);
+    let file = spool.reopen().map_err(failed)?;
+    let hash = move || Ok(Digest(blake3::Hasher::new().update_reader(file)?.finalize().into()));
+    if tokio::task::spawn_blocking(hash).await.expect("hashing does not panic").map_err(failed)?
+        != blob.digest
+    {
+        return Err(Trouble::Invalid("a file changed while it was being sent".into()));
+    }
+    let replicas: Vec<_> = context.home.config.replicas().collect();
+    vault::save(&context.fabric, &replicas, blob, spool.path()).await.map_err(failed)
+}
+
+/// The job is named and not the blob, so that the scheduler decides whose result this is.
+pub async fn download(
+    context: &Context,
+    user: Peer,
+    job: String,
+    offset: u64,
+    client: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let result = heartbeat::during(client, result_of(context, user, job)).await?;
+    wire::write(client, &Some(result.as_ref().map(drop))).await?;
+    let Ok(result) = result else { return Ok(()) };
+    let replicas: Vec<_> = context.home.config.replicas().collect();
+    let offset = offset.min(result.bytes);
+    let bytes = vault::load(&context.fabric, &replicas, result, offset, Priority::Urgent);
+    let bytes = std::pin::pin!(bytes);
+    tokio::io::copy_buf(&mut BufReader::with_capacity(STEP_BYTES as usize, bytes), client).await?;
+    Ok(())
+}
+
+async fn result_of(context: &Context, user: Peer, job: String) -> Result<Blob, Trouble> {
+    match relay::ask(context, user, Request::Status(job.clone())).await {
+        Response::Job(status) if let Some(Outcome::Saved(result)) = status.outcome => Ok(result),
+        Response::Unavailable { why, .. } => Err(Trouble::Unavailable(why)),
+        Response::Unknown => Err(Trouble::Unavailable("the scheduler stopped answering".into())),
+        _ => Err(Trouble::Invalid(format!("you have no saved result with the id {job}"))),
+    }
+}

@@ -1,0 +1,78 @@
+//! What `--json` prints.
+
+use gridspan_client::{ClusterStatus, JobStatus, Submitted};
+use gridspan_model::{
+    job::Blob,
+    status::{Outcome, Progress},
+};
+use serde_json::{Value, json};
+
+pub fn state(outcome: Option<&Outcome>) -> &'static str {
+    match outcome {
+        None => "running",
+        Some(Outcome::Saved(_)) => "done",
+        Some(Outcome::Failed(_)) => "failed",
+        Some(Outcome::Cancelled) => "cancelled",
+    }
+}
+
+pub fn job(status: &JobStatus) -> Value {
+    let mut job = summary(&status.spec.name, status.outcome.as_ref(), &status.story.progress);
+    job["number"] = json!(status.job);
+    job["submitted_at"] = json!(status.spec.submitted_at.as_secs_f64());
+    job
+}
+
+pub fn submitted(submitted: &Submitted) -> Value {
+    let mut job = job(&submitted.status);
+    job["attached"] = json!(submitted.attached);
+    job
+}
+
+pub fn unknown(id: &str) -> Value {
+    json!({ "id": id, "state": "unknown" })
+}
+
+pub fn local(id: &str, progress: &Progress, result: Blob) -> Value {
+    summary(id, Some(&Outcome::Saved(result)), progress)
+}
+
+pub fn fetched(id: &str, result: Blob) -> Value {
+    json!({ "id": id, "result_digest": result.digest.to_string(), "result_bytes": result.bytes })
+}
+
+pub fn logs(status: &JobStatus) -> Value {
+    json!({ "id": status.spec.name, "notes": status.story.notes, "error": error(status.outcome.as_ref()) })
+}
+
+pub fn cluster(cluster: &ClusterStatus) -> Value {
+    let jobs = cluster.jobs.iter().map(|job| {
+        let mut entry = summary(&job.name, job.outcome.as_ref(), &job.progress);
+        entry["number"] = json!(job.job);
+        entry["submitted_at"] = json!(job.submitted_at.as_secs_f64());
+        entry
+    });
+    json!({
+        "scheduler": cluster.scheduler,
+        "replicas": cluster.replicas,
+        "sites": cluster.sites,
+        "network": cluster.network,
+        "jobs": jobs.collect::<Vec<_>>(),
+        "open_jobs": cluster.open_jobs,
+    })
+}
+
+fn summary(id: &str, outcome: Option<&Outcome>, progress: &Progress) -> Value {
+    let result = if let Some(Outcome::Saved(result)) = outcome { Some(result) } else { None };
+    let mut job = json!(progress);
+    job["id"] = json!(id);
+    job["state"] = json!(state(outcome));
+    job["error"] = json!(error(outcome));
+    job["result_digest"] = json!(result.map(|result| result.digest.to_string()));
+    job["result_bytes"] = json!(result.map(|result| result.bytes));
+    job
+}
+
+fn error(outcome: Option<&Outcome>) -> Option<&str> {
+    if let Some(Outcome::Failed(why)) = outcome { Some(why) } else { None }
+}

@@ -1,0 +1,181 @@
+//! The commands with which users run divisible jobs, and look after any job.
+
+mod json;
+mod progress;
+mod run;
+mod text;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use gridspan_client::{Client, Error, JobOptions, OutputFile};
+use tokio::signal::unix::{SignalKind, signal};
+
+const EXAMPLES: &str = "\
+Examples:
+  Migrate a survey, one shot a chunk, and add up the images:
+    gridspan run --input survey.sgy --split segy:fldr --broadcast model=velocity.bin \\
+        --reduce sum:f32 --cells 500000000 --output image.bin -- ./migrate vfile={model}
+  Run an unchanged SU filter over files at two sites:
+    gridspan run -i 'oslo:line*.su' -i 'bergen:line*.su' --split su:fldr --reduce sum:su \\
+        -o image.su -- ./sumigrate
+  Try a job file on this machine first, then leave it running under a name:
+    gridspan run night.toml --local
+    gridspan submit night.toml --id monday
+
+Exit codes:
+  0  done
+  1  the job failed or was cancelled
+  2  bad arguments or input; nothing was submitted
+  3  refused, for want of a majority or of permission; this call submitted nothing
+  4  outcome unknown; retry with the same --id";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a job, show its progress, and write its result
+    #[command(after_help = EXAMPLES)]
+    Run(Submission),
+    /// Start a job, print its id, and return
+    #[command(after_help = EXAMPLES)]
+    Submit(Submission),
+    /// Show a job, or else the consortium and your jobs
+    Status {
+        id: Option<String>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Wait until a job's result is saved
+    Wait(Named),
+    /// Write a finished job's result to a file
+    #[command(
+        after_help = "Example:\n  gridspan wait monday && gridspan fetch monday -o image.bin"
+    )]
+    Fetch {
+        #[command(flatten)]
+        job: Named,
+        /// Where to write it. The file appears once it is whole and checked
+        #[arg(short, long, value_name = "PATH")]
+        output: PathBuf,
+    },
+    /// Print what a job's kernels wrote to standard error, and what went wrong on its way
+    Logs(Named),
+    /// Stop a job
+    Cancel(Named),
+    /// Forget a job that has ended: free its id, and drop its result
+    Remove(Named),
+}
+
+#[derive(clap::Args)]
+pub struct Submission {
+    #[command(flatten)]
+    options: JobOptions,
+    /// Run on this machine alone: no cluster, and the same bits
+    #[arg(long)]
+    local: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The job's id
+    id: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args, Clone)]
+pub struct Common {
+    /// The folder with gridspan.toml and your key and certificates
+    #[arg(long, env = "GRIDSPAN_HOME", value_name = "DIR")]
+    home: Option<PathBuf>,
+    /// Report as JSON, on standard output
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Common {
+    pub fn client(&self) -> Result<Client, Error> {
+        self.home.as_deref().map_or_else(Client::from_environment, Client::from_home)
+    }
+
+    fn report(&self, json: serde_json::Value, text: impl FnOnce() -> String) {
+        text::print(&if self.json { format!("{json}\n") } else { text() });
+    }
+}
+
+impl Command {
+    /// A signal drops the command, and so its half-written files and local kernels, never its job.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let code = runtime.block_on(async {
+            let (mut interrupt, mut terminate) =
+                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            anyhow::Ok(tokio::select! {
+                outcome = self.carry_out() => outcome.map_or_else(|error| complain(&error), |()| 0),
+                _ = interrupt.recv() => 128 + libc::SIGINT as u8,
+                _ = terminate.recv() => 128 + libc::SIGTERM as u8,
+            })
+        });
+        runtime.shutdown_timeout(Duration::from_secs(5));
+        Ok(code?.into())
+    }
+
+    async fn carry_out(self) -> Result<(), Error> {
+        match self {
+            Self::Run(job) if job.local => run::locally(job.options.check()?, &job.common).await,
+            Self::Run(job) => run::run(job.options.check()?, &job.common).await,
+            Self::Submit(job) if job.local => {
+                Err(Error::Invalid("--local: a local job cannot be left running; use `run`".into()))
+            }
+            Self::Submit(job) => run::submit(job.options.check()?, &job.common).await,
+            Self::Status { id: Some(id), common } => status(&id, &common).await,
+            Self::Status { id: None, common } => overview(&common).await,
+            Self::Wait(job) => run::wait(&job.id, &job.common).await,
+            Self::Fetch { job, output } => fetch(&job, output).await,
+            Self::Logs(job) => logs(&job).await,
+            Self::Cancel(job) => cancel(&job).await,
+            Self::Remove(job) => job.common.client()?.remove(&job.id).await,
+        }
+    }
+}
+
+fn complain(error: &Error) -> u8 {
+    eprintln!("gridspan: {error}");
+    error.exit_code()
+}
+
+async fn status(id: &str, common: &Common) -> Result<(), Error> {
+    let status = common.client()?.status(id).await?;
+    common.report(json::job(&status), || text::job(&status));
+    Ok(())
+}
+
+async fn overview(common: &Common) -> Result<(), Error> {
+    let cluster = common.client()?.cluster().await?;
+    common.report(json::cluster(&cluster), || text::cluster(&cluster));
+    Ok(())
+}
+
+async fn fetch(job: &Named, path: PathBuf) -> Result<(), Error> {
+    let mut output = OutputFile::create(&path)?;
+    let result = job.common.client()?.fetch(&job.id, &mut output).await?;
+    output.keep()?;
+    job.common.report(json::fetched(&job.id, result), String::new);
+    Ok(())
+}
+
+async fn logs(job: &Named) -> Result<(), Error> {
+    let status = job.common.client()?.story(&job.id).await?;
+    job.common.report(json::logs(&status), || text::logs(&status));
+    Ok(())
+}
+
+async fn cancel(job: &Named) -> Result<(), Error> {
+    let status = job.common.client()?.cancel(&job.id).await?;
+    let state = json::state(status.outcome.as_ref());
+    job.common.report(json::job(&status), || match state {
+        "cancelled" => format!("job {} is cancelled\n", job.id),
+        _ => format!("job {} had ended already: {state}\n", job.id),
+    });
+    Ok(())
+}

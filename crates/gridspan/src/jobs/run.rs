@@ -1,0 +1,119 @@
+//! `run`, `submit` and `wait`.
+
+use std::{
+    convert::Infallible,
+    io,
+    time::{Duration, Instant},
+};
+
+use gridspan_client::{Client, Error, Job, JobStatus, OutputFile, Submitted, local::LocalJob};
+use gridspan_model::status::Progress;
+use indicatif::DecimalBytes;
+use tokio::time::sleep;
+
+use super::{Common, json, progress::Display, text};
+
+const LOCAL_REFRESH: Duration = Duration::from_millis(250);
+
+pub async fn submit(job: Job, common: &Common) -> Result<(), Error> {
+    let outcome = announce(&common.client()?, &job).await;
+    let id = || format!("{}\n", job.id);
+    match &outcome {
+        Ok(submitted) => common.report(json::submitted(submitted), id),
+        Err(Error::Unknown(_)) => common.report(json::unknown(&job.id), id),
+        Err(_) => {}
+    }
+    outcome.map(drop)
+}
+
+pub async fn run(job: Job, common: &Common) -> Result<(), Error> {
+    let client = common.client()?;
+    // Tried now and made again later, so that a killed client leaves no draft behind.
+    let is_special = open_output(&job)?.is_some_and(|output| output.is_special());
+    let submitted = announce(&client, &job).await;
+    if !(job.is_named || common.json || is_special)
+        && matches!(submitted, Ok(_) | Err(Error::Unknown(_)))
+    {
+        text::print(&format!("{}\n", job.id));
+    }
+    submitted?;
+    eprintln!("Job {} is running, and carries on if this command is stopped.", job.id);
+    let status = follow(&client, &job.id).await?;
+    let result = Client::result_of(&status).inspect_err(|_| report_end(&status, common))?;
+    if let Some(mut output) = open_output(&job)? {
+        eprintln!("Fetching {}.", DecimalBytes(result.bytes));
+        client.collect(&job.id, result, &mut output).await?;
+        output.keep()?;
+    }
+    report_end(&status, common);
+    Ok(())
+}
+
+pub async fn wait(id: &str, common: &Common) -> Result<(), Error> {
+    let status = follow(&common.client()?, id).await?;
+    report_end(&status, common);
+    Client::result_of(&status).map(drop)
+}
+
+pub async fn locally(job: Job, common: &Common) -> Result<(), Error> {
+    let started = Instant::now();
+    let mut output = open_output(&job)?;
+    let local = LocalJob::new(&job)?;
+    let progress = || {
+        let (chunks, computed) = (local.chunks(), local.computed());
+        let elapsed_s = started.elapsed().as_secs_f64();
+        let forecast_s = (computed > 0).then(|| elapsed_s * chunks as f64 / computed as f64);
+        Progress { chunks, computed, elapsed_s, forecast_s, ..Progress::default() }
+    };
+    let work = async {
+        match &mut output {
+            Some(output) => local.run(output).await,
+            None => local.run(&mut io::sink()).await,
+        }
+    };
+    let result = tokio::select! {
+     result = work => result?,
+     never = show_forever(progress) => match never {},
+    };
+    output.map(OutputFile::keep).transpose()?;
+    eprintln!("{}", text::done(&progress(), result));
+    common.report(json::local(&job.id, &progress(), result), String::new);
+    Ok(())
+}
+
+async fn announce(client: &Client, job: &Job) -> Result<Submitted, Error> {
+    let submitted = client.submit(job).await?;
+    if submitted.attached {
+        eprintln!("Job {} exists already: attached to it, as it was first submitted.", job.id);
+    }
+    Ok(submitted)
+}
+
+async fn follow(client: &Client, id: &str) -> Result<JobStatus, Error> {
+    let mut display = Display::new();
+    let observe = |news: Result<&JobStatus, &Error>| match news {
+        Ok(status) => display.show(&status.story.progress),
+        Err(error) => display.explain(format!("still waiting: {error}")),
+    };
+    client.watch(id, observe).await
+}
+
+async fn show_forever(progress: impl Fn() -> Progress) -> Infallible {
+    let mut display = Display::new();
+    loop {
+        sleep(LOCAL_REFRESH).await;
+        display.show(&progress());
+    }
+}
+
+fn open_output(job: &Job) -> Result<Option<OutputFile>, Error> {
+    job.output_path.as_deref().map(OutputFile::create).transpose()
+}
+
+fn report_end(status: &JobStatus, common: &Common) {
+    if let Ok(result) = Client::result_of(status) {
+        let progress = &status.story.progress;
+        eprintln!("{}{}", text::sites(progress), text::done(progress, result));
+    }
+    common.report(json::job(status), String::new);
+}

@@ -1,0 +1,112 @@
+//! Reports for people.
+
+use std::io::{self, Write};
+
+use comfy_table::{Table, presets};
+use gridspan_client::{ClusterStatus, JobStatus};
+use gridspan_model::{
+    job::Blob,
+    status::{Outcome, Progress},
+};
+use indicatif::DecimalBytes;
+
+use super::json::state;
+
+/// A reader that has gone, such as `head`, is no reason to fail.
+pub fn print(text: &str) {
+    let mut stdout = io::stdout();
+    let _ = stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush());
+}
+
+pub fn job(status: &JobStatus) -> String {
+    let progress = &status.story.progress;
+    let detail = match &status.outcome {
+        None => [Some(finishing(progress)), reason(progress)].into_iter().flatten().collect(),
+        Some(Outcome::Saved(result)) => vec![done(progress, *result)],
+        Some(Outcome::Failed(why)) => vec![why.clone()],
+        Some(Outcome::Cancelled) => vec![],
+    };
+    let (id, state) = (&status.spec.name, state(status.outcome.as_ref()));
+    let Progress { computed, chunks, saved, .. } = progress;
+    let detail: String = detail.iter().map(|line| format!("{line}\n")).collect();
+    format!(
+        "job {id}: {state}, {computed} of {chunks} chunks computed, {saved} saved\n{}{detail}",
+        sites(progress)
+    )
+}
+
+pub fn sites(progress: &Progress) -> String {
+    let rows = progress.sites.iter().map(|site| {
+        let last = site.finished_s.map(time).unwrap_or_default();
+        [site.site.to_string(), site.nodes.to_string(), site.chunks.to_string(), last]
+    });
+    table(["site", "nodes", "chunks", "last chunk at"], rows)
+}
+
+pub fn done(progress: &Progress, result: Blob) -> String {
+    let (elapsed, size) = (time(progress.elapsed_s), DecimalBytes(result.bytes));
+    format!("Done in {elapsed}: {size}, BLAKE3 {}", result.digest)
+}
+
+pub fn finishing(progress: &Progress) -> String {
+    let elapsed = time(progress.elapsed_s);
+    let Some(forecast_s) = progress.forecast_s else { return format!("{elapsed} so far") };
+    let left_s = (forecast_s - progress.elapsed_s).max(0.0);
+    let end = jiff::SignedDuration::try_from_secs_f64(left_s).ok();
+    match end.and_then(|left| jiff::Zoned::now().checked_add(left).ok()) {
+        Some(end) => format!("{} left, done at {}", time(left_s), end.strftime("%H:%M:%S")),
+        None => format!("{elapsed} so far"),
+    }
+}
+
+/// Why the job goes no faster.
+pub fn reason(progress: &Progress) -> Option<String> {
+    let waiting = progress.waiting_for.as_ref().map(|what| format!("waiting: {what}"));
+    waiting.or_else(|| progress.bottleneck.as_ref().map(|what| format!("bottleneck: {what}")))
+}
+
+pub fn logs(status: &JobStatus) -> String {
+    let mut text = String::new();
+    for note in &status.story.notes {
+        let site = note.site.map(|site| site.to_string()).unwrap_or_default();
+        text += &format!("{:>9.1} s  {site:12} {}\n", note.at_s, note.text.trim_end());
+    }
+    if let Some(Outcome::Failed(why)) = &status.outcome {
+        text += &format!("failed: {why}\n");
+    }
+    text
+}
+
+pub fn cluster(cluster: &ClusterStatus) -> String {
+    let voting = cluster.replicas.iter().filter(|replica| replica.voting).count();
+    let sites = cluster.sites.iter();
+    let sites =
+        sites.map(|it| [it.site.to_string(), it.nodes.to_string(), it.leader.name.to_string()]);
+    let jobs = cluster.jobs.iter().map(|job| {
+        let chunks = format!("{}/{}", job.progress.computed, job.progress.chunks);
+        [job.name.clone(), state(job.outcome.as_ref()).into(), chunks, time(job.progress.elapsed_s)]
+    });
+    format!(
+        "scheduler {}, {voting} of {} replicas voting, {} open jobs\n\n{}\n{}",
+        cluster.scheduler,
+        cluster.replicas.len(),
+        cluster.open_jobs,
+        table(["site", "nodes", "leader"], sites),
+        table(["your jobs", "state", "chunks", "time"], jobs),
+    )
+}
+
+fn time(seconds: f64) -> String {
+    match seconds as u64 {
+        0..60 => format!("{seconds:.1} s"),
+        whole @ 60..3600 => format!("{} min {:02} s", whole / 60, whole % 60),
+        whole => format!("{} h {:02} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
+/// Nothing at all if there are no rows.
+fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    if table.is_empty() { String::new() } else { format!("{}\n", table.trim_fmt()) }
+}

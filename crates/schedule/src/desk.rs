@@ -1,0 +1,52 @@
+//! What a user asks of a gateway, and what the gateway asks of others on the user's behalf.
+//!
+//! Every answer is a `Result<_, Trouble>`, with heartbeats before it.
+
+use std::path::PathBuf;
+
+use gridspan_model::{
+    Site,
+    job::{Blob, SiteFile, Split},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::request::Request;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Answered with the scheduler's `Response`. The gateway fills in a job's owner. A `Wait` is
+    /// answered again and again, until the job ends.
+    Scheduler(Request),
+    /// Answered with a `Vec<Input>`, in the order of the files' paths.
+    Inspect(Inspection),
+    /// The blob's bytes follow. Answered with `()` once a majority of replicas has synced them.
+    Upload(Blob),
+    /// Answered with `()`, and then the bytes of the job's result from `offset` on.
+    Download { job: String, offset: u64 },
+}
+
+/// Finds the files that a path or a glob names at a site, and the chunks in each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    pub site: Site,
+    /// If relative, then to each of the site's exports.
+    pub pattern: PathBuf,
+    pub split: Split,
+}
+
+/// A gateway's question to one host of its site.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Look {
+    /// Answered with a `Vec<SiteFile>`.
+    Find(PathBuf),
+    /// Answered with an `Input`.
+    Divide(SiteFile, Split),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Somebody is out of reach. Nothing has changed, and asking again may help.
+    Unavailable(String),
+    /// What was asked for is wrong, or is not there.
+    Invalid(String),
+}

@@ -1,0 +1,149 @@
+//! Finds a user's input files, and the chunks in them. An error is a message that names the file.
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use gridspan_model::{
+    Site,
+    job::{Input, Run, SiteFile, Split, TraceFormat},
+};
+use gridspan_seismic::{By, Format};
+
+use crate::exports;
+
+/// Keeps a job's description well within one frame. Larger surveys need larger files.
+const MAX_FILES: usize = 100_000;
+
+/// A machine's view of the folders that its site exports.
+#[derive(Clone, Debug)]
+pub struct Shelf {
+    pub site: Site,
+    pub exports: Vec<PathBuf>,
+}
+
+impl Shelf {
+    /// The whole of this machine, for a job that runs nowhere else.
+    pub fn unrestricted(site: Site) -> Self {
+        Self { site, exports: vec!["/".into()] }
+    }
+
+    /// Whether the part of the path that exists here leads under an export, or towards one that only
+    /// other machines have. So no answer tells of what exists outside.
+    pub fn covers(&self, path: &Path) -> bool {
+        let real = path.ancestors().find_map(|above| above.canonicalize().ok());
+        self.exports.iter().any(|export| match export.canonicalize() {
+            _ if path.is_relative() => true,
+            Ok(export) => real.iter().any(|real| real.starts_with(&export)),
+            Err(_) => path.starts_with(export) && !path.iter().any(|part| part == ".."),
+        })
+    }
+
+    /// The files that a path or a glob names here, in order. Folders that a glob matches are left out.
+    pub fn find(&self, pattern: &Path) -> Result<Vec<SiteFile>, String> {
+        let mut patterns: Vec<_> = self.exports.iter().map(|root| root.join(pattern)).collect();
+        patterns.dedup();
+        let admit =
+            |path: &Path| self.covers(path).then_some(()).ok_or_else(|| self.not_exported(pattern));
+        admit(pattern)?;
+        let mut files = Vec::new();
+        for absolute in patterns {
+            admit(&absolute)?;
+            for path in expand(&absolute)? {
+                admit(&path)?;
+                files.push(self.describe(path)?);
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn divide(&self, file: SiteFile, split: &Split) -> Result<Input, String> {
+        let (format, by) = match split {
+            Split::File | Split::Bytes(_) => {
+                return Ok(divide_by_size(&file, split).expect("it is by size"));
+            }
+            Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
+            Split::Gathers(TraceFormat::Segy, key) => (Format::Segy, key.parse().map(By::Key)),
+            Split::Gathers(TraceFormat::Su, key) => (Format::Su, key.parse().map(By::Key)),
+        };
+        let opened = self.open(&file)?;
+        let layout = by.and_then(|by| gridspan_seismic::scan(&opened, format, by));
+        let layout = layout.map_err(|error| format!("{}: {error}", file.path.display()))?;
+        let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
+        self.open(&file)?;
+        Ok(Input { file, header_bytes: layout.header_bytes, runs: runs.collect() })
+    }
+
+    /// Fails unless the file is still as it was found.
+    pub fn open(&self, file: &SiteFile) -> Result<File, String> {
+        let (opened, now) = self.open_path(file.path.clone())?;
+        if now != *file {
+            return Err(format!("{}: it changed while it was being read", file.path.display()));
+        }
+        Ok(opened)
+    }
+
+    pub fn describe(&self, path: PathBuf) -> Result<SiteFile, String> {
+        Ok(self.open_path(path)?.1)
+    }
+
+    fn open_path(&self, path: PathBuf) -> Result<(File, SiteFile), String> {
+        let failed = |error: io::Error| format!("{}: {error}", path.display());
+        let opened = exports::open(&self.exports, &path).map_err(failed)?;
+        let metadata = opened.metadata().map_err(failed)?;
+        let (bytes, stamp) = (metadata.len(), exports::stamp(&metadata));
+        Ok((opened, SiteFile { site: self.site, path, bytes, stamp }))
+    }
+
+    fn not_exported(&self, path: &Path) -> String {
+        let folders: Vec<_> = self.exports.iter().map(|it| it.display().to_string()).collect();
+        let folders = if folders.is_empty() { "none".into() } else { folders.join(", ") };
+        format!("{}: not under a folder that {} exports ({folders})", path.display(), self.site)
+    }
+}
+
+pub fn is_glob(pattern: &Path) -> bool {
+    pattern.to_string_lossy().contains(['*', '?', '['])
+}
+
+/// The message for a pattern that names no file.
+pub fn no_match(pattern: &Path) -> String {
+    let reason = if is_glob(pattern) { "no file matches" } else { "no such file" };
+    format!("{}: {reason}", pattern.display())
+}
+
+/// As a shell would, except that whatever exists under its literal name is no pattern.
+fn expand(pattern: &Path) -> Result<Vec<PathBuf>, String> {
+    let Some(real) = pattern.ancestors().find(|above| above.exists()) else { return Ok(vec![]) };
+    if real == pattern {
+        return Ok(vec![pattern.to_owned()]);
+    }
+    let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
+    let rest = pattern.strip_prefix(real).map_err(|error| failed(&error))?;
+    let escaped = Path::new(&glob::Pattern::escape(&real.to_string_lossy())).join(rest);
+    let options = glob::MatchOptions { require_literal_leading_dot: true, ..Default::default() };
+    let options = glob::MatchOptions { case_sensitive: true, ..options };
+    let matches = glob::glob_with(&escaped.to_string_lossy(), options).map_err(|e| failed(&e))?;
+    let files = matches.filter(|found| !found.as_ref().is_ok_and(|path| path.is_dir()));
+    let paths: Vec<_> =
+        files.take(MAX_FILES + 1).collect::<Result<_, _>>().map_err(|e| failed(&e))?;
+    if paths.len() > MAX_FILES {
+        return Err(failed(&format!("more than {MAX_FILES} files match")));
+    }
+    Ok(paths)
+}
+
+/// The file's chunks, if they follow from its size alone.
+pub fn divide_by_size(file: &SiteFile, split: &Split) -> Option<Input> {
+    let bytes = match split {
+        Split::File => file.bytes.max(1),
+        Split::Bytes(bytes) => bytes.get(),
+        Split::Gathers(..) | Split::Traces(_) => return None,
+    };
+    let runs =
+        [Run { bytes, repeat: file.bytes / bytes }, Run { bytes: file.bytes % bytes, repeat: 1 }];
+    let runs = runs.into_iter().filter(|run| run.bytes > 0 && run.repeat > 0).collect();
+    Some(Input { file: file.clone(), header_bytes: 0, runs })
+}
