@@ -29,6 +29,9 @@ struct Balance {
 
 impl Run {
     pub(super) fn deal(&mut self, view: View) {
+        if self.deal_as_rival(view) {
+            return;
+        }
         let sites: Vec<Site> = self.present().map(|(site, _)| site).collect();
         for &site in &sites {
             for source in 0..self.sources.len() {
@@ -100,7 +103,7 @@ impl Run {
 
     /// An aligned block of `wanted` chunks from the smallest subtree that has room, so that large
     /// subtrees stay whole; failing that, the largest subtree.
-    fn best_fit(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
+    pub(super) fn best_fit(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
         let spans = self.tree.subtrees(among).into_iter().map(|id| self.tree.span(id));
         let span = spans.min_by_key(|span| {
             let size = span.end - span.start;

@@ -8,6 +8,7 @@ mod dealing;
 mod fairness;
 mod forecast;
 mod keepers;
+mod rivals;
 mod run;
 mod sites;
 
