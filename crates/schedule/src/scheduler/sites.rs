@@ -103,6 +103,14 @@ impl Sites {
         view.network.reachable.contains(&gateway) && now - last.unwrap_or(self.began) < SILENCE
     }
 
+    /// Until a site has a leader, the fabric sends its bulk through this gateway, and warms its links.
+    fn is_first_alive(&self, now: Time, view: View, gateway: Peer) -> bool {
+        let earlier = view.network.reachable.range(..gateway);
+        let mut rivals =
+            earlier.filter(|peer| (peer.site, peer.role) == (gateway.site, gateway.role));
+        !rivals.any(|&rival| self.is_alive(now, view, rival))
+    }
+
     /// Proposes a successor for each leader that is missing.
     pub fn elect(&mut self, now: Time, view: View) -> Vec<Command> {
         let mut elections = Vec::new();
@@ -111,7 +119,8 @@ impl Sites {
             let vacant = reign.is_none_or(|reign| !self.is_alive(now, view, reign.gateway));
             let fit = view.network.reachable.contains(&gateway)
                 && contact.last.is_some_and(|last| now - last < STEADY)
-                && (reign.is_none() || now - contact.steady_since >= STEADY);
+                && (now - contact.steady_since >= STEADY)
+                && (reign.is_some() || self.is_first_alive(now, view, gateway));
             let due =
                 self.elected_at.get(&gateway.site).is_none_or(|&at| now - at >= REPEAT_INTERVAL);
             if vacant && fit && due {
