@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Credentials, Stream,
+    identity::Holder,
     tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
     wire,
 };
@@ -42,8 +43,8 @@ pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer,
     attempt.await.map_err(|error| explain(address, error))
 }
 
-pub async fn welcome(me: Peer, caller: Peer, mut tls: Tls) -> io::Result<Stream> {
-    let verdict = admit(me, caller);
+pub async fn welcome(me: Peer, caller: Holder, mut tls: Tls) -> io::Result<Stream> {
+    let verdict = caller.in_good_standing().and_then(|caller| admit(me, caller));
     wire::write(&mut tls, &verdict).await?;
     verdict.map_err(tls::refusal)?;
     Ok(Dialled::stream(tls))

@@ -117,11 +117,13 @@ impl Reception {
         match (Protocol::of(&tls), &self.overlay) {
             (Some(Protocol::Dialled), _) => {
                 let stream = dialled::welcome(self.credentials.peer(), caller, tls).await?;
-                let sent = self.streams.send((caller, stream)).await;
+                let sent = self.streams.send((caller.peer, stream)).await;
                 sent.map_err(|_| io::Error::other("nobody reads the inbox"))
             }
-            (Some(Protocol::Overlay), Some(overlay)) => overlay.welcome(caller, tls).await,
-            _ => Err(tls::refusal(format!("{caller} asked for a protocol that is not served"))),
+            (Some(Protocol::Overlay), Some(overlay)) => {
+                overlay.welcome(caller.in_good_standing().map_err(tls::refusal)?, tls).await
+            }
+            _ => Err(tls::refusal("that protocol is not served here")),
         }
     }
 }

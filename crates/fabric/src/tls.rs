@@ -3,7 +3,7 @@
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
     io,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use gridspan_model::Peer;
@@ -61,10 +61,11 @@ pub async fn connect(
     let stream = buffered(reach(address).await?)?;
     let connector = TlsConnector::from(credentials.client(protocol));
     let handshake = connector.connect(server_name(address), stream);
-    identify(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+    let (holder, tls) = identify(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())?;
+    Ok((holder.in_good_standing().map_err(refusal)?, tls))
 }
 
-pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<(Peer, Tls)> {
+pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<(Holder, Tls)> {
     let handshake = TlsAcceptor::from(credentials.server()).accept(buffered(stream)?);
     identify(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
 }
@@ -89,13 +90,8 @@ fn server_name(address: &str) -> ServerName<'static> {
     format!("h{:x}.{DOMAIN}", hasher.finish()).try_into().expect("hex digits make a host name")
 }
 
-fn identify(tls: Tls) -> io::Result<(Peer, Tls)> {
+fn identify(tls: Tls) -> io::Result<(Holder, Tls)> {
     let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let holder =
-        certificate.and_then(Holder::of).ok_or_else(|| refusal("the certificate names nobody"))?;
-    // A resumed session skips the checks of a full handshake.
-    if holder.expires < SystemTime::now() {
-        return Err(refusal(format!("the certificate of {} has expired", holder.peer)));
-    }
-    Ok((holder.peer, tls))
+    let holder = certificate.and_then(Holder::of);
+    Ok((holder.ok_or_else(|| refusal("the certificate names nobody"))?, tls))
 }

@@ -110,6 +110,14 @@ impl fmt::Debug for Credentials {
 }
 
 impl Holder {
+    /// Asked on every connection, since a resumed session skips the checks of a full handshake.
+    pub fn in_good_standing(self) -> Result<Peer, String> {
+        if self.expires < SystemTime::now() {
+            return Err(format!("the certificate of {} has expired", self.peer));
+        }
+        Ok(self.peer)
+    }
+
     pub fn of(certificate: &CertificateDer) -> Option<Self> {
         let (_, parsed) = parse_x509_certificate(certificate).ok()?;
         let names = &parsed.subject_alternative_name().ok()??.value.general_names;

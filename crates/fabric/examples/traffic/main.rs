@@ -1,0 +1,113 @@
+//! Measures the fabric alone, on a bare lab. `run.sh` beside this file starts one and runs it all.
+//!
+//! `traffic serve` stands in for a gateway. `traffic order SITE ...` is a user, who has the first
+//! gateway of that site make some traffic and say how it went.
+
+mod orders;
+
+use std::{path::PathBuf, time::Instant};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use gridspan_fabric::{Fabric, Home, Stream, dial, wire};
+use gridspan_model::{Peer, Priority, Role, Route, Site};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use crate::orders::Order;
+
+#[derive(Parser)]
+enum Command {
+    Serve {
+        home: PathBuf,
+    },
+    Order {
+        #[arg(long, env = "GRIDSPAN_HOME")]
+        home: PathBuf,
+        site: Site,
+        #[command(subcommand)]
+        order: Order,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Order(Site, Order),
+    Give { bytes: usize },
+    Take,
+}
+
+const BLOCK_BYTES: usize = 256 << 10;
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Serve { home } => serve(Home::load(&home)?).await,
+        Command::Order { home, site, order } => {
+            let home = Home::load(&home)?;
+            let here = home.config.site(home.credentials.peer().site).context("no such site")?;
+            let (_, mut stream) = dial(&home.credentials, &here.gateways[0].inside).await?;
+            wire::write(&mut stream, &Call::Order(site, order)).await?;
+            println!("{}", wire::read::<String>(&mut stream).await?);
+            Ok(())
+        }
+    }
+}
+
+async fn serve(home: Home) -> Result<()> {
+    let (fabric, mut inbox) = Fabric::start(&home).await?;
+    let gateway = Gateway { fabric, home, started: Instant::now() };
+    while let Some((_, stream)) = inbox.streams.recv().await {
+        tokio::spawn(gateway.clone().answer(stream));
+    }
+    Ok(())
+}
+
+#[derive(Clone)]
+struct Gateway {
+    fabric: Fabric,
+    home: Home,
+    started: Instant,
+}
+
+impl Gateway {
+    async fn call(&self, site: Site, priority: Priority, call: &Call) -> Result<Stream> {
+        let name = self.home.config.site(site).context("no such site")?.gateways[0].name;
+        let peer = Peer { site, role: Role::Gateway, name };
+        let mut stream = self.fabric.open(peer, priority, Route::Any)?;
+        wire::write(&mut stream, call).await?;
+        Ok(stream)
+    }
+
+    async fn answer(self, mut stream: Stream) -> Result<()> {
+        match wire::read(&mut stream).await? {
+            Call::Give { bytes } => give(&mut stream, bytes).await?,
+            Call::Take => take(&mut stream).await?,
+            Call::Order(site, order) if site == self.fabric.peer().site => {
+                let outcome = self.obey(order).await.unwrap_or_else(|error| error.to_string());
+                wire::write(&mut stream, &outcome).await?;
+            }
+            call @ Call::Order(site, _) => {
+                let mut onward = self.call(site, Priority::Interactive, &call).await?;
+                tokio::io::copy(&mut onward, &mut stream).await?;
+            }
+        }
+        Ok(stream.shutdown().await?)
+    }
+}
+
+async fn give(stream: &mut Stream, bytes: usize) -> Result<()> {
+    static BLOCK: [u8; BLOCK_BYTES] = [7; _];
+    for start in (0..bytes).step_by(BLOCK_BYTES) {
+        stream.write_all(&BLOCK[..BLOCK_BYTES.min(bytes - start)]).await?;
+    }
+    Ok(stream.shutdown().await?)
+}
+
+async fn take(stream: &mut Stream) -> Result<()> {
+    let mut reader = BufReader::with_capacity(BLOCK_BYTES, stream);
+    while let count @ 1.. = reader.fill_buf().await?.len() {
+        reader.consume(count);
+    }
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! The kinds of traffic that a gateway can be told to make.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use clap::Subcommand;
+use gridspan_model::{Link, Priority, Rate, Site};
+use serde::{Deserialize, Serialize};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::{Call, Gateway, give, take};
+
+#[derive(Subcommand, Serialize, Deserialize)]
+pub enum Order {
+    /// Waits for the first measurement, and prints the links.
+    Links,
+    /// Round trips of a new Interactive stream each.
+    Ping { to: Site, count: u32 },
+    /// One Urgent stream, timed until its last byte has arrived.
+    Push { to: Site, megabytes: f64 },
+    /// Pulls chunks as a site that computes at this rate would, with one second's worth ahead.
+    Pull { from: Site, mbit: f64, chunk_megabytes: f64, seconds: u64 },
+}
+
+/// Left out of a pull's mean, while its read-ahead fills.
+const WARM_UP_SECONDS: usize = 3;
+
+impl Gateway {
+    pub async fn obey(&self, order: Order) -> Result<String> {
+        let outcome = match order {
+            Order::Links => self.links().await,
+            Order::Ping { to, count } => self.ping(to, count).await?,
+            Order::Push { to, megabytes } => self.push(to, (megabytes * 1e6) as usize).await?,
+            Order::Pull { from, mbit, chunk_megabytes, seconds } => {
+                let chunk_bytes = (chunk_megabytes * 1e6) as u64;
+                self.pull(from, Rate::from_mbit(mbit), chunk_bytes, seconds).await?
+            }
+        };
+        Ok(format!("{}: {outcome}", self.fabric.peer().site))
+    }
+
+    async fn links(&self) -> String {
+        while !self.fabric.network().measured {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let network = self.fabric.network();
+        let mut text = format!("at {:.1?}", self.started.elapsed());
+        for links in network.links.chunk_by(|a, b| a.from == b.from) {
+            let cell = |link: &Link| format!(" {} {:.0}", link.to, link.capacity.mbit());
+            text +=
+                &format!("\n  {:9}{}", links[0].from, links.iter().map(cell).collect::<String>());
+            if let Some(uplink) = network.uplinks.get(&links[0].from).and_then(|up| up.outbound) {
+                text += &format!(", uplink {uplink}");
+            }
+        }
+        text
+    }
+
+    async fn ping(&self, to: Site, count: u32) -> Result<String> {
+        let mut times = Vec::new();
+        for _ in 0..count.max(1) {
+            let start = Instant::now();
+            take(&mut self.call(to, Priority::Interactive, &Call::Give { bytes: 8 }).await?)
+                .await?;
+            times.push(start.elapsed());
+        }
+        times.sort();
+        let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
+        Ok(format!("ping {to}: median {median:.1?}, worst {worst:.1?}"))
+    }
+
+    async fn push(&self, to: Site, bytes: usize) -> Result<String> {
+        let network = self.fabric.network();
+        let way_back = network.link(to, self.fabric.peer().site).map(|link| link.round_trip / 2);
+        let start = Instant::now();
+        let mut stream = self.call(to, Priority::Urgent, &Call::Take).await?;
+        give(&mut stream, bytes).await?;
+        take(&mut stream).await?;
+        let time = start.elapsed().saturating_sub(way_back.unwrap_or_default());
+        Ok(format!("push to {to} in {time:.3?}, {}", Rate::of(bytes as u64, time)))
+    }
+
+    async fn pull(&self, from: Site, rate: Rate, chunk_bytes: u64, seconds: u64) -> Result<String> {
+        let ahead = (rate.bytes_in(Duration::from_secs(1)) / chunk_bytes).max(2) as usize;
+        let (mut pending, mut pace) = (VecDeque::new(), interval(rate.time_for(chunk_bytes)));
+        pace.set_missed_tick_behavior(MissedTickBehavior::Burst);
+        let (start, mut by_second) = (Instant::now(), vec![0; seconds as usize]);
+        while let Some(bytes) = by_second.get_mut(start.elapsed().as_secs() as usize) {
+            *bytes += chunk_bytes;
+            while pending.len() < ahead {
+                let call = Call::Give { bytes: chunk_bytes as usize };
+                let mut stream = self.call(from, Priority::Feed, &call).await?;
+                pending.push_back(tokio::spawn(async move { take(&mut stream).await }));
+            }
+            pending.pop_front().expect("just filled").await??;
+            pace.tick().await;
+        }
+        pending.iter().for_each(|chunk| chunk.abort());
+        let steady = &by_second[WARM_UP_SECONDS.min(by_second.len())..];
+        let mean = Rate::of(steady.iter().sum(), Duration::from_secs(steady.len() as u64));
+        let mbit: Vec<u64> = by_second.iter().map(|bytes| bytes / 125_000).collect();
+        Ok(format!(
+            "pulled {mean}, {} MB; by second {mbit:?}",
+            by_second.iter().sum::<u64>() / 1_000_000
+        ))
+    }
+}

@@ -1,0 +1,95 @@
+//! Links are cut and members die in the middle of a transfer.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use gridspan_fabric::Stream;
+use gridspan_model::{Priority, Route};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::world::*;
+
+/// Far more than a stream's window, so that most of it is still to be sent when the fault comes.
+const TRANSFER_BYTES: usize = 100 << 20;
+const READ_BEFORE_FAULT_BYTES: usize = 5 << 20;
+
+async fn transfer_through(fault: impl Future<Output = ()>, (near, mut far): (Stream, Stream)) {
+    let bytes = random_bytes(TRANSFER_BYTES);
+    pour(near, &bytes);
+    let mut received = vec![0; READ_BEFORE_FAULT_BYTES];
+    soon(far.read_exact(&mut received)).await.unwrap();
+    fault.await;
+    received.extend(drain(&mut far).await.unwrap());
+    assert!(received == bytes, "the bytes differ");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_goes_round_a_link_that_is_cut() {
+    let world = World::new("abc", &["ab", "ac", "cb"]).await;
+    let [a, mut b, _c] = world.start_all(["a/gateway/g0", "b/gateway/g0", "c/gateway/g0"]).await;
+    until(|| a.fabric.network().links.len() == 6).await;
+    let cut = async { world.wire("ab").cut.store(true, SeqCst) };
+    transfer_through(cut, a.open_to(&mut b, Route::Direct).await).await;
+    assert!(a.fabric.network().link(a.peer().site, b.peer().site).is_none());
+    world.wire("ab").cut.store(false, SeqCst);
+    until(|| a.fabric.network().links.len() == 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_outlives_its_relay() {
+    let world = World::new("abc", &["ab", "bc"]).await;
+    let names = ["a/gateway/g0", "b/gateway/g0", "b/gateway/g1", "c/gateway/g0"];
+    let [a, _standby, carrier, mut c] = world.start_all(names).await;
+    carrier.fabric.set_precedence(1);
+    until(|| a.fabric.network().measured).await;
+    transfer_through(async { drop(carrier) }, a.open_to(&mut c, Route::Any).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_waits_out_a_partition() {
+    let world = World::new("ab", &["ab"]).await;
+    let [a, mut b] = world.start_all(["a/gateway/g0", "b/gateway/g0"]).await;
+    let ends = a.open_to(&mut b, Route::Any).await;
+    let outage = async {
+        world.wire("ab").cut.store(true, SeqCst);
+        until(|| !a.reaches(b.peer()) && !b.reaches(a.peer())).await;
+        // Long enough for both sides to give up their connections.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        world.wire("ab").cut.store(false, SeqCst);
+    };
+    transfer_through(outage, ends).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_death_fails_streams_and_a_restart_serves_new_ones() {
+    let world = World::new("ab", &["ab"]).await;
+    let [a, _gateway, mut replica] =
+        world.start_all(["a/gateway/g0", "b/gateway/g0", "b/replica/r"]).await;
+    let (mut near, _far) = a.open_to(&mut replica, Route::Any).await;
+    let dead = replica.peer();
+    drop(replica);
+    assert!(drain(&mut near).await.is_err());
+    assert!(!a.reaches(dead));
+    assert!(a.fabric.open(dead, Priority::Feed, Route::Any).is_err());
+
+    let mut replica = world.start("b/replica/r").await;
+    until(|| a.reaches(dead)).await;
+    let (near, mut far) = a.open_to(&mut replica, Route::Any).await;
+    pour(near, b"again");
+    assert_eq!(drain(&mut far).await.unwrap(), b"again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_that_nobody_saw_fails_the_old_streams() {
+    let world = World::new("ab", &["ab"]).await;
+    let [a, mut b] = world.start_all(["a/gateway/g0", "b/gateway/g0"]).await;
+    let (mut near, _far) = a.open_to(&mut b, Route::Any).await;
+    world.wire("ab").cut.store(true, SeqCst);
+    drop(b);
+    near.write_all(b"for the old process").await.unwrap();
+    let mut b = world.start("b/gateway/g0").await;
+    world.wire("ab").cut.store(false, SeqCst);
+    assert!(drain(&mut near).await.is_err());
+    let (near, mut far) = a.open_to(&mut b, Route::Any).await;
+    pour(near, b"for the new one");
+    assert_eq!(drain(&mut far).await.unwrap(), b"for the new one");
+}
