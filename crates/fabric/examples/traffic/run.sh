@@ -1,0 +1,59 @@
+#!/bin/bash
+# Measures the fabric alone on a bare lab of the six sites. From the repository's root:
+#   cargo build --release -p gridspan -p gridspan-fabric --bins --examples
+#   crates/fabric/examples/traffic/run.sh workloads/halvard.toml [ping push scatter night drop]
+set -eu
+export GRIDSPAN_LAB=${GRIDSPAN_LAB:-$(mktemp -d)}
+release=$PWD/target/release
+chunk_mb=${CHUNK_MB:-2}
+others="oslo aberdeen delft halifax luanda"
+
+lab() { "$release/gridspan" lab "$@"; }
+order() { lab exec bergen -- "$release/examples/traffic" order "$@"; }
+wide_area_mb() { lab bytes | grep -o '"bytes":[0-9]*' | awk -F: '{ n += $2 } END { printf "%d", n / 1e6 }'; }
+cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$(pgrep -f "traffic serve $(home bergen gateway0)" | tail -1)/stat"; }
+home() { echo "$GRIDSPAN_LAB/world/sites/$1/hosts/$2/home"; }
+
+ping() { for site in oslo luanda; do order bergen ping $site 10; done; }
+push() { order luanda push bergen 25; order bergen push luanda 25; order bergen push oslo 200; }
+
+# 200 MB in all, by the sites' numbers of nodes.
+scatter() {
+  local orders=()
+  for share in "oslo 50" "aberdeen 20" "delft 30" "halifax 23.3" "luanda 43.3"; do
+    order bergen push $share & orders+=($!)
+  done
+  wait "${orders[@]}"
+}
+
+# What the sites can compute on the night; luanda could compute more than its links bring.
+night() {
+  local orders=()
+  for appetite in "oslo 758" "aberdeen 253" "delft 417" "halifax 265" "luanda 383"; do
+    set -- $appetite
+    order "$1" pull bergen "$2" "$chunk_mb" 23 & orders+=($!)
+  done
+  sleep 5; ping
+  wait "${orders[@]}"
+}
+
+drop() {
+  (sleep 1.5; lab event '{ do = "link", between = ["bergen", "oslo"], mbit = 100, for_s = 23 }') >/dev/null &
+  night; order bergen links; sleep 8; order bergen links
+}
+
+lab up "$1" --bare --mtu "${MTU:-9000}"; shift
+trap 'lab down' EXIT
+for site in bergen $others; do
+  for host in gateway0 gateway1; do
+    lab exec $site --host $host -- "$release/examples/traffic" serve "$(home $site $host)" &
+  done
+done
+sleep 1; order bergen links
+echo "probes: $(wide_area_mb) MB"
+for step in "$@"; do
+  sleep 1; bytes=$(wide_area_mb) ticks=$(cpu_ticks)
+  $step
+  echo "$step: $(($(wide_area_mb) - bytes)) MB on the wide area, $((($(cpu_ticks) - ticks) * 10)) ms of bergen's CPU"
+done
+order bergen links
