@@ -4,26 +4,33 @@ use std::{
     env,
     ffi::OsString,
     fs,
+    net::Ipv4Addr,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::ExitCode,
+    process::{self, ExitCode, Stdio},
     time::Instant,
 };
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, value_parser};
-use gridspan_lab::{Folder, Lab, Options};
+use gridspan_lab::{Entry, Folder, Lab, Options, RankOrder, enter};
 use gridspan_model::{
     Name, Site,
     workload::{Event, Topology},
 };
+
+const USER: &str = "user";
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Starts every process, and returns once a job can be submitted
     Up {
         topology: PathBuf,
+    /// Divide each site's nodes by this, and make each node as much faster
+    #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    thin: u32,
         #[command(flatten)]
-        size: Size,
+        hosts: Hosts,
         /// Let all hosts use the shaped links, for measuring other systems
         #[arg(long)]
         open: bool,
@@ -44,10 +51,21 @@ pub enum Command {
         /// One of those that `gridspan lab hosts` lists [default: login]
         #[arg(long)]
         host: Option<Name>,
-        #[arg(long, default_value = "user")]
+        #[arg(long, default_value = USER)]
         user: Name,
+        #[arg(long, hide = true)]
+        network_only: bool,
         #[arg(required = true, trailing_var_arg = true)]
         command: Vec<OsString>,
+    },
+    /// Runs a program under the stock Open MPI, with one rank a node, on an open lab
+    Mpirun(StockMpirun),
+    /// Stands in for ssh
+    #[command(hide = true)]
+    Shell {
+        address: Ipv4Addr,
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        words: Vec<String>,
     },
     /// Applies an event now, such as '{ do = "kill", what = "leader", site = "oslo" }'
     Event { event: String },
@@ -66,22 +84,18 @@ pub enum Command {
 }
 
 #[derive(Args, Clone, Copy)]
-pub struct Size {
-    /// Divide each site's nodes by this, and make each node as much faster
-    #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
-    pub thin: u32,
+pub struct Hosts {
     /// How many hosts a site's nodes are spread over
     #[arg(long, value_name = "N", default_value_t = Options::HOSTS)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
-    pub hosts: u32,
+    hosts: u32,
     /// The largest packet, in bytes
     #[arg(long, value_name = "N", default_value_t = Options::MTU)]
     #[arg(value_parser = value_parser!(u16).range(576..=65_000))]
-    pub mtu: u16,
+    mtu: u16,
 }
 
-impl Size {
-    /// `topology` has been thinned already.
+impl Hosts {
     pub fn options(self, topology: Topology) -> Result<Options> {
         Ok(Options {
             hosts: self.hosts,
@@ -91,14 +105,41 @@ impl Size {
     }
 }
 
+#[derive(Args)]
+pub struct StockMpirun {
+    /// How many ranks [default: one on every node]
+    #[arg(short = 'n')]
+    ranks: Option<usize>,
+    #[arg(long, value_parser = ["site", "round-robin"], default_value = "site")]
+    map_by: String,
+    /// One of Open MPI's own parameters
+    #[arg(long, num_args = 2, value_names = ["NAME", "VALUE"])]
+    mca: Vec<OsString>,
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+impl StockMpirun {
+    fn command(&self, lab: &Lab) -> Result<process::Command> {
+        let order = if self.map_by == "site" { RankOrder::Site } else { RankOrder::RoundRobin };
+        let nodes = lab.options().ranks(order);
+        let ranks = nodes.get(..self.ranks.unwrap_or(nodes.len()));
+        let ranks = or_exit_2(ranks.with_context(|| format!("-n: the lab has {} nodes", nodes.len())));
+        let mca = self.mca.chunks(2).flat_map(|pair| [&["--mca".into()], pair].concat());
+        let mut command = lab.stock_mpirun(ranks, &Vec::from_iter(mca), &self.command[0])?;
+        command.args(&self.command[1..]);
+        Ok(command)
+    }
+}
+
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let folder = Folder::from_environment()?;
         let lab = || Lab::attach(folder.clone());
         match self {
-            Self::Up { topology, size, open, bare } => {
-                let topology = or_exit_2(read_topology(&topology)).thin(size.thin);
-                up(folder, Options { open, bare, ..size.options(topology)? })?;
+            Self::Up { topology, thin, hosts, open, bare } => {
+                let topology = or_exit_2(read_topology(&topology)).thin(thin);
+                up(folder, Options { open, bare, ..hosts.options(topology)? })?;
             }
             Self::Dir { site, host: name } => {
                 let host = or_exit_2(lab()?.options().host(site, name));
@@ -106,11 +147,14 @@ impl Command {
                     if name.is_some() { folder.host_export(&host) } else { folder.export(site) };
                 println!("{}", dir.display());
             }
-            Self::Exec { site, host, user, command } => {
+            Self::Exec { site, host, user, network_only, command } => {
                 let lab = lab()?;
                 let host = or_exit_2(lab.options().host(site, host));
-                return Ok(gridspan_lab::enter(&lab, host, user, &command)?.into());
+                let entry = if network_only { Entry::NetworkOnly } else { Entry::Whole };
+                return Ok(enter(&lab, host, user, entry, &command)?.into());
             }
+            Self::Mpirun(mpirun) => Err(mpirun.command(&lab()?)?.stdin(Stdio::inherit()).exec())?,
+            Self::Shell { address, words } => return shell(&lab()?, address, &words),
             Self::Event { event } => {
                 let lab = lab()?;
                 let event = or_exit_2(Event::parse(&event, &lab.options().topology));
@@ -130,6 +174,13 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn shell(lab: &Lab, address: Ipv4Addr, words: &[String]) -> Result<ExitCode> {
+    let host = lab.options().all_hosts().find(|host| host.address == address);
+    let host = host.with_context(|| format!("no host has the address {address}"))?;
+    let command = ["sh".into(), "-c".into(), words.join(" ").into()];
+    Ok(enter(lab, host, USER.parse()?, Entry::Whole, &command)?.into())
 }
 
 fn read_topology(path: &Path) -> Result<Topology> {
@@ -157,6 +208,6 @@ fn up(folder: Folder, options: Options) -> Result<()> {
 pub fn or_exit_2<T>(input: Result<T, impl Into<anyhow::Error>>) -> T {
     input.unwrap_or_else(|error| {
         eprintln!("gridspan: {:#}", error.into());
-        std::process::exit(2)
+        process::exit(2)
     })
 }

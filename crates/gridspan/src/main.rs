@@ -1,5 +1,6 @@
 //! The command line. Each family of commands has a module of its own.
 
+mod bench;
 mod daemons;
 mod jobs;
 mod lab;
@@ -18,6 +19,8 @@ enum Command {
     /// Emulates a consortium on this machine, in the folder $GRIDSPAN_LAB
     #[command(subcommand)]
     Lab(lab::Command),
+    /// Runs a workload on a lab, checks the result, and compares the time with the floor
+    Bench(bench::Command),
     /// Print a script with which a shell completes these commands
     #[command(after_help = "Example:\n  source <(gridspan completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -37,6 +40,7 @@ fn main() -> ExitCode {
         }
         Command::Daemon(command) => command.run().map(|()| ExitCode::SUCCESS),
         Command::Lab(command) => command.run(),
+        Command::Bench(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("gridspan: {error:#}");

@@ -25,19 +25,35 @@ use nix::{
 use crate::{
     Host, Lab, homes,
     protocol::{Request, ask},
+    stock::FOLDER_VARIABLE,
     supervisor::{Capability, give_up, search_path},
 };
 
-/// The user namespace comes first, since it grants the right to join the others.
-const NAMESPACES: [&str; 6] = ["user", "net", "uts", "ipc", "pid", "mnt"];
 const FORWARDED: [Signal; 6] = {
     use Signal::*;
     [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2]
 };
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Entry {
+    Whole,
+    /// The command has the host's address, but still sees the whole lab and may enter its hosts.
+    NetworkOnly,
+}
+
+impl Entry {
+    /// The user namespace comes first, since it grants the right to join the others.
+    fn namespaces(self) -> &'static [&'static str] {
+        match self {
+            Self::Whole => &["user", "net", "uts", "ipc", "pid", "mnt"],
+            Self::NetworkOnly => &["user", "net"],
+        }
+    }
+}
+
 /// Returns the command's exit code as a shell would. The calling process stays on the host for
 /// good, and must have a single thread.
-pub fn enter(lab: &Lab, host: Host, user: Name, command_line: &[OsString]) -> Result<u8> {
+pub fn enter(lab: &Lab, host: Host, user: Name, entry: Entry, command_line: &[OsString]) -> Result<u8> {
     let (program, arguments) = command_line.split_first().context("no command was given")?;
     homes::admit(lab.folder(), lab.options(), host.site, user)?;
     let mut command = Command::new(program);
@@ -45,9 +61,11 @@ pub fn enter(lab: &Lab, host: Host, user: Name, command_line: &[OsString]) -> Re
         .args(arguments)
         .current_dir(lab.dir(host.site))
         .env("PWD", lab.dir(host.site))
+        .env(FOLDER_VARIABLE, lab.dir(host.site))
+        .env("GRIDSPAN_LAB_SPEED", lab.options().site(host.site)?.speed.to_string())
         .env("PATH", search_path(&lab.options().binary)?)
         .env("GRIDSPAN_HOME", lab.folder().user_home(host.site, user));
-    join(lab, host).with_context(|| format!("cannot enter {}", host.hostname()))?;
+    join(lab, host, entry).with_context(|| format!("cannot enter {}", host.hostname()))?;
 
     let signals: SigSet = FORWARDED.into_iter().chain([Signal::SIGCHLD]).collect();
     signals.thread_block()?;
@@ -62,18 +80,18 @@ pub fn enter(lab: &Lab, host: Host, user: Name, command_line: &[OsString]) -> Re
     wait_forwarding(child, &signals)
 }
 
-fn join(lab: &Lab, host: Host) -> Result<()> {
+fn join(lab: &Lab, host: Host, entry: Entry) -> Result<()> {
     let init: i32 = ask(lab.folder(), &Request::Init(host))?;
     let supervisor = lab.folder().supervisor()?;
     let mut foreign = Vec::new();
-    for name in NAMESPACES {
+    for name in entry.namespaces() {
         let namespace = File::open(format!("/proc/{supervisor}/root/proc/{init}/ns/{name}"))?;
         if namespace.metadata()?.ino() != fs::metadata(format!("/proc/self/ns/{name}"))?.ino() {
             foreign.push(namespace);
         }
     }
     foreign.into_iter().try_for_each(|namespace| setns(namespace, CloneFlags::empty()))?;
-    give_up(&[Capability::SystemAdministration])
+    if entry == Entry::Whole { give_up(&[Capability::SystemAdministration]) } else { Ok(()) }
 }
 
 fn wait_forwarding(mut child: Child, signals: &SigSet) -> Result<u8> {

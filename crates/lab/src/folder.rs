@@ -3,6 +3,7 @@
 
 use std::{
     env,
+    fmt::Display,
     fs::{self, File, TryLockError},
     io::ErrorKind,
     os::{fd::AsRawFd, unix::fs::DirBuilderExt},
@@ -65,12 +66,12 @@ impl Folder {
         self.world().join("authority")
     }
 
-    fn site(&self, site: Site) -> PathBuf {
+    fn site(&self, site: impl Display) -> PathBuf {
         self.world().join("sites").join(site.to_string())
     }
 
     /// Seen by all of the site's hosts.
-    pub fn export(&self, site: Site) -> PathBuf {
+    pub fn export(&self, site: impl Display) -> PathBuf {
         self.site(site).join("export")
     }
 

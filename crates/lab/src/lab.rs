@@ -114,7 +114,7 @@ impl Lab {
         self.exec(site, &self.options.binary)
     }
 
-    fn lab_command(&self, name: &str) -> Command {
+    pub(crate) fn lab_command(&self, name: &str) -> Command {
         let mut command = Command::new(&self.options.binary);
         command.env(Folder::VARIABLE, self.folder.root()).args(["lab", name]).stdin(Stdio::null());
         command

@@ -10,14 +10,16 @@ mod lab;
 mod layout;
 mod protocol;
 mod status;
+mod stock;
 mod supervisor;
 pub mod testing;
 mod wan;
 
-pub use enter::enter;
+pub use enter::{Entry, enter};
 pub use folder::Folder;
 pub use lab::Lab;
 pub use layout::{Host, Member, Options};
 pub use protocol::{Crash, LinkBytes, ProcessReport, State, Usage};
 pub use status::Status;
+pub use stock::RankOrder;
 pub use supervisor::supervise;

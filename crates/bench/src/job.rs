@@ -1,0 +1,131 @@
+//! The night as an ordinary job, through the ordinary client.
+
+use std::{
+    env,
+    io::Read,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use gridspan_model::Site;
+use gridspan_paced::SITE_PLACEHOLDER;
+use serde::{Deserialize, Serialize};
+
+use crate::{Night, night::MODEL_FILE};
+
+const KERNEL: &str = "gridspan-paced";
+/// The client's exit codes for "refused" and "outcome unknown", after which it may be asked again.
+const WORTH_RETRYING: [i32; 2] = [3, 4];
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A way to run `gridspan` as a user, for one job.
+pub struct Client<'a> {
+    pub gridspan: &'a (dyn Fn() -> Command + Sync),
+    pub id: &'a str,
+    pub deadline: Instant,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub result_digest: String,
+    pub sites: Vec<SiteStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SiteStatus {
+    pub site: Site,
+    pub chunks: u64,
+    pub finished_s: Option<f64>,
+}
+
+impl Client<'_> {
+    /// `folder` holds the generated files; `%site` in it stands for each holder's name.
+    pub fn submit(&self, night: &Night, folder: &str, records: Option<String>) -> Result<()> {
+        let (workload, arguments) = (&night.workload, night.kernel_arguments("{model}", records));
+        let at = |site: Site| folder.replace(SITE_PLACEHOLDER, &site.to_string());
+        let mut words = vec!["submit".to_owned(), format!("--id={}", self.id)];
+        for (share, site) in night.holders().into_iter().enumerate() {
+            words.push(format!("--input={site}:{}/{}", at(site), Night::survey_files(share)));
+        }
+        words.extend([
+            format!("--split=bytes:{}", workload.survey.chunk_bytes()),
+            format!("--broadcast=model={}/{MODEL_FILE}", at(workload.model.at)),
+            format!("--reduce=sum:{}", workload.image.dtype.as_str()),
+            format!("--cells={}", workload.image.cells()),
+        ]);
+        words.extend(arguments.writes_windows().then(|| "--windows".to_owned()));
+        words.extend(["--".to_owned(), kernel()?.display().to_string()]);
+        words.extend(arguments.to_words());
+        self.call(&words).map(drop)
+    }
+
+    /// Returns when the result is saved.
+    pub fn wait(&self) -> Result<()> {
+        self.call(&["wait", self.id]).map(drop)
+    }
+
+    pub fn fetch(&self, output: &Path) -> Result<()> {
+        self.call(&["fetch", self.id, "--output", &output.to_string_lossy()]).map(drop)
+    }
+
+    pub fn status(&self) -> Result<JobStatus> {
+        let json = self.call(&["status", self.id, "--json"])?;
+        serde_json::from_str(&json).context("cannot read `gridspan status ID --json`")
+    }
+
+    /// What Gridspan has to say about the job, for a run that went wrong.
+    pub(crate) fn story(&self) -> String {
+        let ask = |command| self.call(&[command, self.id]).unwrap_or_else(|error| format!("{error}\n"));
+        ask("status") + &ask("logs")
+    }
+
+    fn call(&self, words: &[impl AsRef<str>]) -> Result<String> {
+        let name = words[0].as_ref();
+        loop {
+            let mut command = (self.gridspan)();
+            command.args(words.iter().map(AsRef::as_ref));
+            let (code, stdout, stderr) = run_until(command, self.deadline)
+                .with_context(|| format!("`gridspan {name}` did not end"))?;
+            match code {
+                Some(0) => return Ok(stdout),
+                Some(code) if WORTH_RETRYING.contains(&code) && Instant::now() < self.deadline => {
+                    eprintln!("`gridspan {name}` is tried again: {}", stderr.trim());
+                    thread::sleep(RETRY_DELAY);
+                }
+                _ => bail!("`gridspan {name}` failed: {}", stderr.trim()),
+            }
+        }
+    }
+}
+
+pub(crate) fn kernel() -> Result<PathBuf> {
+    let kernel = env::current_exe()?.with_file_name(KERNEL);
+    ensure!(kernel.exists(), "{} is missing: run `make build`", kernel.display());
+    Ok(kernel)
+}
+
+/// The exit code, the standard output and the standard error.
+fn run_until(mut command: Command, deadline: Instant) -> Result<(Option<i32>, String, String)> {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let stdout = read_aside(child.stdout.take().expect("piped"));
+    let stderr = read_aside(child.stderr.take().expect("piped"));
+    let Ok(stdout) = stdout.recv_timeout(deadline - Instant::now()) else {
+        child.kill().and_then(|()| child.wait())?;
+        bail!("the time allowed has passed (see --timeout)");
+    };
+    Ok((child.wait()?.code(), stdout, stderr.recv()?))
+}
+
+fn read_aside(mut pipe: impl Read + Send + 'static) -> mpsc::Receiver<String> {
+    let (sender, text) = mpsc::channel();
+    thread::spawn(move || {
+        let mut bytes = Vec::new();
+        let _ = pipe.read_to_end(&mut bytes);
+        sender.send(String::from_utf8_lossy(&bytes).into_owned())
+    });
+    text
+}

@@ -1,0 +1,20 @@
+//! Runs a workload as an ordinary job, checks every bit of its result, and compares its time with
+//! the floor. [`run()`] does it all on a lab; its steps also work alone, against any cluster.
+
+mod data;
+mod events;
+mod job;
+mod night;
+mod progress;
+mod reference;
+mod report;
+mod run;
+mod stock;
+mod table;
+
+pub use data::generate;
+pub use job::{Client, JobStatus};
+pub use night::{Night, Part, load};
+pub use reference::{Standard, Verdict, check, digest};
+pub use report::Report;
+pub use run::{Contender, Settings, run};

@@ -1,0 +1,78 @@
+//! The peer: the same night as a plain master-worker program, under the stock Open MPI.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use gridspan_lab::{Lab, RankOrder};
+use gridspan_model::workload::{Action, Workload};
+
+use crate::{
+    Night,
+    night::MODEL_FILE,
+    progress::RECORDS_FILE,
+    run::{Observation, RESULT_FILE, observe},
+};
+
+const SOURCE: &str = include_str!("../../../examples/master-worker/night.c");
+
+pub(crate) fn can_run(workload: &Workload) -> Result<()> {
+    let sites = workload.topology.sites.len();
+    ensure!(
+        workload.topology.links.len() == sites * (sites - 1) / 2,
+        "the stock MPI needs a link between every two sites"
+    );
+    let of_links = |action: &Action| matches!(action, Action::Link { .. } | Action::Partition { .. });
+    ensure!(
+        workload.events.iter().all(|event| of_links(&event.action)),
+        "with the stock MPI only `link` and `partition` events are possible"
+    );
+    Ok(())
+}
+
+/// The clock runs from when all ranks have started, as Gridspan's nodes have, until the result is on
+/// the submitter's disk alone.
+pub(crate) fn run(lab: &Lab, night: &Night, timeout: Duration) -> Result<Observation> {
+    let (workload, build) = (&night.workload, tempfile::tempdir()?);
+    // Rank 0 holds the model and the result, and one more rank serves each share of the survey.
+    let servers = [workload.model.at].into_iter().chain(night.holders());
+    let servers = servers.map(|site| lab.options().nodes(site, 0..1)[0].host);
+    let ranks: Vec<_> = servers.chain(lab.options().ranks(RankOrder::Site)).collect();
+    let mut mpirun = lab.stock_mpirun(&ranks, &[], compile(build.path())?.as_os_str())?;
+    let numbers = [night.holders().len() as u64, workload.survey.chunks(), workload.survey.chunk_bytes()];
+    mpirun.arg(RESULT_FILE).args(numbers.map(|number| number.to_string()));
+    mpirun.args(night.kernel_arguments(MODEL_FILE, Some(RECORDS_FILE.to_owned())).to_words());
+    let mut mpirun = mpirun.stdout(Stdio::piped()).spawn()?;
+
+    let (sender, lines) = mpsc::channel();
+    let output = BufReader::new(mpirun.stdout.take().expect("piped"));
+    thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|it| sender.send(it)));
+    let expect = |word: &str| {
+        let line = lines.recv_timeout(timeout).with_context(|| format!("MPI never {word}"))?;
+        ensure!(line == word, "MPI said `{line}`");
+        Ok(())
+    };
+    let observation = expect("started").and_then(|()| observe(lab, workload, || expect("saved")));
+    if observation.is_err() {
+        mpirun.kill()?;
+    }
+    mpirun.wait()?;
+    observation
+}
+
+fn compile(folder: &Path) -> Result<PathBuf> {
+    let (source, program) = (folder.join("night.c"), folder.join("night"));
+    fs::write(&source, SOURCE)?;
+    let mut compiler = Command::new("mpicc.openmpi");
+    compiler.args(["-O3", "-march=native", "-o"]).args([&program, &source]).arg("-lm");
+    let built = compiler.status().is_ok_and(|status| status.success());
+    ensure!(built, "--stock-mpi needs the packages openmpi-bin, libopenmpi-dev and libxxhash-dev");
+    Ok(program)
+}

@@ -1,0 +1,68 @@
+//! The time below which no schedule can finish a workload: the yardstick for every speed figure.
+//!
+//! The method is that of `workloads/floor.py`, and `workloads/README.md` says what it leaves out.
+//! It shares nothing with the runtime's planner, which it judges.
+
+mod program;
+mod random;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::BTreeMap;
+
+use gridspan_model::{Site, workload::Workload};
+pub use random::random_workload;
+use schedule::Schedules;
+
+/// Four months: a workload that takes longer has a site or a survey that nothing reaches.
+const NEVER_S: f64 = 1e7;
+const PRECISION: f64 = 1e-4;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Floor {
+    pub seconds: f64,
+    /// Each site's part of the survey in one best schedule.
+    pub shares: BTreeMap<Site, f64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no schedule finishes this workload")]
+    Endless,
+    #[error("cannot solve for the floor: {0}")]
+    Solver(String),
+}
+
+pub fn floor(workload: &Workload) -> Result<Floor, Error> {
+    search(&Schedules::new(workload, true)?)
+}
+
+/// If the survey could only travel over direct links from its holders.
+pub fn floor_without_relays(workload: &Workload) -> Result<Floor, Error> {
+    search(&Schedules::new(workload, false)?)
+}
+
+fn search(schedules: &Schedules) -> Result<Floor, Error> {
+    let finishing = |deadline| {
+        let shares = schedules.shares_done_by(deadline)?;
+        Ok((shares.values().sum::<f64>() >= 1.0 - 1e-6).then_some(shares))
+    };
+    let (mut low, mut high) = (0.0, 64.0);
+    let mut shares = loop {
+        match finishing(high)? {
+            Some(shares) => break shares,
+            None if high > NEVER_S => return Err(Error::Endless),
+            None => (low, high) = (high, 2.0 * high),
+        }
+    };
+    while high - low > high * PRECISION {
+        let middle = (low + high) / 2.0;
+        match finishing(middle)? {
+            Some(better) => (high, shares) = (middle, better),
+            None => low = middle,
+        }
+    }
+    Ok(Floor { seconds: low, shares })
+}

@@ -1,0 +1,169 @@
+//! The most work that any schedule can do by a deadline, with the survey as a fluid.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use gridspan_model::{Site, workload::Workload};
+use microlp::Variable;
+
+use crate::{
+    Error,
+    program::{GB_PER_MBIT, Program, Terms},
+    timeline::Timeline,
+};
+
+pub(crate) struct Schedules<'a> {
+    workload: &'a Workload,
+    timeline: Timeline<'a>,
+    relays: bool,
+    /// The relative costs that the survey's stretches have. Each kind flows as a fluid of its own.
+    costs: Vec<f64>,
+    /// GB of survey at the start.
+    supply: BTreeMap<Stock, f64>,
+    /// Seconds before the model can be there, and seconds to send the last output.
+    margins: BTreeMap<Site, (f64, f64)>,
+}
+
+/// A site, and an index into `costs`.
+type Stock = (Site, usize);
+
+struct Draft {
+    program: Program,
+    /// What has left each stock so far, less what has entered it.
+    taken: BTreeMap<Stock, Terms>,
+    computed: Vec<(Site, Variable)>,
+}
+
+impl<'a> Schedules<'a> {
+    pub(crate) fn new(workload: &'a Workload, relays: bool) -> Result<Self, Error> {
+        let (costs, supply) = supply(workload);
+        let timeline = Timeline::new(workload);
+        let mut this = Self { workload, timeline, relays, costs, supply, margins: BTreeMap::new() };
+        for site in &workload.topology.sites {
+            this.margins.insert(site.name, this.idle_margins(site.name)?);
+        }
+        Ok(this)
+    }
+
+    fn idle_margins(&self, site: Site) -> Result<(f64, f64), Error> {
+        let Workload { topology, model, image, .. } = self.workload;
+        let first =
+            if site == model.at { 0.0 } else { model.gb / self.max_flow(model.at, site)? };
+        let mut widest = 0.0_f64;
+        for other in topology.sites.iter().filter(|other| other.name != site) {
+            widest = widest.max(self.max_flow(site, other.name)?);
+        }
+        Ok((first, image.gb * image.aperture / widest))
+    }
+
+    /// GB a second over all routes, with each link at its best.
+    fn max_flow(&self, source: Site, sink: Site) -> Result<f64, Error> {
+        let (topology, mut program) = (&self.workload.topology, Program::new());
+        let flows: Vec<_> = topology.lanes().map(|lane| (program.variable(0.0), lane)).collect();
+        for (flow, lane) in &flows {
+            let rates = self.timeline.changes().map(|time| self.timeline.mbit(lane, time));
+            program.at_most(&[(*flow, 1.0)], rates.fold(0.0, f64::max) * GB_PER_MBIT);
+        }
+        program.limit_uplinks(topology, &flows, 1.0);
+        let delivered = program.variable(1.0);
+        for site in topology.sites.iter().map(|site| site.name).filter(|&site| site != source) {
+            let out = flows.iter().filter(|(_, lane)| lane.from == site).map(|it| (it.0, 1.0));
+            let into = flows.iter().filter(|(_, lane)| lane.to == site).map(|it| (it.0, -1.0));
+            let kept = (site == sink).then_some((delivered, 1.0));
+            program.at_most(&out.chain(into).chain(kept).collect::<Terms>(), 0.0);
+        }
+        Ok(program.maximise()?.objective().max(0.0))
+    }
+
+    /// Each site's part of the survey, in a schedule that does the most.
+    pub(crate) fn shares_done_by(&self, deadline: f64) -> Result<BTreeMap<Site, f64>, Error> {
+        let margins = self.margins.values().flat_map(|&(first, last)| [first, deadline - last]);
+        let moments = self.timeline.changes().chain(margins).chain([deadline]);
+        let mut draft = Draft { program: Program::new(), taken: BTreeMap::new(), computed: vec![] };
+        for spell in stretches(moments.filter(|moment| (0.0..=deadline).contains(moment))) {
+            self.add_flows(&mut draft, &spell);
+            self.add_work(&mut draft, &spell, deadline);
+            // Nothing is used before it has arrived.
+            for (stock, terms) in &draft.taken {
+                draft.program.at_most(terms, self.supply.get(stock).copied().unwrap_or(0.0));
+            }
+        }
+        let mut shares: BTreeMap<_, _> = self.margins.keys().map(|&site| (site, 0.0)).collect();
+        if !draft.computed.is_empty() {
+            let solution = draft.program.maximise()?;
+            for (site, work) in draft.computed {
+                *shares.entry(site).or_default() +=
+                    solution.var_value(work) / self.workload.survey.gb;
+            }
+        }
+        Ok(shares)
+    }
+
+    fn add_flows(&self, draft: &mut Draft, spell: &Range<f64>) {
+        let (middle, seconds) = (spell.start.midpoint(spell.end), spell.end - spell.start);
+        let holds = |site| self.supply.keys().any(|&(holder, _)| holder == site);
+        let mut flows = Vec::new();
+        for lane in self.workload.topology.lanes().filter(|lane| self.relays || holds(lane.from)) {
+            let mut terms = Terms::new();
+            for kind in 0..self.costs.len() {
+                let flow = draft.program.variable(0.0);
+                draft.taken.entry((lane.from, kind)).or_default().push((flow, 1.0));
+                draft.taken.entry((lane.to, kind)).or_default().push((flow, -1.0));
+                terms.push((flow, 1.0));
+                flows.push((flow, lane));
+            }
+            draft
+                .program
+                .at_most(&terms, self.timeline.mbit(&lane, middle) * GB_PER_MBIT * seconds);
+        }
+        draft.program.limit_uplinks(&self.workload.topology, &flows, seconds);
+    }
+
+    fn add_work(&self, draft: &mut Draft, spell: &Range<f64>, deadline: f64) {
+        let (middle, seconds) = (spell.start.midpoint(spell.end), spell.end - spell.start);
+        for site in &self.workload.topology.sites {
+            let (first, last) = self.margins[&site.name];
+            if !(first..=deadline - last).contains(&middle) {
+                continue;
+            }
+            let mut terms = Terms::new();
+            for (kind, &cost) in self.costs.iter().enumerate() {
+                let work = draft.program.variable(1.0);
+                draft.taken.entry((site.name, kind)).or_default().push((work, 1.0));
+                draft.computed.push((site.name, work));
+                terms.push((work, cost));
+            }
+            let node_seconds = self.timeline.power(site, middle) * seconds;
+            draft.program.at_most(&terms, node_seconds / self.workload.compute.node_seconds_per_gb);
+        }
+    }
+}
+
+fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {
+    let Workload { survey, compute, .. } = workload;
+    let ends = survey.at.iter().scan(0.0, |end, holder| {
+        *end += holder.share;
+        Some((*end, holder.site))
+    });
+    let ends: Vec<_> = ends.collect();
+    let edges = compute.hot.iter().flat_map(|hot| [hot.from, hot.to]);
+    let (mut costs, mut supply) = (Vec::new(), BTreeMap::new());
+    for stretch in stretches(ends.iter().map(|end| end.0).chain(edges).chain([0.0])) {
+        let middle = stretch.start.midpoint(stretch.end);
+        let (_, holder) = ends.iter().find(|end| middle < end.0).unwrap_or(&ends[ends.len() - 1]);
+        let cost = compute.heat(middle);
+        let kind = costs.iter().position(|&known| known == cost).unwrap_or_else(|| {
+            costs.push(cost);
+            costs.len() - 1
+        });
+        *supply.entry((*holder, kind)).or_default() += (stretch.end - stretch.start) * survey.gb;
+    }
+    (costs, supply)
+}
+
+/// From each of the points to the next.
+fn stretches(points: impl Iterator<Item = f64>) -> Vec<Range<f64>> {
+    let mut points: Vec<_> = points.collect();
+    points.sort_by(f64::total_cmp);
+    points.dedup_by(|later, earlier| *later - *earlier < 1e-9);
+    points.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}

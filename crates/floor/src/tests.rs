@@ -1,0 +1,53 @@
+use std::{fs, path::Path};
+
+use super::*;
+
+fn read(name: &str) -> std::io::Result<String> {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name))
+}
+
+fn workload(name: &str) -> Workload {
+    Workload::parse(name, &read(&format!("{name}.toml")).unwrap(), read).unwrap()
+}
+
+#[test]
+fn the_floors_are_those_in_the_workloads_readme() {
+    let readme = read("README.md").unwrap();
+    let rows: Vec<_> = readme.lines().filter(|line| line.ends_with(" s |")).collect();
+    assert_eq!(rows.len(), 7);
+    for row in rows {
+        let cells: Vec<_> = row.split('|').map(|cell| cell.trim().trim_matches('`')).collect();
+        let workload = workload(cells[1]);
+        for (cell, found) in
+            [(cells[3], floor(&workload)), (cells[4], floor_without_relays(&workload))]
+        {
+            let listed: f64 = cell.replace([',', ' ', 's'], "").parse().unwrap();
+            let found = found.unwrap().seconds;
+            assert!((found - listed).abs() < 0.75, "{row}: {found}");
+        }
+    }
+}
+
+#[test]
+fn shrinking_divides_the_floor_and_thinning_leaves_it() {
+    let night = workload("bad-night");
+    let small = floor(&night.clone().shrink(20.0).thin(50)).unwrap().seconds;
+    assert!((20.0 * small / floor(&night).unwrap().seconds - 1.0).abs() < 1e-3);
+}
+
+#[test]
+fn losing_the_only_holder_for_good_has_no_floor() {
+    let text = read("bad-night.toml").unwrap().replace("delft", "bergen").replace("900", "100");
+    assert!(matches!(floor(&Workload::parse("", &text, read).unwrap()), Err(Error::Endless)));
+}
+
+#[test]
+fn random_workloads_are_valid_repeatable_and_about_a_night_long() {
+    for seed in 0..40 {
+        let workload = random_workload(seed).unwrap();
+        workload.validate().unwrap();
+        let seconds = floor(&workload).unwrap().seconds;
+        assert!((600.0..15_000.0).contains(&seconds), "seed {seed}: {seconds}");
+    }
+    assert_eq!(random_workload(7).unwrap(), random_workload(7).unwrap());
+}
