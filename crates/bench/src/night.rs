@@ -65,7 +65,8 @@ impl Part {
 
     pub(crate) fn of(self, whole: &Range<u64>) -> Range<u64> {
         let length = u128::from(whole.end - whole.start);
-        let edge = |index| whole.start + (length * u128::from(index) / u128::from(self.count)) as u64;
+        let edge =
+            |index| whole.start + (length * u128::from(index) / u128::from(self.count)) as u64;
         edge(self.index)..edge(self.index + 1)
     }
 }

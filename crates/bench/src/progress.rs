@@ -25,7 +25,11 @@ impl Progress {
         let mut options = OpenOptions::new();
         options.create(true).append(true).read(true);
         let open = |site| {
-            Ok((site, BufReader::new(options.open(lab.dir(site).join(RECORDS_FILE))?), String::new()))
+            Ok((
+                site,
+                BufReader::new(options.open(lab.dir(site).join(RECORDS_FILE))?),
+                String::new(),
+            ))
         };
         let files = lab.options().sites().map(open).collect::<Result<_>>()?;
         Ok(Self { files, records: BTreeMap::new(), computed: BTreeSet::new() })

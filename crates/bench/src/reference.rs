@@ -100,13 +100,21 @@ impl Reference {
             ..self.windows.partition_point(|window| window.start < cells.end)
     }
 
-    fn compare<C: Sum>(&self, file: &File, cells: Range<u64>, standard: Standard) -> Result<Verdict> {
+    fn compare<C: Sum>(
+        &self,
+        file: &File,
+        cells: Range<u64>,
+        standard: Standard,
+    ) -> Result<Verdict> {
         let levels = self.windows.len().next_power_of_two().ilog2();
         let compare_block = |scratch: &mut Vec<C>, block: Range<u64>| {
             let length = (block.end - block.start) as usize;
             scratch.resize(length * (levels as usize + 2), C::NOTHING);
             let (found, due) = scratch.split_at_mut(length);
-            file.read_exact_at(bytemuck::cast_slice_mut(found), block.start * size_of::<C>() as u64)?;
+            file.read_exact_at(
+                bytemuck::cast_slice_mut(found),
+                block.start * size_of::<C>() as u64,
+            )?;
             if !self.entry(levels, 0, &block, &self.chunks_touching(&block), due) {
                 due.fill(C::NOTHING);
             }

@@ -117,7 +117,8 @@ impl Report {
             chunks: night.workload.survey.chunks(),
             chunks_computed_twice: (records.len() - seen.progress.computed.len()) as u64,
             node_utilisation: busy_s(&records) / (f64::from(nodes) * makespan_s),
-            kernel_time_over_cost: busy_s(&records) / records.iter().map(|it| it.cost_s).sum::<f64>(),
+            kernel_time_over_cost: busy_s(&records)
+                / records.iter().map(|it| it.cost_s).sum::<f64>(),
             wide_area_bytes,
             wide_area_over_survey: wide_area_bytes as f64 / night.workload.survey.bytes() as f64,
             crashes: lab.crashes()?.len(),
@@ -125,7 +126,11 @@ impl Report {
             links,
             servers: usage(&seen, |role| role != Role::Node),
             node_cores: node_usage.iter().map(|node| node.cores).sum(),
-            node_peak_memory_bytes: node_usage.iter().map(|it| it.peak_memory_bytes).max().unwrap_or(0),
+            node_peak_memory_bytes: node_usage
+                .iter()
+                .map(|it| it.peak_memory_bytes)
+                .max()
+                .unwrap_or(0),
             events: seen.firings,
         })
     }
@@ -165,7 +170,13 @@ fn link_reports(lab: &Lab, seen: &Observation) -> Vec<LinkReport> {
     let reports = before.iter().zip(after).filter_map(|(before, after)| {
         let (from, to, bytes) = (after.from, after.to, after.bytes - before.bytes);
         let mbit = lab.options().topology.lanes().find(|it| (it.from, it.to) == (from, to))?.mbit;
-        Some(LinkReport { from, to, mbit, bytes, used: Rate::of(bytes, seen.makespan).mbit() / mbit })
+        Some(LinkReport {
+            from,
+            to,
+            mbit,
+            bytes,
+            used: Rate::of(bytes, seen.makespan).mbit() / mbit,
+        })
     });
     reports.collect()
 }

@@ -109,9 +109,14 @@ fn run_on(lab: &Lab, night: &Night, settings: &Settings) -> Result<Report> {
     Report::new(lab, night, settings, observation, status, (verdict, digest))
 }
 
-fn run_job(lab: &Lab, night: &Night, timeout: Duration) -> Result<(Observation, PathBuf, JobStatus)> {
+fn run_job(
+    lab: &Lab,
+    night: &Night,
+    timeout: Duration,
+) -> Result<(Observation, PathBuf, JobStatus)> {
     let (id, survivor) = (format!("bench-{}", night.seed), survivor(&night.workload));
-    let (at_home, at_survivor) = (|| lab.gridspan(night.workload.model.at), || lab.gridspan(survivor));
+    let (at_home, at_survivor) =
+        (|| lab.gridspan(night.workload.model.at), || lab.gridspan(survivor));
     let client = |gridspan, time| Client { gridspan, id: &id, deadline: Instant::now() + time };
     let folder = lab.folder().export(SITE_PLACEHOLDER).display().to_string();
     let observation = observe(lab, &night.workload, || {
@@ -160,8 +165,10 @@ fn survivor(workload: &Workload) -> Site {
 fn choose_folder(workload: &Workload) -> Result<Folder> {
     // A site's hosts each keep the model, and its partials come to a few images.
     let copies = (workload.topology.sites.len() * 8) as f64;
-    let needed = 1e9 * (1.5 * workload.survey.gb + copies * (workload.model.gb + workload.image.gb));
-    let room = statvfs(MEMORY_FOLDER).map_or(0, |memory| memory.blocks_available() * memory.block_size());
+    let needed =
+        1e9 * (1.5 * workload.survey.gb + copies * (workload.model.gb + workload.image.gb));
+    let room =
+        statvfs(MEMORY_FOLDER).map_or(0, |memory| memory.blocks_available() * memory.block_size());
     let fits = room.min(Meminfo::current()?.mem_available.unwrap_or(0)) as f64 > needed;
     let parent = if fits { MEMORY_FOLDER.into() } else { env::temp_dir() };
     let own = || parent.join(format!("gridspan-bench-{}", process::id()));

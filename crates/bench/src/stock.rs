@@ -29,7 +29,8 @@ pub(crate) fn can_run(workload: &Workload) -> Result<()> {
         workload.topology.links.len() == sites * (sites - 1) / 2,
         "the stock MPI needs a link between every two sites"
     );
-    let of_links = |action: &Action| matches!(action, Action::Link { .. } | Action::Partition { .. });
+    let of_links =
+        |action: &Action| matches!(action, Action::Link { .. } | Action::Partition { .. });
     ensure!(
         workload.events.iter().all(|event| of_links(&event.action)),
         "with the stock MPI only `link` and `partition` events are possible"
@@ -46,7 +47,8 @@ pub(crate) fn run(lab: &Lab, night: &Night, timeout: Duration) -> Result<Observa
     let servers = servers.map(|site| lab.options().nodes(site, 0..1)[0].host);
     let ranks: Vec<_> = servers.chain(lab.options().ranks(RankOrder::Site)).collect();
     let mut mpirun = lab.stock_mpirun(&ranks, &[], compile(build.path())?.as_os_str())?;
-    let numbers = [night.holders().len() as u64, workload.survey.chunks(), workload.survey.chunk_bytes()];
+    let numbers =
+        [night.holders().len() as u64, workload.survey.chunks(), workload.survey.chunk_bytes()];
     mpirun.arg(RESULT_FILE).args(numbers.map(|number| number.to_string()));
     mpirun.args(night.kernel_arguments(MODEL_FILE, Some(RECORDS_FILE.to_owned())).to_words());
     let mut mpirun = mpirun.stdout(Stdio::piped()).spawn()?;

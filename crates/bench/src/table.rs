@@ -18,7 +18,10 @@ impl Display for Report {
 
 impl Report {
     fn write_sites(&self, f: &mut Formatter) -> Result {
-        writeln!(f, "site          nodes   chunks   share  first start   last end   finished   busy")?;
+        writeln!(
+            f,
+            "site          nodes   chunks   share  first start   last end   finished   busy"
+        )?;
         for (name, site) in &self.sites {
             let share = 100.0 * site.chunks as f64 / self.chunks as f64;
             write!(f, "{name:<12} {:>6} {:>8} {share:>6.1}%", site.nodes, site.chunks)?;
@@ -29,7 +32,10 @@ impl Report {
     }
 
     fn write_links(&self, f: &mut Formatter) -> Result {
-        writeln!(f, "\nlink                        Mb/s        MB    use  | back: Mb/s        MB    use")?;
+        writeln!(
+            f,
+            "\nlink                        Mb/s        MB    use  | back: Mb/s        MB    use"
+        )?;
         for forth in self.links.iter().filter(|link| link.from < link.to) {
             let back = self.links.iter().filter(|it| (it.to, it.from) == (forth.from, forth.to));
             write!(f, "{:<25}", format!("{} > {}", forth.from, forth.to))?;
@@ -47,7 +53,8 @@ impl Report {
             return Ok(());
         }
         writeln!(f, "\nprocess                         cores   peak MB")?;
-        let servers = self.servers.iter().map(|it| (it.peer.as_str(), it.cores, it.peak_memory_bytes));
+        let servers =
+            self.servers.iter().map(|it| (it.peer.as_str(), it.cores, it.peak_memory_bytes));
         let nodes = ("all nodes (the largest)", self.node_cores, self.node_peak_memory_bytes);
         for (name, cores, memory) in servers.chain([nodes]) {
             writeln!(f, "{name:<30} {cores:>6.2} {:>9.1}", memory as f64 / MB)?;
@@ -78,7 +85,10 @@ impl Report {
             Contender::StockMpi => ("stock Open MPI", "rounding aside"),
         };
         let medium = if self.lab_in_memory { "in memory" } else { "on disk" };
-        writeln!(f, "\n{workload} on {system}: paced, shrink {shrink}, thin {thin}, mtu {mtu}, seed {seed}")?;
+        writeln!(
+            f,
+            "\n{workload} on {system}: paced, shrink {shrink}, thin {thin}, mtu {mtu}, seed {seed}"
+        )?;
         writeln!(f, "emulated with {hosts} hosts a site, {medium} ({})", self.lab.display())?;
         write!(f, "{chunks} chunks, {} computed twice; ", self.chunks_computed_twice)?;
         write!(f, "nodes {:.1}% busy; ", 100.0 * self.node_utilisation)?;

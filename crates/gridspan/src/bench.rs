@@ -160,7 +160,8 @@ impl Command {
             logs: self.logs,
         };
         let options = self.hosts.options(workload.topology.clone())?;
-        let night = Night { workload, seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()) };
+        let night =
+            Night { workload, seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()) };
         let report = gridspan_bench::run(&night, &settings, options)?;
         println!("{report}");
         if self.json {
@@ -190,7 +191,8 @@ impl Step {
                 time_job(&night.load(), &id, std::path::absolute(dir)?, records, output)?;
             }
             Self::Check { night, result, part } => {
-                let verdict = gridspan_bench::check(&night.load(), &result, part, Standard::EveryBit)?;
+                let verdict =
+                    gridspan_bench::check(&night.load(), &result, part, Standard::EveryBit)?;
                 let (correct, digest) = (verdict.is_correct(), gridspan_bench::digest(&result)?);
                 println!("{verdict}\n{}", json!({ "correct": correct, "result_digest": digest }));
                 return Ok(correct);

@@ -26,9 +26,9 @@ pub enum Command {
     /// Starts every process, and returns once a job can be submitted
     Up {
         topology: PathBuf,
-    /// Divide each site's nodes by this, and make each node as much faster
-    #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
-    thin: u32,
+        /// Divide each site's nodes by this, and make each node as much faster
+        #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+        thin: u32,
         #[command(flatten)]
         hosts: Hosts,
         /// Let all hosts use the shaped links, for measuring other systems
@@ -124,7 +124,8 @@ impl StockMpirun {
         let order = if self.map_by == "site" { RankOrder::Site } else { RankOrder::RoundRobin };
         let nodes = lab.options().ranks(order);
         let ranks = nodes.get(..self.ranks.unwrap_or(nodes.len()));
-        let ranks = or_exit_2(ranks.with_context(|| format!("-n: the lab has {} nodes", nodes.len())));
+        let ranks =
+            or_exit_2(ranks.with_context(|| format!("-n: the lab has {} nodes", nodes.len())));
         let mca = self.mca.chunks(2).flat_map(|pair| [&["--mca".into()], pair].concat());
         let mut command = lab.stock_mpirun(ranks, &Vec::from_iter(mca), &self.command[0])?;
         command.args(&self.command[1..]);

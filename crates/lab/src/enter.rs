@@ -53,7 +53,13 @@ impl Entry {
 
 /// Returns the command's exit code as a shell would. The calling process stays on the host for
 /// good, and must have a single thread.
-pub fn enter(lab: &Lab, host: Host, user: Name, entry: Entry, command_line: &[OsString]) -> Result<u8> {
+pub fn enter(
+    lab: &Lab,
+    host: Host,
+    user: Name,
+    entry: Entry,
+    command_line: &[OsString],
+) -> Result<u8> {
     let (program, arguments) = command_line.split_first().context("no command was given")?;
     homes::admit(lab.folder(), lab.options(), host.site, user)?;
     let mut command = Command::new(program);

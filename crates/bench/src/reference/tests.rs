@@ -47,7 +47,8 @@ fn the_combine_order_passes_and_one_wrong_bit_does_not() {
     let mut result = level_by_level(outputs(&night()));
     assert!(judge(&result, Part::WHOLE, Standard::EveryBit).is_correct());
     result[7000] = result[7000].map(|value| f32::from_bits(value.to_bits() ^ 1));
-    let halves = ["0/2", "1/2"].map(|part| judge(&result, part.parse().unwrap(), Standard::EveryBit));
+    let halves =
+        ["0/2", "1/2"].map(|part| judge(&result, part.parse().unwrap(), Standard::EveryBit));
     assert_eq!(halves[0], Verdict { cells: 5000, wrong_cells: 0, first_wrong_cell: None });
     assert_eq!(halves[1], Verdict { cells: 5000, wrong_cells: 1, first_wrong_cell: Some(7000) });
 }
