@@ -1,0 +1,170 @@
+//! What a replica keeps on its disk.
+
+use bytes::Bytes;
+use gridspan_model::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    lives::Lives,
+    members::{Change, Identity, Members},
+};
+
+/// An entry's place in the log, from 1.
+pub type Index = u64;
+
+/// Puts a log founded anew ahead of anything that a lost replica may have reached.
+const REFOUNDING_TERMS: u64 = 1 << 20;
+
+/// Where a log ends. The greater of two logs holds all that the other has of committed entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Payload {
+    /// Empty in the entry with which a leader opens its term.
+    Command(Bytes),
+    Change(Change),
+}
+
+/// Stands for all the entries up to its position.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub position: Position,
+    pub members: Members,
+    /// Empty for a machine to which nothing has been applied.
+    pub state: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    pub snapshot: Snapshot,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub term: u64,
+    pub vote: Option<Identity>,
+    pub committed: Index,
+    pub lives: Lives,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Durable {
+    pub(crate) identity: Identity,
+    pub(crate) header: Header,
+    pub(crate) log: Log,
+}
+
+/// A change to a replica's disk. It happens whole or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Write {
+    Replace(Durable),
+    /// The entries replace any at or after the first one's index.
+    Append { header: Header, entries: Vec<Entry> },
+}
+
+impl Write {
+    /// What the disk holds afterwards.
+    pub fn apply_to(self, disk: &mut Option<Durable>) {
+        match (self, disk) {
+            (Self::Replace(durable), disk) => *disk = Some(durable),
+            (Self::Append { header, entries }, Some(durable)) => {
+                durable.header = header;
+                durable.log.append(entries);
+            }
+            (Self::Append { .. }, None) => {}
+        }
+    }
+}
+
+impl Durable {
+    /// The first disk of one of a new consortium's replicas. `None` if `me` is not among them.
+    pub fn found(me: Peer, founders: impl IntoIterator<Item = Peer>) -> Option<Self> {
+        let members = Members::founding(founders);
+        let identity = members.identity_of(me)?;
+        let snapshot =
+            Snapshot { position: Position { term: 1, index: 1 }, members, state: Bytes::new() };
+        let header = Header { term: 1, committed: 1, ..Header::default() };
+        Some(Self { identity, header, log: Log { snapshot, entries: Vec::new() } })
+    }
+
+    /// Makes this replica the only voter, and all of its log committed. For an operator who has
+    /// lost a majority for good: what only the lost replicas knew is given up.
+    pub fn refound(&mut self, me: Peer) {
+        self.header.term += REFOUNDING_TERMS;
+        let (term, index) = (self.header.term, self.log.end().index + 1);
+        let payload = Payload::Change(Change::Refound(self.identity, me));
+        self.log.entries.push(Entry { position: Position { term, index }, payload });
+        self.header.committed = index;
+    }
+
+    /// The term and index of the log's last entry.
+    pub fn end(&self) -> (u64, Index) {
+        (self.log.end().term, self.log.end().index)
+    }
+
+    pub(crate) fn empty(identity: Identity) -> Self {
+        Self { identity, header: Header::default(), log: Log::default() }
+    }
+
+    /// The members as of the last entry known to be committed, and after each later change.
+    pub(crate) fn memberships(&self) -> Vec<Members> {
+        let mut members = self.log.snapshot.members.clone();
+        let mut all = Vec::new();
+        for entry in &self.log.entries {
+            if let Payload::Change(change) = entry.payload {
+                if entry.position.index > self.header.committed {
+                    all.push(members.clone());
+                }
+                members.apply(change);
+            }
+        }
+        all.push(members);
+        all
+    }
+}
+
+impl Log {
+    pub fn end(&self) -> Position {
+        self.entries.last().map_or(self.snapshot.position, |entry| entry.position)
+    }
+
+    /// The entries after `index`, which is no earlier than the snapshot.
+    pub fn after(&self, index: Index) -> &[Entry] {
+        self.entries.get((index - self.snapshot.position.index) as usize..).unwrap_or_default()
+    }
+
+    pub fn term_at(&self, index: Index) -> Option<u64> {
+        match index.checked_sub(self.snapshot.position.index)? {
+            0 => Some(self.snapshot.position.term),
+            after => self.entries.get(after as usize - 1).map(|entry| entry.position.term),
+        }
+    }
+
+    pub fn append(&mut self, entries: Vec<Entry>) {
+        if let Some(first) = entries.first().map(|entry| entry.position.index) {
+            self.entries.truncate(self.entries.partition_point(|old| old.position.index < first));
+            self.entries.extend(entries);
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        follow(self.snapshot.position.index, &self.entries)
+    }
+}
+
+/// Whether the entries' indices come one by one after `index`.
+pub fn follow(index: Index, entries: &[Entry]) -> bool {
+    index < Index::MAX / 2
+        && entries.iter().zip(index + 1..).all(|(entry, next)| entry.position.index == next)
+}

@@ -1,0 +1,37 @@
+//! The replicated log, with no sockets, files, clocks or threads: one seed gives one trace.
+//!
+//! Raft itself is `raft-rs`. This crate adds what Raft assumes away, a disk that comes back old or
+//! empty (`recovery.rs`, `lives.rs` and `members.rs`), and keeps all the timers (`timing.rs`).
+//! `docs/faults.md` has the fault model.
+
+mod durable;
+mod lives;
+mod members;
+mod message;
+mod node;
+mod outbox;
+mod recovery;
+mod running;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod timing;
+
+pub use durable::{Durable, Index, Write};
+pub use members::Members;
+pub use message::Envelope;
+pub use node::{Consensus, Event, Start};
+pub use outbox::{Effect, WriteNumber};
+use serde::{Serialize, de::DeserializeOwned};
+pub use timing::round_trips;
+
+/// What the log's commands are applied to. All replicas apply the same ones in the same order.
+pub trait Machine: Default + Serialize + DeserializeOwned {
+    type Command: Serialize + DeserializeOwned;
+
+    fn apply(&mut self, command: Self::Command);
+}
+
+fn encode(value: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("Gridspan's own types can all be encoded").into()
+}

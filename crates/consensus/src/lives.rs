@@ -1,0 +1,46 @@
+//! Which start of each replica is its latest.
+//!
+//! A replica may acknowledge an entry, lose it with its disk, and recover from peers that have not
+//! received it yet. The acknowledgement must then stop counting, or the entry commits with one copy
+//! too few. The same goes for a vote. So each start is a new life, the peers that answer a recovery
+//! write it down, and every message carries all the lives that its sender knows. Any majority that
+//! would count the old life's word includes such a peer: either that peer spoke before it answered,
+//! and the recovery saw the entry, or after, and its message cancels the old word.
+//!
+//! These are the crash vectors of Michael, Ports, Sharma and Szekeres (DISC 2017).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::members::Identity;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Life {
+    count: u64,
+    /// An old disk repeats a count, so this is what shows an answer to be fresh.
+    nonce: u64,
+}
+
+/// Has an entry for each identity that has ever restarted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lives(BTreeMap<Identity, Life>);
+
+impl Lives {
+    pub fn of(&self, identity: Identity) -> Life {
+        self.0.get(&identity).copied().unwrap_or_default()
+    }
+
+    pub fn begin(&mut self, identity: Identity, nonce: u64) {
+        let count = self.of(identity).count.saturating_add(1);
+        self.0.insert(identity, Life { count, nonce });
+    }
+
+    /// Returns those who turn out to have restarted.
+    pub fn merge(&mut self, other: &Self) -> Vec<Identity> {
+        let newer = other.0.iter().filter(|&(&identity, &life)| life > self.of(identity));
+        let restarted: Vec<Identity> = newer.map(|(&identity, _)| identity).collect();
+        self.0.extend(restarted.iter().map(|&identity| (identity, other.of(identity))));
+        restarted
+    }
+}

@@ -1,0 +1,102 @@
+//! Who keeps the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridspan_model::Peer;
+use serde::{Deserialize, Serialize};
+
+/// Raft's name for one replica with one disk. A replica that loses its disk draws another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Identity(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    AddLearner(Identity, Peer),
+    Promote(Identity),
+    /// Its disk is gone. The replica may join again.
+    Remove(Identity),
+    /// An operator's word: the replica leaves, and may not join again.
+    Retire(Peer),
+    /// Undoes `Retire`.
+    Admit(Peer),
+    /// Never proposed: see [`Durable::refound`](crate::Durable::refound).
+    Refound(Identity, Peer),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Member {
+    peer: Peer,
+    voter: bool,
+}
+
+/// A peer has one identity at a time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    members: BTreeMap<Identity, Member>,
+    retired: BTreeSet<Peer>,
+}
+
+impl Members {
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.members.values().map(|member| member.peer)
+    }
+
+    pub fn voting_peers(&self) -> impl Iterator<Item = Peer> {
+        self.members.values().filter(|member| member.voter).map(|member| member.peer)
+    }
+
+    pub fn is_retired(&self, peer: Peer) -> bool {
+        self.retired.contains(&peer)
+    }
+
+    /// Every founder computes the same identities, whatever the order of its configuration.
+    pub(crate) fn founding(founders: impl IntoIterator<Item = Peer>) -> Self {
+        let sorted: BTreeSet<Peer> = founders.into_iter().collect();
+        let members = sorted.into_iter().map(|peer| Member { peer, voter: true });
+        Self { members: (1..).map(Identity).zip(members).collect(), retired: BTreeSet::new() }
+    }
+
+    pub(crate) fn identities(&self, voter: bool) -> impl Iterator<Item = Identity> {
+        self.members.iter().filter(move |(_, member)| member.voter == voter).map(|(&id, _)| id)
+    }
+
+    pub(crate) fn peer_of(&self, identity: Identity) -> Option<Peer> {
+        self.members.get(&identity).map(|member| member.peer)
+    }
+
+    pub(crate) fn identity_of(&self, peer: Peer) -> Option<Identity> {
+        self.members.iter().find(|(_, member)| member.peer == peer).map(|(&id, _)| id)
+    }
+
+    pub(crate) fn is_voter(&self, identity: Identity) -> bool {
+        self.members.get(&identity).is_some_and(|member| member.voter)
+    }
+
+    /// Whether the learner can vote without giving its site a majority over other sites.
+    pub(crate) fn may_promote(&self, learner: Identity) -> bool {
+        let site = self.peer_of(learner).map(|peer| peer.site);
+        let voters = self.voting_peers().count();
+        let beside = self.voting_peers().filter(|peer| Some(peer.site) == site).count();
+        beside == voters || 2 * (beside + 1) <= voters + 1
+    }
+
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::AddLearner(identity, peer) => {
+                self.members.entry(identity).or_insert(Member { peer, voter: false });
+            }
+            Change::Promote(identity) => {
+                self.members.entry(identity).and_modify(|member| member.voter = true);
+            }
+            Change::Remove(identity) => self.members.retain(|&other, _| other != identity),
+            Change::Retire(peer) => {
+                self.members.retain(|_, member| member.peer != peer);
+                self.retired.insert(peer);
+            }
+            Change::Admit(peer) => self.retired.retain(|&other| other != peer),
+            Change::Refound(identity, peer) => {
+                self.members = BTreeMap::from([(identity, Member { peer, voter: true })]);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What replicas say to each other. Any of it may be lost, late or doubled.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    durable::{Entry, Index, Log, Position, Snapshot, follow},
+    lives::Lives,
+    members::Identity,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from: Identity,
+    pub(crate) lives: Lives,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Raft(Box<RaftMessage>),
+    /// From a replica that has restarted: how far have you come?
+    Ask { with_log: bool },
+    Answer(Box<Answer>),
+    /// From a replica that hears no leader: am I a member? Its log is empty if `applied` is 0.
+    Join { applied: Index },
+    /// From the leader: this identity has been removed.
+    Removed(Identity),
+    /// Only the envelope's lives: the receiver has written to one that is over.
+    Greeting,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The identity that asked.
+    pub to: Identity,
+    pub term: u64,
+    pub end: Position,
+    pub committed: Index,
+    pub log: Option<Log>,
+}
+
+/// The kinds of Raft's messages that cross the network.
+const KINDS: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub to: Identity,
+    kind: i32,
+    term: u64,
+    log: Position,
+    commit: Position,
+    reject: bool,
+    reject_hint: Index,
+    context: Bytes,
+    entries: Vec<Entry>,
+    snapshot: Option<Snapshot>,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: eraftpb::Message) -> Self {
+        Self {
+            to: Identity(message.to),
+            kind: message.msg_type as i32,
+            term: message.term,
+            log: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            entries: message.entries.iter().map(Entry::from_raft).collect(),
+            snapshot: message.snapshot.as_ref().map(Snapshot::from_raft),
+            context: message.context,
+        }
+    }
+
+    /// `None` if it is malformed.
+    pub fn into_raft(self, from: Identity) -> Option<eraftpb::Message> {
+        let msg_type = KINDS.into_iter().find(|&kind| kind as i32 == self.kind)?;
+        let sound = from.0 != 0
+            && (1..u64::MAX / 2).contains(&self.term)
+            && follow(self.log.index, &self.entries);
+        sound.then(|| eraftpb::Message {
+            msg_type,
+            to: self.to.0,
+            from: from.0,
+            term: self.term,
+            log_term: self.log.term,
+            index: self.log.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.iter().map(Entry::to_raft).collect(),
+            snapshot: self.snapshot.as_ref().map(Snapshot::to_raft).into(),
+            ..eraftpb::Message::default()
+        })
+    }
+}

@@ -1,0 +1,283 @@
+//! One replica of the log, through all its stages.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use gridspan_model::{Network, Peer, Role, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Machine,
+    durable::{Durable, Index, Write},
+    encode,
+    lives::Lives,
+    members::{Change, Identity, Members},
+    message::{Answer, Body, Envelope},
+    outbox::{Effect, Outbox, WriteNumber},
+    recovery::Recovery,
+    running::Running,
+};
+
+pub struct Start {
+    pub me: Peer,
+    /// The replicas that the configuration lists. Only ever used to find the members.
+    pub listed: Vec<Peer>,
+    /// `None` for an empty or corrupt disk.
+    pub disk: Option<Durable>,
+    /// An operator vouches that the disk is not old, so the replica need not ask the others.
+    pub trust_disk: bool,
+    /// Must differ at every start.
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Due every 50 ms or so, with the fabric's latest view.
+    Tick(Arc<Network>),
+    Message { from: Peer, envelope: Envelope },
+    /// This write, and all before it, are synced.
+    Persisted(WriteNumber),
+}
+
+/// What every stage needs.
+pub struct Context {
+    pub me: Peer,
+    pub now: Time,
+    pub network: Arc<Network>,
+    pub outbox: Outbox,
+    pub random: ChaCha8Rng,
+    listed: Vec<Peer>,
+}
+
+impl Context {
+    /// Every other replica that might know something.
+    pub fn others(&self, members: impl Iterator<Item = Peer>) -> BTreeSet<Peer> {
+        let reachable = self.network.reachable.iter().filter(|peer| peer.role == Role::Replica);
+        members.chain(self.listed.iter().chain(reachable).copied()).filter(|&p| p != self.me).collect()
+    }
+}
+
+enum Stage<M> {
+    Recovering(Box<Recovery>),
+    Running(Box<Running<M>>),
+}
+
+pub struct Consensus<M> {
+    context: Context,
+    stage: Stage<M>,
+}
+
+impl<M: Machine> Consensus<M> {
+    pub fn new(now: Time, start: Start) -> Self {
+        let Start { me, listed, disk, trust_disk, seed } = start;
+        let (network, outbox) = (Arc::default(), Outbox::default());
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        let mut context = Context { me, now, network, outbox, random, listed };
+        let stage = match disk.filter(|durable| durable.log.end().index > 0) {
+            Some(durable) => {
+                let recovery = Recovery::new(durable, context.random.random());
+                match trust_disk {
+                    true => Stage::running(recovery.durable, &mut context),
+                    false => Stage::Recovering(Box::new(recovery)),
+                }
+            }
+            None => Stage::newcomer(&mut context),
+        };
+        Self { context, stage }
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.context.now = now;
+        match event {
+            Event::Tick(network) => {
+                self.context.network = network;
+                if let Stage::Running(running) = &mut self.stage {
+                    running.tick(&mut self.context);
+                }
+            }
+            Event::Message { from, envelope } if from.role == Role::Replica => {
+                self.receive(from, envelope);
+            }
+            Event::Message { .. } => {}
+            Event::Persisted(number) => self.context.outbox.synced(number),
+        }
+        self.advance();
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.context.outbox.poll()
+    }
+
+    /// `None` if nothing was proposed. Otherwise the command has been applied once `applied`
+    /// reaches the index with `leading` unchanged; if that changes first, its fate is unknown.
+    pub fn propose(&mut self, command: &M::Command) -> Option<Index> {
+        self.as_leader(|running| running.propose(encode(command)))
+    }
+
+    /// Asks a majority whether this replica still leads. It did at some moment after this call,
+    /// with `state` up to date, once `confirmed` reaches the number with `leading` unchanged.
+    pub fn confirm(&mut self) -> Option<u64> {
+        self.as_leader(|running| Some(running.confirm()))
+    }
+
+    /// Removes a replica and keeps it out, or lets it join again. As `propose`; refused while
+    /// another change is under way, and by a leader that is asked to retire, which hands over.
+    pub fn set_retired(&mut self, peer: Peer, retired: bool) -> Option<Index> {
+        let change = if retired { Change::Retire(peer) } else { Change::Admit(peer) };
+        self.as_leader(|running| running.propose_change(change))
+    }
+
+    /// The term in which this replica leads, once it has applied all that earlier leaders committed.
+    pub fn leading(&self) -> Option<u64> {
+        self.running()?.leading()
+    }
+
+    pub fn leader(&self) -> Option<Peer> {
+        self.running()?.leader()
+    }
+
+    /// `None` until the replica has caught up with a leader since it started.
+    pub fn state(&self) -> Option<(&M, &Members)> {
+        self.running()?.state()
+    }
+
+    pub fn applied(&self) -> Index {
+        self.running().map_or(0, Running::applied)
+    }
+
+    pub fn confirmed(&self) -> u64 {
+        self.running().map_or(0, Running::confirmed)
+    }
+
+    /// On the leader: whether the peer is a voter that has caught up and lately answered.
+    pub fn is_voting(&self, peer: Peer) -> bool {
+        self.running().is_some_and(|running| running.is_voting(peer, self.context.now))
+    }
+
+    /// Why this replica follows no leader, if it does not.
+    pub fn why_waiting(&self) -> Option<String> {
+        match &self.stage {
+            Stage::Recovering(recovery) => Some(recovery.why_waiting()),
+            Stage::Running(running) => running.why_waiting().map(str::to_owned),
+        }
+    }
+
+    fn running(&self) -> Option<&Running<M>> {
+        match &self.stage {
+            Stage::Recovering(_) => None,
+            Stage::Running(running) => Some(running),
+        }
+    }
+
+    fn as_leader<T>(&mut self, act: impl FnOnce(&mut Running<M>) -> Option<T>) -> Option<T> {
+        let Stage::Running(running) = &mut self.stage else { return None };
+        running.leading()?;
+        let outcome = act(running);
+        self.advance();
+        outcome
+    }
+
+    fn advance(&mut self) {
+        if let Stage::Recovering(recovery) = &mut self.stage {
+            match recovery.is_complete() {
+                true => self.stage = Stage::running(recovery.durable.clone(), &mut self.context),
+                false => recovery.advance(&mut self.context),
+            }
+        }
+        if let Stage::Running(running) = &mut self.stage {
+            running.advance(&mut self.context);
+        }
+    }
+
+    fn receive(&mut self, peer: Peer, envelope: Envelope) {
+        let Envelope { from, lives, body } = envelope;
+        self.learn(&lives);
+        let durable = self.stage.durable();
+        let (me, known) = (durable.identity, &durable.header.lives);
+        let from_the_past = lives.of(from) < known.of(from);
+        let to_the_past = lives.of(me) < known.of(me);
+        match (body, &mut self.stage) {
+            (Body::Greeting, _) => {}
+            (Body::Ask { with_log }, _) => self.answer(from, peer, with_log),
+            (Body::Join { applied }, Stage::Running(running)) => {
+                running.hear_join(&mut self.context, from, peer, applied);
+            }
+            (Body::Removed(identity), _) if identity == me => {
+                self.stage = Stage::newcomer(&mut self.context);
+            }
+            (_, stage) if from_the_past || to_the_past => {
+                self.context.outbox.send(stage.durable(), peer, Body::Greeting);
+            }
+            (Body::Answer(answer), Stage::Recovering(recovery)) if answer.to == me => {
+                recovery.hear(from, peer, *answer);
+            }
+            (Body::Raft(message), Stage::Running(running)) if message.to == me => {
+                running.hear(&self.context, from, peer, *message);
+            }
+            _ => {}
+        }
+    }
+
+    /// Writes down who has restarted, and takes back what their earlier lives said.
+    fn learn(&mut self, lives: &Lives) {
+        let durable = self.stage.durable_mut();
+        let restarted = durable.header.lives.merge(lives);
+        if restarted.is_empty() {
+            return;
+        }
+        if restarted.contains(&durable.identity) {
+            // A life that this disk has forgotten outranks the present one: begin a later one.
+            let recovery = Recovery::new(durable.clone(), self.context.random.random());
+            self.stage = Stage::Recovering(Box::new(recovery));
+        }
+        for identity in restarted {
+            match &mut self.stage {
+                Stage::Recovering(recovery) => recovery.forget(identity),
+                Stage::Running(running) => running.forget(identity),
+            }
+        }
+        let write = match &self.stage {
+            // Its log may already be another's, which the disk does not have.
+            Stage::Recovering(recovery) => Write::Replace(recovery.durable.clone()),
+            Stage::Running(running) => {
+                Write::Append { header: running.durable().header.clone(), entries: Vec::new() }
+            }
+        };
+        self.context.outbox.persist(self.context.now, write);
+    }
+
+    fn answer(&mut self, to: Identity, peer: Peer, with_log: bool) {
+        let durable = self.stage.durable();
+        let Durable { header, log, .. } = durable;
+        let (term, committed) = (header.term, header.committed);
+        let answer = Answer { to, term, end: log.end(), committed, log: with_log.then(|| log.clone()) };
+        self.context.outbox.send_once_synced(durable, peer, Body::Answer(Box::new(answer)));
+    }
+}
+
+impl<M: Machine> Stage<M> {
+    fn running(durable: Durable, context: &mut Context) -> Self {
+        context.outbox.persist(context.now, Write::Replace(durable.clone()));
+        Self::Running(Box::new(Running::new(durable, context)))
+    }
+
+    /// An identity that nobody has counted on. With no members, it can only wait to be added.
+    fn newcomer(context: &mut Context) -> Self {
+        let identity = Identity(context.random.random::<u64>() | 1 << 63);
+        Self::running(Durable::empty(identity), context)
+    }
+
+    fn durable(&self) -> &Durable {
+        match self {
+            Self::Recovering(recovery) => &recovery.durable,
+            Self::Running(running) => running.durable(),
+        }
+    }
+
+    fn durable_mut(&mut self) -> &mut Durable {
+        match self {
+            Self::Recovering(recovery) => &mut recovery.durable,
+            Self::Running(running) => running.durable_mut(),
+        }
+    }
+}

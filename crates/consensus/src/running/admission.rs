@@ -1,0 +1,74 @@
+//! How the leader changes the members, one at a time.
+//!
+//! A replica with an empty disk asks to join. The leader removes the identity that it had before,
+//! adds the new one as a learner, and lets it vote once it has the log.
+
+use gridspan_model::{Peer, Time};
+
+use super::Running;
+use crate::{
+    Machine,
+    durable::Index,
+    encode,
+    members::{Change, Identity},
+    message::Body,
+    node::Context,
+};
+
+impl<M: Machine> Running<M> {
+    pub fn hear_join(&mut self, context: &mut Context, from: Identity, peer: Peer, applied: Index) {
+        if self.leading().is_none() || self.members.peer_of(from).is_some() || from.0 == 0 {
+            return;
+        }
+        if applied > 0 {
+            // It has a log, so it was added by `applied`. A deposed leader may not have come so far.
+            if applied <= self.applied() {
+                context.outbox.send(self.durable(), peer, Body::Removed(from));
+            }
+            return;
+        }
+        let change = match self.members.identity_of(peer) {
+            // The request may be a late one, from a start before the present member's.
+            Some(old) if old == self.identity() || self.is_alive(old, context.now) => return,
+            Some(old) => Change::Remove(old),
+            None if self.members.is_retired(peer) => return,
+            None => Change::AddLearner(from, peer),
+        };
+        self.propose_change(change);
+    }
+
+    pub(super) fn promote_learner(&mut self, now: Time) {
+        let raft = &self.raft.raft;
+        let ready = self.members.identities(false).find(|&learner| {
+            let matched = raft.prs().get(learner.0).map_or(0, |progress| progress.matched);
+            matched >= self.timers.committed_a_while_ago()
+                && self.keeps_up(learner, now)
+                && self.members.may_promote(learner)
+        });
+        if let Some(learner) = ready {
+            self.propose_change(Change::Promote(learner));
+        }
+    }
+
+    pub fn propose_change(&mut self, change: Change) -> Option<Index> {
+        if self.raft.raft.has_pending_conf() {
+            return None;
+        }
+        if let Change::Retire(peer) = change
+            && self.members.identity_of(peer) == Some(self.identity())
+        {
+            self.hand_over_to_anyone();
+            return None;
+        }
+        self.raft.propose_conf_change(encode(&change).into(), self.members.change_to_raft(change)).ok()?;
+        Some(self.raft.raft.raft_log.last_index())
+    }
+
+    fn hand_over_to_anyone(&mut self) {
+        let others = self.members.identities(true).filter(|&voter| voter != self.identity());
+        let progress = |voter: &Identity| self.raft.raft.prs().get(voter.0).map(|p| p.matched);
+        if let Some(heir) = others.max_by_key(progress) {
+            self.raft.transfer_leader(heir.0);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Timeouts, from measured round trips.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridspan_model::{Network, Peer, Site};
+
+/// Heartbeats are a few dozen bytes on the control connections, so they can be frequent.
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+
+/// The silence that is borne at no distance: three lost heartbeats, or a busy machine.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// Stands for a round trip that has not been measured: across an ocean.
+const UNMEASURED: Duration = Duration::from_millis(150);
+
+/// What an election takes besides its round trips: two syncs, and the ticks' coarseness.
+const ELECTION_WORK: Duration = Duration::from_millis(60);
+
+/// A change of leader costs the scheduler its plan, so a small gain is not worth one.
+const WORTH_A_HANDOVER: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Timing {
+    /// The longest round trip between two voters.
+    widest: Duration,
+    /// The reachable voters, with the time in which each hears a majority, quickest first.
+    ranking: Vec<(Duration, Peer)>,
+}
+
+impl Timing {
+    pub fn new(network: &Network, voters: &[Peer]) -> Self {
+        let is_up = |peer: &&Peer| network.reachable.contains(peer);
+        let mut timing = Self::default();
+        for &voter in voters.iter().filter(is_up) {
+            let from_voter = round_trips(network, voter.site);
+            let to = |other: &Peer| from_voter.get(&other.site).copied().unwrap_or(UNMEASURED);
+            let mut trips: Vec<Duration> = voters.iter().filter(is_up).map(to).collect();
+            trips.sort();
+            timing.widest = timing.widest.max(trips[trips.len() - 1]);
+            timing.ranking.push((trips.get(voters.len() / 2).copied().unwrap_or(UNMEASURED), voter));
+        }
+        timing.ranking.sort();
+        timing
+    }
+
+    /// The silence after which a peer is taken for dead: time to send a lost packet again, twice.
+    pub fn silence(&self) -> Duration {
+        PATIENCE + 3 * self.widest
+    }
+
+    /// The same, once the fabric has lost the peer too.
+    pub fn silence_if_unreachable(&self) -> Duration {
+        2 * HEARTBEAT + self.widest
+    }
+
+    /// Time enough for one candidate to win, before the next one tries.
+    pub fn turn(&self) -> Duration {
+        ELECTION_WORK + 2 * self.ranking.first().map_or(UNMEASURED, |&(quorum, _)| quorum)
+    }
+
+    /// How many voters should try before this one, leaving out the leader that has gone silent.
+    pub fn rank(&self, me: Peer, silent: Option<Peer>) -> u32 {
+        let peers = self.ranking.iter().map(|&(_, peer)| peer);
+        peers.take_while(|&peer| peer != me).filter(|&peer| Some(peer) != silent).count() as u32
+    }
+
+    /// The voters that hear a majority far sooner than this one, quickest first.
+    pub fn far_better_than(&self, me: Peer) -> impl Iterator<Item = Peer> {
+        let mine = self.ranking.iter().find(|&&(_, peer)| peer == me).map(|&(quorum, _)| quorum);
+        let better = move |quorum| mine.is_some_and(|mine| 2 * quorum + WORTH_A_HANDOVER < mine);
+        self.ranking.iter().filter(move |&&(quorum, _)| better(quorum)).map(|&(_, peer)| peer)
+    }
+}
+
+/// The quickest round trip to each site, through others if need be.
+pub fn round_trips(network: &Network, from: Site) -> BTreeMap<Site, Duration> {
+    let mut best = BTreeMap::from([(from, Duration::ZERO)]);
+    let mut improved = true;
+    while std::mem::take(&mut improved) {
+        for link in &network.links {
+            let Some(through) = best.get(&link.from).map(|near| *near + link.round_trip) else {
+                continue;
+            };
+            if best.get(&link.to).is_none_or(|&known| through < known) {
+                best.insert(link.to, through);
+                improved = true;
+            }
+        }
+    }
+    best
+}
