@@ -1,6 +1,6 @@
 //! The first value on every stream, which says what the stream is for.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use gridspan_model::{
     Chunk, JobId, PartialId, Peer, Role,
@@ -37,6 +37,13 @@ pub enum Call {
     Store { job: JobId, partial: PartialId },
     /// Asks a replica for a range of a blob in its vault.
     Blob { blob: Blob, range: Range<u64> },
+    /// Offers a replica a blob, to keep for `lease` even if no job names it. The replica answers
+    /// with a `bool`, whether it has it synced; if not, it takes the bytes and answers again.
+    Save { blob: Blob, lease: Duration },
+    /// A `Message` that is too large for the control path follows, as that many bytes.
+    Parcel { bytes: u64 },
+    /// Relays a user's request to a replica. `Response`s follow, up to the stream's end.
+    Ask { user: Peer, request: crate::request::Request },
 }
 
 impl Call {
@@ -55,7 +62,9 @@ impl Call {
             (Self::Partial { .. }, Gateway | Node, Node) => near,
             (Self::Partial { .. }, Replica, Replica) => true,
             (Self::Store { .. }, Gateway, Replica) => true,
-            (Self::Blob { .. }, Gateway | Replica, Replica) => true,
+            (Self::Blob { .. } | Self::Save { .. }, Gateway | Replica, Replica) => true,
+            (Self::Parcel { .. }, Gateway | Replica, Replica) => true,
+            (Self::Ask { .. }, Gateway | Replica, Replica) => true,
             _ => false,
         }
     }

@@ -3,14 +3,21 @@
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use gridspan_model::{
-    Epoch, JobId, Peer, Site,
-    job::JobSpec,
+    Digest, Epoch, JobId, Peer, Site,
+    job::{Blob, Divisible, Input, JobSpec, Origin, Run, Work},
     status::{Outcome, Story},
 };
 use serde::{Deserialize, Serialize};
+
+/// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
+/// the whole catalog, so older ones keep only their figures.
+const WHOLE_STORIES: usize = 64;
 
 /// An entry of the log. Applying one twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +25,8 @@ pub enum Command {
     Submit(Arc<JobSpec>),
     Elect(Reign),
     End { job: JobId, ending: Ending },
+    /// Forgets a job that has ended.
+    Remove(JobId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +43,10 @@ pub struct Ending {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
+    /// Condensed once the job has ended.
     pub spec: Arc<JobSpec>,
+    /// Of the work as it was submitted, to tell a retry from another job with the same name.
+    pub fingerprint: Digest,
     pub ending: Option<Ending>,
 }
 
@@ -42,6 +54,15 @@ pub struct Entry {
 pub struct Catalog {
     jobs: BTreeMap<JobId, Entry>,
     reigns: BTreeMap<Site, Reign>,
+    submitted: u64,
+}
+
+impl gridspan_consensus::Machine for Catalog {
+    type Command = Command;
+
+    fn apply(&mut self, command: Command) {
+        Catalog::apply(self, command);
+    }
 }
 
 impl Catalog {
@@ -49,7 +70,9 @@ impl Catalog {
         match command {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
-                    self.jobs.insert(self.next_job(), Entry { spec, ending: None });
+                    let fingerprint = fingerprint(&spec.work);
+                    self.jobs.insert(self.next_job(), Entry { spec, fingerprint, ending: None });
+                    self.submitted += 1;
                 }
             }
             Command::Elect(reign) => {
@@ -58,12 +81,41 @@ impl Catalog {
                     self.reigns.insert(site, reign);
                 }
             }
-            Command::End { job, ending } => {
-                if let Some(entry) = self.jobs.get_mut(&job) {
-                    entry.ending.get_or_insert(ending);
+            Command::End { job, ending } => self.end(job, ending),
+            Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
+        }
+    }
+
+    fn end(&mut self, job: JobId, ending: Ending) {
+        let Some(entry) = self.jobs.get_mut(&job).filter(|entry| entry.ending.is_none()) else {
+            return;
+        };
+        (entry.spec, entry.ending) = (condensed(&entry.spec), Some(ending));
+        let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
+        for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_STORIES) {
+            if !(old.story.samples.is_empty() && old.story.notes.is_empty()) {
+                let progress = old.story.progress.clone();
+                old.story = Arc::new(Story { progress, ..Story::default() });
+            }
+        }
+    }
+
+    /// What every replica's vault should hold: results, and the uploaded files of open jobs.
+    pub fn blobs(&self) -> BTreeSet<Blob> {
+        let mut blobs = BTreeSet::new();
+        for entry in self.jobs.values() {
+            match (&entry.ending, &entry.spec.work) {
+                (Some(Ending { outcome: Outcome::Saved(result), .. }), _) => blobs.extend([*result]),
+                (Some(_), _) => {}
+                (None, Work::Divisible(work)) => {
+                    blobs.extend(work.files.iter().filter_map(|file| match file.origin {
+                        Origin::Uploaded(blob) => Some(blob),
+                        Origin::Exported(_) => None,
+                    }));
                 }
             }
         }
+        blobs
     }
 
     pub fn job(&self, job: JobId) -> Option<&Entry> {
@@ -84,10 +136,35 @@ impl Catalog {
     }
 
     pub fn next_job(&self) -> JobId {
-        JobId(self.jobs.last_key_value().map_or(1, |(last, _)| last.0 + 1))
+        JobId(self.submitted + 1)
+    }
+
+    pub fn reigns(&self) -> impl Iterator<Item = Reign> {
+        self.reigns.values().copied()
     }
 
     pub fn reign(&self, site: Site) -> Option<Reign> {
         self.reigns.get(&site).copied()
     }
+}
+
+pub fn fingerprint(work: &Work) -> Digest {
+    let bytes = postcard::to_stdvec(work).expect("Gridspan's own types can all be encoded");
+    Digest(blake3::hash(&bytes).into())
+}
+
+/// The same job with its inputs as one run of chunks of the mean size, under the first one's name.
+pub fn condensed(spec: &Arc<JobSpec>) -> Arc<JobSpec> {
+    let Work::Divisible(work) = &spec.work;
+    let Some(first) = work.inputs.first() else { return spec.clone() };
+    let mut file = first.file.clone();
+    file.bytes = work.inputs.iter().map(|input| input.file.bytes).sum();
+    let runs = vec![Run { bytes: work.mean_chunk_bytes(), repeat: work.chunks() }];
+    let work = Divisible {
+        inputs: vec![Input { file, header_bytes: 0, runs }],
+        files: work.files.clone(),
+        kernel: work.kernel.clone(),
+        output: work.output,
+    };
+    Arc::new(JobSpec { work: Work::Divisible(Arc::new(work)), ..JobSpec::clone(spec) })
 }

@@ -9,6 +9,7 @@ pub mod desk;
 pub mod gateway;
 pub mod keeper;
 pub mod message;
+pub mod replica;
 pub mod request;
 pub mod scheduler;
 mod view;

@@ -25,6 +25,8 @@ pub enum Message {
     Keepers(Vec<Peer>),
     /// From a replica to the others.
     Holdings(Holdings),
+    /// Between replicas, about the log.
+    Consensus(gridspan_consensus::Envelope),
 }
 
 /// Orders directives: by the scheduler's Raft term, then by a count of its own.

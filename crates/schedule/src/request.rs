@@ -14,19 +14,21 @@ use serde::{Deserialize, Serialize};
 pub enum Request {
     /// Is there a leader with a majority? Changes nothing.
     Confirm,
-    /// Proposed at once: `Confirm` first. The spec's owner must be the user who asks.
+    /// Proposed once a majority is confirmed. The spec's owner must be the user who asks.
     Submit(Arc<JobSpec>),
     Cluster,
     /// The job, with its progress alone.
     Status(String),
     /// The job, with its samples and notes too.
     Story(String),
-    /// As `Status`, but held back until the job ends, or for a few seconds.
+    /// As `Status`, again and again, and for the last time at the moment the job ends.
     Wait(String),
     /// Answered with the job as it ended, which may have been in another way.
     Cancel(String),
     /// Forgets a job that has ended, frees its name, and drops its result.
     Remove(String),
+    /// Takes a replica out and keeps it out, or lets it join again. Only a replica may ask.
+    Retire { replica: Peer, retired: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +37,7 @@ pub enum Response {
     Cluster(Box<ClusterStatus>),
     /// Answers `Submit`, `Status`, `Story`, `Wait` and `Cancel`.
     Job(Box<JobStatus>),
+    /// Answers `Remove` and `Retire`.
     Removed,
     /// This replica does not lead, or has no majority. The request changed nothing.
     Unavailable {
@@ -52,6 +55,7 @@ pub enum Response {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStatus {
     pub job: JobId,
+    /// Without its chunks' boundaries, which may be megabytes.
     pub spec: Arc<JobSpec>,
     /// `None` until the job ends.
     pub outcome: Option<Outcome>,

@@ -2,4 +2,22 @@
 
 pub mod exports;
 pub mod input;
+pub mod log;
 pub mod partial;
+pub mod vault;
+
+use std::{fs::File, io, path::Path};
+
+/// Makes the names in a folder durable, as syncing a file does for its bytes.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+/// Creates a folder, and makes its name durable, and that of the folder above it.
+fn create_synced_folder(folder: &Path) -> io::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    let folder = folder.canonicalize()?;
+    // A folder that may not be read was not made here, so it is durable already.
+    let readable = folder.ancestors().map_while(|above| File::open(above).ok());
+    readable.take(3).try_for_each(|above| above.sync_all())
+}

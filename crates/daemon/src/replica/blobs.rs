@@ -1,0 +1,130 @@
+//! The vault's traffic: blobs in and out, and the custodian's chores.
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use gridspan_fabric::{Stream, wire};
+use gridspan_model::{Peer, Priority, Role, job::Blob};
+use gridspan_schedule::replica::custodian::{Effect, Event, UPLOAD_LEASE};
+use gridspan_store::vault::VOUCHED_FOR;
+use tokio::io::{AsyncRead, AsyncWriteExt};
+
+use super::{Context, blocking, serve::receive_into};
+use crate::{
+    transfer::{FAR_STALL, within},
+    vault,
+};
+
+pub async fn take(
+    context: &Context,
+    blob: Blob,
+    lease: Duration,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    let leased = Event::Leased(blob, lease.min(UPLOAD_LEASE));
+    if !is_secure(context, blob).await {
+        within(FAR_STALL, wire::write(stream, &false)).await?;
+        let written = write(context, blob, stream).await;
+        written.inspect_err(|error| tracing::warn!(%error, "could not keep an upload"))?;
+    }
+    context.tell_custodian(leased).await;
+    within(FAR_STALL, wire::write(stream, &true)).await
+}
+
+pub async fn give(
+    context: &Context,
+    blob: Blob,
+    mut range: Range<u64>,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    if range.start > range.end || range.end > blob.bytes {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    let vault = context.vault.clone();
+    let reader = checked(context, blob, move || vault.reader(blob)).await.map(Arc::new);
+    let length = reader.is_ok().then_some(range.end - range.start);
+    within(FAR_STALL, wire::write(stream, &length)).await?;
+    let Ok(reader) = reader else { return Ok(()) };
+    while !range.is_empty() {
+        let (reader, rest) = (reader.clone(), range.clone());
+        let bytes = checked(context, blob, move || reader.read(rest)).await?;
+        within(FAR_STALL, stream.write_all(&bytes)).await?;
+        range.start += bytes.len() as u64;
+    }
+    Ok(())
+}
+
+pub async fn tend(context: Arc<Context>, effect: Effect) {
+    let vault = context.vault.clone();
+    match effect {
+        Effect::Repair(blob) => {
+            let outcome = repair(&context, blob).await;
+            match &outcome {
+                Ok(()) => tracing::info!(digest = %blob.digest, "repaired a copy"),
+                Err(error) => tracing::warn!(digest = %blob.digest, %error, "cannot repair a copy"),
+            }
+            context.tell_custodian(Event::Repaired { blob, sound: outcome.is_ok() }).await;
+        }
+        Effect::Scrub(blob) => {
+            // `checked` has done all that a failure calls for.
+            let _ = checked(&context, blob, move || vault.verify(blob)).await;
+            context.tell_custodian(Event::Scrubbed(blob)).await;
+        }
+        Effect::Drop(blob) => {
+            if !blocking(move || vault.remove(blob)).await {
+                context.tell_custodian(Event::Leased(blob, VOUCHED_FOR)).await;
+            }
+        }
+    }
+}
+
+async fn repair(context: &Context, blob: Blob) -> io::Result<()> {
+    // A result that the others have saved may be this replica's next, and cost no traffic.
+    let _ = context.finishing.subscribe().wait_for(|&results| results == 0).await;
+    if is_secure(context, blob).await {
+        return Ok(());
+    }
+    let network = context.fabric.network();
+    let mut sources: Vec<Peer> = network.reachable.iter().copied().collect();
+    sources.retain(|&peer| peer.role == Role::Replica && peer != context.fabric.peer());
+    copy(context, blob, &sources, Priority::Spare).await
+}
+
+pub async fn copy(
+    context: &Context,
+    blob: Blob,
+    sources: &[Peer],
+    priority: Priority,
+) -> io::Result<()> {
+    write(context, blob, &mut vault::load(&context.fabric, sources, blob, 0, priority)).await
+}
+
+async fn write(
+    context: &Context,
+    blob: Blob,
+    source: &mut (impl AsyncRead + Unpin),
+) -> io::Result<()> {
+    let vault = context.vault.clone();
+    let writer = receive_into(source, blocking(move || vault.writer()).await?, blob.bytes).await?;
+    blocking(move || writer.finish(Some(blob))).await.map(drop)
+}
+
+async fn is_secure(context: &Context, blob: Blob) -> bool {
+    let vault = context.vault.clone();
+    blocking(move || vault.secure(blob)).await.is_ok()
+}
+
+/// Reads from the vault. A copy that turns out missing or damaged is reported, and so repaired.
+async fn checked<T: Send + 'static>(
+    context: &Context,
+    blob: Blob,
+    read: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let outcome = blocking(read).await;
+    match &outcome {
+        Ok(_) => return outcome,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) => tracing::error!(digest = %blob.digest, %error, "a saved copy is damaged"),
+    }
+    context.tell_custodian(Event::Lost(blob)).await;
+    outcome
+}

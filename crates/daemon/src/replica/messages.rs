@@ -1,0 +1,74 @@
+//! Messages in and out. A large one about the log goes as a parcel, on a stream of its own.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use bytes::Bytes;
+use gridspan_fabric::{Fabric, Stream, wire};
+use gridspan_model::{Peer, Priority, Route};
+use gridspan_schedule::{call::Call, message::Message, replica::Event};
+use tokio::{io::AsyncWriteExt, sync::mpsc, task::JoinHandle};
+
+use super::Context;
+use crate::transfer::{FAR_STALL, STEP_BYTES, receive_bytes, within};
+
+/// Ten milliseconds of a slow link: anything larger would hold up the heartbeats behind it.
+const CONTROL_BYTES: usize = 64 << 10;
+
+/// A whole catalog, with many large jobs open.
+const MAX_PARCEL_BYTES: u64 = 1 << 30;
+
+pub struct Courier {
+    fabric: Fabric,
+    parcels: BTreeMap<Peer, JoinHandle<io::Result<()>>>,
+}
+
+impl Courier {
+    pub fn new(fabric: Fabric) -> Self {
+        Self { fabric, parcels: BTreeMap::new() }
+    }
+
+    /// A parcel is dropped while another is on its way to the same replica. Raft sends it again.
+    pub fn send(&mut self, to: Peer, message: &Message) {
+        let bytes = wire::encode(message);
+        if bytes.len() <= CONTROL_BYTES || !matches!(message, Message::Consensus(_)) {
+            self.fabric.send(to, bytes);
+        } else if self.parcels.get(&to).is_none_or(JoinHandle::is_finished) {
+            self.parcels.insert(to, tokio::spawn(send_parcel(self.fabric.clone(), to, bytes)));
+        }
+    }
+}
+
+async fn send_parcel(fabric: Fabric, to: Peer, bytes: Bytes) -> io::Result<()> {
+    let mut stream = fabric.open(to, Priority::Urgent, Route::Any)?;
+    let call = Call::Parcel { bytes: bytes.len() as u64 };
+    within(FAR_STALL, wire::write(&mut stream, &call)).await?;
+    for step in bytes.chunks(STEP_BYTES as usize) {
+        within(FAR_STALL, stream.write_all(step)).await?;
+    }
+    within(FAR_STALL, stream.flush()).await?;
+    within(FAR_STALL, wire::read(&mut stream)).await
+}
+
+pub async fn receive_parcel(
+    context: &Context,
+    from: Peer,
+    bytes: u64,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    if bytes > MAX_PARCEL_BYTES {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    let mut parcel = Vec::new();
+    receive_bytes(stream, &mut parcel, bytes, FAR_STALL).await?;
+    context.tell(Event::Message { from, message: wire::decode(&parcel)? }).await;
+    wire::write(stream, &()).await
+}
+
+pub async fn receive(context: Arc<Context>, mut messages: mpsc::Receiver<(Peer, Bytes)>) {
+    while let Some((from, bytes)) = messages.recv().await {
+        match wire::decode(&bytes) {
+            Ok(message) => context.tell(Event::Message { from, message }).await,
+            Err(error) => tracing::warn!(%from, %error, "dropped a message that cannot be read"),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The streams that others open to a replica.
+
+use std::{
+    io::{self, Write},
+    sync::{Arc, atomic::Ordering},
+};
+
+use gridspan_fabric::{Stream, wire};
+use gridspan_model::Peer;
+use gridspan_schedule::{call::Call, replica::Ticket, request::Request};
+use gridspan_store::vault::BLOCK_BYTES;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
+
+use super::{Context, Input, QUEUED_RESPONSES, blobs, blocking, messages, partials};
+use crate::transfer::{self, FAR_STALL, within};
+
+pub async fn accept(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
+    while let Some((caller, stream)) = streams.recv().await {
+        let context = context.clone();
+        tokio::spawn(async move {
+            if let Err(error) = serve(&context, caller, stream).await {
+                tracing::debug!(%caller, %error, "a call failed");
+            }
+        });
+    }
+}
+
+async fn serve(context: &Context, caller: Peer, mut stream: Stream) -> io::Result<()> {
+    let stream = &mut stream;
+    match transfer::accept(stream, caller, context.fabric.peer()).await? {
+        Call::Ask { user, request } => ask(context, caller, user, request, stream).await?,
+        Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
+        Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,
+        Call::Save { blob, lease } => blobs::take(context, blob, lease, stream).await?,
+        Call::Blob { blob, range } => blobs::give(context, blob, range, stream).await?,
+        Call::Parcel { bytes } => messages::receive_parcel(context, caller, bytes, stream).await?,
+        _ => return Err(io::ErrorKind::Unsupported.into()),
+    }
+    within(FAR_STALL, stream.shutdown()).await
+}
+
+async fn ask(
+    context: &Context,
+    caller: Peer,
+    user: Peer,
+    request: Request,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    tracing::debug!(%caller, %user, "a request");
+    let ticket = Ticket(context.tickets.fetch_add(1, Ordering::Relaxed));
+    let (responses, mut coming) = mpsc::channel(QUEUED_RESPONSES);
+    let input = Input::Request { ticket, user, request, responses };
+    context.inputs.send(input).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+    while let Some(response) = coming.recv().await {
+        within(FAR_STALL, wire::write(stream, &response)).await?;
+    }
+    Ok(())
+}
+
+/// Writes on another thread, since a replica's disk may stall behind a result being synced, and the
+/// runtime's own threads carry the heartbeats.
+pub async fn receive_into<W: Write + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+    mut sink: W,
+    bytes: u64,
+) -> io::Result<W> {
+    let mut buffer = Vec::new();
+    for start in (0..bytes).step_by(BLOCK_BYTES as usize) {
+        buffer.resize(BLOCK_BYTES.min(bytes - start) as usize, 0);
+        within(FAR_STALL, stream.read_exact(&mut buffer)).await?;
+        (sink, buffer) = blocking(move || sink.write_all(&buffer).map(|()| (sink, buffer))).await?;
+    }
+    Ok(sink)
+}

@@ -1,0 +1,171 @@
+//! Saves blobs on the replicas, and loads them back.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io,
+    path::Path,
+    time::Duration,
+};
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream::FuturesUnordered};
+use gridspan_fabric::{Fabric, Stream, wire};
+use gridspan_model::{Peer, Priority, Rate, Route, job::Blob};
+use gridspan_schedule::{call::Call, replica::custodian::UPLOAD_LEASE};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio_util::io::StreamReader;
+
+use crate::transfer::{FAR_STALL, STEP_BYTES, receive_length, send_range, within};
+
+/// A replica that is silent for this long may be frozen, so another is tried. A load that finds
+/// them all so waits four times as long in its next round, in case the links are only full.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const LOAD_ROUNDS: u32 = 3;
+
+/// A save that is slower than this, in megabits a second, brings in one more replica.
+const EXPECTED_MBIT: f64 = 100.0;
+
+/// Saves a file that a job is about to name.
+pub async fn save(fabric: &Fabric, replicas: &[Peer], blob: Blob, path: &Path) -> io::Result<()> {
+    save_for(fabric, replicas, blob, path, UPLOAD_LEASE).await
+}
+
+/// Returns once the file is synced on a majority of `replicas`, at two sites or more. A replica that
+/// has it already is sent nothing. They keep it for `lease`, and for as long as the catalog names
+/// it; the others then copy it for themselves.
+pub async fn save_for(
+    fabric: &Fabric,
+    replicas: &[Peer],
+    blob: Blob,
+    path: &Path,
+    lease: Duration,
+) -> io::Result<()> {
+    let file = &File::open(path)?;
+    let start = |peer| async move { (peer, offer(fabric, peer, blob, file, lease).await) };
+    let patience = FIRST_PATIENCE + Rate::from_mbit(EXPECTED_MBIT).time_for(blob.bytes);
+    let mut untried = nearest_first(fabric, replicas).into_iter();
+    let (mut offers, mut hopeful, mut saved) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+    let mut trouble = String::from("there are no replicas");
+    while !is_enough(&saved, replicas) {
+        while !is_enough(&hopeful, replicas) {
+            let few = || io::Error::other(format!("too few replicas took the file: {trouble}"));
+            let peer = untried.next().ok_or_else(few)?;
+            hopeful.push(peer);
+            offers.push(start(peer));
+        }
+        match tokio::time::timeout(patience, offers.next()).await {
+            Ok(Some((peer, Ok(())))) => saved.push(peer),
+            Ok(Some((peer, Err(error)))) => {
+                hopeful.retain(|&other| other != peer);
+                trouble = format!("{peer}: {error}");
+            }
+            Ok(None) => unreachable!("the hopeful are enough, and not all have answered"),
+            Err(_) => offers.extend(untried.next().inspect(|&peer| hopeful.push(peer)).map(start)),
+        }
+    }
+    Ok(())
+}
+
+fn is_enough(holders: &[Peer], replicas: &[Peer]) -> bool {
+    let sites = |peers: &[Peer]| peers.iter().map(|peer| peer.site).collect::<BTreeSet<_>>().len();
+    holders.len() > replicas.len() / 2 && sites(holders) >= sites(replicas).min(2)
+}
+
+async fn offer(
+    fabric: &Fabric,
+    to: Peer,
+    blob: Blob,
+    file: &File,
+    lease: Duration,
+) -> io::Result<()> {
+    let mut stream = fabric.open(to, Priority::Urgent, Route::Any)?;
+    within(FAR_STALL, wire::write(&mut stream, &Call::Save { blob, lease })).await?;
+    if within(FAR_STALL, wire::read(&mut stream)).await? {
+        return Ok(());
+    }
+    send_range(&mut stream, file, 0..blob.bytes, FAR_STALL).await?;
+    let kept: bool = within(FAR_STALL, wire::read(&mut stream)).await?;
+    kept.then_some(()).ok_or_else(|| io::Error::other("it could not keep the bytes"))
+}
+
+/// The blob's bytes from `offset` on, from the nearest sound copy. If that fails, another takes over
+/// where it stopped. A replica checks each block before it sends it.
+pub fn load(
+    fabric: &Fabric,
+    replicas: &[Peer],
+    blob: Blob,
+    offset: u64,
+    priority: Priority,
+) -> impl AsyncRead + Send + Unpin + use<> {
+    let (fabric, sources) = (fabric.clone(), nearest_first(fabric, replicas));
+    let load = Load { fabric, sources, blob, offset, priority, stream: None, turn: 0, failures: 0 };
+    StreamReader::new(Box::pin(futures::stream::try_unfold(load, |mut load| async {
+        io::Result::Ok(load.next().await?.map(|bytes| (bytes, load)))
+    })))
+}
+
+struct Load {
+    fabric: Fabric,
+    sources: Vec<Peer>,
+    blob: Blob,
+    offset: u64,
+    priority: Priority,
+    stream: Option<Stream>,
+    turn: usize,
+    /// Since the last byte arrived.
+    failures: usize,
+}
+
+impl Load {
+    async fn next(&mut self) -> io::Result<Option<Bytes>> {
+        let mut trouble = io::Error::from(io::ErrorKind::NotFound);
+        while self.offset < self.blob.bytes {
+            let round = self.failures.checked_div(self.sources.len()).map(|round| round as u32);
+            let Some(round) = round.filter(|&round| round < LOAD_ROUNDS) else {
+                let why = format!("no replica in reach has a sound copy ({trouble})");
+                return Err(io::Error::other(why));
+            };
+            match within(FIRST_PATIENCE * 4u32.pow(round), self.read()).await {
+                Ok(bytes) => {
+                    (self.offset, self.failures) = (self.offset + bytes.len() as u64, 0);
+                    return Ok(Some(bytes));
+                }
+                Err(error) => (trouble, self.stream) = (error, None),
+            }
+            (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
+        }
+        Ok(None)
+    }
+
+    async fn read(&mut self) -> io::Result<Bytes> {
+        let (blob, range) = (self.blob, self.offset..self.blob.bytes);
+        let wanted = STEP_BYTES.min(range.end - range.start);
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            None => {
+                let source = self.sources[self.turn % self.sources.len()];
+                let mut stream = self.fabric.open(source, self.priority, Route::Any)?;
+                wire::write(&mut stream, &Call::Blob { blob, range }).await?;
+                receive_length(&mut stream, FAR_STALL).await?;
+                self.stream.insert(stream)
+            }
+        };
+        let mut bytes = BytesMut::with_capacity(wanted as usize);
+        match stream.take(wanted).read_buf(&mut bytes).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(bytes.freeze()),
+        }
+    }
+}
+
+fn nearest_first(fabric: &Fabric, replicas: &[Peer]) -> Vec<Peer> {
+    let network = fabric.network();
+    let round_trips = gridspan_consensus::round_trips(&network, fabric.peer().site);
+    let mut replicas = replicas.to_vec();
+    replicas.sort_by_key(|peer| {
+        let round_trip = round_trips.get(&peer.site).copied().unwrap_or(Duration::MAX);
+        (!network.reachable.contains(peer), round_trip)
+    });
+    replicas
+}

@@ -1,0 +1,251 @@
+//! A whole replica: the log, the catalog that it builds, the keeper and the vault's custodian, and
+//! on the leader the scheduler and the users' requests.
+
+pub mod custodian;
+mod interface;
+mod requests;
+mod responses;
+mod validate;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_consensus::{self as consensus, Consensus, Index};
+pub use gridspan_consensus::{Durable, Start, Write, WriteNumber};
+use gridspan_model::{
+    JobId, Network, Peer, Role, Time,
+    job::{Divisible, Work},
+};
+pub use interface::*;
+
+use self::{custodian::Custodian, requests::Requests};
+use crate::{
+    View,
+    catalog::{Catalog, Command},
+    keeper::{self, Keeper},
+    message::Message,
+    request::Response,
+    scheduler::{self, Scheduler},
+};
+
+pub struct Replica {
+    me: Peer,
+    log: Consensus<Catalog>,
+    surroundings: Surroundings,
+    /// The last entry of which the keeper and the custodian have been told.
+    applied: Index,
+    /// `None` until the replica has caught up.
+    keeper: Option<Keeper>,
+    collecting: Option<BTreeMap<JobId, Arc<Divisible>>>,
+    custodian: Custodian,
+    lead: Option<Lead>,
+    effects: VecDeque<Effect>,
+}
+
+#[derive(Default)]
+struct Surroundings {
+    network: Arc<Network>,
+    voters: Vec<Peer>,
+    wall_clock: Duration,
+}
+
+/// What a replica has only while it leads, for one term.
+struct Lead {
+    term: u64,
+    scheduler: Scheduler,
+    /// The scheduler's commands, which wait while the log tries to hand its lead to another.
+    unproposed: VecDeque<Command>,
+    requests: Requests,
+}
+
+impl Surroundings {
+    fn view<'a>(&'a self, log: &'a Consensus<Catalog>) -> Option<View<'a>> {
+        let Self { network, voters, wall_clock } = self;
+        Some(View { catalog: log.state()?.0, network, voters, wall_clock: *wall_clock })
+    }
+}
+
+impl Replica {
+    pub fn new(now: Time, start: Start) -> Self {
+        let mut replica = Self {
+            me: start.me,
+            log: Consensus::new(now, start),
+            surroundings: Surroundings::default(),
+            applied: 0,
+            keeper: None,
+            collecting: None,
+            custodian: Custodian::default(),
+            lead: None,
+            effects: VecDeque::new(),
+        };
+        replica.settle(now);
+        replica
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Tick { network, wall_clock } => self.tick(now, network, wall_clock),
+            Event::Message { from, message } => self.receive(now, from, message),
+            Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
+            Event::Request { ticket, user, request } => match &mut self.lead {
+                Some(lead) => lead.requests.add(ticket, user, request),
+                None => self.refuse(ticket),
+            },
+            Event::HungUp(ticket) => self.lead.iter_mut().for_each(|l| l.requests.remove(ticket)),
+            Event::Keeper(event) => {
+                if let keeper::Event::Finished { job, outcome: Ok(result) } = event {
+                    self.custodian.made(now, job, result);
+                }
+                self.tell_keeper(now, event);
+            }
+            Event::Vault(event) => self.custodian.handle(now, event),
+        }
+        self.settle(now);
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// `None` until the replica has caught up. It may lag behind the leader's.
+    pub fn catalog(&self) -> Option<&Catalog> {
+        Some(self.log.state()?.0)
+    }
+
+    /// The replica that leads, as far as this one knows.
+    pub fn leader(&self) -> Option<Peer> {
+        self.log.leader()
+    }
+
+    pub fn why_waiting(&self) -> Option<String> {
+        self.log.why_waiting()
+    }
+
+    fn tick(&mut self, now: Time, network: Arc<Network>, wall_clock: Duration) {
+        self.log.handle(now, consensus::Event::Tick(network.clone()));
+        (self.surroundings.network, self.surroundings.wall_clock) = (network, wall_clock);
+        self.follow_log(now);
+        self.tell_keeper(now, keeper::Event::Tick);
+        if self.keeper.is_some() {
+            self.custodian.advance(now, self.log.leader().is_some());
+        }
+    }
+
+    fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        match (message, from.role) {
+            (Message::Consensus(envelope), _) => {
+                self.log.handle(now, consensus::Event::Message { from, envelope });
+            }
+            (Message::Report(report), Role::Gateway) => {
+                if let Some((lead, view)) = self.lead.as_mut().zip(self.surroundings.view(&self.log)) {
+                    lead.scheduler.handle_report(now, view, from, report);
+                }
+            }
+            (message, Role::Replica) => self.tell_keeper(now, keeper::Event::Message { from, message }),
+            _ => {}
+        }
+    }
+
+    fn tell_keeper(&mut self, now: Time, event: keeper::Event) {
+        if let Some((keeper, view)) = self.keeper.as_mut().zip(self.surroundings.view(&self.log)) {
+            keeper.handle(now, view, event);
+        }
+    }
+
+    /// Lets each part act on what the others have done, and gathers their effects. Nothing that can
+    /// be done now is left for a tick.
+    fn settle(&mut self, now: Time) {
+        self.follow_log(now);
+        self.schedule(now);
+        self.serve_requests(now);
+        self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
+            consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
+            consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
+        }));
+        while let Some(effect) = self.keeper.as_mut().and_then(Keeper::poll) {
+            self.effects.push_back(match effect {
+                keeper::Effect::Send(to, message) => Effect::Send(to, message),
+                other => Effect::Keeper(other),
+            });
+        }
+        self.effects.extend(std::iter::from_fn(|| self.custodian.poll()).map(Effect::Vault));
+    }
+
+    fn follow_log(&mut self, now: Time) {
+        if self.lead.as_ref().map(|lead| lead.term) != self.log.leading() {
+            self.change_lead(now);
+        }
+        let Some((catalog, members)) = self.log.state() else {
+            (self.keeper, self.applied) = (None, 0);
+            if self.collecting.take().is_some() {
+                self.effects.push_back(Effect::Collect(BTreeMap::new()));
+            }
+            return;
+        };
+        if std::mem::replace(&mut self.applied, self.log.applied()) == self.applied {
+            return;
+        }
+        self.surroundings.voters = members.voting_peers().collect();
+        self.custodian.follow(now, catalog);
+        let jobs = divisible_jobs(catalog);
+        if self.collecting.as_ref().is_none_or(|old| old.keys().ne(jobs.keys())) {
+            self.effects.push_back(Effect::Collect(jobs.clone()));
+            self.collecting = Some(jobs);
+        }
+        self.keeper.get_or_insert_with(|| Keeper::new(self.me));
+        self.tell_keeper(now, keeper::Event::Tick);
+    }
+
+    fn change_lead(&mut self, now: Time) {
+        let next = self.log.leading().map(|term| Lead {
+            term,
+            scheduler: Scheduler::new(now, term),
+            unproposed: VecDeque::new(),
+            requests: Requests::default(),
+        });
+        let Some(old) = std::mem::replace(&mut self.lead, next) else { return };
+        for (ticket, proposed) in old.requests.abandon() {
+            match proposed {
+                true => self.respond(ticket, Response::Unknown),
+                false => self.refuse(ticket),
+            }
+        }
+    }
+
+    fn schedule(&mut self, now: Time) {
+        let (Some(lead), Some(keeper)) = (&mut self.lead, &self.keeper) else { return };
+        let Some(view) = self.surroundings.view(&self.log) else { return };
+        lead.scheduler.advance(now, view, keeper);
+        while let Some(effect) = lead.scheduler.poll() {
+            match effect {
+                scheduler::Effect::Send(to, message) => self.effects.push_back(Effect::Send(to, message)),
+                scheduler::Effect::Propose(command) => lead.unproposed.push_back(command),
+            }
+        }
+        while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some() {}
+    }
+
+    fn refuse(&mut self, ticket: Ticket) {
+        let leader = self.log.leader();
+        let why = self.log.why_waiting().unwrap_or_else(|| "it does not lead".into());
+        let why = format!("{} cannot answer: {why}", self.me);
+        self.respond(ticket, Response::Unavailable { leader, why });
+    }
+
+    fn respond(&mut self, ticket: Ticket, response: Response) {
+        self.effects.push_back(Effect::Respond { ticket, response, last: true });
+    }
+}
+
+fn divisible_jobs(catalog: &Catalog) -> BTreeMap<JobId, Arc<Divisible>> {
+    let mut jobs = BTreeMap::new();
+    for (job, spec) in catalog.open_jobs() {
+        match &spec.work {
+            Work::Divisible(work) => jobs.insert(job, work.clone()),
+        };
+    }
+    jobs
+}

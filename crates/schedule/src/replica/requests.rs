@@ -1,0 +1,221 @@
+//! A user's request on the leader: confirm the majority, propose if need be, and answer.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridspan_consensus::{Consensus, Index};
+use gridspan_model::{JobId, Peer, Role, Time, job::JobSpec, status::Outcome};
+
+use super::{Effect, Replica, Ticket, responses::Knowledge, validate::validate};
+use crate::{
+    catalog::{Catalog, Command, Ending, fingerprint},
+    request::{Request, Response},
+};
+
+/// A new job is proposed on the strength of a confirmation this recent. A client looks its name up
+/// just before it submits, so this saves a round trip at the start of every job.
+const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
+
+/// Smooth enough for a progress bar, and it tells the waiter that the leader is alive.
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Requests {
+    open: BTreeMap<Ticket, Open>,
+    /// When the latest confirmation that succeeded was asked for.
+    confirmed_at: Option<Time>,
+}
+
+struct Open {
+    user: Peer,
+    request: Request,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    New,
+    Confirming { number: u64, asked_at: Time },
+    /// Stays here only while the log takes no proposals.
+    Confirmed,
+    Proposed(Index),
+    Watching { job: JobId, next_word: Time },
+}
+
+enum Step {
+    Stay,
+    Enter(Stage),
+    Tell(Response, Stage),
+    End(Response),
+}
+
+impl Requests {
+    pub fn add(&mut self, ticket: Ticket, user: Peer, request: Request) {
+        self.open.insert(ticket, Open { user, request, stage: Stage::New });
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) {
+        self.open.remove(&ticket);
+    }
+
+    /// The requests that are left, each with whether it has been proposed.
+    pub fn abandon(self) -> impl Iterator<Item = (Ticket, bool)> {
+        self.open.into_iter().map(|(ticket, open)| (ticket, matches!(open.stage, Stage::Proposed(_))))
+    }
+}
+
+impl Replica {
+    pub(super) fn serve_requests(&mut self, now: Time) {
+        let Some(lead) = &mut self.lead else { return };
+        let Requests { open, confirmed_at } = &mut lead.requests;
+        let (me, scheduler, network) = (self.me, &lead.scheduler, &self.surroundings.network);
+        let known = Knowledge { me, scheduler, network };
+        let mut turn = Turn { now, log: &mut self.log, known, confirmed_at, confirmation: None };
+        open.retain(|&ticket, open| {
+            loop {
+                let (response, last) = match turn.step(open) {
+                    Step::Stay => return true,
+                    Step::Enter(stage) => {
+                        open.stage = stage;
+                        continue;
+                    }
+                    Step::Tell(response, stage) => {
+                        open.stage = stage;
+                        (response, false)
+                    }
+                    Step::End(response) => (response, true),
+                };
+                self.effects.push_back(Effect::Respond { ticket, response, last });
+                return !last;
+            }
+        });
+    }
+}
+
+/// One pass over the open requests.
+struct Turn<'a> {
+    now: Time,
+    log: &'a mut Consensus<Catalog>,
+    known: Knowledge<'a>,
+    confirmed_at: &'a mut Option<Time>,
+    /// The one confirmation that serves all that are new in this pass.
+    confirmation: Option<u64>,
+}
+
+impl Turn<'_> {
+    fn step(&mut self, open: &Open) -> Step {
+        match open.stage {
+            Stage::New => self.begin(open),
+            Stage::Confirming { number, asked_at } if self.log.confirmed() >= number => {
+                *self.confirmed_at = Some(asked_at).max(*self.confirmed_at);
+                Step::Enter(Stage::Confirmed)
+            }
+            Stage::Confirmed => self.act(open),
+            // Whatever it was to bring about now holds, so acting again finds the answer.
+            Stage::Proposed(index) if self.log.applied() >= index => match open.request {
+                Request::Remove(_) | Request::Retire { .. } => Step::End(Response::Removed),
+                _ => self.act(open),
+            },
+            Stage::Watching { job, next_word } => self.watch(job, next_word),
+            Stage::Confirming { .. } | Stage::Proposed(_) => Step::Stay,
+        }
+    }
+
+    fn begin(&mut self, open: &Open) -> Step {
+        if let Request::Submit(spec) = &open.request {
+            if let Err(why) = validate(spec, open.user) {
+                return Step::End(Response::Rejected(why));
+            }
+            let lately = self.confirmed_at.is_some_and(|at| self.now - at < CONFIRMATION_LASTS);
+            if lately && self.catalog().named(open.user, &spec.name).is_none() {
+                return Step::Enter(Stage::Confirmed);
+            }
+        }
+        self.confirmation = self.confirmation.or_else(|| self.log.confirm());
+        let confirming = |number| Step::Enter(Stage::Confirming { number, asked_at: self.now });
+        self.confirmation.map_or(Step::Stay, confirming)
+    }
+
+    fn act(&mut self, open: &Open) -> Step {
+        let (name, whole_story) = match &open.request {
+            Request::Confirm => return Step::End(Response::Confirmed),
+            Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
+            Request::Submit(spec) => return self.submit(spec),
+            &Request::Retire { replica, retired } => return self.retire(open.user, replica, retired),
+            Request::Story(name) => (name, true),
+            Request::Status(name)
+            | Request::Wait(name)
+            | Request::Cancel(name)
+            | Request::Remove(name) => (name, false),
+        };
+        let Some(job) = self.catalog().named(open.user, name) else {
+            return Step::End(Response::NoSuchJob);
+        };
+        match (&open.request, self.has_ended(job)) {
+            (Request::Wait(_), false) => Step::Enter(Stage::Watching { job, next_word: self.now }),
+            (Request::Cancel(_), false) => {
+                let story = Arc::new(self.known.scheduler.story(job).cloned().unwrap_or_default());
+                self.propose(Command::End { job, ending: Ending { outcome: Outcome::Cancelled, story } })
+            }
+            (Request::Remove(_), true) => self.propose(Command::Remove(job)),
+            (Request::Remove(_), false) => {
+                Step::End(Response::Rejected(format!("job {name} has not ended: cancel it first")))
+            }
+            _ => Step::End(self.known.job(self.catalog(), job, whole_story)),
+        }
+    }
+
+    fn submit(&mut self, spec: &Arc<JobSpec>) -> Step {
+        let catalog = self.catalog();
+        let Some(job) = catalog.named(spec.owner, &spec.name) else {
+            return self.propose(Command::Submit(spec.clone()));
+        };
+        if catalog.job(job).is_some_and(|entry| entry.fingerprint == fingerprint(&spec.work)) {
+            return Step::End(self.known.job(catalog, job, false));
+        }
+        Step::End(Response::Rejected(format!(
+            "--id {} already names a job with other inputs or options",
+            spec.name
+        )))
+    }
+
+    fn retire(&mut self, asker: Peer, replica: Peer, retired: bool) -> Step {
+        let mut voters = self.log.state().into_iter().flat_map(|(_, members)| members.voting_peers());
+        let refusal = match asker.role {
+            Role::Replica if voters.any(|voter| voter != replica) => None,
+            Role::Replica => Some("the last replica cannot be retired"),
+            _ => Some("only an operator, with a replica's certificate, may change the replicas"),
+        };
+        drop(voters);
+        match refusal {
+            Some(why) => Step::End(Response::Rejected(why.into())),
+            None => proposed(self.log.set_retired(replica, retired)),
+        }
+    }
+
+    fn watch(&self, job: JobId, next_word: Time) -> Step {
+        let status = || self.known.job(self.catalog(), job, false);
+        if self.has_ended(job) {
+            Step::End(status())
+        } else if self.now >= next_word {
+            Step::Tell(status(), Stage::Watching { job, next_word: self.now + PROGRESS_EVERY })
+        } else {
+            Step::Stay
+        }
+    }
+
+    fn propose(&mut self, command: Command) -> Step {
+        proposed(self.log.propose(&command))
+    }
+
+    fn has_ended(&self, job: JobId) -> bool {
+        self.catalog().job(job).is_none_or(|entry| entry.ending.is_some())
+    }
+
+    fn catalog(&self) -> &Catalog {
+        self.log.state().expect("a leader has caught up").0
+    }
+}
+
+fn proposed(index: Option<Index>) -> Step {
+    index.map_or(Step::Stay, |index| Step::Enter(Stage::Proposed(index)))
+}

@@ -1,0 +1,68 @@
+//! What the leader tells users about jobs and about the cluster.
+
+use std::collections::BTreeSet;
+
+use gridspan_consensus::Consensus;
+use gridspan_model::{JobId, Network, Peer, status::Story};
+
+use crate::{
+    catalog::{Catalog, Entry, condensed},
+    request::{ClusterStatus, JobStatus, JobSummary, ReplicaStatus, Response, SiteStatus},
+    scheduler::Scheduler,
+};
+
+/// A screenful or two, and far below a frame's limit.
+const LISTED_JOBS: usize = 200;
+
+/// What the leader knows besides the log.
+pub struct Knowledge<'a> {
+    pub me: Peer,
+    pub scheduler: &'a Scheduler,
+    pub network: &'a Network,
+}
+
+impl Knowledge<'_> {
+    pub fn job(&self, catalog: &Catalog, job: JobId, whole_story: bool) -> Response {
+        let Some(entry) = catalog.job(job) else { return Response::NoSuchJob };
+        let story = match self.story(job, entry) {
+            Some(story) if whole_story => story.clone(),
+            Some(story) => Story { progress: story.progress.clone(), ..Story::default() },
+            None => Story::default(),
+        };
+        let outcome = entry.ending.as_ref().map(|ending| ending.outcome.clone());
+        Response::Job(Box::new(JobStatus { job, spec: condensed(&entry.spec), outcome, story }))
+    }
+
+    pub fn cluster(&self, log: &Consensus<Catalog>, user: Peer) -> Response {
+        let (catalog, members) = log.state().expect("a leader has caught up");
+        let replicas = members.peers().collect::<BTreeSet<_>>().into_iter();
+        let site_status = |leader: Peer| {
+            SiteStatus { site: leader.site, leader, nodes: self.scheduler.nodes(leader.site) }
+        };
+        let own = catalog.jobs().rev().filter(|(_, entry)| entry.spec.owner == user);
+        let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
+        jobs.reverse();
+        Response::Cluster(Box::new(ClusterStatus {
+            scheduler: self.me,
+            replicas: replicas.map(|peer| ReplicaStatus { peer, voting: log.is_voting(peer) }).collect(),
+            sites: catalog.reigns().map(|reign| site_status(reign.gateway)).collect(),
+            network: self.network.clone(),
+            jobs,
+            open_jobs: catalog.open_jobs().count() as u64,
+        }))
+    }
+
+    fn summary(&self, job: JobId, entry: &Entry) -> JobSummary {
+        JobSummary {
+            job,
+            name: entry.spec.name.clone(),
+            submitted_at: entry.spec.submitted_at,
+            outcome: entry.ending.as_ref().map(|ending| ending.outcome.clone()),
+            progress: self.story(job, entry).map(|story| story.progress.clone()).unwrap_or_default(),
+        }
+    }
+
+    fn story<'a>(&'a self, job: JobId, entry: &'a Entry) -> Option<&'a Story> {
+        entry.ending.as_ref().map(|ending| &*ending.story).or_else(|| self.scheduler.story(job))
+    }
+}

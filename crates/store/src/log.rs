@@ -1,0 +1,122 @@
+//! A replica's part of the replicated log, in one checksummed file.
+//!
+//! The file begins with a seal, which says how many bytes of records follow and what their checksum
+//! is. An append syncs its records and only then moves the seal. So a write that a power cut tore
+//! lies beyond the seal and is ignored, while damage to anything that was ever confirmed, a
+//! truncation included, shows as damage. Without that, a torn tail and a rolled-back disk would look
+//! alike, and one power cut could seem to roll back every replica at once.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use gridspan_consensus::{Durable, Write};
+
+use crate::{create_synced_folder, sync_folder};
+
+const MAGIC: [u8; 8] = *b"gridlog1";
+
+/// The seal has a block to itself, so that appending never rewrites it by the way. It lies within
+/// one sector, which a disk writes whole or not at all.
+const RECORDS_START: usize = 4096;
+
+const FILE_NAME: &str = "log";
+
+pub struct LogFile {
+    folder: PathBuf,
+    /// `None` until the first `Write::Replace`, with which every process begins.
+    file: Option<File>,
+    bytes: u64,
+    checksum: crc32fast::Hasher,
+    /// Keeps a second process out of the folder.
+    _lock: File,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Found {
+    Empty,
+    /// It has been set aside as `log.damaged`, and counts as empty.
+    Damaged,
+    Sound(Box<Durable>),
+}
+
+impl LogFile {
+    pub fn open(folder: &Path) -> io::Result<(Self, Found)> {
+        create_synced_folder(folder)?;
+        let lock = File::open(folder)?;
+        lock.try_lock().map_err(|_| io::Error::other("another replica is using the folder"))?;
+        let path = folder.join(FILE_NAME);
+        let found = match fs::read(&path) {
+            Ok(bytes) => replay(&bytes).map_or(Found::Damaged, |found| Found::Sound(found.into())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Found::Empty,
+            Err(error) => return Err(error),
+        };
+        if found == Found::Damaged {
+            fs::rename(&path, path.with_extension("damaged"))?;
+        }
+        let checksum = crc32fast::Hasher::new();
+        Ok((Self { folder: folder.into(), file: None, bytes: 0, checksum, _lock: lock }, found))
+    }
+
+    /// Makes the writes durable. After an error the disk's state is unknown: stop the process.
+    pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        let replacement = writes.iter().rposition(|write| matches!(write, Write::Replace(_)));
+        let mut records = Vec::new();
+        for write in &writes[replacement.unwrap_or(0)..] {
+            records = postcard::to_extend(write, records).map_err(io::Error::other)?;
+        }
+        match replacement {
+            Some(_) => self.replace(&records),
+            None => self.append(&records),
+        }
+    }
+
+    fn replace(&mut self, records: &[u8]) -> io::Result<()> {
+        let path = self.folder.join(FILE_NAME);
+        let draft = path.with_extension("new");
+        let file = File::create(&draft)?;
+        (self.bytes, self.checksum) = (0, crc32fast::Hasher::new());
+        let seal = self.extend(&file, records)?;
+        file.write_all_at(&seal, 0)?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        self.file = Some(file);
+        sync_folder(&self.folder)
+    }
+
+    fn append(&mut self, records: &[u8]) -> io::Result<()> {
+        let file = self.file.take().expect("a process replaces the log before it appends");
+        let seal = self.extend(&file, records)?;
+        file.sync_data()?;
+        file.write_all_at(&seal, 0)?;
+        self.file.insert(file).sync_data()
+    }
+
+    /// Writes records after the last, and returns the seal that would take them in.
+    fn extend(&mut self, file: &File, records: &[u8]) -> io::Result<Vec<u8>> {
+        file.write_all_at(records, RECORDS_START as u64 + self.bytes)?;
+        self.bytes += records.len() as u64;
+        self.checksum.update(records);
+        Ok(seal(self.bytes, self.checksum.clone().finalize()))
+    }
+}
+
+fn seal(bytes: u64, checksum: u32) -> Vec<u8> {
+    [&MAGIC[..], &bytes.to_le_bytes(), &checksum.to_le_bytes()].concat()
+}
+
+fn replay(file: &[u8]) -> Option<Durable> {
+    let bytes = u64::from_le_bytes(*file.get(MAGIC.len()..)?.first_chunk()?);
+    let mut records = file.get(RECORDS_START..)?.get(..usize::try_from(bytes).ok()?)?;
+    file.starts_with(&seal(bytes, crc32fast::hash(records))).then_some(())?;
+    let mut disk = None;
+    while !records.is_empty() {
+        let write: Write;
+        (write, records) = postcard::take_from_bytes(records).ok()?;
+        write.apply_to(&mut disk);
+    }
+    disk
+}

@@ -1,0 +1,105 @@
+//! Blobs on one replica's disk, each named by its hash. Everything here blocks.
+//!
+//! A file holds the blob's bytes, a CRC for each block of them, and the hash. The CRCs let a reader
+//! start anywhere and never hand on a bad byte, so that another replica can take over in mid-stream.
+
+mod reader;
+mod writer;
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use gridspan_model::job::Blob;
+pub use reader::BlobReader;
+pub use writer::BlobWriter;
+
+use crate::create_synced_folder;
+
+/// The unit of checking and of handing between threads. Its CRCs are 8 KB for a 2 GB result.
+pub const BLOCK_BYTES: u64 = 1 << 20;
+
+/// A blob that has just been written or vouched for cannot be removed. Whoever ordered the removal
+/// may not have heard of that yet, and the blob may be counted as saved.
+pub const VOUCHED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct Vault {
+    folder: PathBuf,
+    vouched: Arc<Mutex<BTreeMap<Blob, Instant>>>,
+}
+
+impl Vault {
+    /// Also removes what an earlier process left half written.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        create_synced_folder(folder)?;
+        for entry in fs::read_dir(folder)?.flatten().filter(|entry| name_of(entry).is_none()) {
+            let _ = fs::remove_file(entry.path());
+        }
+        Ok(Self { folder: folder.into(), vouched: Arc::default() })
+    }
+
+    /// The names in the folder. None has been checked.
+    pub fn list(&self) -> io::Result<Vec<Blob>> {
+        Ok(fs::read_dir(&self.folder)?.flatten().filter_map(|entry| name_of(&entry)).collect())
+    }
+
+    pub fn writer(&self) -> io::Result<BlobWriter> {
+        BlobWriter::new(self.clone())
+    }
+
+    /// `NotFound` if it is missing. Any other error, here or later, means that the copy is damaged.
+    pub fn reader(&self, blob: Blob) -> io::Result<BlobReader> {
+        BlobReader::open(&self.path(blob), blob)
+    }
+
+    /// Reads all of it, against its hash.
+    pub fn verify(&self, blob: Blob) -> io::Result<()> {
+        self.reader(blob)?.verify()
+    }
+
+    /// Verifies it, and syncs it again: the process that wrote it may have died before it could.
+    pub fn secure(&self, blob: Blob) -> io::Result<()> {
+        self.verify(blob)?;
+        crate::sync_folder(&self.folder)?;
+        self.vouch(blob);
+        fs::metadata(self.path(blob)).map(drop)
+    }
+
+    /// Returns `false`, and leaves it, within [`VOUCHED_FOR`] of its being written or secured.
+    pub fn remove(&self, blob: Blob) -> bool {
+        // The blocks are freed when this closes, which is slow, and after the lock is released.
+        let _handle = fs::File::open(self.path(blob));
+        let vouched = self.lately_vouched();
+        let may = !vouched.contains_key(&blob);
+        if may {
+            // What cannot be removed now is found again at the next start.
+            let _ = fs::remove_file(self.path(blob));
+        }
+        may
+    }
+
+    fn vouch(&self, blob: Blob) {
+        self.lately_vouched().insert(blob, Instant::now());
+    }
+
+    fn lately_vouched(&self) -> MutexGuard<'_, BTreeMap<Blob, Instant>> {
+        let mut vouched = self.vouched.lock().expect("a panic stops the whole process");
+        vouched.retain(|_, at| at.elapsed() < VOUCHED_FOR);
+        vouched
+    }
+
+    fn path(&self, blob: Blob) -> PathBuf {
+        self.folder.join(format!("{}-{}", blob.digest, blob.bytes))
+    }
+}
+
+fn name_of(entry: &fs::DirEntry) -> Option<Blob> {
+    let name = entry.file_name();
+    let (digest, bytes) = name.to_str()?.split_once('-')?;
+    Some(Blob { digest: digest.parse().ok()?, bytes: bytes.parse().ok()? })
+}

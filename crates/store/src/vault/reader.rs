@@ -1,0 +1,52 @@
+//! Reads a blob, checking each block before it is handed on.
+
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path};
+
+use gridspan_model::job::Blob;
+
+use super::BLOCK_BYTES;
+
+const CHECKSUM_BYTES: u64 = size_of::<u32>() as u64;
+
+pub struct BlobReader {
+    file: File,
+    blob: Blob,
+}
+
+impl BlobReader {
+    pub(super) fn open(path: &Path, blob: Blob) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let checksums = blob.bytes.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES;
+        let mut digest = [0; 32];
+        file.read_exact_at(&mut digest, blob.bytes.saturating_add(checksums))?;
+        require(digest == blob.digest.0)?;
+        Ok(Self { file, blob })
+    }
+
+    /// The start of `range`, as far as the end of one block. `range` is in the blob, and not empty.
+    pub fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let block = range.start / BLOCK_BYTES;
+        let start = block * BLOCK_BYTES;
+        let mut bytes = vec![0; BLOCK_BYTES.min(self.blob.bytes - start) as usize];
+        self.file.read_exact_at(&mut bytes, start)?;
+        let mut checksum = [0; CHECKSUM_BYTES as usize];
+        self.file.read_exact_at(&mut checksum, self.blob.bytes + block * CHECKSUM_BYTES)?;
+        require(crc32fast::hash(&bytes) == u32::from_le_bytes(checksum))?;
+        bytes.truncate((range.end - start) as usize);
+        bytes.drain(..(range.start - start) as usize);
+        Ok(bytes)
+    }
+
+    pub(super) fn verify(&self) -> io::Result<()> {
+        let mut hasher = blake3::Hasher::new();
+        while hasher.count() < self.blob.bytes {
+            hasher.update(&self.read(hasher.count()..self.blob.bytes)?);
+        }
+        require(hasher.finalize() == self.blob.digest.0)
+    }
+}
+
+fn require(sound: bool) -> io::Result<()> {
+    let damaged = || io::Error::new(io::ErrorKind::InvalidData, "the copy fails its checksum");
+    sound.then_some(()).ok_or_else(damaged)
+}

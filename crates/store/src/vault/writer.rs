@@ -1,0 +1,129 @@
+//! Writes a blob as fast as it can be made: the job is not done until this is.
+//!
+//! The caller's thread only cuts blocks. One thread hashes them, and another writes them and starts
+//! their way to the disk at once, so that the last sync has little left to do.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::fd::AsRawFd,
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
+    thread::{self, JoinHandle},
+};
+
+use gridspan_model::{Digest, job::Blob};
+use tempfile::NamedTempFile;
+
+use super::{BLOCK_BYTES, Vault};
+use crate::sync_folder;
+
+/// Lets each thread ride out another's pause, in a few megabytes.
+const QUEUED_BLOCKS: usize = 8;
+
+type Block = Arc<Vec<u8>>;
+
+/// Leaves nothing behind unless it is finished.
+pub struct BlobWriter {
+    vault: Vault,
+    draft: NamedTempFile,
+    block: Vec<u8>,
+    hashing: Stage<(Blob, Vec<u8>)>,
+    writing: Stage<io::Result<()>>,
+}
+
+struct Stage<T> {
+    blocks: SyncSender<Block>,
+    thread: JoinHandle<T>,
+}
+
+impl BlobWriter {
+    pub(super) fn new(vault: Vault) -> io::Result<Self> {
+        let draft = NamedTempFile::new_in(&vault.folder)?;
+        let file = draft.as_file().try_clone()?;
+        let (hashing, writing) = (Stage::start(hash)?, Stage::start(|blocks| write(file, blocks))?);
+        Ok(Self { vault, draft, block: Vec::new(), hashing, writing })
+    }
+
+    /// Returns once the blob and its name are synced. `InvalidData` if it is not the one expected.
+    pub fn finish(mut self, expected: Option<Blob>) -> io::Result<Blob> {
+        if !self.block.is_empty() {
+            self.hand_over();
+        }
+        let (blob, trailer) = self.hashing.end();
+        self.writing.end()?;
+        if expected.is_some_and(|expected| expected != blob) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes have another hash"));
+        }
+        self.draft.write_all(&trailer)?;
+        self.draft.as_file().sync_all()?;
+        self.vault.vouch(blob);
+        self.draft.persist(self.vault.path(blob))?;
+        sync_folder(&self.vault.folder)?;
+        self.vault.vouch(blob);
+        Ok(blob)
+    }
+
+    fn hand_over(&mut self) {
+        let block = Arc::new(std::mem::take(&mut self.block));
+        for blocks in [&self.hashing.blocks, &self.writing.blocks] {
+            // A thread that has stopped says why in `finish`.
+            let _ = blocks.send(block.clone());
+        }
+    }
+}
+
+impl Write for BlobWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let room = BLOCK_BYTES as usize - self.block.len();
+        let taken = bytes.len().min(room);
+        self.block.reserve_exact(room);
+        self.block.extend_from_slice(&bytes[..taken]);
+        if taken == room {
+            self.hand_over();
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl<T: Send + 'static> Stage<T> {
+    fn start(work: impl FnOnce(Receiver<Block>) -> T + Send + 'static) -> io::Result<Self> {
+        let (blocks, receiver) = sync_channel(QUEUED_BLOCKS);
+        Ok(Self { blocks, thread: thread::Builder::new().spawn(|| work(receiver))? })
+    }
+
+    fn end(self) -> T {
+        drop(self.blocks);
+        self.thread.join().expect("a panic stops the whole process")
+    }
+}
+
+/// The blob's name, and what follows its bytes in the file.
+fn hash(blocks: Receiver<Block>) -> (Blob, Vec<u8>) {
+    let (mut hasher, mut trailer) = (blake3::Hasher::new(), Vec::new());
+    for block in blocks {
+        hasher.update(&block);
+        trailer.extend(crc32fast::hash(&block).to_le_bytes());
+    }
+    let digest = Digest(hasher.finalize().into());
+    trailer.extend(digest.0);
+    (Blob { digest, bytes: hasher.count() }, trailer)
+}
+
+fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {
+    for (block, offset) in blocks.iter().zip((0..).step_by(BLOCK_BYTES as usize)) {
+        file.write_all(&block)?;
+        // SAFETY: the call takes only numbers. It is a hint, and the last sync reports any error.
+        unsafe {
+            let bytes = BLOCK_BYTES as i64;
+            libc::sync_file_range(file.as_raw_fd(), offset, bytes, libc::SYNC_FILE_RANGE_WRITE);
+        }
+    }
+    Ok(())
+}
