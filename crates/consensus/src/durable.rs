@@ -70,7 +70,10 @@ pub struct Durable {
 pub enum Write {
     Replace(Durable),
     /// The entries replace any at or after the first one's index.
-    Append { header: Header, entries: Vec<Entry> },
+    Append {
+        header: Header,
+        entries: Vec<Entry>,
+    },
 }
 
 impl Write {

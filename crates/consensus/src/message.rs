@@ -21,10 +21,14 @@ pub struct Envelope {
 pub enum Body {
     Raft(Box<RaftMessage>),
     /// From a replica that has restarted: how far have you come?
-    Ask { with_log: bool },
+    Ask {
+        with_log: bool,
+    },
     Answer(Box<Answer>),
     /// From a replica that hears no leader: am I a member? Its log is empty if `applied` is 0.
-    Join { applied: Index },
+    Join {
+        applied: Index,
+    },
     /// From the leader: this identity has been removed.
     Removed(Identity),
     /// Only the envelope's lives: the receiver has written to one that is over.

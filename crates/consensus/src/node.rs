@@ -34,7 +34,10 @@ pub struct Start {
 pub enum Event {
     /// Due every 50 ms or so, with the fabric's latest view.
     Tick(Arc<Network>),
-    Message { from: Peer, envelope: Envelope },
+    Message {
+        from: Peer,
+        envelope: Envelope,
+    },
     /// This write, and all before it, are synced.
     Persisted(WriteNumber),
 }
@@ -53,7 +56,10 @@ impl Context {
     /// Every other replica that might know something.
     pub fn others(&self, members: impl Iterator<Item = Peer>) -> BTreeSet<Peer> {
         let reachable = self.network.reachable.iter().filter(|peer| peer.role == Role::Replica);
-        members.chain(self.listed.iter().chain(reachable).copied()).filter(|&p| p != self.me).collect()
+        members
+            .chain(self.listed.iter().chain(reachable).copied())
+            .filter(|&p| p != self.me)
+            .collect()
     }
 }
 
@@ -250,7 +256,8 @@ impl<M: Machine> Consensus<M> {
         let durable = self.stage.durable();
         let Durable { header, log, .. } = durable;
         let (term, committed) = (header.term, header.committed);
-        let answer = Answer { to, term, end: log.end(), committed, log: with_log.then(|| log.clone()) };
+        let answer =
+            Answer { to, term, end: log.end(), committed, log: with_log.then(|| log.clone()) };
         self.context.outbox.send_once_synced(durable, peer, Body::Answer(Box::new(answer)));
     }
 }

@@ -39,7 +39,13 @@ impl Recovery {
         durable.header.lives.begin(durable.identity, nonce);
         durable.header.vote = Some(durable.identity);
         let never = Time::default();
-        Self { durable, answers: BTreeMap::new(), next_ask: never, next_log_ask: never, log_asks: 0 }
+        Self {
+            durable,
+            answers: BTreeMap::new(),
+            next_ask: never,
+            next_log_ask: never,
+            log_asks: 0,
+        }
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -100,8 +106,10 @@ impl Recovery {
         let members = memberships.iter().max_by_key(|members| self.lacking(members));
         let members = members.expect("there is always one");
         let silent = self.others(members).filter(|&other| !self.covers(other));
-        let silent: Vec<_> =
-            silent.filter_map(|other| members.peer_of(other)).map(|peer| peer.to_string()).collect();
+        let silent: Vec<_> = silent
+            .filter_map(|other| members.peer_of(other))
+            .map(|peer| peer.to_string())
+            .collect();
         format!(
             "it has restarted, so its disk may be old, and it needs to hear from {} more of {}",
             self.lacking(members),

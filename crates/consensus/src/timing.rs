@@ -37,7 +37,9 @@ impl Timing {
             let mut trips: Vec<Duration> = voters.iter().filter(is_up).map(to).collect();
             trips.sort();
             timing.widest = timing.widest.max(trips[trips.len() - 1]);
-            timing.ranking.push((trips.get(voters.len() / 2).copied().unwrap_or(UNMEASURED), voter));
+            timing
+                .ranking
+                .push((trips.get(voters.len() / 2).copied().unwrap_or(UNMEASURED), voter));
         }
         timing.ranking.sort();
         timing

@@ -2,4 +2,6 @@
 
 pub mod gateway;
 pub mod node;
+pub mod replica;
 pub mod transfer;
+pub mod vault;

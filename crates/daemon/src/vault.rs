@@ -1,12 +1,6 @@
 //! Saves blobs on the replicas, and loads them back.
 
-use std::{
-    collections::BTreeSet,
-    fs::File,
-    io,
-    path::Path,
-    time::Duration,
-};
+use std::{collections::BTreeSet, fs::File, io, path::Path, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream::FuturesUnordered};

@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use gridspan_daemon::{gateway, node};
+use gridspan_daemon::{gateway, node, replica};
 use gridspan_fabric::Home;
 use gridspan_model::Role;
 use tokio::{
@@ -22,6 +22,8 @@ const NODE_BLOCKING_THREADS: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a replica of the scheduler, which also keeps the results
+    Replica(ReplicaArguments),
     /// Run a gateway, which joins its site to the others
     Gateway(Folders),
     /// Run a compute node
@@ -36,6 +38,21 @@ pub struct Folders {
     /// This process's own folder, on a local disk
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArguments {
+    #[command(flatten)]
+    folders: Folders,
+    /// Prepare the empty data folder of a new consortium's replica, and exit
+    #[arg(long, group = "mode")]
+    found: bool,
+    /// Vouch that the disk is not old, and start without asking the others (see docs/faults.md)
+    #[arg(long, group = "mode")]
+    trust_disk: bool,
+    /// Make this stopped replica the only voter, and exit. For a majority that is lost for good
+    #[arg(long, group = "mode")]
+    refound: bool,
 }
 
 #[derive(clap::Args)]
@@ -54,6 +71,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         start_logging();
         match self {
+            Self::Replica(arguments) => arguments.run(),
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
                 until_stopped(many_threads(), gateway::run(home, folders.data))
@@ -68,6 +86,20 @@ impl Command {
                 };
                 until_stopped(one_thread(), node::run(home, options))
             }
+        }
+    }
+}
+
+impl ReplicaArguments {
+    fn run(self) -> anyhow::Result<()> {
+        let (home, data) = (self.folders.load(Role::Replica)?, self.folders.data);
+        if self.found {
+            replica::found(&home, &data)
+        } else if self.refound {
+            replica::refound(&home, &data)
+        } else {
+            let options = replica::Options { data, trust_disk: self.trust_disk };
+            until_stopped(many_threads(), replica::run(home, options))
         }
     }
 }

@@ -33,7 +33,7 @@ pub enum Call {
     Read { file: SiteFile, header_bytes: u64, range: Range<u64> },
     /// Asks a node or a replica for a partial.
     Partial { job: JobId, partial: PartialId },
-    /// Hands a replica a partial. It answers with a `bool`: whether it has checked and kept it.
+    /// Hands a replica a partial. It checks and keeps it, and answers `Result<(), ShipFault>`.
     Store { job: JobId, partial: PartialId },
     /// Asks a replica for a range of a blob in its vault.
     Blob { blob: Blob, range: Range<u64> },

@@ -24,7 +24,10 @@ const WHOLE_STORIES: usize = 64;
 pub enum Command {
     Submit(Arc<JobSpec>),
     Elect(Reign),
-    End { job: JobId, ending: Ending },
+    End {
+        job: JobId,
+        ending: Ending,
+    },
     /// Forgets a job that has ended.
     Remove(JobId),
 }
@@ -105,7 +108,9 @@ impl Catalog {
         let mut blobs = BTreeSet::new();
         for entry in self.jobs.values() {
             match (&entry.ending, &entry.spec.work) {
-                (Some(Ending { outcome: Outcome::Saved(result), .. }), _) => blobs.extend([*result]),
+                (Some(Ending { outcome: Outcome::Saved(result), .. }), _) => {
+                    blobs.extend([*result])
+                }
                 (Some(_), _) => {}
                 (None, Work::Divisible(work)) => {
                     blobs.extend(work.files.iter().filter_map(|file| match file.origin {

@@ -28,7 +28,10 @@ pub enum Request {
     /// Forgets a job that has ended, frees its name, and drops its result.
     Remove(String),
     /// Takes a replica out and keeps it out, or lets it join again. Only a replica may ask.
-    Retire { replica: Peer, retired: bool },
+    Retire {
+        replica: Peer,
+        retired: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -60,7 +60,9 @@ impl<M: Machine> Running<M> {
             self.hand_over_to_anyone();
             return None;
         }
-        self.raft.propose_conf_change(encode(&change).into(), self.members.change_to_raft(change)).ok()?;
+        self.raft
+            .propose_conf_change(encode(&change).into(), self.members.change_to_raft(change))
+            .ok()?;
         Some(self.raft.raft.raft_log.last_index())
     }
 

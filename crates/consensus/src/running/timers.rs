@@ -161,7 +161,8 @@ impl<M: Machine> Running<M> {
         raft.abort_leader_transfer();
         let check = Message { msg_type: MessageType::MsgCheckQuorum, ..Message::default() };
         raft.step(check).expect("a leader may always count its quorum");
-        if context.outbox.unsynced_since().is_some_and(|since| context.now - since > DISK_PATIENCE) {
+        if context.outbox.unsynced_since().is_some_and(|since| context.now - since > DISK_PATIENCE)
+        {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         let heir = (self.timers.timing.far_better_than(context.me))

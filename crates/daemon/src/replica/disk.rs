@@ -48,13 +48,18 @@ pub fn open(data: &Path) -> anyhow::Result<(LogFile, Option<Durable>)> {
             return Ok((log, Some(*durable)));
         }
         Found::Empty => tracing::warn!("there is no log, so this replica will join as a new one"),
-        Found::Damaged => tracing::error!("the log is damaged, so this replica will join as a new one"),
+        Found::Damaged => {
+            tracing::error!("the log is damaged, so this replica will join as a new one")
+        }
     }
     Ok((log, None))
 }
 
 /// The thread syncs together all the writes that are waiting, and stops at the first error.
-pub fn start(mut log: LogFile, inputs: mpsc::Sender<Input>) -> (Writes, oneshot::Receiver<io::Error>) {
+pub fn start(
+    mut log: LogFile,
+    inputs: mpsc::Sender<Input>,
+) -> (Writes, oneshot::Receiver<io::Error>) {
     let (writes, waiting) = blocking_mpsc::channel::<(WriteNumber, Write)>();
     let (fail, failure) = oneshot::channel();
     thread::spawn(move || {
@@ -64,7 +69,8 @@ pub fn start(mut log: LogFile, inputs: mpsc::Sender<Input>) -> (Writes, oneshot:
             if let Err(error) = log.write(&writes) {
                 return drop(fail.send(error));
             }
-            let _ = inputs.blocking_send(Input::Event(Event::Persisted(numbers[numbers.len() - 1])));
+            let _ =
+                inputs.blocking_send(Input::Event(Event::Persisted(numbers[numbers.len() - 1])));
         }
     });
     (writes, failure)

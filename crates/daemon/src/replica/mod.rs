@@ -162,7 +162,9 @@ impl Driver {
                 Effect::Respond { ticket, response, last } => self.respond(ticket, response, last),
                 Effect::Collect(jobs) => drop(self.partials.send(partials::Order::Collect(jobs))),
                 Effect::Keeper(effect) => drop(self.partials.send(partials::Order::Keeper(effect))),
-                Effect::Vault(effect) => drop(tokio::spawn(blobs::tend(self.context.clone(), effect))),
+                Effect::Vault(effect) => {
+                    drop(tokio::spawn(blobs::tend(self.context.clone(), effect)))
+                }
             }
         }
     }

@@ -59,7 +59,9 @@ struct Clerk {
 impl Clerk {
     async fn collect(&mut self, jobs: BTreeMap<JobId, Arc<Divisible>>) {
         self.context.jobs.send_modify(|open| open.retain(|job, _| jobs.contains_key(job)));
-        self.pulls.extract_if(.., |(job, _), _| !jobs.contains_key(job)).for_each(|(_, p)| p.abort());
+        self.pulls
+            .extract_if(.., |(job, _), _| !jobs.contains_key(job))
+            .for_each(|(_, p)| p.abort());
         for (&job, work) in &jobs {
             if !self.context.jobs.borrow().contains_key(&job) {
                 self.open(job, work.clone()).await;
@@ -107,12 +109,15 @@ impl Clerk {
                 tokio::spawn(combine(context, job, target, parts));
             }
             Effect::Finish { job, parts } => drop(tokio::spawn(finish(context, job, parts))),
-            Effect::Copy { job, result, from } => drop(tokio::spawn(copy(context, job, result, from))),
+            Effect::Copy { job, result, from } => {
+                drop(tokio::spawn(copy(context, job, result, from)))
+            }
             Effect::Discard { job, partial } => {
                 self.pulls.remove(&(job, partial)).inspect(AbortHandle::abort);
                 if let Ok(partials) = partials_of(&context, job) {
                     // The name goes now, in order. The blocks go with the last handle, at leisure.
-                    let unlink = move || (File::open(partials.path(partial)), partials.remove(partial));
+                    let unlink =
+                        move || (File::open(partials.path(partial)), partials.remove(partial));
                     let handle = blocking(unlink).await;
                     tokio::task::spawn_blocking(|| drop(handle));
                 }
@@ -124,7 +129,8 @@ impl Clerk {
 }
 
 fn ended_folders(folder: &Path, open: &[JobId]) -> Vec<PathBuf> {
-    let is_open = |entry: &fs::DirEntry| open.iter().any(|job| entry.file_name() == *job.to_string());
+    let is_open =
+        |entry: &fs::DirEntry| open.iter().any(|job| entry.file_name() == *job.to_string());
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.filter(|entry| !is_open(entry)).map(|entry| entry.path()).collect()
 }

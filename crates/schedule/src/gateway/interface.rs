@@ -47,7 +47,7 @@ pub enum SourceFault {
     Fatal(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum ShipFault {
     /// The node did not hand it over, or it failed its checksum.
     Unreadable,

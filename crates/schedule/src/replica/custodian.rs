@@ -40,7 +40,10 @@ pub enum Event {
     Leased(Blob, Duration),
     /// A read found it missing or damaged. What is there stays until a sound copy replaces it.
     Lost(Blob),
-    Repaired { blob: Blob, sound: bool },
+    Repaired {
+        blob: Blob,
+        sound: bool,
+    },
     /// Comes after `Lost`, if it was damaged.
     Scrubbed(Blob),
 }
@@ -79,7 +82,9 @@ struct Held {
 impl Custodian {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
-            Event::Found(blob) => self.held.entry(blob).or_default().keep_until = now + UPLOAD_LEASE,
+            Event::Found(blob) => {
+                self.held.entry(blob).or_default().keep_until = now + UPLOAD_LEASE
+            }
             Event::Leased(blob, lease) => self.hold(now, blob, lease),
             Event::Lost(blob) => {
                 self.held.entry(blob).and_modify(|held| held.damaged = true);

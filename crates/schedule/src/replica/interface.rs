@@ -19,11 +19,21 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug)]
 pub enum Event {
     /// Due every [`TICK`](crate::scheduler::TICK), with the fabric's latest view.
-    Tick { network: Arc<Network>, wall_clock: Duration },
-    Message { from: Peer, message: Message },
+    Tick {
+        network: Arc<Network>,
+        wall_clock: Duration,
+    },
+    Message {
+        from: Peer,
+        message: Message,
+    },
     /// Ends this `Persist`, and all before it.
     Persisted(WriteNumber),
-    Request { ticket: Ticket, user: Peer, request: Request },
+    Request {
+        ticket: Ticket,
+        user: Peer,
+        request: Request,
+    },
     /// Nobody is listening for the responses any more.
     HungUp(Ticket),
     /// Ends one of the keeper's effects, or brings a partial.
@@ -36,7 +46,11 @@ pub enum Effect {
     Send(Peer, Message),
     /// Write to the log's file and sync it, in order. If that fails, stop the process.
     Persist(WriteNumber, Write),
-    Respond { ticket: Ticket, response: Response, last: bool },
+    Respond {
+        ticket: Ticket,
+        response: Response,
+        last: bool,
+    },
     /// The jobs whose partials are collected, whenever they change. Check what the disk has of a new
     /// one, and say what is `Stored`. Remove the partials of any other job.
     Collect(BTreeMap<JobId, Arc<Divisible>>),

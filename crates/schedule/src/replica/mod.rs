@@ -140,11 +140,15 @@ impl Replica {
                 self.log.handle(now, consensus::Event::Message { from, envelope });
             }
             (Message::Report(report), Role::Gateway) => {
-                if let Some((lead, view)) = self.lead.as_mut().zip(self.surroundings.view(&self.log)) {
+                if let Some((lead, view)) =
+                    self.lead.as_mut().zip(self.surroundings.view(&self.log))
+                {
                     lead.scheduler.handle_report(now, view, from, report);
                 }
             }
-            (message, Role::Replica) => self.tell_keeper(now, keeper::Event::Message { from, message }),
+            (message, Role::Replica) => {
+                self.tell_keeper(now, keeper::Event::Message { from, message })
+            }
             _ => {}
         }
     }
@@ -221,11 +225,15 @@ impl Replica {
         lead.scheduler.advance(now, view, keeper);
         while let Some(effect) = lead.scheduler.poll() {
             match effect {
-                scheduler::Effect::Send(to, message) => self.effects.push_back(Effect::Send(to, message)),
+                scheduler::Effect::Send(to, message) => {
+                    self.effects.push_back(Effect::Send(to, message))
+                }
                 scheduler::Effect::Propose(command) => lead.unproposed.push_back(command),
             }
         }
-        while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some() {}
+        while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some()
+        {
+        }
     }
 
     fn refuse(&mut self, ticket: Ticket) {

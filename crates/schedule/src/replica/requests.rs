@@ -34,11 +34,17 @@ struct Open {
 #[derive(Clone, Copy)]
 enum Stage {
     New,
-    Confirming { number: u64, asked_at: Time },
+    Confirming {
+        number: u64,
+        asked_at: Time,
+    },
     /// Stays here only while the log takes no proposals.
     Confirmed,
     Proposed(Index),
-    Watching { job: JobId, next_word: Time },
+    Watching {
+        job: JobId,
+        next_word: Time,
+    },
 }
 
 enum Step {
@@ -59,7 +65,9 @@ impl Requests {
 
     /// The requests that are left, each with whether it has been proposed.
     pub fn abandon(self) -> impl Iterator<Item = (Ticket, bool)> {
-        self.open.into_iter().map(|(ticket, open)| (ticket, matches!(open.stage, Stage::Proposed(_))))
+        self.open
+            .into_iter()
+            .map(|(ticket, open)| (ticket, matches!(open.stage, Stage::Proposed(_))))
     }
 }
 
@@ -140,7 +148,9 @@ impl Turn<'_> {
             Request::Confirm => return Step::End(Response::Confirmed),
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
             Request::Submit(spec) => return self.submit(spec),
-            &Request::Retire { replica, retired } => return self.retire(open.user, replica, retired),
+            &Request::Retire { replica, retired } => {
+                return self.retire(open.user, replica, retired);
+            }
             Request::Story(name) => (name, true),
             Request::Status(name)
             | Request::Wait(name)
@@ -154,7 +164,10 @@ impl Turn<'_> {
             (Request::Wait(_), false) => Step::Enter(Stage::Watching { job, next_word: self.now }),
             (Request::Cancel(_), false) => {
                 let story = Arc::new(self.known.scheduler.story(job).cloned().unwrap_or_default());
-                self.propose(Command::End { job, ending: Ending { outcome: Outcome::Cancelled, story } })
+                self.propose(Command::End {
+                    job,
+                    ending: Ending { outcome: Outcome::Cancelled, story },
+                })
             }
             (Request::Remove(_), true) => self.propose(Command::Remove(job)),
             (Request::Remove(_), false) => {
@@ -179,7 +192,8 @@ impl Turn<'_> {
     }
 
     fn retire(&mut self, asker: Peer, replica: Peer, retired: bool) -> Step {
-        let mut voters = self.log.state().into_iter().flat_map(|(_, members)| members.voting_peers());
+        let mut voters =
+            self.log.state().into_iter().flat_map(|(_, members)| members.voting_peers());
         let refusal = match asker.role {
             Role::Replica if voters.any(|voter| voter != replica) => None,
             Role::Replica => Some("the last replica cannot be retired"),

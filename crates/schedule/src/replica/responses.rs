@@ -36,15 +36,19 @@ impl Knowledge<'_> {
     pub fn cluster(&self, log: &Consensus<Catalog>, user: Peer) -> Response {
         let (catalog, members) = log.state().expect("a leader has caught up");
         let replicas = members.peers().collect::<BTreeSet<_>>().into_iter();
-        let site_status = |leader: Peer| {
-            SiteStatus { site: leader.site, leader, nodes: self.scheduler.nodes(leader.site) }
+        let site_status = |leader: Peer| SiteStatus {
+            site: leader.site,
+            leader,
+            nodes: self.scheduler.nodes(leader.site),
         };
         let own = catalog.jobs().rev().filter(|(_, entry)| entry.spec.owner == user);
         let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
             scheduler: self.me,
-            replicas: replicas.map(|peer| ReplicaStatus { peer, voting: log.is_voting(peer) }).collect(),
+            replicas: replicas
+                .map(|peer| ReplicaStatus { peer, voting: log.is_voting(peer) })
+                .collect(),
             sites: catalog.reigns().map(|reign| site_status(reign.gateway)).collect(),
             network: self.network.clone(),
             jobs,
@@ -58,7 +62,10 @@ impl Knowledge<'_> {
             name: entry.spec.name.clone(),
             submitted_at: entry.spec.submitted_at,
             outcome: entry.ending.as_ref().map(|ending| ending.outcome.clone()),
-            progress: self.story(job, entry).map(|story| story.progress.clone()).unwrap_or_default(),
+            progress: self
+                .story(job, entry)
+                .map(|story| story.progress.clone())
+                .unwrap_or_default(),
         }
     }
 
