@@ -1,6 +1,7 @@
 //! The commands with which users run divisible jobs, and look after any job.
 
 mod json;
+mod plan;
 mod progress;
 mod run;
 mod text;
@@ -37,6 +38,9 @@ pub enum Command {
     /// Start a job, print its id, and return
     #[command(after_help = EXAMPLES)]
     Submit(Submission),
+    /// Show each site's share, the routes, the forecast and the bottleneck, without running the job
+    #[command(after_help = plan::EXAMPLES)]
+    Plan(plan::Question),
     /// Show a job, or else the consortium and your jobs
     Status {
         id: Option<String>,
@@ -128,6 +132,7 @@ impl Command {
                 Err(Error::Invalid("--local: a local job cannot be left running; use `run`".into()))
             }
             Self::Submit(job) => run::submit(job.options.check()?, &job.common).await,
+            Self::Plan(question) => plan::answer(question).await,
             Self::Status { id: Some(id), common } => status(&id, &common).await,
             Self::Status { id: None, common } => overview(&common).await,
             Self::Wait(job) => run::wait(&job.id, &job.common).await,

@@ -96,7 +96,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
     )
 }
 
-fn time(seconds: f64) -> String {
+pub fn time(seconds: f64) -> String {
     match seconds as u64 {
         0..60 => format!("{seconds:.1} s"),
         whole @ 60..3600 => format!("{} min {:02} s", whole / 60, whole % 60),
@@ -105,7 +105,7 @@ fn time(seconds: f64) -> String {
 }
 
 /// Nothing at all if there are no rows.
-fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
     if table.is_empty() { String::new() } else { format!("{}\n", table.trim_fmt()) }
