@@ -25,9 +25,13 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc $(CARGO_FLAGS) --no-deps
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test $(CARGO_FLAGS) --no-fail-fast
+	scripts/test-python
 
 install: build
 	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan
 	find target/release -maxdepth 1 -name 'libgridspan*.so' \
 	    -exec install -D -m 644 -t '$(DESTDIR)$(PREFIX)/lib' {} +
+	scripts/install-c-library '$(PREFIX)' '$(DESTDIR)'
+	mkdir -p '$(DESTDIR)$(PREFIX)/share/bash-completion/completions'
+	target/release/gridspan completions bash >'$(DESTDIR)$(PREFIX)/share/bash-completion/completions/gridspan'
 	install -D -m 644 -t '$(DESTDIR)$(PREFIX)/share/doc/gridspan' LICENSE

@@ -1,0 +1,84 @@
+/* Gridspan for C, C++ and Fortran. Build with: cc program.c $(pkg-config --cflags --libs gridspan) */
+
+#ifndef GRIDSPAN_H
+#define GRIDSPAN_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* What the functions return, but for gridspan_next_chunk. The command line exits with the same. */
+enum {
+    GRIDSPAN_OK = 0,
+    GRIDSPAN_FAILED = 1,  /* the job failed or was cancelled */
+    GRIDSPAN_INVALID = 2, /* bad arguments or input; nothing was submitted */
+    GRIDSPAN_REFUSED = 3, /* no majority, or no permission; this call submitted nothing */
+    GRIDSPAN_UNKNOWN = 4  /* call again with the same --id */
+};
+
+/* Why this thread's last failed call failed. Valid until its next failure. */
+const char *gridspan_error(void);
+
+/* ---- Jobs ----
+ *
+ * Under `gridspan mpirun` a rank acts for its job's owner, and its job may use the nodes that the
+ * ranks hold. Elsewhere the user is the one in $GRIDSPAN_HOME. The calls block, are not collective,
+ * and may be made from any thread.
+ *
+ * `options` are the words that would follow `gridspan submit`, and then NULL. Give an --id: a
+ * program that is restarted then attaches to its job, which has carried on, and gets the same bits.
+ */
+
+#define GRIDSPAN_ID_BYTES 129
+
+/* Submits or attaches, waits, and fetches. `result_bytes` may be NULL. */
+int gridspan_run(const char *const *options, void *result, size_t capacity, uint64_t *result_bytes);
+
+/* Returns once the job is committed. `id` may be NULL, and is filled in for GRIDSPAN_UNKNOWN too. */
+int gridspan_submit(const char *const *options, char id[GRIDSPAN_ID_BYTES]);
+
+/* Returns once the result is saved, whatever fails in the meantime. `result_bytes` may be NULL. */
+int gridspan_wait(const char *id, uint64_t *result_bytes);
+
+/* Copies a saved result, and checks it against its digest. GRIDSPAN_INVALID if it does not fit. */
+int gridspan_fetch(const char *id, void *result, size_t capacity);
+
+int gridspan_cancel(const char *id);
+
+/* Called by all ranks: snapshots each rank's folder $GRIDSPAN_CHECKPOINT. Does nothing outside
+ * `gridspan mpirun`. */
+int gridspan_checkpoint(void);
+
+/* ---- Long-lived kernels ----
+ *
+ *     gridspan_chunk chunk;
+ *     while (gridspan_next_chunk(&chunk) > 0) { ...; gridspan_write(cells, sizeof cells); }
+ *
+ * With --long-lived one process is given chunk after chunk; without it, only one. To fail a chunk,
+ * say why on standard error and exit with a code other than 0. Call these from one thread at a time.
+ */
+
+typedef struct {
+    uint64_t number;   /* from 0 */
+    uint64_t chunks;   /* how many the job has */
+    const void *input; /* aligned for any type, and valid until the next chunk is asked for */
+    size_t input_bytes;
+} gridspan_chunk;
+
+/* Declares the last chunk's output complete. Returns 1 with a chunk, 0 at the end, or -1. */
+int gridspan_next_chunk(gridspan_chunk *chunk);
+
+/* Appends to the chunk's output. */
+int gridspan_write(const void *bytes, size_t length);
+
+/* Appends one window, for a job with --windows. Windows ascend and do not overlap. */
+int gridspan_write_window(uint64_t first_cell, uint64_t count, const void *cells, size_t cell_bytes);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,107 @@
+//! Jobs. Each call has a runtime of its own, so that nothing runs in the program between calls.
+
+use std::{
+    ffi::{CStr, c_char, c_int},
+    ptr, slice,
+};
+
+use gridspan_client::{Client, Error, Job, JobOptions};
+
+use crate::{code, failed, null};
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_run(
+    options: *const *const c_char,
+    result: *mut u8,
+    capacity: usize,
+    result_bytes: *mut u64,
+) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let (job, result_bytes) = unsafe { (job(options)?, result_bytes.as_mut()) };
+        client.submit(&job).await?;
+        let saved = client.wait(&job.id).await?;
+        result_bytes.into_iter().for_each(|bytes| *bytes = saved.bytes);
+        // SAFETY: as above.
+        client.collect(&job.id, saved, &mut unsafe { buffer(result, capacity, saved.bytes) }?).await
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_submit(options: *const *const c_char, id: *mut u8) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let job = unsafe { job(options) }?;
+        if !id.is_null() {
+            let text = format!("{}\0", job.id);
+            // SAFETY: `GRIDSPAN_ID_BYTES` holds the longest id that a checked job can have.
+            unsafe { ptr::copy_nonoverlapping(text.as_ptr(), id, text.len()) };
+        }
+        client.submit(&job).await.map(drop)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_wait(id: *const c_char, result_bytes: *mut u64) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let (id, result_bytes) = unsafe { (text(id)?, result_bytes.as_mut()) };
+        let saved = client.wait(&id).await?;
+        result_bytes.into_iter().for_each(|bytes| *bytes = saved.bytes);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_fetch(id: *const c_char, result: *mut u8, capacity: usize) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let id = unsafe { text(id) }?;
+        let saved = Client::result_of(&client.status(&id).await?)?;
+        // SAFETY: as above.
+        client.collect(&id, saved, &mut unsafe { buffer(result, capacity, saved.bytes) }?).await
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_cancel(id: *const c_char) -> c_int {
+    // SAFETY: the header asks this of the caller.
+    with_client(async |client| client.cancel(&unsafe { text(id) }?).await.map(drop))
+}
+
+fn with_client(call: impl AsyncFnOnce(Client) -> Result<(), Error>) -> c_int {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let call = async { call(Client::from_environment()?).await };
+    code(runtime.map_err(failed).and_then(|runtime| runtime.block_on(call)))
+}
+
+unsafe fn job(options: *const *const c_char) -> Result<Job, Error> {
+    if options.is_null() {
+        return Err(null("options"));
+    }
+    // SAFETY: the list holds strings, and ends with a null pointer.
+    let words = (0..).map(|at| unsafe { *options.add(at) }).take_while(|word| !word.is_null());
+    let words: Result<Vec<_>, _> = words.map(|word| unsafe { text(word) }).collect();
+    JobOptions::from_words(words?)?.check()
+}
+
+unsafe fn text(text: *const c_char) -> Result<String, Error> {
+    if text.is_null() {
+        return Err(null("id"));
+    }
+    // SAFETY: it is a C string.
+    let text = unsafe { CStr::from_ptr(text) };
+    text.to_str().map(str::to_owned).map_err(|_| Error::Invalid(format!("{text:?} is not UTF-8")))
+}
+
+unsafe fn buffer<'a>(start: *mut u8, capacity: usize, needed: u64) -> Result<&'a mut [u8], Error> {
+    match needed {
+        0 => Ok(&mut []),
+        _ if start.is_null() => Err(null("result")),
+        _ if needed > capacity as u64 => {
+            Err(Error::Invalid(format!("the result has {needed} bytes, and the buffer {capacity}")))
+        }
+        // SAFETY: the caller lends `capacity` bytes.
+        _ => Ok(unsafe { slice::from_raw_parts_mut(start, needed as usize) }),
+    }
+}

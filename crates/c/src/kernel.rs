@@ -1,0 +1,89 @@
+//! Long-lived kernels. A chunk's input is mapped, never copied.
+
+use std::{
+    ffi::c_int,
+    fs::File,
+    io::{self, Write},
+    slice,
+    sync::Mutex,
+};
+
+use gridspan_client::Error;
+use gridspan_kernel::Chunks;
+use memmap2::Mmap;
+
+use crate::{code, failed, null};
+
+#[repr(C)]
+pub struct Chunk {
+    number: u64,
+    chunks: u64,
+    input: *const u8,
+    input_bytes: usize,
+}
+
+static CHUNKS: Mutex<Option<Chunks>> = Mutex::new(None);
+
+/// The present chunk's input and output.
+static PRESENT: Mutex<Option<(Mmap, File)>> = Mutex::new(None);
+
+#[unsafe(no_mangle)]
+pub extern "C" fn gridspan_next_chunk(chunk: Option<&mut Chunk>) -> c_int {
+    match chunk.ok_or_else(|| null("chunk")).and_then(|chunk| take(chunk).map_err(failed)) {
+        Ok(has_one) => has_one.into(),
+        Err(error) => -code(Err(error)).signum(),
+    }
+}
+
+fn take(chunk: &mut Chunk) -> io::Result<bool> {
+    let (mut chunks, mut present) = (CHUNKS.lock().unwrap(), PRESENT.lock().unwrap());
+    *present = None;
+    let chunks = match &mut *chunks {
+        Some(chunks) => chunks,
+        unopened => unopened.insert(Chunks::open()?),
+    };
+    let Some(given) = chunks.take()? else { return Ok(false) };
+    // SAFETY: the node leaves the file alone until the chunk is declared complete.
+    let input = unsafe { Mmap::map(&given.input) }?;
+    let (number, chunks) = (given.number, given.chunks);
+    *chunk = Chunk { number, chunks, input: input.as_ptr(), input_bytes: input.len() };
+    *present = Some((input, given.output));
+    Ok(true)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_write(bytes: *const u8, length: usize) -> c_int {
+    // SAFETY: the header asks this of the caller.
+    code(unsafe { borrowed(bytes, length) }.and_then(append))
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_write_window(
+    first_cell: u64,
+    count: u64,
+    cells: *const u8,
+    cell_bytes: usize,
+) -> c_int {
+    // SAFETY: the header asks this of the caller.
+    let cells = unsafe { borrowed(cells, (count as usize).saturating_mul(cell_bytes)) };
+    code(cells.and_then(|cells| {
+        append([first_cell, count].map(u64::to_le_bytes).as_flattened())?;
+        append(cells)
+    }))
+}
+
+fn append(bytes: &[u8]) -> Result<(), Error> {
+    match PRESENT.lock().unwrap().as_mut() {
+        Some((_, output)) => output.write_all(bytes).map_err(failed),
+        None => Err(Error::Invalid("there is no chunk: call gridspan_next_chunk first".into())),
+    }
+}
+
+unsafe fn borrowed<'a>(start: *const u8, length: usize) -> Result<&'a [u8], Error> {
+    match length {
+        0 => Ok(&[]),
+        _ if start.is_null() => Err(null("the output")),
+        // SAFETY: the caller lends so many bytes.
+        _ => Ok(unsafe { slice::from_raw_parts(start, length) }),
+    }
+}

@@ -1,0 +1,42 @@
+//! The functions of `include/gridspan.h`, which says what each asks of its caller.
+
+#![allow(clippy::missing_safety_doc)]
+
+mod jobs;
+mod kernel;
+
+use std::{
+    cell::RefCell,
+    ffi::{CString, c_char, c_int},
+};
+
+use gridspan_client::Error;
+
+thread_local! {
+    static LAST_ERROR: RefCell<CString> = RefCell::default();
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn gridspan_error() -> *const c_char {
+    LAST_ERROR.with_borrow(|error| error.as_ptr())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn gridspan_checkpoint() -> c_int {
+    let node = gridspan_rank::Node::from_environment();
+    code(node.map_or(Ok(()), |node| node.checkpoint()).map_err(failed))
+}
+
+fn code(outcome: Result<(), Error>) -> c_int {
+    let Err(error) = outcome else { return 0 };
+    LAST_ERROR.set(CString::new(error.to_string().replace('\0', " ")).unwrap_or_default());
+    error.exit_code().into()
+}
+
+fn failed(error: std::io::Error) -> Error {
+    Error::Failed(error.to_string())
+}
+
+fn null(argument: &str) -> Error {
+    Error::Invalid(format!("`{argument}` is NULL"))
+}

@@ -1,0 +1,27 @@
+"""Run a function over the chunks of large files, on clusters joined by slow links.
+
+>>> def histogram(chunk):
+...     return numpy.bincount(chunk.array("u1"), minlength=256)
+>>> future = gridspan.submit(histogram, input="*.bin", split="bytes:4MB", dtype="i8", shape=256)
+>>> counts = future.result()
+"""
+
+from ._errors import GridspanError, InvalidJob, JobFailed, OutcomeUnknown, Refused
+from ._future import Future
+from ._jobs import attach, submit
+from ._kernel import Chunk, chunks
+from ._native import checkpoint
+
+__all__ = [
+    "Chunk",
+    "Future",
+    "GridspanError",
+    "InvalidJob",
+    "JobFailed",
+    "OutcomeUnknown",
+    "Refused",
+    "attach",
+    "checkpoint",
+    "chunks",
+    "submit",
+]

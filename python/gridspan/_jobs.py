@@ -1,0 +1,106 @@
+"""Submits a function as a job."""
+
+import math
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, Literal
+
+import cloudpickle
+import numpy
+from numpy.typing import DTypeLike, NDArray
+
+from . import _native
+from ._errors import InvalidJob
+from ._future import Future
+from ._kernel import Chunk, Task
+
+PathName = str | os.PathLike[str]
+Shape = int | Sequence[int]
+
+_TASK = "gridspan-task"
+# This very interpreter on the nodes that have it, and else the one on their PATH.
+_LAUNCH = 'python=$(command -v "$0" || echo python3); exec "$python" -u -m gridspan._serve "$@"'
+
+
+def submit(
+    function: Callable[[Chunk], Any],
+    *,
+    input: PathName | Iterable[PathName],
+    split: str,
+    dtype: DTypeLike,
+    shape: Shape | None = None,
+    reduce: Literal["sum", "min", "max", "concat"] = "sum",
+    windows: bool = False,
+    broadcast: Mapping[str, PathName] | None = None,
+    id: str | None = None,
+    env: Mapping[str, str] | None = None,
+    chunk_timeout: float | None = None,
+    priority: int = 0,
+    python: str = sys.executable,
+    local: bool = False,
+    home: PathName | None = None,
+) -> Future:
+    """Runs `function` on every chunk, and combines what it returns in a fixed order.
+
+    It returns an array of the result's `shape`; with `windows`, pairs of a first cell and an array;
+    under `concat`, an array or bytes of any length. It travels with whatever it refers to, and the
+    nodes need this package under the same version of Python. The other arguments are the options of
+    `gridspan run`. This returns once the job is committed, or attaches if the `id` is in use.
+    """
+    cell, broadcast = numpy.dtype(dtype), broadcast or {}
+    task = tempfile.NamedTemporaryFile(prefix="gridspan-", suffix=".pickle")
+    cloudpickle.dump(Task(function, cell, windows), task)
+    task.flush()
+    paths = [input] if isinstance(input, (str, os.PathLike)) else input
+    optional = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
+    options = [
+        *(f"--input={os.fspath(path)}" for path in paths),
+        *(f"--broadcast={name}={os.fspath(path)}" for name, path in broadcast.items()),
+        *(f"--env={name}={value}" for name, value in (env or {}).items()),
+        *(f"--{name}={value}" for name, value in optional.items() if value is not None),
+        *_output_options(reduce, cell, shape, windows),
+        f"--broadcast={_TASK}={task.name}",
+        "--long-lived",
+        *["--", "sh", "-c", _LAUNCH, python, f"{{{_TASK}}}"],
+        *(f"{name}={{{name}}}" for name in broadcast),
+    ]
+    if not local:
+        with task:
+            client = _native.Client(home)
+            return _follow(client, client.submit(options), cell, shape)
+
+    def run_locally() -> NDArray[Any]:
+        with task:
+            return _array(_native.run_locally(options), cell, shape)
+
+    return Future(id or "local", None, run_locally)
+
+
+def attach(
+    id: str, *, dtype: DTypeLike, shape: Shape | None = None, home: PathName | None = None
+) -> Future:
+    """The result of a job that was submitted earlier, from Python or otherwise."""
+    return _follow(_native.Client(home), id, numpy.dtype(dtype), shape)
+
+
+def _follow(client: _native.Client, id: str, cell: numpy.dtype[Any], shape: Shape | None) -> Future:
+    return Future(id, client, lambda: _array(client.result(id), cell, shape))
+
+
+def _array(result: bytearray, cell: numpy.dtype[Any], shape: Shape | None) -> NDArray[Any]:
+    array = numpy.frombuffer(result, cell.newbyteorder("<"))
+    return array if shape is None else array.reshape(shape)
+
+
+def _output_options(
+    reduce: str, cell: numpy.dtype[Any], shape: Shape | None, windows: bool
+) -> list[str]:
+    extra = ["--windows"] if windows else []
+    if reduce == "concat":
+        return ["--reduce=concat", *extra]
+    if shape is None:
+        raise InvalidJob(f"reduce={reduce!r} needs the result's shape")
+    cells = math.prod(numpy.atleast_1d(shape).tolist())
+    return [f"--reduce={reduce}:{cell.kind}{cell.itemsize * 8}", f"--cells={cells}", *extra]

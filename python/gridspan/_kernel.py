@@ -1,0 +1,76 @@
+"""The side that runs on the nodes."""
+
+import mmap
+import os
+import struct
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import numpy
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from . import _native
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """One piece of the input."""
+
+    number: int
+    """From 0."""
+    chunks: int
+    """How many the job has."""
+    site: str
+    data: memoryview
+    """Its bytes, read-only. Copy whatever must outlast this chunk."""
+    files: Mapping[str, Path]
+    """Where the job's broadcast files are on this node, by name."""
+    _output: BinaryIO = field(repr=False)
+
+    def array(self, dtype: DTypeLike) -> NDArray[Any]:
+        """The bytes as an array, without a copy."""
+        return numpy.frombuffer(self.data, dtype)
+
+    def write(self, cells: ArrayLike, dtype: DTypeLike) -> None:
+        """Appends cells to the chunk's output. Floats are never silently cut to integers."""
+        array, wanted = numpy.asarray(cells), numpy.dtype(dtype).newbyteorder("<")
+        if array.size and array.dtype.kind not in ("biuf" if wanted.kind == "f" else "biu"):
+            raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
+        self._output.write(numpy.ascontiguousarray(array, wanted).reshape(-1).view("u1").data)
+
+    def write_window(self, first_cell: int, cells: ArrayLike, dtype: DTypeLike) -> None:
+        """Appends one window, for a job with windows. They ascend and do not overlap."""
+        self._output.write(struct.pack("<QQ", first_cell, numpy.size(cells)))
+        self.write(cells, dtype)
+
+
+def chunks(files: Mapping[str, Path] | None = None) -> Iterator[Chunk]:
+    """For a script that is a kernel of `gridspan run --long-lived`: each chunk that it is given."""
+    source, site = _native.Chunks(), os.environ["GRIDSPAN_SITE"]
+    while taken := source.take():
+        number, count, input, output = taken
+        data = memoryview(mmap.mmap(input, 0, access=mmap.ACCESS_READ))
+        with open(output, "wb", closefd=False) as sink:
+            yield Chunk(number, count, site, data, files or {}, sink)
+
+
+@dataclass(frozen=True)
+class Task:
+    """What `submit` sends to the nodes."""
+
+    function: Callable[[Chunk], Any]
+    dtype: numpy.dtype[Any]
+    windows: bool
+
+    def serve(self, files: Mapping[str, Path]) -> None:
+        for chunk in chunks(files):
+            output = self.function(chunk)
+            if self.windows:
+                for first_cell, cells in output:
+                    chunk.write_window(first_cell, cells, self.dtype)
+            elif isinstance(output, (bytes, bytearray, memoryview)):
+                chunk.write(numpy.frombuffer(output, "u1"), "u1")
+            else:
+                chunk.write(output, self.dtype)

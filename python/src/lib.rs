@@ -1,0 +1,132 @@
+//! Blocking calls for `gridspan/*.py`, typed in `_native.pyi`. Each releases the interpreter.
+
+#![cfg(feature = "extension")]
+
+use std::{
+    fs::File,
+    os::fd::{AsRawFd, RawFd},
+    path::PathBuf,
+    time::Duration,
+};
+
+use gridspan_client::{Error, Job, JobOptions, local::LocalJob};
+use pyo3::{prelude::*, types::PyByteArray};
+
+/// How soon Ctrl-C is noticed.
+const SIGNAL_CHECK: Duration = Duration::from_millis(100);
+
+pyo3::import_exception!(gridspan._errors, JobFailed);
+pyo3::import_exception!(gridspan._errors, InvalidJob);
+pyo3::import_exception!(gridspan._errors, Refused);
+pyo3::import_exception!(gridspan._errors, OutcomeUnknown);
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{Chunks, Client, checkpoint, run_locally};
+}
+
+#[pyclass(frozen)]
+struct Client(gridspan_client::Client);
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(home: Option<PathBuf>) -> PyResult<Self> {
+        use gridspan_client::Client;
+        home.as_deref().map_or_else(Client::from_environment, Client::from_home).map(Self).map_err(raise)
+    }
+
+    fn submit(&self, py: Python, options: Vec<String>) -> PyResult<String> {
+        let job = job(options)?;
+        block_on(py, async || self.0.submit(&job).await)?;
+        Ok(job.id)
+    }
+
+    /// How many chunks have been computed, and how many there are.
+    fn progress(&self, py: Python, id: &str) -> PyResult<(u64, u64)> {
+        let progress = block_on(py, async || self.0.status(id).await)?.story.progress;
+        Ok((progress.computed, progress.chunks))
+    }
+
+    fn result<'py>(&self, py: Python<'py>, id: &str) -> PyResult<Bound<'py, PyByteArray>> {
+        let saved = block_on(py, async || self.0.wait(id).await)?;
+        PyByteArray::new_with(py, saved.bytes as usize, |mut buffer| {
+            block_on(py, async || self.0.collect(id, saved, &mut buffer).await)
+        })
+    }
+
+    /// False if the job had ended in another way.
+    fn cancel(&self, py: Python, id: &str) -> PyResult<bool> {
+        let status = block_on(py, async || self.0.cancel(id).await)?;
+        Ok(status.outcome == Some(gridspan_client::Outcome::Cancelled))
+    }
+}
+
+#[pyfunction]
+fn run_locally(py: Python, options: Vec<String>) -> PyResult<Bound<PyByteArray>> {
+    let (job, mut result) = (job(options)?, Vec::new());
+    block_on(py, async || LocalJob::new(&job)?.run(&mut result).await)?;
+    Ok(PyByteArray::new(py, &result))
+}
+
+#[pyfunction]
+fn checkpoint(py: Python) -> PyResult<()> {
+    let node = gridspan_rank::Node::from_environment();
+    Ok(py.detach(|| node.map_or(Ok(()), |node| node.checkpoint()))?)
+}
+
+#[pyclass]
+struct Chunks {
+    source: gridspan_kernel::Chunks,
+    files: Option<[File; 2]>,
+}
+
+#[pymethods]
+impl Chunks {
+    #[new]
+    fn new() -> PyResult<Self> {
+        Ok(Self { source: gridspan_kernel::Chunks::open()?, files: None })
+    }
+
+    /// The chunk's number, the job's count, and two descriptors that last until the next call.
+    fn take(&mut self, py: Python) -> PyResult<Option<(u64, u64, RawFd, RawFd)>> {
+        self.files = None;
+        let Some(chunk) = py.detach(|| self.source.take())? else { return Ok(None) };
+        let [input, output] = self.files.insert([chunk.input, chunk.output]);
+        Ok(Some((chunk.number, chunk.chunks, input.as_raw_fd(), output.as_raw_fd())))
+    }
+}
+
+fn job(options: Vec<String>) -> PyResult<Job> {
+    JobOptions::from_words(options).and_then(JobOptions::check).map_err(raise)
+}
+
+fn block_on<T: Send>(
+    py: Python,
+    call: impl AsyncFnOnce() -> Result<T, Error> + Send,
+) -> PyResult<T> {
+    let interrupted = async || loop {
+        tokio::time::sleep(SIGNAL_CHECK).await;
+        if let Some(Err(error)) = Python::try_attach(|py| py.check_signals()) {
+            return error;
+        }
+    };
+    py.detach(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            tokio::select! {
+                outcome = call() => outcome.map_err(raise),
+                error = interrupted() => Err(error),
+            }
+        })
+    })
+}
+
+fn raise(error: Error) -> PyErr {
+    match error {
+        Error::Failed(why) => JobFailed::new_err(why),
+        Error::Invalid(why) => InvalidJob::new_err(why),
+        Error::Unavailable(why) | Error::Forbidden(why) => Refused::new_err(why),
+        Error::Unknown(why) => OutcomeUnknown::new_err(why),
+    }
+}

@@ -1,0 +1,95 @@
+"""Runs at the site `north` of a lab: see scripts/test-python."""
+
+import concurrent.futures
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import gridspan
+import numpy
+import pytest
+
+CHUNK_CELLS = 1000
+SPLIT = f"bytes:{4 * CHUNK_CELLS}"
+
+
+@pytest.fixture(scope="module")
+def survey():
+    rng = numpy.random.default_rng(1)
+    values = rng.standard_normal((37, CHUNK_CELLS)) * 10.0 ** rng.integers(-4, 4, (37, 1))
+    values.astype("f4").tofile("survey.bin")
+    return values.astype("f4")
+
+
+def in_combine_order(level):
+    while len(level) > 1:
+        level = [sum(level[i + 1 : i + 2], level[i]) for i in range(0, len(level), 2)]
+    return level[0]
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_a_closure_gives_an_array_in_the_combine_order(survey, local, tmp_path):
+    gain = numpy.linspace(1, 2, CHUNK_CELLS, dtype="f4")
+    numpy.save(tmp_path / "bias.npy", gain[::-1])
+
+    def scaled(chunk):
+        return chunk.array("f4") * gain + numpy.load(chunk.files["bias"])
+
+    future = gridspan.submit(
+        scaled,
+        input="survey.bin",
+        split=SPLIT,
+        dtype="f4",
+        shape=(10, 100),
+        broadcast={"bias": tmp_path / "bias.npy"},
+        local=local,
+    )
+    assert list(concurrent.futures.as_completed([future])) == [future]
+    expected = in_combine_order([row * gain + gain[::-1] for row in survey])
+    assert future.result().shape == (10, 100)
+    assert future.result().tobytes() == expected.tobytes()
+
+
+def test_windows_and_concat(survey):
+    job = dict(input=Path("survey.bin"), split=SPLIT, dtype="i8")
+    marks = gridspan.submit(lambda c: [(2 * c.number, [c.chunks])], shape=74, windows=True, **job)
+    processes = gridspan.submit(lambda c: [c.number, os.getpid()], reduce="concat", **job)
+    assert marks.result().tolist() == [37, 0] * 37
+    numbers, pids = processes.result().reshape(-1, 2).T
+    assert numbers.tolist() == list(range(37))
+    assert len(set(pids)) < 37 / 2, "the kernel stays alive between chunks"
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_a_failure_shows_the_traceback(survey, local):
+    def picky(chunk):
+        return [1 // (chunk.number - 5)]
+
+    job = dict(input="survey.bin", split=SPLIT, dtype="i4", shape=1, local=local)
+    with pytest.raises(gridspan.JobFailed, match="(?s)chunk 5.*Traceback.*in picky.*ZeroDivision"):
+        gridspan.submit(picky, **job).result()
+
+
+def test_bad_input_is_raised_at_once():
+    with pytest.raises(gridspan.InvalidJob, match="nowhere.bin"):
+        gridspan.submit(len, input="nowhere.bin", split=SPLIT, dtype="f4", shape=1)
+
+
+def test_cancelling_stops_the_job(survey):
+    job = dict(input="survey.bin", split=SPLIT, dtype="f4", shape=1)
+    future = gridspan.submit(lambda _: time.sleep(600), **job)
+    assert future.progress() == (0, 37)
+    assert future.cancel()
+    assert concurrent.futures.wait([future]).done == {future}
+    with pytest.raises(concurrent.futures.CancelledError):
+        future.result()
+    assert subprocess.run(["gridspan", "wait", future.id]).returncode == 1
+
+
+def test_a_job_outlives_its_program(survey):
+    program = f"""import gridspan
+gridspan.submit(lambda c: [c.number], input="survey.bin", split="{SPLIT}", dtype="u8", shape=1, id="orphan")"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert gridspan.attach("orphan", dtype="u8").result().tolist() == [sum(range(37))]
