@@ -34,7 +34,10 @@ impl Client {
     #[new]
     fn new(home: Option<PathBuf>) -> PyResult<Self> {
         use gridspan_client::Client;
-        home.as_deref().map_or_else(Client::from_environment, Client::from_home).map(Self).map_err(raise)
+        home.as_deref()
+            .map_or_else(Client::from_environment, Client::from_home)
+            .map(Self)
+            .map_err(raise)
     }
 
     fn submit(&self, py: Python, options: Vec<String>) -> PyResult<String> {

@@ -53,7 +53,11 @@ pub unsafe extern "C" fn gridspan_wait(id: *const c_char, result_bytes: *mut u64
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn gridspan_fetch(id: *const c_char, result: *mut u8, capacity: usize) -> c_int {
+pub unsafe extern "C" fn gridspan_fetch(
+    id: *const c_char,
+    result: *mut u8,
+    capacity: usize,
+) -> c_int {
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
         let id = unsafe { text(id) }?;

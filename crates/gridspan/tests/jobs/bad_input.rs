@@ -1,0 +1,94 @@
+//! One message that names what is wrong, the right exit code, and nothing left half made.
+
+use std::fs;
+
+use crate::{Desk, EIGHT, traces::Kind};
+
+#[test]
+fn bad_arguments_and_files_get_one_line_and_leave_no_job_or_output() {
+    let desk = Desk::new();
+    let survey = Kind::Ieee.survey();
+    desk.write("cut.sgy", &survey[..survey.len() - 7]);
+    desk.write("empty", "");
+    desk.write("job.toml", "input = 'eight'\n\ncels = 3\n");
+    let cases = [
+        ("-i gone --split file --reduce concat -- cat", "gone: no such file"),
+        ("-i 'gone*' --split file --reduce concat -- cat", "gone*: no file matches"),
+        ("-i empty --split bytes:1 --reduce concat -- cat", "empty: it is empty"),
+        ("-i cut.sgy --split segy:fldr --reduce concat -- cat", "cut.sgy: it is truncated"),
+        ("-i eight --split segy:nokey --reduce concat -- cat", "--split segy:nokey"),
+        ("-i eight --split bytes:0 --reduce concat -- cat", "--split bytes:0"),
+        ("-i eight --split file --reduce sum:f16 --cells 1 -- cat", "--reduce sum:f16"),
+        ("-i eight --split file --reduce sum:f32 -- cat", "--cells"),
+        ("-i eight --reduce concat -- cat", "--split"),
+        (&format!("{EIGHT} -b model=lost -- cat"), "lost: "),
+        (&format!("{EIGHT} --chunk-timeout soon -- cat"), "--chunk-timeout soon"),
+        (&format!("{EIGHT} --id 'a b' -- cat"), "--id a b"),
+        (&format!("{EIGHT} -- ./absent"), "absent: "),
+        (&format!("{EIGHT} -- ./eight"), "eight: the kernel is not executable"),
+        (EIGHT, "no kernel"),
+        ("job.toml", "job.toml:3: unknown field `cels`"),
+    ];
+    let files = desk.run("ls -A");
+    for ((job, words), flag) in cases.iter().flat_map(|case| [(case, ""), (case, "--local")]) {
+        let message = desk.fails(&format!("gridspan run {flag} -o out {job}"), 2, &[words]);
+        assert_eq!(message.lines().count(), 1, "{message}");
+    }
+    desk.fails(&format!("gridspan run -o no/folder {EIGHT} -- cat"), 2, &["no/folder"]);
+    desk.fails(&format!("gridspan run -i mars:x {EIGHT} -- cat"), 2, &["no site named mars"]);
+    desk.fails(&format!("gridspan run -i east:x {EIGHT} -- cat"), 2, &["east:x: no such file"]);
+    assert_eq!(desk.run("ls -A"), files);
+    assert_eq!(desk.json("gridspan status --json")["jobs"], serde_json::json!([]));
+}
+
+#[test]
+fn inputs_outside_the_exports_are_refused_alike_whether_or_not_they_exist() {
+    let desk = Desk::new();
+    fs::write(desk.outside("secret"), "secret").unwrap();
+    desk.run(&format!("ln -s {} door && ln -s door/secret link", desk.outside("").display()));
+    let outside = desk.outside("secret").display().to_string();
+    for path in
+        [&outside, "link", "door/secret", "door/nothing", "d*/*", "east:../../../etc/passwd"]
+    {
+        let job = format!("gridspan run -i '{path}' --split file --reduce concat -- cat");
+        let message = desk.fails(&job, 2, &["not under a folder that"]);
+        assert_eq!(message.contains("secret"), path.contains("secret"), "{message}");
+    }
+}
+
+#[test]
+fn a_kernel_that_crashes_hangs_or_writes_nonsense_fails_the_job_with_its_chunk_and_words() {
+    let desk = Desk::new();
+    desk.write("out", "yesterday's");
+    for (flag, (misdeed, timeout)) in ["", "--local"].into_iter().flat_map(|flag| {
+        [("exit 9", 600), ("sleep 600", 2), ("printf x", 600)].map(|it| (flag, it))
+    }) {
+        let kernel = format!("if [ $GRIDSPAN_CHUNK = 1 ]; then echo oh no >&2; {misdeed}; fi; cat");
+        let job = format!(
+            "-i eight --split bytes:4 --reduce sum:u32 --cells 1 --chunk-timeout {timeout}"
+        );
+        let script = format!("gridspan run {flag} -o out {job} -- sh -c '{kernel}'");
+        desk.fails(&script, 1, &["chunk 1", "oh no"]);
+    }
+    assert_eq!(desk.read("out"), b"yesterday's");
+    assert_eq!(desk.run("ls -A"), "eight\nout\n");
+}
+
+#[test]
+fn an_input_that_changes_during_the_run_fails_the_job() {
+    let desk = Desk::new();
+    for flag in ["", "--local"] {
+        // Far more than any site reads ahead, and all of it a hole.
+        desk.run("truncate -s 100G survey");
+        let (started, gate) =
+            (desk.outside(&format!("started{flag}")), desk.outside(&format!("go{flag}")));
+        let (started, gate) = (started.display(), gate.display());
+        let kernel = format!("touch {started}; until [ -e {gate} ]; do sleep .05; done");
+        let change =
+            format!("until [ -e {started} ]; do sleep .05; done; echo >>survey; touch {gate}");
+        let job =
+            format!("-i survey --split bytes:100kB --reduce concat -o out -- sh -c '{kernel}'");
+        desk.fails(&format!("({change}) & gridspan run {flag} {job}"), 1, &["survey", "changed"]);
+        assert!(!desk.path("out").exists());
+    }
+}

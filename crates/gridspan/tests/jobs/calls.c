@@ -1,0 +1,40 @@
+/* Makes every call on jobs once. With an argument, it is their kernel. */
+
+#include <assert.h>
+#include <gridspan.h>
+#include <string.h>
+
+static int kernel(void) {
+    gridspan_chunk chunk;
+    assert(gridspan_write("x", 1) == GRIDSPAN_INVALID);
+    while (gridspan_next_chunk(&chunk) > 0) {
+        uint32_t cells[] = {*(const char *)chunk.input, chunk.chunks};
+        assert(gridspan_write_window(chunk.number, 2, cells, sizeof *cells) == GRIDSPAN_OK);
+    }
+    return 0;
+}
+
+int main(int argc, char **argv) {
+    if (argc > 1) return kernel();
+    const char *job[] = {"--input=eight", "--split=bytes:4", "--reduce=sum:u32", "--cells=4",
+                         "--windows",     "--long-lived",    "--",               argv[0],
+                         "kernel",        NULL};
+    uint32_t cells[4], expected[] = {'a', 'e' + 2, 2, 0};
+    char id[GRIDSPAN_ID_BYTES];
+    uint64_t bytes;
+    assert(gridspan_submit(job, id) == GRIDSPAN_OK);
+    assert(gridspan_wait(id, &bytes) == GRIDSPAN_OK && bytes == sizeof cells);
+    assert(gridspan_fetch(id, cells, sizeof cells - 1) == GRIDSPAN_INVALID);
+    assert(gridspan_fetch(id, cells, sizeof cells) == GRIDSPAN_OK);
+    assert(memcmp(cells, expected, sizeof cells) == 0);
+
+    job[7] = "sleep", job[8] = "600";
+    assert(gridspan_submit(job, id) == GRIDSPAN_OK);
+    assert(gridspan_cancel(id) == GRIDSPAN_OK);
+    assert(gridspan_wait(id, NULL) == GRIDSPAN_FAILED && strstr(gridspan_error(), "cancelled"));
+
+    job[0] = "--nonsense";
+    assert(gridspan_run(job, cells, sizeof cells, NULL) == GRIDSPAN_INVALID);
+    assert(strstr(gridspan_error(), "--nonsense"));
+    return gridspan_checkpoint();
+}

@@ -1,0 +1,86 @@
+//! `submit`, `status`, `wait`, `fetch`, `logs`, `cancel` and `remove`.
+
+use crate::{BINARY, Desk, EIGHT, failure};
+
+#[test]
+fn a_submitted_job_is_followed_and_then_fetched_by_its_id() {
+    let desk = Desk::new();
+    let id = desk.run(&format!("gridspan submit {EIGHT} {}", desk.gated()));
+    let id = id.strip_suffix('\n').unwrap();
+    desk.wait_until_computed(id, 1);
+    assert_eq!(desk.json(&format!("gridspan status {id} --json"))["state"], "running");
+    desk.fails(&format!("gridspan fetch {id} -o out"), 2, &["has not ended"]);
+    assert!(!desk.path("out").exists());
+
+    desk.open_gate();
+    let done = desk.json(&format!("gridspan wait {id} --json"));
+    assert_eq!(
+        (&done["state"], &done["chunks"], &done["computed"]),
+        (&"done".into(), &8.into(), &8.into())
+    );
+    assert_eq!(done["result_digest"], blake3::hash(b"abcdefgh").to_hex().as_str());
+    desk.run(&format!("gridspan fetch {id} -o out"));
+    assert_eq!(desk.read("out"), b"abcdefgh");
+    assert_eq!(desk.run(&format!("gridspan fetch {id} -o /dev/stdout | cat")), "abcdefgh");
+    assert!(desk.run("gridspan status").contains(id));
+}
+
+#[test]
+fn the_same_id_attaches_even_when_the_inputs_are_gone_until_the_job_is_removed() {
+    let desk = Desk::new();
+    let job = format!("{EIGHT} --id monday -- sh -c 'echo hello >&2; cat'");
+    desk.run(&format!(
+        "for copy in 1 2 3; do gridspan submit {job} & done; wait; gridspan wait monday"
+    ));
+    assert!(desk.run("gridspan logs monday").contains("hello"));
+    desk.run(&format!("rm eight; gridspan run -o out {job}"));
+    assert_eq!(desk.read("out"), b"abcdefgh");
+    assert_eq!(desk.json("gridspan status --json")["jobs"].as_array().unwrap().len(), 1);
+    desk.run("gridspan remove monday");
+    desk.fails(&format!("gridspan submit {job}"), 2, &["eight"]);
+}
+
+#[test]
+fn only_its_owner_can_see_or_cancel_a_job() {
+    let desk = Desk::new();
+    desk.run(&format!("gridspan submit --id long {EIGHT} {}", desk.gated()));
+    desk.run(&format!("gridspan run --id short {EIGHT} -- cat"));
+    let as_bob = |command: &str| {
+        let mut lab = std::process::Command::new(BINARY);
+        lab.env("GRIDSPAN_LAB", desk.lab.folder().path());
+        lab.args(["lab", "exec", "north", "--user", "bob", "--", "gridspan"]);
+        lab.args(command.split(' ')).output().unwrap()
+    };
+    for command in [
+        "status long",
+        "logs long",
+        "cancel long",
+        "wait short",
+        "fetch short -o out",
+        "remove short",
+    ] {
+        failure(command, &as_bob(command), 2, &["you have no job"]);
+    }
+    assert!(!String::from_utf8(as_bob("status --json").stdout).unwrap().contains("long"));
+    assert_eq!(desk.json("gridspan status long --json")["state"], "running");
+    assert_eq!(desk.json("gridspan cancel long --json")["state"], "cancelled");
+    desk.fails("gridspan wait long", 1, &["cancelled"]);
+    desk.fails("gridspan fetch long -o out", 1, &["cancelled"]);
+    assert_eq!(desk.json("gridspan cancel short --json")["state"], "done");
+}
+
+#[test]
+fn help_has_examples_and_the_shell_can_complete_options() {
+    let output = |arguments: [&str; 2]| {
+        String::from_utf8(
+            std::process::Command::new(BINARY).args(arguments).output().unwrap().stdout,
+        )
+    };
+    assert!(output(["run", "--help"]).unwrap().contains("gridspan run --input survey.sgy"));
+    let script = output(["completions", "bash"]).unwrap();
+    let complete = "COMP_WORDS=(gridspan run --chu); COMP_CWORD=2; _gridspan gridspan --chu run; echo $COMPREPLY";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("{script}\n{complete}")).unwrap();
+    let completed = std::process::Command::new("bash").arg(file.path()).output().unwrap();
+    assert_eq!(completed.stdout, b"--chunk-timeout\n");
+}

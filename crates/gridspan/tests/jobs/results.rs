@@ -1,0 +1,141 @@
+//! Results, against a sum that is worked out here. The kernel is `cat`, so a chunk is its own output.
+
+use std::fs;
+
+use gridspan_lab::testing::site;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{Desk, EIGHT};
+
+/// Neither a power of two nor even, so that entries move up without a partner.
+const CHUNKS: usize = 13;
+const CELLS: usize = 50;
+
+/// Level by level, as the interface words it. `None` is a cell that was not written.
+fn combined<T: Copy + Default>(mut level: Vec<Vec<Option<T>>>, op: fn(T, T) -> T) -> Vec<T> {
+    let cell = |(a, b): (Option<T>, Option<T>)| a.zip(b).map(|(a, b)| op(a, b)).or(a).or(b);
+    let pair = |a: Vec<_>, b: Vec<_>| a.into_iter().zip(b).map(cell).collect();
+    while level.len() > 1 {
+        level = level.chunks(2).filter_map(|two| two.iter().cloned().reduce(pair)).collect();
+    }
+    level.remove(0).into_iter().map(Option::unwrap_or_default).collect()
+}
+
+/// Of such different sizes that any regrouping changes a sum's bits.
+fn rough(random: &mut StdRng) -> f64 {
+    random.random_range(-1.0..1.0) * 10f64.powi(random.random_range(-4..5))
+}
+
+macro_rules! check_type {
+    ($desk:expr, $type:ident, $draw:expr, $sum:expr) => {{
+        let mut random = StdRng::seed_from_u64(1);
+        let cells: Vec<$type> = (0..CHUNKS * CELLS).map(|_| $draw(&mut random) as $type).collect();
+        let bytes =
+            |cells: &[$type]| cells.iter().flat_map(|it| it.to_le_bytes()).collect::<Vec<_>>();
+        $desk.write("cells", bytes(&cells));
+        let operators: [(_, fn($type, $type) -> $type); 3] =
+            [("sum", $sum), ("min", $type::min), ("max", $type::max)];
+        for (name, op) in operators {
+            let chunks = cells.chunks(CELLS).map(|it| it.iter().copied().map(Some).collect());
+            let (size, kind) = (CELLS * size_of::<$type>(), stringify!($type));
+            let job = format!(
+                "-i cells --split bytes:{size} --reduce {name}:{kind} --cells {CELLS} -- cat"
+            );
+            $desk.expect(&job, &bytes(&combined(chunks.collect(), op)));
+        }
+    }};
+}
+
+#[test]
+fn every_operator_on_floats_follows_the_combine_order() {
+    let desk = Desk::new();
+    check_type!(desk, f32, rough, |a, b| a + b);
+    check_type!(desk, f64, rough, |a, b| a + b);
+}
+
+#[test]
+fn every_operator_on_integers_is_exact_and_sums_wrap() {
+    let desk = Desk::new();
+    check_type!(desk, i32, StdRng::random::<u128>, i32::wrapping_add);
+    check_type!(desk, i64, StdRng::random::<u128>, i64::wrapping_add);
+    check_type!(desk, u32, StdRng::random::<u128>, u32::wrapping_add);
+    check_type!(desk, u64, StdRng::random::<u128>, u64::wrapping_add);
+}
+
+#[test]
+fn a_cell_that_one_window_wrote_moves_up_and_one_that_none_wrote_is_zero() {
+    let desk = Desk::new();
+    let mut random = StdRng::seed_from_u64(2);
+    let mut chunks = vec![vec![None; CELLS]; CHUNKS];
+    for (number, cells) in chunks.iter_mut().enumerate() {
+        let mut file = Vec::new();
+        for first in [number, 30 + number / 2] {
+            file.extend([first as u64, 5].map(u64::to_le_bytes).as_flattened());
+            for cell in &mut cells[first..first + 5] {
+                file.extend(cell.insert(rough(&mut random).abs() as f32).to_le_bytes());
+            }
+        }
+        desk.write(&format!("window{number:02}"), file);
+    }
+    for (name, op) in [("sum", (|a, b| a + b) as fn(f32, f32) -> f32), ("min", f32::min)] {
+        let expected: Vec<_> =
+            combined(chunks.clone(), op).into_iter().flat_map(f32::to_le_bytes).collect();
+        let job = format!(
+            "-i 'window*' --split file --reduce {name}:f32 --cells {CELLS} --windows -- cat"
+        );
+        desk.expect(&job, &expected);
+    }
+}
+
+#[test]
+fn inputs_keep_their_order_across_sites_and_no_chunk_spans_files() {
+    let desk = Desk::new();
+    let east = desk.lab.dir(site("east"));
+    fs::write(east.join("b.part"), "456").unwrap();
+    fs::write(east.join("a.part"), "123").unwrap();
+    let inputs = format!("-i 'east:*.part' -i eight -i east:{}/a.part", east.display());
+    let kernel = r#"sh -c 'printf "$GRIDSPAN_CHUNK/$GRIDSPAN_CHUNKS="; cat; printf " "'"#;
+    desk.run(&format!("gridspan run {inputs} --split bytes:5 --reduce concat -o out -- {kernel}"));
+    assert_eq!(desk.read("out"), b"0/5=123 1/5=456 2/5=abcde 3/5=fgh 4/5=123 ");
+}
+
+#[test]
+fn a_kernel_and_files_from_outside_the_exports_are_sent() {
+    let desk = Desk::new();
+    let (kernel, large) = (desk.outside("kernel"), desk.outside("large"));
+    fs::write(
+        &kernel,
+        "#!/bin/sh\ncat - \"$1\"; wc -c <\"${2#file=}\"; echo $GIVEN $TAKEN $OTHER\n",
+    )
+    .unwrap();
+    fs::write(&large, vec![7; 3_000_001]).unwrap();
+    desk.write("small", "+");
+    let (kernel, large) = (kernel.display(), large.display());
+    let job =
+        format!("{EIGHT} -b a=small -b b={large} -x GIVEN=1 -x TAKEN -- {kernel} {{a}} file={{b}}");
+    desk.run(&format!("chmod +x {kernel}; TAKEN=2 OTHER=3 gridspan run -o out {job}"));
+    let expected: String = ('a'..='h').map(|letter| format!("{letter}+3000001\n1 2\n")).collect();
+    assert_eq!(String::from_utf8(desk.read("out")).unwrap(), expected);
+}
+
+#[test]
+fn a_job_file_is_relative_to_its_folder_and_yields_to_the_command_line() {
+    let desk = Desk::new();
+    desk.run(
+        "mkdir job && cp eight job/survey && printf '#!/bin/sh\\ncat - $1; printf $END' >job/k",
+    );
+    desk.run("chmod +x job/k && printf + >job/side");
+    let job = r#"
+        input = "survey"
+        split = "bytes:4"
+        reduce = "concat"
+        broadcast = { side = "side" }
+        env = { END = "." }
+        chunk-timeout = "10m"
+        kernel = ["./k", "{side}"]
+    "#;
+    desk.write("job/night.toml", job);
+    desk.expect("job/night.toml", b"abcd+.efgh+.");
+    desk.expect("job/night.toml --split bytes:6 -x END=!", b"abcdef+!gh+!");
+    desk.expect("job/night.toml -- true", b"");
+}

@@ -1,0 +1,83 @@
+//! Seismic files, made here byte by byte. The filter is `cat`, so the result stacks the gathers.
+
+use crate::Desk;
+
+const GATHERS: u32 = 5;
+const TRACES: u32 = 3;
+const SAMPLES: u16 = 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Su,
+    Ieee,
+    Ibm,
+}
+
+impl Kind {
+    fn ordered<const N: usize>(self, mut big_endian: [u8; N]) -> [u8; N] {
+        if self == Self::Su {
+            big_endian.reverse();
+        }
+        big_endian
+    }
+
+    /// Whole numbers from 16 to 255, which both kinds of float hold exactly.
+    fn sample(self, value: u32) -> [u8; 4] {
+        assert!((16..256).contains(&value));
+        let bits =
+            if self == Self::Ibm { 0x42 << 24 | value << 16 } else { (value as f32).to_bits() };
+        self.ordered(bits.to_be_bytes())
+    }
+
+    fn file(self, gathers: u32, value: impl Fn(u32, u32) -> u32) -> Vec<u8> {
+        let mut file = Vec::new();
+        if self != Self::Su {
+            file = [vec![b'C'; 3200], vec![0; 400]].concat();
+            file[3220..3222].copy_from_slice(&SAMPLES.to_be_bytes());
+            file[3225] = if self == Self::Ibm { 1 } else { 5 };
+        }
+        for (gather, trace) in (0..gathers * TRACES).map(|it| (it / TRACES, it % TRACES)) {
+            let mut header = [0; 240];
+            header[8..12].copy_from_slice(&self.ordered((100 + gather).to_be_bytes()));
+            header[114..116].copy_from_slice(&self.ordered(SAMPLES.to_be_bytes()));
+            header[116..118].copy_from_slice(&self.ordered(4000u16.to_be_bytes()));
+            file.extend(header);
+            file.extend(
+                (0..SAMPLES.into()).flat_map(|at: u32| self.sample(value(gather, trace + at))),
+            );
+        }
+        file
+    }
+
+    pub fn survey(self) -> Vec<u8> {
+        self.file(GATHERS, |gather, at| 16 + gather + at)
+    }
+
+    fn stack(self) -> Vec<u8> {
+        self.file(1, |_, at| (0..GATHERS).map(|gather| 16 + gather + at).sum())
+    }
+}
+
+#[test]
+fn a_filter_that_writes_traces_has_its_samples_summed_under_the_first_headers() {
+    let desk = Desk::new();
+    for (kind, format) in [(Kind::Su, "su"), (Kind::Ieee, "segy"), (Kind::Ibm, "segy")] {
+        desk.write("survey", kind.survey());
+        for split in [format!("{format}:fldr"), format!("traces:{TRACES}")] {
+            desk.expect(
+                &format!("-i survey --split {split} --reduce sum:{format} -- cat"),
+                &kind.stack(),
+            );
+        }
+    }
+}
+
+#[test]
+fn each_chunk_of_a_segy_file_is_a_whole_file_and_the_last_may_be_short() {
+    let desk = Desk::new();
+    desk.write("survey", Kind::Ieee.survey());
+    let sizes = [4, 4, 4, 3].map(|traces| format!("{}\n", 3600 + traces * (240 + 4 * SAMPLES)));
+    desk.expect("-i survey --split traces:4 --reduce concat -- wc -c", sizes.concat().as_bytes());
+    let uneven = "gridspan run -i survey --split traces:4 --reduce sum:segy -- cat";
+    desk.fails(uneven, 1, &["samples"]);
+}
