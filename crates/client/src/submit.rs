@@ -16,7 +16,7 @@ use crate::{Client, Error, Job, client::job_in};
 /// unknown where it could have been a plain refusal.
 const CONFIRMATION_LIFE: Duration = Duration::from_secs(1);
 
-/// Leaves room in a frame for whatever travels with a job's description.
+/// Beyond this a job could not even be sent to be rejected.
 const MAX_DESCRIPTION_BYTES: usize = wire::MAX_VALUE_BYTES / 2;
 
 #[derive(Clone, Debug)]
@@ -56,7 +56,11 @@ impl Client {
                 None => work?,
             },
         };
-        self.propose(id, priority, work).await
+        match self.propose(id, priority, work).await {
+            // Another call may have taken the id in the meantime, for other work.
+            Err(error @ Error::Invalid(_)) => self.attach(id).await?.ok_or(error),
+            other => other,
+        }
     }
 
     /// An id that was made just now needs no search, so bad input is reported at once.

@@ -47,7 +47,7 @@ fn only_its_owner_can_see_or_cancel_a_job() {
     desk.run(&format!("gridspan run --id short {EIGHT} -- cat"));
     let as_bob = |command: &str| {
         let mut lab = std::process::Command::new(BINARY);
-        lab.env("GRIDSPAN_LAB", desk.lab.folder().path());
+        lab.env("GRIDSPAN_LAB", desk.lab.folder().root());
         lab.args(["lab", "exec", "north", "--user", "bob", "--", "gridspan"]);
         lab.args(command.split(' ')).output().unwrap()
     };
