@@ -1,7 +1,13 @@
 //! The three roles. Each drives a state machine of `gridspan-schedule` with real sockets and files.
 
+mod arriving;
 pub mod gateway;
+mod look;
 pub mod node;
+mod reading;
 pub mod replica;
+mod scratch;
+mod session;
+pub mod tasks;
 pub mod transfer;
 pub mod vault;

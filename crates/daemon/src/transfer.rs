@@ -5,13 +5,14 @@
 use std::{
     fs::File,
     io::{self, Write},
+    net::SocketAddr,
     ops::Range,
     os::unix::fs::FileExt,
     time::Duration,
 };
 
-use gridspan_fabric::wire;
-use gridspan_model::Peer;
+use gridspan_fabric::{Fabric, Stream, wire};
+use gridspan_model::{Peer, Role};
 use gridspan_schedule::{call::Call, message::CombineFault};
 use gridspan_store::partial;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -46,6 +47,26 @@ pub async fn accept(
     Ok(call)
 }
 
+/// Calls on a node of this site.
+pub async fn call_node(fabric: &Fabric, address: SocketAddr, call: &Call) -> io::Result<Stream> {
+    call_near(fabric, &address.to_string(), Role::Node, call).await
+}
+
+/// Calls on whoever listens at `address`, provided that it has that role in this site.
+pub async fn call_near(
+    fabric: &Fabric,
+    address: &str,
+    role: Role,
+    call: &Call,
+) -> io::Result<Stream> {
+    let (callee, mut stream) = within(NEAR_STALL, fabric.dial(address)).await?;
+    if (callee.site, callee.role) != (fabric.peer().site, role) {
+        return Err(io::Error::other(format!("{callee} answered at {address}, not a {role}")));
+    }
+    within(NEAR_STALL, wire::write(&mut stream, call)).await?;
+    Ok(stream)
+}
+
 /// Sends a whole file, or word that there is none.
 pub async fn send_file(
     stream: &mut (impl AsyncWrite + Unpin),
@@ -65,8 +86,8 @@ pub async fn receive_file(
     stream: &mut (impl AsyncRead + Unpin),
     file: &mut impl Write,
     stall: Duration,
-) -> io::Result<()> {
-    let bytes = receive_length(stream, stall).await?;
+) -> Result<(), Broken> {
+    let bytes = receive_length(stream, stall).await.map_err(Broken::Source)?;
     receive_bytes(stream, file, bytes, stall).await
 }
 
@@ -99,14 +120,45 @@ pub async fn receive_bytes(
     sink: &mut impl Write,
     bytes: u64,
     stall: Duration,
-) -> io::Result<()> {
+) -> Result<(), Broken> {
     let mut buffer = vec![0; STEP_BYTES.min(bytes) as usize];
     for step in steps(0..bytes) {
         let buffer = &mut buffer[..(step.end - step.start) as usize];
-        within(stall, stream.read_exact(buffer)).await?;
-        sink.write_all(buffer)?;
+        within(stall, stream.read_exact(buffer)).await.map_err(Broken::Source)?;
+        sink.write_all(buffer).map_err(Broken::Sink)?;
     }
     Ok(())
+}
+
+/// Passes bytes on until `from` ends in good order.
+pub async fn relay(
+    (from, from_stall): (&mut Stream, Duration),
+    (to, to_stall): (&mut Stream, Duration),
+) -> Result<u64, Broken> {
+    let (mut buffer, mut bytes) = (Vec::with_capacity(STEP_BYTES as usize), 0);
+    loop {
+        buffer.clear();
+        match within(from_stall, from.read_buf(&mut buffer)).await.map_err(Broken::Source)? {
+            0 => return Ok(bytes),
+            read => bytes += read as u64,
+        }
+        within(to_stall, to.write_all(&buffer)).await.map_err(Broken::Sink)?;
+    }
+}
+
+/// Which end of a transfer failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error(transparent)]
+    Source(io::Error),
+    #[error(transparent)]
+    Sink(io::Error),
+}
+
+impl From<Broken> for io::Error {
+    fn from((Broken::Source(error) | Broken::Sink(error)): Broken) -> Self {
+        error
+    }
 }
 
 pub fn steps(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -25,12 +25,14 @@ pub enum Call {
     Look(Look),
     /// Asks a gateway for a chunk that it has granted.
     Chunk { job: JobId, chunk: Chunk },
-    /// Asks a gateway or a node for the pieces of a job's files that the caller's host lacks.
-    Pieces(JobId),
-    /// Carries one site leader's side of a job's wide-area broadcast to another.
-    Swarm(JobId),
+    /// Asks a gateway or a node for the pieces that the caller lacks of one of a job's files.
+    Pieces { job: JobId, file: usize },
+    /// Tells another site's leader which pieces of a file the caller holds and wants.
+    SwarmTalk { job: JobId, file: usize },
+    /// Brings another site's leader pieces of a file.
+    SwarmPieces { job: JobId, file: usize },
     /// Asks for a range of an exported file, with the file's headers in front.
-    Read { file: SiteFile, header_bytes: u64, range: Range<u64> },
+    Read(Read),
     /// Asks a node or a replica for a partial.
     Partial { job: JobId, partial: PartialId },
     /// Hands a replica a partial. It checks and keeps it, and answers `Result<(), ShipFault>`.
@@ -46,6 +48,13 @@ pub enum Call {
     Ask { user: Peer, request: crate::request::Request },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub file: SiteFile,
+    pub header_bytes: u64,
+    pub range: Range<u64>,
+}
+
 impl Call {
     /// Whether a member with the `caller`'s certificate may make this call on the `callee`.
     pub fn is_allowed(&self, caller: Peer, callee: Peer) -> bool {
@@ -56,9 +65,10 @@ impl Call {
             (Self::Desk, User, Gateway) => true,
             (Self::Inspect(_), Gateway, Gateway) => true,
             (Self::Look(_), Gateway, Node) => near,
-            (Self::Pieces(_), Node, Gateway | Node) => near,
-            (Self::Swarm(_) | Self::Read { .. }, Gateway, Gateway) => true,
-            (Self::Read { .. }, Gateway, Node) => near,
+            (Self::Pieces { .. }, Node, Gateway | Node) => near,
+            (Self::SwarmTalk { .. } | Self::SwarmPieces { .. }, Gateway, Gateway) => true,
+            (Self::Read(_), Gateway, Gateway) => true,
+            (Self::Read(_), Gateway, Node) => near,
             (Self::Partial { .. }, Gateway | Node, Node) => near,
             (Self::Partial { .. }, Replica, Replica) => true,
             (Self::Store { .. }, Gateway, Replica) => true,

@@ -1,10 +1,99 @@
 //! The gateway: a site's door to the wide area, and perhaps its leader.
 
-use std::{path::PathBuf, sync::Arc};
+mod buffer;
+pub mod desk;
+mod driver;
+mod exports;
+mod gather;
+mod job;
+mod serve;
+mod session;
+mod ship;
 
-use gridspan_fabric::Home;
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use gridspan_fabric::{Fabric, Home, Stream};
+use gridspan_model::{JobId, NodeId, Peer, Site};
+use gridspan_schedule::{call::Call, gateway::Gateway, message::Hello};
+use rand::seq::SliceRandom;
+use tokio::sync::{mpsc, watch};
+
+use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job};
+use crate::{scratch, transfer};
+
+/// The rest of the gateway's memory is for the fabric's queues and for the sessions.
+const BUFFER_SHARE_OF_MEMORY: f64 = 0.6;
+
+/// The driver never waits, so this only evens out bursts.
+const QUEUED_NEWS: usize = 1024;
+
+/// What all of a gateway's tasks share.
+pub struct Context {
+    pub fabric: Fabric,
+    pub home: Home,
+    /// For files that need not outlive the process. It is emptied at each start.
+    pub data: PathBuf,
+    scheduler: watch::Sender<Option<Peer>>,
+    leaders: watch::Sender<BTreeMap<Site, Peer>>,
+    nodes: Mutex<HashMap<NodeId, Hello>>,
+    jobs: watch::Sender<HashMap<JobId, Arc<Job>>>,
+    budget: Budget,
+    finder: Finder,
+    news: mpsc::Sender<driver::News>,
+}
 
 pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
-    let _ = (Arc::new(home), data);
-    Ok(())
+    let data = scratch::wipe(&data)?;
+    let (fabric, inbox) = Fabric::start(&home).await?;
+    tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
+    let buffer_bytes = (home.config.memory_bytes() as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
+    let gateway = Gateway::new(fabric.peer(), buffer_bytes);
+    let (sender, news) = mpsc::channel(QUEUED_NEWS);
+    let context = Arc::new(Context {
+        fabric,
+        home,
+        data,
+        scheduler: watch::Sender::default(),
+        leaders: watch::Sender::default(),
+        nodes: Mutex::default(),
+        jobs: watch::Sender::default(),
+        budget: Budget::new(buffer_bytes),
+        finder: Finder::default(),
+        news: sender,
+    });
+    tokio::spawn(serve::accept_all(context.clone(), inbox.streams));
+    // As a task it shares its threads with the tasks that wake it.
+    Ok(tokio::spawn(Driver::new(context, gateway).run(news, inbox.messages)).await?)
+}
+
+impl Context {
+    pub fn scheduler(&self) -> watch::Receiver<Option<Peer>> {
+        self.scheduler.subscribe()
+    }
+
+    pub fn leader_of(&self, site: Site) -> Option<Peer> {
+        self.leaders.borrow().get(&site).copied()
+    }
+
+    /// A node of each of the site's hosts, drawn afresh so that a frozen one is not asked for ever.
+    pub fn hosts(&self) -> Vec<SocketAddr> {
+        let mut nodes: Vec<Hello> = self.nodes.lock().unwrap().values().copied().collect();
+        nodes.shuffle(&mut rand::rng());
+        let hosts: HashMap<_, _> = nodes.iter().map(|hello| (hello.host, hello.address)).collect();
+        hosts.into_values().collect()
+    }
+
+    pub async fn dial_node(&self, address: SocketAddr, call: &Call) -> io::Result<Stream> {
+        transfer::call_node(&self.fabric, address, call).await
+    }
+
+    fn job(&self, job: JobId) -> Option<Arc<Job>> {
+        self.jobs.borrow().get(&job).cloned()
+    }
 }

@@ -1,8 +1,33 @@
 //! The node: it runs kernels, combines their outputs, and feeds its neighbours.
 
-use std::path::PathBuf;
+mod combine;
+mod compute;
+mod driver;
+mod host;
+mod job;
+mod load;
+mod prepare;
+mod serve;
+mod session;
 
-use gridspan_fabric::Home;
+use std::{
+    collections::HashMap,
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::Context as _;
+use gridspan_fabric::{Fabric, Home, Stream};
+use gridspan_model::{JobId, NodeId, Peer, Role};
+use gridspan_schedule::{call::Call, message::Hello};
+use tokio::sync::Semaphore;
+
+use self::{driver::Driver, host::Host, job::Job};
+use crate::{scratch, transfer};
+
+/// A small combine need not wait for a large one, and a thread is left for the kernel's output.
+const CONCURRENT_COMBINES: usize = 2;
 
 pub struct Options {
     pub home: PathBuf,
@@ -11,7 +36,59 @@ pub struct Options {
     pub kernel_environment: Option<PathBuf>,
 }
 
+/// What all of a node's tasks share.
+pub struct Context {
+    pub fabric: Fabric,
+    pub home: Home,
+    pub options: Options,
+    pub scratch: PathBuf,
+    host: Host,
+    jobs: Mutex<HashMap<JobId, Arc<Job>>>,
+    /// The connection that brought the last chunk, which saves the next one a handshake.
+    feed: Mutex<Option<(Peer, Stream)>>,
+    combines: Semaphore,
+}
+
 pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
-    let _ = (home, options);
+    let scratch = scratch::wipe(&options.data)?;
+    let host = Host::open(&options.host_data)
+        .with_context(|| format!("cannot prepare {}", options.host_data.display()))?;
+    let (fabric, inbox) = Fabric::start(&home).await?;
+    let address = fabric.local_address().parse()?;
+    let hello = Hello { node: NodeId(rand::random()), host: host.id, address };
+    tracing::info!(node = %hello.node, host = %hello.host, %address, "started");
+    let context = Arc::new(Context {
+        fabric,
+        home,
+        options,
+        scratch,
+        host,
+        jobs: Mutex::default(),
+        feed: Mutex::default(),
+        combines: Semaphore::new(CONCURRENT_COMBINES),
+    });
+    tokio::spawn(serve::accept_all(context.clone(), inbox.streams));
+    let news = session::keep_all(&context, hello);
+    Driver::new(context).run(news).await;
     Ok(())
+}
+
+impl Context {
+    pub async fn call_gateway(&self, gateway: Peer, call: &Call) -> io::Result<Stream> {
+        let (_, address) =
+            self.gateways().find(|&(peer, _)| peer == gateway).ok_or(io::ErrorKind::NotFound)?;
+        transfer::call_near(&self.fabric, address, Role::Gateway, call).await
+    }
+
+    fn gateways(&self) -> impl Iterator<Item = (Peer, &str)> {
+        let site = self.fabric.peer().site;
+        let entries = self.home.config.site(site).into_iter().flat_map(|site| &site.gateways);
+        entries.map(move |entry| {
+            (Peer { site, role: Role::Gateway, name: entry.name }, &*entry.inside)
+        })
+    }
+
+    fn job(&self, job: JobId) -> Option<Arc<Job>> {
+        self.jobs.lock().unwrap().get(&job).cloned()
+    }
 }

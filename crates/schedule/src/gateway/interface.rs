@@ -39,7 +39,7 @@ pub enum Event {
     },
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum SourceFault {
     /// No machine that has the file can be reached just now. Names the file.
     OutOfReach(String),

@@ -1,0 +1,148 @@
+//! A broadcast file that is passed on while it arrives, in pieces and in any order.
+//!
+//! On a stream, the receiver lists the pieces that it holds. The sender then sends each of the
+//! others as soon as it has it: a `u32` number, and the bytes.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use gridspan_collective::broadcast::{Piece, Pieces};
+use gridspan_fabric::{Stream, wire};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    sync::watch,
+    time::timeout,
+};
+
+use crate::{
+    tasks::Bulky,
+    transfer::{NEAR_STALL, within},
+};
+
+/// In place of a piece's number: the sender has nothing new, and is not frozen.
+const NOTHING_YET: u32 = u32::MAX;
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
+const NUMBER_BYTES: usize = size_of::<u32>();
+
+/// The side that fills the file. Its readers give up once it is dropped.
+pub struct Arriving {
+    /// Closed once the file is whole: a program cannot run while it is open for writing.
+    writer: Mutex<Option<Arc<File>>>,
+    arrivals: watch::Sender<Arrivals>,
+    reader: Reader,
+}
+
+#[derive(Clone)]
+pub struct Reader {
+    file: Arc<Bulky<File>>,
+    pieces: Pieces,
+    arrivals: watch::Receiver<Arrivals>,
+}
+
+struct Arrivals {
+    order: Vec<Piece>,
+    held: Vec<bool>,
+}
+
+impl Arriving {
+    pub fn create(path: &Path, bytes: u64) -> io::Result<Self> {
+        let (writer, pieces) = (File::create(path)?, Pieces::of(bytes));
+        let (sender, arrivals) =
+            watch::channel(Arrivals { order: Vec::new(), held: vec![false; pieces.count()] });
+        let reader = Reader { file: Arc::new(Bulky::new(File::open(path)?)), pieces, arrivals };
+        let writer = Mutex::new((bytes > 0).then(|| Arc::new(writer)));
+        Ok(Self { writer, arrivals: sender, reader })
+    }
+
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.writer.lock().unwrap().is_none()
+    }
+
+    /// An error is this machine's disk's.
+    pub fn store(&self, piece: Piece, bytes: &[u8]) -> io::Result<()> {
+        let range = self.reader.pieces.range(piece).expect("the piece has been looked up");
+        let Some(writer) = self.writer.lock().unwrap().clone() else { return Ok(()) };
+        writer.write_all_at(bytes, range.start)?;
+        self.arrivals.send_if_modified(|arrivals| {
+            let is_new = !std::mem::replace(&mut arrivals.held[piece.0 as usize], true);
+            arrivals.order.extend(is_new.then_some(piece));
+            self.writer.lock().unwrap().take_if(|_| arrivals.order.len() == arrivals.held.len());
+            is_new
+        });
+        Ok(())
+    }
+
+    pub async fn ask(&self, stream: &mut Stream) -> io::Result<()> {
+        let held = self.arrivals.borrow().held.clone();
+        within(NEAR_STALL, wire::write(stream, &held)).await
+    }
+
+    /// Reads the next piece into `bytes`, without storing it.
+    pub async fn receive(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        bytes: &mut Vec<u8>,
+        stall: Duration,
+    ) -> io::Result<Piece> {
+        let piece = loop {
+            match within(stall, stream.read_u32_le()).await? {
+                NOTHING_YET => {}
+                number => break Piece(number),
+            }
+        };
+        let range = self.reader.pieces.range(piece).ok_or(io::ErrorKind::InvalidData)?;
+        bytes.resize((range.end - range.start) as usize, 0);
+        within(stall, stream.read_exact(bytes)).await?;
+        Ok(piece)
+    }
+}
+
+impl Reader {
+    /// Answers [`Arriving::ask`].
+    pub async fn serve(mut self, mut stream: Stream) -> io::Result<()> {
+        let theirs: Vec<bool> = within(NEAR_STALL, wire::read(&mut stream)).await?;
+        let mut frame = Vec::new();
+        for place in 0..self.pieces.count() {
+            let piece = self.arrival(place, &mut stream).await?;
+            if theirs.get(piece.0 as usize) != Some(&true) {
+                self.frame(piece, &mut frame).await?;
+                within(NEAR_STALL, stream.write_all(&frame)).await?;
+            }
+        }
+        within(NEAR_STALL, stream.shutdown()).await
+    }
+
+    /// Waits for the piece, and puts it in `frame` as it travels.
+    pub async fn frame(&mut self, piece: Piece, frame: &mut Vec<u8>) -> io::Result<()> {
+        let range = self.pieces.range(piece).ok_or(io::ErrorKind::InvalidInput)?;
+        let is_held = |arrivals: &Arrivals| arrivals.held[piece.0 as usize];
+        self.arrivals.wait_for(is_held).await.map_err(io::Error::other)?;
+        frame.resize(NUMBER_BYTES + (range.end - range.start) as usize, 0);
+        frame[..NUMBER_BYTES].copy_from_slice(&piece.0.to_le_bytes());
+        self.file.read_exact_at(&mut frame[NUMBER_BYTES..], range.start)
+    }
+
+    async fn arrival(&mut self, place: usize, stream: &mut Stream) -> io::Result<Piece> {
+        loop {
+            if let Some(&piece) = self.arrivals.borrow_and_update().order.get(place) {
+                return Ok(piece);
+            }
+            within(NEAR_STALL, stream.flush()).await?;
+            match timeout(HEARTBEAT, self.arrivals.changed()).await {
+                Ok(change) => change.map_err(io::Error::other)?,
+                Err(_) => within(NEAR_STALL, stream.write_u32_le(NOTHING_YET)).await?,
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Chunks on their way from a site's files to this site's nodes.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    sync::{Arc, OnceLock},
+};
+
+use gridspan_fabric::{Stream, wire};
+use gridspan_model::{Chunk, Peer, Priority, Route};
+use gridspan_schedule::{call::Read, gateway::SourceFault};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
+
+use super::{Context, job::Job};
+use crate::{
+    reading::{Answer, PATIENCE, out_of_reach},
+    tasks::Bulky,
+    transfer::{self, FAR_STALL, NEAR_STALL, STEP_BYTES, within},
+};
+
+/// The memory that chunks may take. Those that do not fit go to disk.
+pub struct Budget(Arc<Semaphore>);
+
+/// Empty until the chunk is whole.
+pub type Kept = OnceLock<Place>;
+
+pub enum Place {
+    Memory { bytes: Vec<u8>, _share: OwnedSemaphorePermit },
+    Disk(Bulky<File>),
+}
+
+impl Budget {
+    pub fn new(bytes: u64) -> Self {
+        Self(Arc::new(Semaphore::new(bytes as usize)))
+    }
+
+    fn take(&self, bytes: u64) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
+    }
+}
+
+pub fn fetch(
+    context: Arc<Context>,
+    job: &Job,
+    chunk: Chunk,
+    from: Peer,
+    priority: Priority,
+) -> impl Future<Output = Result<(), SourceFault>> + use<> {
+    let (input, range) = job.index.locate(chunk).expect("the leader fetches only the job's chunks");
+    let request = Read { file: input.file.clone(), header_bytes: input.header_bytes, range };
+    let kept = Arc::new(Kept::new());
+    job.chunks.lock().unwrap().insert(chunk, kept.clone());
+    // Opened here, so that streams are in the order in which the leader wants the chunks.
+    let stream = context.fabric.open(from, priority, Route::Any);
+    let stall = if priority == Priority::Spare { PATIENCE } else { FAR_STALL };
+    async move {
+        let answer = Answer::begin(stream, request.clone(), stall).await?;
+        let place = receive(&context, &request, answer).await?;
+        kept.get_or_init(|| place);
+        Ok(())
+    }
+}
+
+async fn receive(
+    context: &Context,
+    request: &Read,
+    mut answer: Answer,
+) -> Result<Place, SourceFault> {
+    let length = request.header_bytes + (request.range.end - request.range.start);
+    let mut bytes = Vec::new();
+    if let Some(share) = context.budget.take(length) {
+        answer.append(&mut bytes, length as usize).await?;
+        return Ok(Place::Memory { bytes, _share: share });
+    }
+    let no_room = |error| {
+        out_of_reach(
+            &request.file,
+            format!("{} has no room for it: {error}", context.fabric.peer()),
+        )
+    };
+    let file = Bulky::new(tempfile::tempfile_in(&context.data).map_err(no_room)?);
+    for step in transfer::steps(0..length) {
+        bytes.clear();
+        answer.append(&mut bytes, (step.end - step.start) as usize).await?;
+        (&*file).write_all(&bytes).map_err(no_room)?;
+    }
+    Ok(Place::Disk(file))
+}
+
+pub async fn serve(job: Option<Arc<Job>>, chunk: Chunk, stream: &mut Stream) -> io::Result<()> {
+    let kept = job.and_then(|job| job.chunks.lock().unwrap().get(&chunk).cloned());
+    match kept.as_deref().and_then(Kept::get) {
+        None => transfer::send_file(stream, None, NEAR_STALL).await,
+        Some(Place::Disk(file)) => transfer::send_file(stream, Some(file), NEAR_STALL).await,
+        Some(Place::Memory { bytes, .. }) => {
+            within(NEAR_STALL, wire::write(stream, &Some(bytes.len() as u64))).await?;
+            for step in bytes.chunks(STEP_BYTES as usize) {
+                within(NEAR_STALL, stream.write_all(step)).await?;
+            }
+            within(NEAR_STALL, stream.flush()).await
+        }
+    }
+}

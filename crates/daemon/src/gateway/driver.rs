@@ -1,0 +1,178 @@
+//! Feeds the gateway's state machine its events, and carries out its effects. It never waits.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use gridspan_fabric::wire;
+use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer, Time};
+use gridspan_schedule::{
+    gateway::{Effect, Event, Gateway, SourceFault, TICK},
+    message::{FromNode, Hello, ToNode},
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, MissedTickBehavior, interval},
+};
+
+use super::{Context, buffer, gather, job::Job, session::SessionId, ship};
+use crate::tasks::Tasks;
+
+pub enum News {
+    Joined(SessionId, Hello, mpsc::Sender<ToNode>),
+    Said(SessionId, FromNode),
+    Left(SessionId),
+    GatherFailed(JobId, SourceFault),
+}
+
+pub struct Driver {
+    context: Arc<Context>,
+    gateway: Gateway,
+    started: Instant,
+    /// A session whose queue has overflowed has lost it, and is about to end.
+    sessions: HashMap<NodeId, (SessionId, Option<mpsc::Sender<ToNode>>)>,
+    tasks: Tasks<(JobId, Task), Event>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Task {
+    Gather(usize),
+    Fetch(Chunk),
+    Ship(PartialId),
+}
+
+impl Driver {
+    pub fn new(context: Arc<Context>, gateway: Gateway) -> Self {
+        let (sessions, tasks) = Default::default();
+        Self { context, gateway, started: Instant::now(), sessions, tasks }
+    }
+
+    pub async fn run(
+        mut self,
+        mut news: mpsc::Receiver<News>,
+        mut messages: mpsc::Receiver<(Peer, Bytes)>,
+    ) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(event) = self.tasks.next() => self.handle(event),
+                Some(news) = news.recv() => self.hear(news),
+                Some((from, bytes)) = messages.recv() => self.receive(from, &bytes),
+                _ = ticks.tick() => self.handle(Event::Tick(self.context.fabric.network())),
+            }
+        }
+    }
+
+    fn receive(&mut self, from: Peer, bytes: &[u8]) {
+        match wire::decode(bytes) {
+            Ok(message) => self.handle(Event::Message { from, message }),
+            Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
+        }
+        publish(&self.context.scheduler, self.gateway.scheduler());
+        let sites = self.context.home.config.sites.iter().map(|site| site.name);
+        let leaders = sites.filter_map(|site| Some((site, self.gateway.leader_of(site)?)));
+        publish(&self.context.leaders, leaders.collect());
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::Joined(id, hello, queue) => {
+                self.sessions.insert(id.node, (id, Some(queue)));
+                self.context.nodes.lock().unwrap().insert(id.node, hello);
+                self.handle(Event::NodeJoined(hello));
+            }
+            News::Said(id, message) if self.is_current(id) => {
+                self.handle(Event::NodeSaid(id.node, message));
+            }
+            News::Left(id) if self.is_current(id) => {
+                self.sessions.remove(&id.node);
+                self.context.nodes.lock().unwrap().remove(&id.node);
+                self.handle(Event::NodeLeft(id.node));
+            }
+            News::Said(..) | News::Left(_) => {}
+            News::GatherFailed(job, fault) => self.handle(Event::GatherFailed { job, fault }),
+        }
+    }
+
+    fn is_current(&self, id: SessionId) -> bool {
+        self.sessions.get(&id.node).is_some_and(|&(current, _)| current == id)
+    }
+
+    fn handle(&mut self, event: Event) {
+        if !matches!(event, Event::Tick(_)) {
+            tracing::debug!(?event);
+        }
+        self.gateway.handle(Time(self.started.elapsed()), event);
+        while let Some(effect) = self.gateway.poll() {
+            tracing::debug!(?effect);
+            self.carry_out(effect);
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        let context = self.context.clone();
+        match effect {
+            Effect::Send(to, message) => context.fabric.send(to, wire::encode(&message)),
+            Effect::Tell(node, order) => {
+                if let Some((_, queue)) = self.sessions.get_mut(&node) {
+                    queue.take_if(|queue| queue.try_send(order).is_err());
+                }
+            }
+            Effect::Reign(epoch) => {
+                tracing::info!(
+                    ?epoch,
+                    "{}",
+                    if epoch.is_some() { "leading" } else { "standing by" }
+                );
+                context.fabric.set_precedence(epoch.unwrap_or_default().0);
+            }
+            Effect::Open { job: id, work } => {
+                let job = Arc::new(Job::new(id, work));
+                context.jobs.send_modify(|jobs| drop(jobs.insert(id, job)));
+                self.gather(id, true);
+            }
+            Effect::Gather(job) => self.gather(job, false),
+            Effect::Fetch { job, chunk, from, priority } => {
+                let task = buffer::fetch(context, &self.job(job), chunk, from, priority);
+                let task = task.map(move |outcome| Event::Fetched { job, chunk, outcome });
+                self.tasks.start((job, Task::Fetch(chunk)), task);
+            }
+            Effect::Release { job, chunk } => {
+                self.tasks.stop((job, Task::Fetch(chunk)));
+                self.job(job).chunks.lock().unwrap().remove(&chunk);
+            }
+            Effect::Ship { job, partial, from, to } => {
+                let task = ship::ship(context, job, partial, from, to);
+                let task = task.map(move |outcome| Event::Shipped { job, partial, outcome });
+                self.tasks.start((job, Task::Ship(partial)), task);
+            }
+            Effect::Close(job) => {
+                self.tasks.stop_all(|&(owner, _)| owner == job);
+                context.jobs.send_modify(|jobs| drop(jobs.remove(&job)));
+            }
+        }
+    }
+
+    /// Starts the broadcast of the files that come from this site, or joins that of the others.
+    fn gather(&mut self, id: JobId, from_here: bool) {
+        let (job, here) = (self.job(id), self.context.fabric.peer().site);
+        for file in 0..job.work.files.len() {
+            if (gather::origin(&job.work, file) == here) == from_here {
+                let task = gather::run(self.context.clone(), job.clone(), file);
+                let task = task.map(move |fault| Event::GatherFailed { job: id, fault });
+                self.tasks.start((id, Task::Gather(file)), task);
+            }
+        }
+    }
+
+    fn job(&self, id: JobId) -> Arc<Job> {
+        self.context.job(id).expect("a job is opened before anything is done for it")
+    }
+}
+
+fn publish<T: PartialEq>(sender: &watch::Sender<T>, value: T) {
+    if *sender.borrow() != value {
+        sender.send_replace(value);
+    }
+}

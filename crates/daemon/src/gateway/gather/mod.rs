@@ -1,0 +1,135 @@
+//! The broadcast's first tier: each of a job's files spreads among the site leaders, piece by piece.
+
+mod outlet;
+mod source;
+mod swarm;
+
+use std::{
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use gridspan_collective::broadcast::{Message, Piece};
+use gridspan_fabric::{Stream, wire};
+use gridspan_model::{
+    JobId, Site,
+    job::{Divisible, Origin},
+};
+use gridspan_schedule::gateway::SourceFault;
+use tempfile::NamedTempFile;
+use tokio::{sync::mpsc, time::sleep};
+
+use self::swarm::Swarm;
+use super::{Context, driver::News, job::Job};
+use crate::{
+    arriving::{Arriving, Reader},
+    reading::PATIENCE,
+    transfer::{FAR_STALL, within},
+};
+
+/// Before a file is read again, or a full disk is tried again.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The swarm never waits, so this only evens out bursts.
+const QUEUED_HAPPENINGS: usize = 1024;
+
+enum Happening {
+    Heard(Site, Message),
+    Arrived(Site, Piece),
+    NoRoom(io::Error),
+}
+
+/// How streams reach the broadcast of one file.
+#[derive(Clone)]
+pub struct Door {
+    pub reader: Reader,
+    file: Weak<Arriving>,
+    happenings: mpsc::Sender<Happening>,
+}
+
+/// The site that starts the file's broadcast. For one in the vault, any that the job needs will do.
+pub fn origin(work: &Divisible, file: usize) -> Site {
+    match &work.files[file].origin {
+        Origin::Exported(exported) => exported.site,
+        Origin::Uploaded(_) => work.inputs[0].file.site,
+    }
+}
+
+/// Goes on serving other sites once the file is whole. Ends only if it can never be had.
+pub async fn run(context: Arc<Context>, job: Arc<Job>, place: usize) -> SourceFault {
+    let file = loop {
+        let bytes = job.work.files[place].origin.bytes();
+        let name = NamedTempFile::new_in(&context.data);
+        match name.and_then(|name| Arriving::create(name.path(), bytes)) {
+            Ok(file) => break Arc::new(file),
+            Err(error) => complain(&context, &job, no_room(&context, &job, place, error)),
+        }
+        sleep(RETRY).await;
+    };
+    let (sender, happenings) = mpsc::channel(QUEUED_HAPPENINGS);
+    let door = Door { reader: file.reader(), file: Arc::downgrade(&file), happenings: sender };
+    job.files.send_modify(|files| drop(files.insert(place, door)));
+    let is_origin = origin(&job.work, place) == context.fabric.peer().site;
+    tokio::select! {
+        Err(fault) = source::fill(&context, &job, place, &file), if is_origin => fault,
+        never = Swarm::new(&context, &job, place, file.reader()).run(happenings) => never,
+    }
+}
+
+fn complain(context: &Context, job: &Job, fault: SourceFault) {
+    // Complaints are repeated for as long as they hold.
+    let _ = context.news.try_send(News::GatherFailed(job.id, fault));
+}
+
+fn no_room(context: &Context, job: &Job, place: usize, error: io::Error) -> SourceFault {
+    let (me, name) = (context.fabric.peer(), &job.work.files[place].name);
+    SourceFault::OutOfReach(format!("{me} has no room for `{name}`: {error}"))
+}
+
+impl Door {
+    /// Waits, since a caller may have heard of the job before this gateway has.
+    pub async fn find(context: &Context, job: JobId, file: usize) -> io::Result<Self> {
+        let search = async {
+            let mut jobs = context.jobs.subscribe();
+            let open = jobs.wait_for(|jobs| jobs.contains_key(&job));
+            let mut files = open.await.map_err(io::Error::other)?[&job].files.subscribe();
+            let joined = files.wait_for(|files| files.contains_key(&file));
+            Ok(joined.await.map_err(io::Error::other)?[&file].clone())
+        };
+        within(FAR_STALL, search).await
+    }
+
+    pub async fn hear(self, from: Site, mut stream: Stream) -> io::Result<()> {
+        self.until_closed(async {
+            loop {
+                let message = within(PATIENCE, wire::read(&mut stream)).await?;
+                self.report(Happening::Heard(from, message)).await?;
+            }
+        })
+        .await
+    }
+
+    pub async fn take(self, from: Site, mut stream: Stream) -> io::Result<()> {
+        let (file, mut bytes) = (self.file.upgrade().ok_or(io::ErrorKind::NotFound)?, Vec::new());
+        self.until_closed(async {
+            loop {
+                let piece = file.receive(&mut stream, &mut bytes, PATIENCE).await?;
+                let stored = file.store(piece, &bytes).map(|()| Happening::Arrived(from, piece));
+                self.report(stored.unwrap_or_else(Happening::NoRoom)).await?;
+            }
+        })
+        .await
+    }
+
+    async fn report(&self, happening: Happening) -> io::Result<()> {
+        self.happenings.send(happening).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    async fn until_closed(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        tokio::select! {
+            outcome = work => outcome,
+            () = self.happenings.closed() => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! At a file's origin, the leader reads it from the site's exports or from the replicas' vault.
+
+use std::{collections::VecDeque, ops::Range};
+
+use gridspan_collective::broadcast::{Piece, Pieces};
+use gridspan_model::{
+    Priority, Route,
+    job::{Blob, Origin, SiteFile},
+};
+use gridspan_schedule::{call::Read, gateway::SourceFault};
+use tokio::{io::AsyncReadExt, time::sleep};
+
+use super::{Context, Job, RETRY, complain, no_room};
+use crate::{
+    arriving::Arriving,
+    reading::Answer,
+    transfer::{FAR_STALL, within},
+    vault,
+};
+
+struct Filling<'a> {
+    context: &'a Context,
+    job: &'a Job,
+    place: usize,
+    file: &'a Arriving,
+    lacking: VecDeque<(Piece, Range<u64>)>,
+}
+
+/// Fails only for a fatal fault.
+pub async fn fill(
+    context: &Context,
+    job: &Job,
+    place: usize,
+    file: &Arriving,
+) -> Result<(), SourceFault> {
+    let origin = &job.work.files[place].origin;
+    let pieces = Pieces::of(origin.bytes());
+    let lacking = pieces.all().filter_map(|piece| Some((piece, pieces.range(piece)?))).collect();
+    let mut filling = Filling { context, job, place, file, lacking };
+    while let Some((_, Range { start, .. })) = filling.lacking.front() {
+        let outcome = match origin {
+            Origin::Exported(exported) => filling.read_export(exported, *start).await,
+            Origin::Uploaded(blob) => filling.read_vault(*blob, *start).await,
+        };
+        if let Err(fault @ SourceFault::OutOfReach(_)) = outcome {
+            complain(context, job, fault);
+            sleep(RETRY).await;
+        } else {
+            outcome?;
+        }
+    }
+    Ok(())
+}
+
+impl Filling<'_> {
+    async fn read_export(&mut self, file: &SiteFile, start: u64) -> Result<(), SourceFault> {
+        let fabric = &self.context.fabric;
+        let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
+        let request = Read { file: file.clone(), header_bytes: 0, range: start..file.bytes };
+        let (mut answer, mut bytes) =
+            (Answer::begin(stream, request, FAR_STALL).await?, Vec::new());
+        while let Some(length) = self.next_length() {
+            bytes.clear();
+            answer.append(&mut bytes, length).await?;
+            self.store(&bytes).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_vault(&mut self, blob: Blob, start: u64) -> Result<(), SourceFault> {
+        let replicas: Vec<_> = self.context.home.config.replicas().collect();
+        let source = vault::load(&self.context.fabric, &replicas, blob, start, Priority::Urgent);
+        let (mut source, mut bytes) = (Box::pin(source), Vec::new());
+        while let Some(length) = self.next_length() {
+            bytes.resize(length, 0);
+            within(FAR_STALL, source.read_exact(&mut bytes)).await.map_err(|error| {
+                let name = &self.job.work.files[self.place].name;
+                SourceFault::OutOfReach(format!("`{name}`, on the replicas: {error}"))
+            })?;
+            self.store(&bytes).await?;
+        }
+        Ok(())
+    }
+
+    fn next_length(&self) -> Option<usize> {
+        self.lacking.front().map(|(_, range)| (range.end - range.start) as usize)
+    }
+
+    async fn store(&mut self, bytes: &[u8]) -> Result<(), SourceFault> {
+        let stored = self.file.store(self.lacking[0].0, bytes);
+        stored.map_err(|error| no_room(self.context, self.job, self.place, error))?;
+        self.lacking.pop_front();
+        // The swarm shares this task, and must not wait for many pieces.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Drives this site's part in the broadcast of one file.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use gridspan_collective::broadcast::{Broadcast, Effect, Plan, Strategy, TICK};
+use gridspan_model::{Site, Time};
+use gridspan_schedule::gateway::SourceFault;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
+
+use super::{
+    Context, Happening, Job, QUEUED_HAPPENINGS, complain, no_room, origin, outlet::Outlet,
+};
+use crate::arriving::Reader;
+
+/// Once the file is whole and nobody has asked for this long, the swarm only looks up this often.
+const QUIET: Duration = Duration::from_secs(1);
+
+/// With no piece for this long, the job says what it is waiting for.
+const STARVED: Duration = Duration::from_secs(5);
+
+pub struct Swarm<'a> {
+    context: &'a Context,
+    job: &'a Job,
+    place: usize,
+    broadcast: Broadcast,
+    outlets: HashMap<Site, Outlet>,
+    started: Instant,
+    last_happening: Instant,
+    next_complaint: Instant,
+}
+
+impl<'a> Swarm<'a> {
+    pub fn new(context: &'a Arc<Context>, job: &'a Job, place: usize, file: Reader) -> Self {
+        let (me, now) = (context.fabric.peer().site, Instant::now());
+        let plan = Plan {
+            origin: origin(&job.work, place),
+            bytes: job.work.files[place].origin.bytes(),
+            members: context.home.config.sites.iter().map(|site| site.name).collect(),
+            strategy: Strategy::default(),
+        };
+        let outlet = |&site: &Site| (site, Outlet::start(context, job.id, place, site, &file));
+        Self {
+            context,
+            job,
+            place,
+            broadcast: Broadcast::new(Time::default(), me, &plan),
+            outlets: plan.members.iter().filter(|&&site| site != me).map(outlet).collect(),
+            started: now,
+            last_happening: now,
+            next_complaint: now + STARVED,
+        }
+    }
+
+    pub(super) async fn run(mut self, mut happenings: mpsc::Receiver<Happening>) -> ! {
+        let mut batch = Vec::new();
+        loop {
+            self.advance();
+            let is_quiet = self.broadcast.complete() && self.last_happening.elapsed() > QUIET;
+            let pause = if is_quiet { QUIET } else { TICK };
+            let _ = timeout(pause, happenings.recv_many(&mut batch, QUEUED_HAPPENINGS)).await;
+            batch.drain(..).for_each(|happening| self.note(happening));
+        }
+    }
+
+    fn note(&mut self, happening: Happening) {
+        self.last_happening = Instant::now();
+        match happening {
+            Happening::Heard(from, message) => self.broadcast.hear(self.now(), from, message),
+            Happening::Arrived(from, piece) => {
+                let was_complete = self.broadcast.complete();
+                self.broadcast.arrived(self.now(), from, piece);
+                self.next_complaint = self.last_happening + STARVED;
+                if self.broadcast.complete() && !was_complete {
+                    let (job, seconds) = (self.job.id, self.started.elapsed().as_secs_f64());
+                    tracing::info!(%job, file = self.name(), seconds, "a file has arrived");
+                }
+            }
+            Happening::NoRoom(error) => {
+                self.complain(no_room(self.context, self.job, self.place, error));
+            }
+        }
+    }
+
+    fn advance(&mut self) {
+        self.broadcast.advance(self.now(), &self.context.fabric.network());
+        while let Some(effect) = self.broadcast.poll() {
+            match effect {
+                Effect::Tell(site, message) => self.outlets.get(&site).map(|to| to.tell(message)),
+                Effect::Send(site, piece) => self.outlets.get(&site).map(|to| to.send(piece)),
+            };
+        }
+        if !self.broadcast.complete() && Instant::now() > self.next_complaint {
+            let (name, origin) = (self.name(), origin(&self.job.work, self.place));
+            self.complain(SourceFault::OutOfReach(format!(
+                "`{name}` is not arriving from {origin}"
+            )));
+        }
+    }
+
+    fn complain(&mut self, fault: SourceFault) {
+        self.next_complaint = Instant::now() + STARVED;
+        complain(self.context, self.job, fault);
+    }
+
+    fn name(&self) -> &str {
+        &self.job.work.files[self.place].name
+    }
+
+    fn now(&self) -> Time {
+        Time(self.started.elapsed())
+    }
+}

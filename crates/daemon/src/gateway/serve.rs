@@ -1,0 +1,46 @@
+//! Answers nodes, users and other gateways.
+
+use std::{io, sync::Arc};
+
+use gridspan_fabric::{Stream, heartbeat};
+use gridspan_model::Peer;
+use gridspan_schedule::call::Call;
+use tokio::{io::AsyncWriteExt, sync::mpsc};
+
+use super::{Context, buffer, desk, exports, gather, session};
+use crate::transfer;
+
+pub async fn accept_all(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
+    while let Some((caller, stream)) = streams.recv().await {
+        let context = context.clone();
+        tokio::spawn(async move {
+            if let Err(error) = answer(context, caller, stream).await {
+                tracing::debug!(%caller, %error, "a call ended early");
+            }
+        });
+    }
+}
+
+async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
+    let me = context.fabric.peer();
+    let mut call = transfer::accept(&mut stream, caller, me).await?;
+    // A node asks for chunk after chunk on one connection.
+    while let Call::Chunk { job, chunk } = call {
+        buffer::serve(context.job(job), chunk, &mut stream).await?;
+        call = transfer::accept(&mut stream, caller, me).await?;
+    }
+    let door = |job, file| gather::Door::find(&context, job, file);
+    match call {
+        Call::Session(hello) => session::hold(&context, hello, stream).await,
+        Call::Desk => desk::serve(&context, caller, &mut stream).await,
+        Call::Inspect(what) => {
+            heartbeat::answer(&mut stream, desk::inspect_here(&context, what)).await?;
+            stream.shutdown().await
+        }
+        Call::Read(request) => exports::serve(&context, caller, request, stream).await,
+        Call::Pieces { job, file } => door(job, file).await?.reader.serve(stream).await,
+        Call::SwarmTalk { job, file } => door(job, file).await?.hear(caller.site, stream).await,
+        Call::SwarmPieces { job, file } => door(job, file).await?.take(caller.site, stream).await,
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}

@@ -1,0 +1,74 @@
+//! Runs the kernel on a loaded chunk, and keeps its output as a leaf of the combine tree.
+
+use std::{fmt::Display, io, path::PathBuf, sync::Arc, time::Instant};
+
+use gridspan_model::Chunk;
+use gridspan_runner::{Runner, Setup, with_stderr};
+use gridspan_schedule::message::{ChunkFault, Computed};
+use gridspan_store::partial;
+
+use super::{
+    Context,
+    job::{Job, SMALL_BYTES},
+    prepare,
+};
+use crate::tasks::blocking;
+
+pub async fn compute(
+    context: Arc<Context>,
+    job: io::Result<Arc<Job>>,
+    chunk: Chunk,
+) -> Result<Computed, ChunkFault> {
+    let (began, job) = (Instant::now(), job.map_err(own_fault)?);
+    let input = job.take_input(chunk).ok_or(ChunkFault::Input)?;
+    let runner = runner(&context, &job).ok_or(ChunkFault::Unprepared)?;
+    let output = job.partials.scratch().map_err(own_fault)?;
+    let stderr =
+        runner.run(chunk, &input, output.as_file()).await.map_err(|error| match error {
+            gridspan_runner::Error::Kernel(fault) => blame(&job, fault),
+            gridspan_runner::Error::System(error) => own_fault(error),
+        })?;
+    let is_small = output.as_file().metadata().map_err(own_fault)?.len() <= SMALL_BYTES;
+    let partials = job.partials.clone();
+    let adopt = move || partials.adopt_leaf(chunk, output);
+    match if is_small { adopt() } else { blocking(adopt).await } {
+        Ok(extent) => Ok(Computed { extent, took: began.elapsed(), stderr }),
+        Err(partial::Error::Disk(error)) => Err(own_fault(error)),
+        Err(malformed) => Err(blame(&job, with_stderr(malformed, &stderr))),
+    }
+}
+
+pub fn own_fault(error: impl Display) -> ChunkFault {
+    ChunkFault::Node(error.to_string())
+}
+
+/// A kernel that could not write its output is not at fault.
+fn blame(job: &Job, fault: String) -> ChunkFault {
+    match rustix::fs::statvfs(job.folder.path()) {
+        Ok(disk) if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < SMALL_BYTES => {
+            own_fault(format!("the disk is full, and {fault}"))
+        }
+        _ => ChunkFault::Kernel(fault),
+    }
+}
+
+fn runner(context: &Context, job: &Job) -> Option<Arc<Runner>> {
+    let copy = job.on_host.ready_copy().filter(|copy| prepare::is_intact(job, copy))?;
+    let mut slot = job.runner.lock().unwrap();
+    slot.take_if(|(used, _)| *used != copy);
+    let new = || (copy.clone(), Arc::new(Runner::new(setup(context, job, copy))));
+    Some(slot.get_or_insert_with(new).1.clone())
+}
+
+fn setup(context: &Context, job: &Job, copy: PathBuf) -> Setup {
+    let names = job.work.files.iter().map(|file| file.name.clone());
+    Setup {
+        kernel: job.work.kernel.clone(),
+        files: names.zip(job.paths_in(&copy)).collect(),
+        chunks: job.chunks,
+        site: context.fabric.peer().site,
+        scratch: job.folder.path().to_owned(),
+        hidden: vec![context.options.home.clone()],
+        environment_file: context.options.kernel_environment.clone(),
+    }
+}

@@ -1,0 +1,134 @@
+//! Feeds the worker its events, and carries out its effects.
+
+use std::{collections::HashMap, io, sync::Arc};
+
+use futures::FutureExt;
+use gridspan_model::{Chunk, JobId, PartialId, Peer, Time, job::Divisible};
+use gridspan_schedule::{
+    message::FromNode,
+    worker::{Effect, Event, TICK, Worker},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior, interval},
+};
+
+use super::{Context, combine, compute, job::Job, load, prepare, session::News};
+use crate::tasks::Tasks;
+
+pub struct Driver {
+    context: Arc<Context>,
+    worker: Worker,
+    started: Instant,
+    sessions: HashMap<Peer, mpsc::Sender<FromNode>>,
+    /// Kept apart from the open jobs, so that a job whose folders could not be made is tried again.
+    described: HashMap<JobId, (Arc<Divisible>, u64)>,
+    tasks: Tasks<(JobId, Task), Event>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Task {
+    Prepare,
+    Chunk(Chunk),
+    Combine(PartialId),
+}
+
+impl Driver {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            worker: Worker::default(),
+            started: Instant::now(),
+            sessions: HashMap::new(),
+            described: HashMap::new(),
+            tasks: Tasks::default(),
+        }
+    }
+
+    pub async fn run(mut self, mut news: mpsc::Receiver<News>) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(event) = self.tasks.next() => self.handle(event),
+                Some(news) = news.recv() => self.hear(news),
+                _ = ticks.tick() => self.handle(Event::Tick),
+            }
+        }
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::Began(gateway, sender) => drop(self.sessions.insert(gateway, sender)),
+            News::Told(gateway, order) => self.handle(Event::Told(gateway, order)),
+            News::Ended(gateway) => {
+                self.sessions.remove(&gateway);
+                self.handle(Event::SessionEnded(gateway));
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        tracing::debug!(?event);
+        self.worker.handle(Time(self.started.elapsed()), event);
+        while let Some(effect) = self.worker.poll() {
+            self.carry_out(effect);
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        let context = self.context.clone();
+        match effect {
+            Effect::Say(gateway, message) => self.say(gateway, message),
+            Effect::Open { job, work, chunks } => drop(self.described.insert(job, (work, chunks))),
+            Effect::Prepare { job, from } => {
+                let task = prepare::prepare(context, self.job(job), from);
+                let task = task.map(move |outcome| Event::Prepared { job, outcome });
+                self.tasks.start((job, Task::Prepare), task);
+            }
+            Effect::Load { job, chunk, from } => {
+                let task = load::load(context, self.job(job), chunk, from);
+                let task = task.map(move |outcome| Event::Loaded { job, chunk, outcome });
+                self.tasks.start((job, Task::Chunk(chunk)), task);
+            }
+            Effect::Run { job, chunk } => {
+                let task = compute::compute(context, self.job(job), chunk);
+                let task = task.map(move |outcome| Event::Ran { job, chunk, outcome });
+                self.tasks.start((job, Task::Chunk(chunk)), task);
+            }
+            Effect::Abandon { job, chunk } => {
+                self.tasks.stop((job, Task::Chunk(chunk)));
+                context.job(job).map(|job| job.take_input(chunk));
+            }
+            Effect::Combine { job, target, parts } => {
+                let task = combine::combine(context, self.job(job), target, parts);
+                let task = task.map(move |outcome| Event::Combined { job, target, outcome });
+                self.tasks.start((job, Task::Combine(target)), task);
+            }
+            Effect::Discard { job, partial } => {
+                context.job(job).inspect(|job| job.discard(partial));
+            }
+            Effect::Close(job) => {
+                self.tasks.stop_all(|&(owner, _)| owner == job);
+                self.described.remove(&job);
+                context.jobs.lock().unwrap().remove(&job);
+            }
+        }
+    }
+
+    fn say(&mut self, gateway: Peer, message: FromNode) {
+        if self.sessions.get(&gateway).is_some_and(|queue| queue.try_send(message).is_err()) {
+            self.sessions.remove(&gateway);
+        }
+    }
+
+    fn job(&self, id: JobId) -> io::Result<Arc<Job>> {
+        if let Some(job) = self.context.job(id) {
+            return Ok(job);
+        }
+        let (work, chunks) = self.described[&id].clone();
+        let job = Arc::new(Job::open(&self.context, id, work, chunks)?);
+        self.context.jobs.lock().unwrap().insert(id, job.clone());
+        Ok(job)
+    }
+}

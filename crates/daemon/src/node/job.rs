@@ -1,0 +1,84 @@
+//! What a node keeps of one job. It all goes when the last task lets go of this.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use gridspan_model::{
+    Chunk, JobId, PartialId, Tree,
+    job::{Divisible, Origin},
+};
+use gridspan_runner::Runner;
+use gridspan_store::partial::Partials;
+use tempfile::TempDir;
+
+use super::{Context, host::HostJob, prepare::Copy};
+use crate::tasks::Bulky;
+
+/// Up to this size, work on a file takes less time than handing it to another thread.
+pub const SMALL_BYTES: u64 = 1 << 20;
+
+pub struct Job {
+    pub id: JobId,
+    pub work: Arc<Divisible>,
+    pub chunks: u64,
+    pub partials: Partials,
+    pub inputs: Mutex<HashMap<Chunk, File>>,
+    /// The copy of the job's files that this process makes, if it has been asked to.
+    pub copy: Mutex<Option<Arc<Copy>>>,
+    /// With the copy that its kernels are given.
+    pub runner: Mutex<Option<(PathBuf, Arc<Runner>)>>,
+    pub folder: Bulky<TempDir>,
+    pub on_host: Bulky<HostJob>,
+}
+
+impl Job {
+    pub fn open(
+        context: &Context,
+        id: JobId,
+        work: Arc<Divisible>,
+        chunks: u64,
+    ) -> io::Result<Self> {
+        if !(1..=Tree::MAX_CHUNKS).contains(&chunks) {
+            return Err(io::Error::other(format!("a job cannot have {chunks} chunks")));
+        }
+        let folder = TempDir::with_prefix_in(format!("job-{id}-"), &context.scratch)?;
+        let partials = folder.path().join("partials");
+        Ok(Self {
+            id,
+            partials: Partials::new(partials, id, Tree::new(chunks), work.output)?,
+            work,
+            chunks,
+            inputs: Mutex::default(),
+            copy: Mutex::default(),
+            runner: Mutex::default(),
+            folder: Bulky::new(folder),
+            on_host: Bulky::new(context.host.join(id)?),
+        })
+    }
+
+    pub fn take_input(&self, chunk: Chunk) -> Option<File> {
+        self.inputs.lock().unwrap().remove(&chunk)
+    }
+
+    pub fn discard(&self, partial: PartialId) {
+        let is_large = |file: &File| file.metadata().is_ok_and(|about| about.len() > SMALL_BYTES);
+        let _pages = self.partials.file(partial).ok().filter(is_large).map(Bulky::new);
+        self.partials.remove(partial);
+    }
+
+    /// Where the job's files lie in a copy. Each keeps its name, since programs go by extensions.
+    pub fn paths_in(&self, copy: &Path) -> impl Iterator<Item = PathBuf> {
+        self.work.files.iter().enumerate().map(move |(place, file)| {
+            let original = match &file.origin {
+                Origin::Exported(exported) => &exported.path,
+                Origin::Uploaded(_) => Path::new(&file.name),
+            };
+            copy.join(place.to_string()).join(original.file_name().unwrap_or("file".as_ref()))
+        })
+    }
+}

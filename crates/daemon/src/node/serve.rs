@@ -1,0 +1,50 @@
+//! Answers the site's gateways and other nodes.
+
+use std::{io, sync::Arc};
+
+use gridspan_fabric::Stream;
+use gridspan_model::Peer;
+use gridspan_schedule::call::Call;
+use gridspan_store::input::Shelf;
+use tokio::{io::AsyncWriteExt, sync::mpsc};
+
+use super::Context;
+use crate::{
+    look, reading,
+    transfer::{self, FAR_STALL, within},
+};
+
+pub async fn accept_all(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
+    while let Some((caller, stream)) = streams.recv().await {
+        let context = context.clone();
+        tokio::spawn(async move {
+            if let Err(error) = answer(context, caller, stream).await {
+                tracing::debug!(%caller, %error, "a call ended early");
+            }
+        });
+    }
+}
+
+async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
+    match transfer::accept(&mut stream, caller, context.fabric.peer()).await? {
+        Call::Partial { job, partial } => {
+            let file = context.job(job).and_then(|job| job.partials.file(partial).ok());
+            // A gateway takes it only as fast as the wide area does.
+            transfer::send_file(&mut stream, file.as_ref(), FAR_STALL).await?;
+            within(FAR_STALL, stream.shutdown()).await
+        }
+        Call::Pieces { job, file } => {
+            let copy = context.job(job).and_then(|job| job.copy.lock().unwrap().clone());
+            let reader = copy.and_then(|copy| Some(copy.files.get(file)?.reader()));
+            reader.ok_or(io::ErrorKind::NotFound)?.serve(stream).await
+        }
+        Call::Read(request) => {
+            reading::serve_here(&context.home.config.exports, &request, stream).await
+        }
+        Call::Look(question) => {
+            let (site, exports) = (context.fabric.peer().site, context.home.config.exports.clone());
+            look::serve(Shelf { site, exports }, question, &mut stream).await
+        }
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}

@@ -1,0 +1,79 @@
+//! A session with each of the site's gateways, opened again whenever it ends.
+
+use std::{io, sync::Arc, time::Duration};
+
+use gridspan_fabric::{Stream, wire};
+use gridspan_model::Peer;
+use gridspan_schedule::{
+    call::Call,
+    message::{FromNode, Hello, ToNode},
+};
+use tokio::{
+    io::BufReader,
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use super::Context;
+use crate::session::{self, QUEUED_MESSAGES};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+/// A gateway that comes back has all its nodes within this time.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The driver never waits, so this only evens out bursts.
+const QUEUED_NEWS: usize = 64;
+
+pub enum News {
+    Began(Peer, mpsc::Sender<FromNode>),
+    Told(Peer, ToNode),
+    Ended(Peer),
+}
+
+pub fn keep_all(context: &Arc<Context>, hello: Hello) -> mpsc::Receiver<News> {
+    let (sender, receiver) = mpsc::channel(QUEUED_NEWS);
+    for (gateway, _) in context.gateways() {
+        tokio::spawn(keep(context.clone(), gateway, hello, sender.clone()));
+    }
+    receiver
+}
+
+async fn keep(context: Arc<Context>, gateway: Peer, hello: Hello, news: mpsc::Sender<News>) {
+    let (mut pause, mut last_trouble) = (FIRST_PAUSE, None);
+    loop {
+        match context.call_gateway(gateway, &Call::Session(hello)).await {
+            Ok(stream) => {
+                let began = Instant::now();
+                tracing::info!(%gateway, "joined");
+                let error = hold(gateway, stream, &news).await.err();
+                tracing::info!(%gateway, ?error, "the session ended");
+                let _ = news.send(News::Ended(gateway)).await;
+                if began.elapsed() > LONGEST_PAUSE {
+                    (pause, last_trouble) = (FIRST_PAUSE, None);
+                }
+            }
+            Err(error) if last_trouble.replace(error.kind()) != Some(error.kind()) => {
+                tracing::warn!(%gateway, %error, "cannot reach a gateway, and will keep trying");
+            }
+            Err(_) => {}
+        }
+        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
+
+async fn hold(gateway: Peer, stream: Stream, news: &mpsc::Sender<News>) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(stream);
+    let (sender, queue) = mpsc::channel(QUEUED_MESSAGES);
+    let listen = async {
+        let (mut reader, mut next) = (BufReader::new(reader), News::Began(gateway, sender));
+        while news.send(next).await.is_ok() {
+            next = News::Told(gateway, wire::read(&mut reader).await?);
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = listen => outcome,
+        outcome = session::write_all(writer, queue) => outcome,
+    }
+}

@@ -1,0 +1,80 @@
+//! Effects that are under way, by name.
+
+use std::{collections::HashMap, hash::Hash, ops::Deref};
+
+use tokio::{
+    runtime::Handle,
+    task::{AbortHandle, JoinSet},
+};
+
+/// Only the latest task of a name is heard from, and none after it has been stopped.
+pub struct Tasks<Name, Outcome> {
+    running: JoinSet<(Name, Outcome)>,
+    latest: HashMap<Name, AbortHandle>,
+}
+
+impl<Name, Outcome> Default for Tasks<Name, Outcome> {
+    fn default() -> Self {
+        Self { running: JoinSet::new(), latest: HashMap::new() }
+    }
+}
+
+impl<Name: Copy + Eq + Hash + Send + 'static, Outcome: Send + 'static> Tasks<Name, Outcome> {
+    pub fn start(&mut self, name: Name, task: impl Future<Output = Outcome> + Send + 'static) {
+        self.stop(name);
+        self.latest.insert(name, self.running.spawn(async move { (name, task.await) }));
+    }
+
+    pub fn stop(&mut self, name: Name) {
+        self.latest.remove(&name).inspect(|task| task.abort());
+    }
+
+    pub fn stop_all(&mut self, unwanted: impl Fn(&Name) -> bool) {
+        self.latest.extract_if(|name, _| unwanted(name)).for_each(|(_, task)| task.abort());
+    }
+
+    /// `None` at once if nothing runs. Cancel safe.
+    pub async fn next(&mut self) -> Option<Outcome> {
+        loop {
+            if let Ok((id, (name, outcome))) = self.running.join_next_with_id().await?
+                && self.latest.get(&name).is_some_and(|task| task.id() == id)
+            {
+                self.latest.remove(&name);
+                return Some(outcome);
+            }
+        }
+    }
+}
+
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(outcome) => outcome,
+        // Panics abort, so the runtime is shutting down.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Dropped on another thread: freeing a large file's pages would hold up every other task.
+pub struct Bulky<T: Send + 'static>(Option<T>);
+
+impl<T: Send> Bulky<T> {
+    pub fn new(value: T) -> Self {
+        Self(Some(value))
+    }
+}
+
+impl<T: Send> Deref for Bulky<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("present until dropped")
+    }
+}
+
+impl<T: Send> Drop for Bulky<T> {
+    fn drop(&mut self) {
+        if let (Some(value), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            runtime.spawn_blocking(move || drop(value));
+        }
+    }
+}
