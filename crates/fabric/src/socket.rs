@@ -38,6 +38,7 @@ pub struct Counters {
     pub delivered_bytes: u64,
     pub unsent_bytes: u64,
     pub least_round_trip: Duration,
+    pub recent_round_trip: Duration,
 }
 
 impl Gauge {
@@ -51,6 +52,15 @@ impl Gauge {
     /// BBR keeps its rate through random loss and through idle spells.
     pub fn suit_wide_area_bulk(&self) {
         prefer_congestion_control(&self.0, &["bbr"]);
+    }
+
+    /// Makes BBR start afresh, with the window that it has. It stops a connection for 200 ms once it
+    /// has run for ten seconds, to drain a queue that the fabric's own pacing never lets grow.
+    pub fn restart_bbr(&self) {
+        if self.0.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0")) {
+            prefer_congestion_control(&self.0, &["reno"]);
+            self.suit_wide_area_bulk();
+        }
     }
 
     /// Keeps all but this many unsent bytes in user space, where priorities apply.
@@ -70,6 +80,7 @@ impl Gauge {
         Counters {
             delivered_bytes: info.bytes_acked + u64::from(info.sacked) * u64::from(info.snd_mss),
             unsent_bytes: info.notsent_bytes.into(),
+            recent_round_trip: Duration::from_micros(info.rtt.into()),
             least_round_trip: Duration::from_micros(info.min_rtt.min(info.rtt).into()),
         }
     }

@@ -8,7 +8,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
-use super::{faster, scaled};
+use super::{
+    faster,
+    pace::{LEAST_GAIN, Pace},
+    scaled,
+};
 
 /// Acknowledgements come in bursts, so a slot also lasts at least a round trip.
 const SLOT: Duration = Duration::from_millis(200);
@@ -32,6 +36,8 @@ pub struct Reading {
     pub delivered_bytes: u64,
     /// Bytes are waiting that the link cannot take yet.
     pub backlogged: bool,
+    /// How much longer than usual a round trip takes.
+    pub queue: Duration,
 }
 
 pub struct Meter {
@@ -42,6 +48,8 @@ pub struct Meter {
     slots: VecDeque<Rate>,
     /// The highest that the estimate has been.
     best: Rate,
+    pace: Pace,
+    gain: f64,
 }
 
 impl Meter {
@@ -54,6 +62,8 @@ impl Meter {
             slot_start: first,
             slots: VecDeque::new(),
             best: Rate::default(),
+            pace: Pace::default(),
+            gain: 1.0,
         }
     }
 
@@ -65,6 +75,7 @@ impl Meter {
         self.readings.push_back(reading);
         self.backlogged_since =
             reading.backlogged.then(|| self.backlogged_since.unwrap_or(reading.at));
+        self.gain = self.pace.gain(reading.at, self.round_trip, reading.queue, reading.backlogged);
         let length = reading.at - self.slot_start.at;
         if length >= SLOT.max(self.round_trip) {
             let saturated = !crowded && self.saturated_for(length);
@@ -75,9 +86,13 @@ impl Meter {
 
     fn end_slot(&mut self, rate: Rate, saturated: bool) {
         let Some(capacity) = self.capacity() else { return };
+        // Getting through all that the slowest pace sends says nothing about the link.
+        let throttled = self.gain <= LEAST_GAIN
+            && rate > scaled(capacity, LEAST_GAIN / RISE.sqrt())
+            && rate < scaled(capacity, LEAST_GAIN + 0.01);
         if rate > scaled(capacity, RISE) {
             self.raise(rate);
-        } else if saturated {
+        } else if saturated && !throttled {
             self.slots.pop_front();
             self.slots.push_back(faster(rate, SLOWEST));
         }
@@ -101,6 +116,11 @@ impl Meter {
     /// For when another gateway measures the link, and this estimate would go stale.
     pub fn forget_capacity(&mut self) {
         self.slots.clear();
+    }
+
+    /// The rate at which to feed the link, once it has been measured.
+    pub fn pace(&self) -> Option<Rate> {
+        Some(scaled(self.capacity()?, self.gain))
     }
 
     pub fn rate_now(&self) -> Rate {

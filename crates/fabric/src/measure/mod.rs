@@ -1,6 +1,7 @@
 //! How much the links carry, from counters and times that the caller supplies.
 
 mod meter;
+mod pace;
 mod probe;
 mod uplink;
 

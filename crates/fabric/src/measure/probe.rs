@@ -22,6 +22,9 @@ const LONGEST_PROBE: Duration = Duration::from_secs(3);
 /// A link looks slow below this share of its best.
 const SLOW: f64 = 0.7;
 
+/// A first result below this share of the other direction's gets a second look.
+const DOUBTFUL: f64 = 0.85;
+
 /// The pause before a slow link is retried. It doubles each time, up to the longest.
 const FIRST_RETRY: Duration = Duration::from_secs(5);
 const LONGEST_RETRY: Duration = Duration::from_secs(120);
@@ -32,6 +35,8 @@ pub struct Subject<'a> {
     pub meter: &'a mut Meter,
     /// Zero until all the connections that it needs are up.
     pub lanes: usize,
+    /// The capacity of the other direction.
+    pub reverse: Option<Rate>,
 }
 
 #[derive(Default)]
@@ -61,6 +66,7 @@ struct Record {
     lanes: usize,
     checked_at: Time,
     retry_after: Duration,
+    repeated: bool,
 }
 
 impl Prober {
@@ -109,17 +115,17 @@ impl Prober {
         let Some(rate) = plateau(link.meter, elapsed) else { return false };
         self.together_due |= link.meter.capacity().is_none();
         link.meter.raise(rate);
+        let repeated = self.records.contains_key(&link.to);
         let doubled = |record: &Record| (record.retry_after * 2).min(LONGEST_RETRY);
         let retry_after = self.records.get(&link.to).map_or(FIRST_RETRY, doubled);
-        self.records.insert(link.to, Record { lanes: link.lanes, checked_at: now, retry_after });
+        self.records
+            .insert(link.to, Record { lanes: link.lanes, checked_at: now, retry_after, repeated });
         true
     }
 
     fn next_phase(&mut self, now: Time, links: &[Subject]) -> Phase {
         let due = |link: &&Subject| match self.records.get(&link.to) {
-            Some(record) => {
-                link.lanes > record.lanes || now - record.checked_at > record.retry_after
-            }
+            Some(record) => record.is_due(now, link),
             None => link.lanes > 0,
         };
         if let Some(link) = links.iter().find(due) {
@@ -131,6 +137,17 @@ impl Prober {
             return Phase::Together { until: now + longest + uplink::WINDOW + SHORTEST_WINDOW };
         }
         Phase::Idle
+    }
+}
+
+impl Record {
+    fn is_due(&self, now: Time, link: &Subject) -> bool {
+        // Most links are the same both ways, and a busy machine can spoil a probe.
+        let doubtful =
+            link.reverse.is_some_and(|reverse| link.meter.best() < scaled(reverse, DOUBTFUL));
+        link.lanes > self.lanes
+            || (doubtful && !self.repeated)
+            || now - self.checked_at > self.retry_after
     }
 }
 

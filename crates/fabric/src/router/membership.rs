@@ -7,7 +7,7 @@ use gridspan_model::{Peer, Rate, Time};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Router, Session,
+    Router, Session, Timer,
     neighbour::{MAX_LANES, Neighbour},
     outlet::Outlet,
 };
@@ -74,6 +74,7 @@ impl Router {
             control,
             lanes: Vec::new(),
             unsent_limit_bytes: 0,
+            restart: Timer { last: now },
         };
         self.neighbours.insert(session.life, neighbour);
         true

@@ -49,7 +49,7 @@ pub enum Arrival {
 
 /// Something that recurs.
 #[derive(Default)]
-struct Timer {
+pub struct Timer {
     last: Time,
 }
 

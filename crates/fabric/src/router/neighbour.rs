@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridspan_model::{Peer, Rate, Time};
 use tokio_util::sync::CancellationToken;
 
-use super::outlet::Outlet;
+use super::{Timer, outlet::Outlet};
 use crate::{
     frame::Life,
     measure::{Meter, Reading},
@@ -32,6 +32,9 @@ pub const MAX_LANES: usize = 32;
 /// A connection's default send buffer keeps about 3 MB in flight, and BBR wants twice the path's.
 const PATH_BYTES_PER_LANE: u64 = 1_500_000;
 
+/// Well within the ten seconds after which BBR would stop a connection.
+const RESTART_BBR: Duration = Duration::from_secs(8);
+
 /// Names a session to the tasks that serve it.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Session {
@@ -53,6 +56,7 @@ pub struct Neighbour {
     pub control: Gauge,
     pub lanes: Vec<Gauge>,
     pub unsent_limit_bytes: u64,
+    pub restart: Timer,
 }
 
 impl Neighbour {
@@ -71,12 +75,15 @@ impl Neighbour {
 
     pub fn read_lanes(&self, now: Time) -> Reading {
         let (mut delivered_bytes, mut all_waiting) = (0, !self.lanes.is_empty());
+        let mut round_trip = Duration::MAX;
         for counters in self.lanes.iter().map(Gauge::counters) {
             delivered_bytes += counters.delivered_bytes;
+            round_trip = round_trip.min(counters.recent_round_trip);
             all_waiting &= counters.unsent_bytes > 0;
         }
         let backlogged = !self.suspected && (all_waiting || self.outlet.is_backlogged());
-        Reading { at: now, delivered_bytes, backlogged }
+        let queue = round_trip.saturating_sub(self.meter.round_trip);
+        Reading { at: now, delivered_bytes, backlogged, queue }
     }
 
     pub fn add_lane(&mut self, lane: Gauge) {
@@ -84,7 +91,10 @@ impl Neighbour {
         self.lanes.push(lane);
     }
 
-    pub fn fit_lanes_to(&mut self, capacity: Rate) {
+    pub fn tune_lanes(&mut self, now: Time, capacity: Rate) {
+        if self.restart.fires(now, RESTART_BBR) {
+            self.lanes.iter().for_each(Gauge::restart_bbr);
+        }
         let bytes = capacity.bytes_in(UNSENT_TIME).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         if bytes.abs_diff(self.unsent_limit_bytes) > bytes / 4 {
             self.unsent_limit_bytes = bytes;

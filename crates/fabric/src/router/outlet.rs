@@ -14,8 +14,8 @@ use crate::frame::{Frame, Header, PRIORITIES};
 /// Small control frames are written together, up to this much.
 const CONTROL_BATCH_BYTES: u64 = 64 << 10;
 
-/// A capped link may catch up by this much after a late timer.
-const CAP_BURST: Duration = Duration::from_millis(10);
+/// A link may catch up by this much after a late timer.
+const BURST: Duration = Duration::from_millis(10);
 
 static FILLER: [u8; 32 << 10] = [0; _];
 
@@ -55,7 +55,9 @@ pub struct Outlet {
     filling: bool,
     /// The operator's limit.
     cap: Option<Rate>,
-    cap_free_at: Time,
+    /// What the link is measured to take.
+    pace: Option<Rate>,
+    free_at: Time,
 }
 
 impl Outlet {
@@ -73,8 +75,8 @@ impl Outlet {
         self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
 
-    pub fn set_filling(&mut self, filling: bool) {
-        self.filling = filling;
+    pub fn set_pace(&mut self, pace: Option<Rate>, filling: bool) {
+        (self.pace, self.filling) = (pace.filter(|_| !filling), filling);
         if filling {
             self.idle_lanes.drain(..).for_each(Waker::wake);
         }
@@ -124,9 +126,12 @@ impl Outlet {
     }
 
     fn pace(&mut self, now: Time, bytes: u64) -> Duration {
-        let Some(cap) = self.cap else { return Duration::ZERO };
-        let start = self.cap_free_at.max(Time(now.0.saturating_sub(CAP_BURST)));
-        self.cap_free_at = start + cap.time_for(bytes);
+        let limits = self.cap.into_iter().chain(self.pace);
+        let Some(rate) = limits.reduce(|a, b| if a < b { a } else { b }) else {
+            return Duration::ZERO;
+        };
+        let start = self.free_at.max(Time(now.0.saturating_sub(BURST)));
+        self.free_at = start + rate.time_for(bytes);
         start - now
     }
 }

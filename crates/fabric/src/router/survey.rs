@@ -70,7 +70,7 @@ impl Router {
         let full_here = UplinkFinder::is_full(outbound, self.view.uplink(self.me.site).outbound);
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
-            neighbour.fit_lanes_to(self.view.capacity(sites));
+            neighbour.tune_lanes(now, self.view.capacity(sites));
             if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
                 neighbour.meter.forget_capacity();
                 continue;
@@ -101,12 +101,14 @@ impl Router {
         let subjects = chosen.into_iter().map(|neighbour| Subject {
             to: neighbour.session.life,
             lanes: if neighbour.lanes.len() < MIN_LANES { 0 } else { neighbour.lanes.len() },
+            reverse: self.view.measured_capacity((neighbour.peer.site, self.me.site)),
             meter: &mut neighbour.meter,
         });
         self.survey.prober.advance(now, &mut subjects.collect::<Vec<_>>());
         for (&life, neighbour) in &mut self.neighbours {
             let is_link = links.iter().any(|edge| edge.lives.1 == life);
-            neighbour.outlet.set_filling(is_link && self.survey.prober.fills(life));
+            let filling = is_link && self.survey.prober.fills(life);
+            neighbour.outlet.set_pace(neighbour.meter.pace(), filling);
         }
     }
 
