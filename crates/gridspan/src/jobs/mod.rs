@@ -1,5 +1,6 @@
 //! The commands with which users run divisible jobs, and look after any job.
 
+mod dashboard;
 mod json;
 mod plan;
 mod progress;
@@ -62,6 +63,19 @@ pub enum Command {
     },
     /// Print what a job's kernels wrote to standard error, and what went wrong on its way
     Logs(Named),
+    /// Serve a live page of the links, your jobs' progress, faults and the bottleneck
+    #[command(
+        after_help = "From another machine, forward the port:\n  ssh -L 7480:localhost:7480 login"
+    )]
+    Dashboard(dashboard::Serving),
+    /// Write a job's story, with where the time went, as one HTML file
+    Report {
+        #[command(flatten)]
+        job: Named,
+        /// Where to write it [default: ID.html]
+        #[arg(short, long, value_name = "PATH")]
+        output: Option<PathBuf>,
+    },
     /// Stop a job
     Cancel(Named),
     /// Forget a job that has ended: free its id, and drop its result
@@ -133,6 +147,8 @@ impl Command {
             }
             Self::Submit(job) => run::submit(job.options.check()?, &job.common).await,
             Self::Plan(question) => plan::answer(question).await,
+            Self::Dashboard(serving) => dashboard::serve(serving).await,
+            Self::Report { job, output } => dashboard::report(&job.id, output, &job.common).await,
             Self::Status { id: Some(id), common } => status(&id, &common).await,
             Self::Status { id: None, common } => overview(&common).await,
             Self::Wait(job) => run::wait(&job.id, &job.common).await,

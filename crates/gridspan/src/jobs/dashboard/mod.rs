@@ -1,0 +1,97 @@
+//! `gridspan dashboard` and `gridspan report`: one page, live or frozen.
+//!
+//! Both run as the user, with the user's certificate, so they show nobody else's jobs.
+
+use std::{io::Write, net::SocketAddr, path::PathBuf, sync::Arc};
+
+use axum::{
+    Json, Router,
+    extract::{Query, State},
+    http::{StatusCode, header},
+    response::Html,
+    routing::get,
+};
+use gridspan_client::{Client, Error, OutputFile};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use super::{Common, json};
+
+/// Whatever a kernel has written into the notes, the page can load nothing from anywhere else.
+const POLICY: &str =
+    "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; connect-src 'self'";
+
+#[derive(clap::Args)]
+pub struct Serving {
+    /// Where to serve. Only this machine can connect, unless you name another address
+    #[arg(long, default_value = "127.0.0.1:7480", value_name = "ADDRESS:PORT")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(serde::Deserialize)]
+struct Choice {
+    job: Option<String>,
+}
+
+pub async fn serve(Serving { listen, common }: Serving) -> Result<(), Error> {
+    let unusable = |error| Error::Invalid(format!("--listen {listen}: {error}"));
+    let client = Arc::new(common.client()?);
+    let listener = TcpListener::bind(listen).await.map_err(unusable)?;
+    // The machine's other users, and pages in the user's browser, can reach the port too.
+    let secret = format!("{:032x}", rand::random::<u128>());
+    let url = format!("http://{}/{secret}/", listener.local_addr().map_err(unusable)?);
+    common.report(json!({ "url": url }), || format!("The dashboard is at {url}\n"));
+    let live = async || ([(header::REFERRER_POLICY, "no-referrer")], Html(page(&Value::Null)));
+    let routes = Router::new()
+        .route(&format!("/{secret}/"), get(live))
+        .route(&format!("/{secret}/state"), get(state));
+    axum::serve(listener, routes.with_state(client)).await.map_err(unusable)
+}
+
+async fn state(
+    State(client): State<Arc<Client>>,
+    Query(choice): Query<Choice>,
+) -> Result<Json<Value>, (StatusCode, String)> {
+    let state = async {
+        let cluster = client.cluster().await?;
+        let running = cluster.jobs.iter().find(|job| job.outcome.is_none());
+        let job = match choice.job.or(running.or(cluster.jobs.last()).map(|job| job.name.clone())) {
+            Some(id) => story(&client, &id).await?,
+            None => Value::Null,
+        };
+        Ok(Json(json!({ "cluster": json::cluster(&cluster), "job": job })))
+    };
+    state.await.map_err(|error: Error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+}
+
+pub async fn report(id: &str, output: Option<PathBuf>, common: &Common) -> Result<(), Error> {
+    let job = story(&common.client()?, id).await?;
+    let path = output.unwrap_or_else(|| format!("{id}.html").into());
+    let mut file = OutputFile::create(&path)?;
+    file.write_all(page(&json!({ "job": job })).as_bytes())
+        .map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
+    file.keep()?;
+    common.report(json!({ "id": id, "path": path }), || format!("{}\n", path.display()));
+    Ok(())
+}
+
+async fn story(client: &Client, id: &str) -> Result<Value, Error> {
+    let status = client.story(id).await?;
+    let mut job = json::job(&status);
+    job["samples"] = json!(status.story.samples);
+    job["notes"] = json!(status.story.notes);
+    Ok(job)
+}
+
+/// With no `frozen` state, the page asks its server for one every second.
+fn page(frozen: &Value) -> String {
+    format!(
+        include_str!("page.html"),
+        policy = POLICY,
+        style = include_str!("page.css"),
+        frozen = frozen.to_string().replace('<', "\\u003c"),
+        script = concat!(include_str!("charts.js"), include_str!("page.js")),
+    )
+}

@@ -1,0 +1,126 @@
+// Reads the state, works out what it means, and lays out the charts.
+
+const element = (id) => document.getElementById(id);
+const show = (id, ...children) => element(id).replaceChildren(...children);
+let state = FROZEN;
+let chosenJob = null;
+let chosenSample = null;
+
+// A link counts as changed when its measured rate moves by this factor, and stays moved.
+const LINK_CHANGE = 2;
+
+function linkEvents(samples) {
+  const [known, events] = [new Map(), []];
+  const rate = (sample, { from, to }) => sample?.links.find((link) => link.from == from && link.to == to)?.capacity_mbit ?? 0;
+  const differs = (a, b) => a > b * LINK_CHANGE || b > a * LINK_CHANGE;
+  samples.forEach((sample, index) => {
+    for (const link of sample.links) if (!known.has(`${link.from} ${link.to}`)) known.set(`${link.from} ${link.to}`, { ...link });
+    for (const link of known.values()) {
+      const [was, now] = [link.capacity_mbit, rate(sample, link)];
+      if (!differs(was, now) || !differs(was, rate(samples[index + 1] ?? sample, link))) continue;
+      const change = now ? `${now < was ? "drops" : "rises"} from ${Math.round(was)} to ${Math.round(now)} Mb/s` : "is cut";
+      events.push({ at_s: sample.at_s, kind: "fault", site: link.from, text: `the link to ${link.to} ${change}` });
+      link.capacity_mbit = now;
+    }
+  });
+  return events;
+}
+
+// The average node's time, from submit to saved. Sites count by the work that they did.
+function accounts(job) {
+  const sites = job.sites.filter((site) => site.chunks > 0 && site.finished_s != null);
+  const last = Math.max(0, ...sites.map((site) => site.finished_s));
+  const average = (seconds) => sum(sites.map((site) => seconds(site) * site.chunks)) / sum(sites.map((site) => site.chunks));
+  const working = (site) => site.finished_s - (site.started_s ?? 0);
+  const busyPart = (site) => {
+    const during = job.samples.filter(({ at_s }) => at_s >= site.started_s && at_s <= site.finished_s);
+    const busy = during.map((sample) => sample.sites.find((it) => it.site == site.site)?.busy_nodes ?? 0);
+    return busy.length ? sum(busy) / busy.length / Math.max(site.nodes, ...busy, 1) : 1;
+  };
+  return sites.length == 0 ? [] : [
+    ["Waiting for the model and the first chunks", average((site) => site.started_s ?? 0)],
+    ["Computing", average((site) => working(site) * busyPart(site))],
+    ["Idle for want of chunks", average((site) => working(site) * (1 - busyPart(site)))],
+    ["Waiting for the last site", average((site) => last - site.finished_s)],
+    ["The final reduce and the save", Math.max(0, job.elapsed_s - last)],
+  ];
+}
+
+function headline(job) {
+  if (job.state != "running") return `${job.id}: ${job.state} after ${time(job.elapsed_s)}`;
+  const forecast = job.forecast_s == null ? "" : `, ${time(job.forecast_s - job.elapsed_s)} to go`;
+  return `${job.id}: ${job.computed} of ${job.chunks} chunks in ${time(job.elapsed_s)}${forecast}`;
+}
+
+function verdict(job) {
+  if (job.error) return job.error;
+  if (job.result_digest) return `Saved: ${job.result_bytes} bytes, BLAKE3 ${job.result_digest}`;
+  if (job.waiting_for) return `Waiting: ${job.waiting_for}.`;
+  return job.bottleneck ? `The bottleneck is ${job.bottleneck}.` : "";
+}
+
+// A running job shows the links as they are. One that has ended can be replayed.
+function showMap({ cluster, job }) {
+  const samples = job && (job.state != "running" || !cluster) ? job.samples : [];
+  element("replay").hidden = samples.length == 0;
+  if (samples.length == 0) {
+    const mbit = (rate) => rate.bytes_per_second / 125000;
+    const links = (cluster?.network.links ?? []).map((link) => ({ ...link, used_mbit: mbit(link.used), capacity_mbit: mbit(link.capacity) }));
+    return show("map", map(job?.sites.length ? job.sites : cluster?.sites ?? [], links));
+  }
+  const index = Math.min(chosenSample ?? samples.length >> 1, samples.length - 1);
+  Object.assign(element("moment"), { max: samples.length - 1, value: index });
+  show("moment-text", `at ${time(samples[index].at_s)}`);
+  const then = (site) => samples[index].sites.find((it) => it.site == site.site)?.busy_nodes ?? 0;
+  const sites = job.sites.map((site) => ({ ...site, busy_nodes: then(site), nodes: Math.max(site.nodes, then(site)) }));
+  show("map", map(sites, samples[index].links));
+}
+
+function showJob(job) {
+  const events = [...job.notes, ...linkEvents(job.samples)].sort((a, b) => a.at_s - b.at_s);
+  const running = job.state == "running";
+  show("headline", headline(job));
+  show("bottleneck", verdict(job));
+  show("sites", table(["site", "", "chunks", "of", "unsaved", "a chunk takes", running ? "forecast finish" : "finished"],
+    job.sites.map((site, index) => [
+      site.site, bar(site.chunks / site.planned, colour(index)), site.chunks, site.planned, site.unsaved,
+      time(site.chunk_s), time(running ? site.forecast_s : site.finished_s),
+    ])));
+  show("timeline", timeline(job, events));
+  show("events", events.length == 0 ? "Nothing has gone wrong." : table(null,
+    events.reverse().map(({ at_s, kind, site, text }) => [time(at_s), site ?? "", html("span", { class: kind }, text)])));
+  element("accounts-section").hidden = job.state != "done";
+  show("accounts", table(null, accounts(job).map(([what, seconds]) =>
+    [what, bar(seconds / job.elapsed_s, "var(--busy)"), time(seconds), `${((100 * seconds) / job.elapsed_s).toFixed(1)}%`])));
+}
+
+function render() {
+  const ids = state.cluster?.jobs.map((job) => job.id) ?? [];
+  const picker = element("jobs");
+  if (ids.join() != [...picker.options].map((option) => option.value).join()) show("jobs", ...ids.map((id) => html("option", {}, id)));
+  Object.assign(picker, { hidden: ids.length < 2, value: state.job?.id });
+  showMap(state);
+  if (state.job) showJob(state.job);
+  else show("headline", "You have no jobs.");
+}
+
+async function refresh() {
+  try {
+    const response = await fetch(chosenJob ? `state?job=${encodeURIComponent(chosenJob)}` : "state");
+    if (!response.ok) throw new Error(await response.text());
+    state = await response.json();
+    element("trouble").hidden = true;
+    render();
+  } catch (error) {
+    Object.assign(element("trouble"), { hidden: false, textContent: `No news: ${error.message}` });
+  }
+  setTimeout(refresh, 1000);
+}
+
+element("jobs").onchange = (event) => ([chosenJob, chosenSample] = [event.target.value, null]);
+element("moment").oninput = (event) => {
+  chosenSample = Number(event.target.value);
+  showMap(state);
+};
+if (FROZEN) render();
+else refresh();
