@@ -29,6 +29,7 @@ const UNCOMMITTED_BYTES: u64 = 64 << 20;
 pub struct Running<M> {
     raft: RawNode<Durable>,
     machine: M,
+    applied: Index,
     /// As of the last entry applied.
     members: Members,
     caught_up: bool,
@@ -65,6 +66,7 @@ impl<M: Machine> Running<M> {
         Self {
             raft: RawNode::new(&config, durable, &logger).expect("the configuration is valid"),
             machine,
+            applied,
             members,
             caught_up: false,
             heard: BTreeMap::new(),
@@ -82,7 +84,9 @@ impl<M: Machine> Running<M> {
         let impostor = self.members.peer_of(from).is_some_and(|member| member != peer);
         let beyond_the_log = kind == MessageType::MsgHeartbeat
             && message.commit > self.raft.raft.raft_log.last_index();
-        if impostor || beyond_the_log {
+        let too_busy_to_lead =
+            kind == MessageType::MsgTimeoutNow && self.raft.raft.raft_log.applied < self.applied;
+        if impostor || beyond_the_log || too_busy_to_lead {
             return;
         }
         self.heard.insert(peer, (from, context.now));
@@ -135,7 +139,7 @@ impl<M: Machine> Running<M> {
     }
 
     pub fn applied(&self) -> Index {
-        self.raft.raft.raft_log.applied
+        self.applied
     }
 
     pub fn confirmed(&self) -> u64 {

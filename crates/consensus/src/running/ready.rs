@@ -28,6 +28,10 @@ impl<M: Machine> Running<M> {
             {
                 self.raft.on_persist_ready(batch);
             }
+            // A snapshot is applied here before it is synced, which Raft must not be told.
+            if self.applied <= self.raft.raft.raft_log.persisted {
+                self.raft.advance_apply_to(self.applied);
+            }
             if !self.raft.has_ready() {
                 break;
             }
@@ -54,7 +58,6 @@ impl<M: Machine> Running<M> {
         self.unsynced.push_back((context.outbox.latest(), ready.number()));
         self.raft.advance_append_async(ready);
         committed.iter().for_each(|entry| self.apply_entry(Entry::from_raft(entry)));
-        self.raft.advance_apply();
         if !committed.is_empty() && self.should_compact() {
             self.compact(context);
         }
@@ -71,6 +74,7 @@ impl<M: Machine> Running<M> {
         if !ready.snapshot().is_empty() {
             let snapshot = Snapshot::from_raft(ready.snapshot());
             (self.machine, self.members) = (restore(&snapshot.state), snapshot.members.clone());
+            self.applied = snapshot.position.index;
             durable.log = Log { snapshot, entries };
             context.outbox.persist(context.now, Write::Replace(durable.clone()));
         } else if ready.must_sync() {
@@ -100,6 +104,7 @@ impl<M: Machine> Running<M> {
     }
 
     fn apply_entry(&mut self, entry: Entry) {
+        self.applied = entry.position.index;
         match entry.payload {
             Payload::Command(command) => apply(&mut self.machine, &command),
             Payload::Change(change) => {

@@ -1,0 +1,127 @@
+use super::{all_but, settled, world::World};
+
+/// Commits 2 on a bare majority, rolls one of those back, and leaves it with the two that never saw
+/// the value: a majority that knows nothing of it. Returns the world and that replica.
+fn forgetful_majority(trust_disk: bool) -> (World, usize) {
+    let mut world = settled(5, 0);
+    let leader = world.leader().unwrap();
+    let [intact, forgetful, ..] = all_but(&world, leader)[..] else { unreachable!() };
+    let old = world.hosts[forgetful].disk.clone();
+    world.partition(&[leader, intact, forgetful]);
+    world.commit(2);
+    world.partition(&[leader, intact]);
+    world.hosts[forgetful].disk = old;
+    world.start_with(forgetful, trust_disk);
+    world.run(10_000);
+    (world, forgetful)
+}
+
+#[test]
+fn a_rolled_back_replica_waits_and_says_why() {
+    let (mut world, forgetful) = forgetful_majority(false);
+    assert_eq!(world.leader(), None);
+    let why = world.process(forgetful).why_waiting().unwrap();
+    assert!(why.contains("its disk may be old") && why.contains("1 more of"), "{why}");
+    world.cut.clear();
+    world.commit(3);
+    world.until(|world| world.list(forgetful) == Some(&[1, 2, 3]));
+}
+
+#[test]
+#[should_panic(expected = "replicas have diverged")]
+fn a_rolled_back_replica_that_voted_would_lose_a_commit() {
+    forgetful_majority(true).0.commit(3);
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_rollback_stops_counting() {
+    let mut world = settled(5, 0);
+    let leader = world.leader().unwrap();
+    let [forgetful, slow, third, fourth] = all_but(&world, leader)[..] else { unreachable!() };
+    let old = world.hosts[forgetful].disk.clone();
+    world.held = [(leader, slow)].into();
+    world.cut =
+        [third, fourth].iter().flat_map(|&other| [(leader, other), (other, leader)]).collect();
+    world.cut.insert((slow, leader));
+    world.act(leader, |leader| leader.propose(&2));
+    world.run(60);
+    // It recovers from the three that lack the entry, unknown to the leader.
+    world.cut.extend([(leader, forgetful), (forgetful, leader)]);
+    world.restart_from(forgetful, old);
+    world.run(250);
+    assert!(!world.process(forgetful).why_waiting().unwrap().contains("restarted"));
+    world.held.clear();
+    world.cut.remove(&(slow, leader));
+    world.run(100);
+    assert_eq!(
+        world.hosts[slow].disk.as_ref().unwrap().end(),
+        world.hosts[leader].disk.as_ref().unwrap().end()
+    );
+    assert_eq!(world.history, [1], "two copies are not a majority");
+}
+
+#[test]
+fn all_restart_together_with_one_disk_old_and_one_site_gone() {
+    for (forgetful, gone) in (0..5).flat_map(|a| (0..5).map(move |b| (a, b))) {
+        let mut world = settled(5, 0);
+        let old = world.hosts[forgetful].disk.clone();
+        world.commit(2);
+        world.hosts[forgetful].disk = old;
+        (0..5).for_each(|host| world.start(host));
+        world.kill(gone);
+        world.commit(3);
+        assert_eq!(world.history, [1, 2, 3]);
+    }
+}
+
+#[test]
+fn an_empty_disk_rejoins_under_a_new_identity() {
+    for replicas in [3, 5] {
+        let mut world = settled(replicas, 0);
+        let leader = world.leader().unwrap();
+        let before = world.hosts[leader].disk.clone().unwrap();
+        world.restart_from(leader, None);
+        world.until(|world| world.voting() == replicas && world.list(leader) == Some(&[1]));
+        assert_ne!(world.hosts[leader].disk.as_ref().unwrap().identity, before.identity);
+
+        // The disk that it had lost turns up again, with an identity that has been removed.
+        world.commit(2);
+        world.restart_from(leader, Some(before));
+        world.until(|world| world.voting() == replicas && world.list(leader) == Some(&[1, 2]));
+    }
+}
+
+#[test]
+fn empty_disks_never_found_a_cluster() {
+    let mut world = settled(5, 0);
+    (0..3).for_each(|host| world.restart_from(host, None));
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    assert!(world.process(0).why_waiting().unwrap().contains("empty"));
+}
+
+#[test]
+fn an_operator_can_vouch_for_the_three_disks_that_are_left() {
+    let mut world = settled(5, 0);
+    (0..2).for_each(|host| world.kill(host));
+    (2..5).for_each(|host| world.start(host));
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    (2..5).for_each(|host| world.start_with(host, true));
+    world.commit(2);
+    (0..2).for_each(|host| world.restart_from(host, None));
+    world.until(|world| world.voting() == 5);
+    assert_eq!(world.history, [1, 2]);
+}
+
+#[test]
+fn an_operator_can_found_anew_on_one_survivor() {
+    let mut world = settled(5, 0);
+    (0..5).for_each(|host| world.kill(host));
+    world.hosts[3].disk.as_mut().unwrap().refound(super::world::peer(3));
+    (3..5).for_each(|host| world.start(host));
+    (0..3).for_each(|host| world.restart_from(host, None));
+    world.until(|world| world.voting() == 5);
+    world.commit(2);
+    assert_eq!(world.history, [1, 2]);
+}

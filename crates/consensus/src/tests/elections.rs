@@ -1,0 +1,110 @@
+use super::{
+    all_but, settled,
+    world::{World, peer},
+};
+
+#[test]
+fn a_dead_or_frozen_leader_is_replaced_within_a_second_and_a_half() {
+    let took_ms = (0..100).map(|seed| {
+        let mut world = settled(5, seed);
+        world.run(seed * 3);
+        let old = world.leader().unwrap();
+        world.hosts[old].paused = true;
+        let took_ms = world.until(|world| world.leader().is_some());
+        world.commit(2);
+        world.hosts[old].paused = false;
+        world.until(|world| world.list(old) == Some(&[1, 2]));
+        took_ms
+    });
+    let mut took_ms: Vec<u64> = took_ms.collect();
+    took_ms.sort();
+    println!("least {} ms, median {}, most {}", took_ms[0], took_ms[50], took_ms[99]);
+    assert!(took_ms[99] < 1500);
+}
+
+#[test]
+fn a_far_leader_hands_over_to_a_well_connected_one() {
+    let mut world = settled(5, 0);
+    // Only the far replica can reach everyone, so it must lead.
+    world.cut = (0..4).flat_map(|from| (0..4).map(move |to| (from, to))).collect();
+    world.until(|world| world.leader() == Some(4));
+    world.cut.clear();
+    world.until(|world| world.leader().is_some_and(|leader| leader != 4));
+}
+
+#[test]
+fn a_leader_in_the_minority_confirms_and_commits_nothing() {
+    let mut world = settled(5, 0);
+    let old = world.leader().unwrap();
+    world.partition(&[old, all_but(&world, old)[0]]);
+    let number = world.act(old, |leader| leader.confirm()).unwrap();
+    world.act(old, |leader| leader.propose(&666)).unwrap();
+    assert!(world.until(|world| world.process(old).leading().is_none()) < 3000);
+    assert!(world.process(old).confirmed() < number);
+    world.commit(2);
+    world.cut.clear();
+    world.until(|world| world.list(old) == Some(&[1, 2]));
+}
+
+#[test]
+fn a_replica_that_returns_from_a_partition_or_a_restart_does_not_unseat_the_leader() {
+    let mut world = settled(5, 0);
+    let (terms, other) = (world.leaders.len(), all_but(&world, world.leader().unwrap())[0]);
+    world.partition(&[other]);
+    world.run(10_000);
+    world.cut.clear();
+    world.run(3000);
+    world.start(other);
+    world.commit(2);
+    world.until(|world| world.list(other) == Some(&[1, 2]));
+    assert_eq!(world.leaders.len(), terms);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way() {
+    let mut world = settled(5, 0);
+    let old = world.leader().unwrap();
+    world.hosts[old].disk_hangs = true;
+    world.act(old, |leader| leader.propose(&2));
+    world.until(|world| world.leader().is_some_and(|leader| leader != old));
+    world.commit(3);
+}
+
+#[test]
+fn a_replica_that_missed_the_compacted_log_gets_a_snapshot() {
+    let mut world = settled(3, 0);
+    let other = all_but(&world, world.leader().unwrap())[0];
+    world.partition(&[other]);
+    (2..40).for_each(|value| world.commit(value));
+    let leader = world.leader().unwrap();
+    assert!(world.hosts[leader].disk.as_ref().unwrap().log.entries.len() < 10);
+    world.cut.clear();
+    world.until(|world| world.list(other) == Some(&world.history));
+}
+
+#[test]
+fn replicas_can_be_added_retired_and_admitted_again() {
+    let mut world = settled(3, 0);
+    world.start(3);
+    world.until(|world| world.voting() == 4);
+    let old = world.leader().unwrap();
+    assert_eq!(world.act(old, |leader| leader.set_retired(peer(old), true)), None);
+    world.until(|world| world.leader().is_some_and(|leader| leader != old));
+    let change = |world: &mut World, retired| {
+        let leader = world.leader().unwrap();
+        world.act(leader, |leader| leader.set_retired(peer(old), retired)).unwrap();
+        world.run(10_000);
+    };
+    change(&mut world, true);
+    assert_eq!((world.voting(), world.list(old)), (3, None));
+    change(&mut world, false);
+    assert_eq!((world.voting(), world.list(old)), (4, Some(&[1][..])));
+}
+
+#[test]
+fn a_lone_replica_works() {
+    let mut world = settled(1, 0);
+    world.start(0);
+    world.commit(2);
+    assert_eq!(world.history, [1, 2]);
+}

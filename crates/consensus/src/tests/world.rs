@@ -1,0 +1,277 @@
+//! Replicas in virtual time. After every event it checks that no two of them disagree, and that no
+//! term has two leaders.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{Link, Network, Peer, Rate, Role, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{Consensus, Durable, Effect, Envelope, Event, Machine, Start, Write, WriteNumber};
+
+const TICK_MS: u64 = 50;
+
+/// Between the five sites of `halvard.toml` that have replicas. A sixth replica is 100 ms from all.
+const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+    [0, 5, 18, 28, 85],
+    [5, 0, 22, 24, 90],
+    [18, 22, 0, 15, 70],
+    [28, 24, 15, 0, 80],
+    [85, 90, 70, 80, 0],
+];
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct List(pub Vec<u64>);
+
+impl Machine for List {
+    type Command = u64;
+
+    fn apply(&mut self, command: u64) {
+        self.0.push(command);
+    }
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub process: Option<Consensus<List>>,
+    pub disk: Option<Durable>,
+    pub paused: bool,
+    pub disk_hangs: bool,
+    unsynced: VecDeque<(u64, WriteNumber, Write)>,
+}
+
+pub struct World {
+    pub hosts: Vec<Host>,
+    pub random: ChaCha8Rng,
+    pub now_ms: u64,
+    /// Directions in which messages are lost.
+    pub cut: BTreeSet<(usize, usize)>,
+    /// Directions in which messages wait.
+    pub held: BTreeSet<(usize, usize)>,
+    /// Whether messages are at times lost, doubled and seconds late.
+    pub rough: bool,
+    /// The longest list that any replica has applied.
+    pub history: Vec<u64>,
+    pub leaders: BTreeMap<u64, usize>,
+    founders: usize,
+    network: Arc<Network>,
+    in_flight: BTreeMap<(u64, u64), (usize, usize, Envelope)>,
+    pub sent: u64,
+}
+
+pub fn peer(host: usize) -> Peer {
+    let name = format!("r{host}").parse().unwrap();
+    Peer { site: gridspan_model::Site(name), role: Role::Replica, name }
+}
+
+fn host_of(peer: Peer) -> usize {
+    peer.name.as_str()[1..].parse().unwrap()
+}
+
+fn round_trip_ms(from: usize, to: usize) -> u64 {
+    ROUND_TRIPS_MS.get(from).and_then(|row| row.get(to)).copied().unwrap_or(100)
+}
+
+impl World {
+    /// Founded and running, with one host to spare. The fabric never notices a death here.
+    pub fn new(founders: usize, seed: u64) -> Self {
+        let link = |from, to| Link {
+            from: peer(from).site,
+            to: peer(to).site,
+            capacity: Rate::default(),
+            used: Rate::default(),
+            round_trip: Duration::from_millis(round_trip_ms(from, to)),
+        };
+        let all = 0..=founders;
+        let links =
+            all.clone().flat_map(|from| all.clone().map(move |to| link(from, to))).collect();
+        let network =
+            Network { links, reachable: all.clone().map(peer).collect(), ..Network::default() };
+        let disk = |host| Durable::found(peer(host), (0..founders).map(peer));
+        let mut world = Self {
+            hosts: all.map(|host| Host { disk: disk(host), ..Host::default() }).collect(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            now_ms: 0,
+            cut: BTreeSet::new(),
+            held: BTreeSet::new(),
+            rough: false,
+            history: Vec::new(),
+            leaders: BTreeMap::new(),
+            founders,
+            network: Arc::new(network),
+            in_flight: BTreeMap::new(),
+            sent: 0,
+        };
+        (0..founders).for_each(|host| world.start(host));
+        world
+    }
+
+    pub fn start(&mut self, host: usize) {
+        self.start_with(host, false);
+    }
+
+    pub fn start_with(&mut self, host: usize, trust_disk: bool) {
+        self.kill(host);
+        let (listed, disk) =
+            ((0..self.founders).map(peer).collect(), self.hosts[host].disk.clone());
+        let start = Start { me: peer(host), listed, disk, trust_disk, seed: self.random.random() };
+        self.hosts[host].process = Some(Consensus::new(self.now(), start));
+        self.collect(host);
+    }
+
+    pub fn restart_from(&mut self, host: usize, disk: Option<Durable>) {
+        self.hosts[host].disk = disk;
+        self.start(host);
+    }
+
+    /// Unsynced writes are lost.
+    pub fn kill(&mut self, host: usize) {
+        self.hosts[host] = Host { disk: self.hosts[host].disk.take(), ..Host::default() };
+    }
+
+    /// Cuts `side` off from the rest, both ways, and heals all else.
+    pub fn partition(&mut self, side: &[usize]) {
+        let all = 0..self.hosts.len();
+        let pairs = all.clone().flat_map(|from| all.clone().map(move |to| (from, to)));
+        self.cut = pairs.filter(|(from, to)| side.contains(from) != side.contains(to)).collect();
+    }
+
+    pub fn process(&self, host: usize) -> &Consensus<List> {
+        self.hosts[host].process.as_ref().unwrap()
+    }
+
+    pub fn list(&self, host: usize) -> Option<&[u64]> {
+        Some(&self.hosts[host].process.as_ref()?.state()?.0.0)
+    }
+
+    /// The waking replica that leads in the highest term.
+    pub fn leader(&self) -> Option<usize> {
+        let awake = self.hosts.iter().enumerate().filter(|(_, host)| !host.paused);
+        let terms = awake.filter_map(|(n, host)| Some((host.process.as_ref()?.leading()?, n)));
+        terms.max().map(|(_, host)| host)
+    }
+
+    pub fn voting(&self) -> usize {
+        let voting = |leader| {
+            (0..self.hosts.len()).filter(move |&n| self.process(leader).is_voting(peer(n)))
+        };
+        self.leader().map_or(0, |leader| voting(leader).count())
+    }
+
+    pub fn act<T>(&mut self, host: usize, act: impl FnOnce(&mut Consensus<List>) -> T) -> T {
+        let outcome = act(self.hosts[host].process.as_mut().unwrap());
+        self.collect(host);
+        outcome
+    }
+
+    /// Proposes until the value has been applied somewhere.
+    pub fn commit(&mut self, value: u64) {
+        for _ in 0..100 {
+            if let Some(leader) = self.leader() {
+                self.act(leader, |process| process.propose(&value));
+            }
+            self.run(300);
+            if self.history.contains(&value) {
+                return;
+            }
+        }
+        panic!("{value} was never committed");
+    }
+
+    /// Returns the milliseconds that it took.
+    #[track_caller]
+    pub fn until(&mut self, holds: impl Fn(&Self) -> bool) -> u64 {
+        let start = self.now_ms;
+        while !holds(self) {
+            assert!(self.now_ms - start < 60_000, "it never came to hold");
+            self.run(1);
+        }
+        self.now_ms - start
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now_ms += 1;
+            self.deliver();
+            for host in 0..self.hosts.len() {
+                self.sync(host);
+                if (self.now_ms + 7 * host as u64).is_multiple_of(TICK_MS) {
+                    self.handle(host, Event::Tick(self.network.clone()));
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> Time {
+        Time(Duration::from_millis(self.now_ms))
+    }
+
+    fn deliver(&mut self) {
+        while let Some(first) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now_ms) {
+            let ((_, number), (from, to, envelope)) = first.remove_entry();
+            if self.hosts[to].paused || self.held.contains(&(from, to)) {
+                self.in_flight.insert((self.now_ms + 20, number), (from, to, envelope));
+            } else if !self.cut.contains(&(from, to)) {
+                self.handle(to, Event::Message { from: peer(from), envelope });
+            }
+        }
+    }
+
+    fn sync(&mut self, n: usize) {
+        let (host, now_ms) = (&mut self.hosts[n], self.now_ms);
+        let working = !host.paused && !host.disk_hangs;
+        if let Some((_, number, write)) = host.unsynced.pop_front_if(|w| working && w.0 <= now_ms) {
+            write.apply_to(&mut host.disk);
+            self.handle(n, Event::Persisted(number));
+        }
+    }
+
+    fn handle(&mut self, host: usize, event: Event) {
+        let now = self.now();
+        if let Host { process: Some(process), paused: false, .. } = &mut self.hosts[host] {
+            process.handle(now, event);
+            self.collect(host);
+        }
+    }
+
+    fn collect(&mut self, from: usize) {
+        while let Some(effect) = self.hosts[from].process.as_mut().and_then(Consensus::poll) {
+            match effect {
+                Effect::Send(to, envelope) => self.send(from, host_of(to), envelope),
+                Effect::Persist(number, write) => {
+                    let due =
+                        self.now_ms + self.random.random_range(1..if self.rough { 60 } else { 5 });
+                    self.hosts[from].unsynced.push_back((due, number, write));
+                }
+            }
+        }
+        if let Some(term) = self.process(from).leading() {
+            assert_eq!(*self.leaders.entry(term).or_insert(from), from, "two leaders in a term");
+        }
+        let list = self.list(from).unwrap_or_default();
+        let shared = list.len().min(self.history.len());
+        assert!(list[..shared] == self.history[..shared], "replicas have diverged");
+        let new = list[shared..].to_vec();
+        self.history.extend(new);
+    }
+
+    fn send(&mut self, from: usize, to: usize, envelope: Envelope) {
+        let fate = if self.rough { self.random.random_range(0..100) } else { 100 };
+        let extra_delays_ms = match fate {
+            0..5 => vec![],
+            5..8 => vec![0, self.random.random_range(0..4000)],
+            8..14 => vec![self.random.random_range(0..2000)],
+            _ => vec![0],
+        };
+        for extra_ms in extra_delays_ms {
+            self.sent += 1;
+            let due = self.now_ms + round_trip_ms(from, to).div_ceil(2) + extra_ms;
+            self.in_flight.insert((due, self.sent), (from, to, envelope.clone()));
+        }
+    }
+}
