@@ -3,6 +3,7 @@
 mod blobs;
 mod disk;
 mod messages;
+mod operator;
 mod partials;
 mod serve;
 
@@ -24,6 +25,7 @@ use gridspan_schedule::{
     scheduler::TICK,
 };
 use gridspan_store::{partial::Partials, vault::Vault};
+pub use operator::set_retired;
 use tokio::{
     sync::{mpsc, watch},
     time::MissedTickBehavior,
@@ -97,6 +99,9 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         context: context.clone(),
     };
     blobs.into_iter().for_each(|blob| driver.handle(Event::Vault(custodian::Event::Found(blob))));
+    if let Err(error) = operator::listen(context.clone(), &data) {
+        tracing::warn!(%error, "--retire and --admit will not work through this replica");
+    }
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
     tokio::spawn(serve::accept(context, inbox.streams));
     let mut ticks = tokio::time::interval(TICK);

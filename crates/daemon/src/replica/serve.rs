@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::Peer;
+use gridspan_model::{Peer, Role};
 use gridspan_schedule::{call::Call, replica::Ticket, request::Request};
 use gridspan_store::vault::BLOCK_BYTES;
 use tokio::{
@@ -49,7 +49,10 @@ async fn ask(
     request: Request,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    tracing::debug!(%caller, %user, "a request");
+    // A gateway speaks for users, and nobody speaks for an operator.
+    if user.role != Role::User && user != caller {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
     let ticket = Ticket(context.tickets.fetch_add(1, Ordering::Relaxed));
     let (responses, mut coming) = mpsc::channel(QUEUED_RESPONSES);
     let input = Input::Request { ticket, user, request, responses };

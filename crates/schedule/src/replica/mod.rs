@@ -5,6 +5,8 @@ pub mod custodian;
 mod interface;
 mod requests;
 mod responses;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use std::{

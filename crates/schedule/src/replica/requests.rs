@@ -192,14 +192,15 @@ impl Turn<'_> {
     }
 
     fn retire(&mut self, asker: Peer, replica: Peer, retired: bool) -> Step {
-        let mut voters =
-            self.log.state().into_iter().flat_map(|(_, members)| members.voting_peers());
+        let (_, members) = self.log.state().expect("a leader has caught up");
+        let known = members.is_retired(replica) || members.peers().any(|peer| peer == replica);
+        let last = members.voting_peers().all(|voter| voter == replica);
         let refusal = match asker.role {
-            Role::Replica if voters.any(|voter| voter != replica) => None,
-            Role::Replica => Some("the last replica cannot be retired"),
+            Role::Replica if !known => Some("there is no such replica: see `gridspan status`"),
+            Role::Replica if last => Some("the last replica cannot be retired"),
+            Role::Replica => None,
             _ => Some("only an operator, with a replica's certificate, may change the replicas"),
         };
-        drop(voters);
         match refusal {
             Some(why) => Step::End(Response::Rejected(why.into())),
             None => proposed(self.log.set_retired(replica, retired)),

@@ -1,0 +1,100 @@
+use std::{fs, path::Path};
+
+use gridspan_consensus::{Consensus, Durable, Effect, Event, Machine, Start, Write};
+use gridspan_model::{Peer, Role, Time};
+use gridspan_store::log::{Found, LogFile};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Sum(u64);
+
+impl Machine for Sum {
+    type Command = u64;
+
+    fn apply(&mut self, command: u64) {
+        self.0 += command;
+    }
+}
+
+/// What a lone replica writes as it commits a few commands.
+fn writes() -> Vec<Write> {
+    let me = Peer { site: "a".parse().unwrap(), role: Role::Replica, name: "r".parse().unwrap() };
+    let start =
+        Start { me, listed: vec![me], disk: Durable::found(me, [me]), trust_disk: false, seed: 0 };
+    let mut log = Consensus::<Sum>::new(Time::default(), start);
+    let mut writes = Vec::new();
+    for second in 1..6 {
+        let now = Time(std::time::Duration::from_secs(second));
+        log.handle(now, Event::Tick(Default::default()));
+        log.propose(&second);
+        while let Some(effect) = log.poll() {
+            if let Effect::Persist(number, write) = effect {
+                writes.push(write);
+                log.handle(now, Event::Persisted(number));
+            }
+        }
+    }
+    assert!(writes.len() > 3);
+    writes
+}
+
+fn after(writes: &[Write]) -> Found {
+    let mut disk = None;
+    writes.iter().cloned().for_each(|write| write.apply_to(&mut disk));
+    Found::Sound(Box::new(disk.unwrap()))
+}
+
+/// The file after each write.
+fn files(folder: &Path, writes: &[Write]) -> Vec<Vec<u8>> {
+    let (mut log, found) = LogFile::open(folder).unwrap();
+    assert_eq!(found, Found::Empty);
+    let write = |write| {
+        log.write(std::slice::from_ref(write)).unwrap();
+        fs::read(folder.join("log")).unwrap()
+    };
+    writes.iter().map(write).collect()
+}
+
+fn read(folder: &Path, file: &[u8]) -> Found {
+    fs::write(folder.join("log"), file).unwrap();
+    LogFile::open(folder).unwrap().1
+}
+
+#[test]
+fn every_write_is_read_back() {
+    let (folder, writes) = (tempfile::tempdir().unwrap(), writes());
+    for (count, file) in (1..).zip(files(folder.path(), &writes)) {
+        assert_eq!(read(folder.path(), &file), after(&writes[..count]));
+    }
+}
+
+#[test]
+fn a_torn_append_is_ignored() {
+    let (folder, writes) = (tempfile::tempdir().unwrap(), writes());
+    let [.., before, last] = &files(folder.path(), &writes)[..] else { unreachable!() };
+    for length in before.len()..=last.len() {
+        let torn = [before, &last[before.len()..length]].concat();
+        assert_eq!(read(folder.path(), &torn), after(&writes[..writes.len() - 1]));
+    }
+}
+
+#[test]
+fn a_flipped_bit_or_a_lost_tail_is_damage_and_never_an_older_log() {
+    let (folder, writes) = (tempfile::tempdir().unwrap(), writes());
+    let file = files(folder.path(), &writes).pop().unwrap();
+    let (seal, records) = (0..20, 4096..file.len());
+    for at in seal.chain(records) {
+        let mut flipped = file.clone();
+        flipped[at] ^= 1 << (at % 8);
+        assert_eq!(read(folder.path(), &flipped), Found::Damaged);
+        assert_eq!(read(folder.path(), &file[..at]), Found::Damaged);
+    }
+    assert_eq!(LogFile::open(folder.path()).unwrap().1, Found::Empty);
+}
+
+#[test]
+fn two_processes_cannot_share_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let _first = LogFile::open(folder.path()).unwrap();
+    assert!(LogFile::open(folder.path()).is_err());
+}

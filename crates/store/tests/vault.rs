@@ -1,0 +1,72 @@
+use std::{fs, io::Write, os::unix::fs::FileExt};
+
+use gridspan_model::{Digest, job::Blob};
+use gridspan_store::vault::{BLOCK_BYTES, Vault};
+
+fn bytes(length: u64) -> (Vec<u8>, Blob) {
+    let mut bytes = vec![0; length as usize];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let blob = Blob { digest: Digest(blake3::hash(&bytes).into()), bytes: length };
+    (bytes, blob)
+}
+
+fn put(vault: &Vault, bytes: &[u8], expected: Blob) -> std::io::Result<Blob> {
+    let mut writer = vault.writer()?;
+    bytes.chunks(700_001).try_for_each(|piece| writer.write_all(piece))?;
+    writer.finish(Some(expected))
+}
+
+#[test]
+fn blobs_of_any_length_read_back_from_any_offset() {
+    let folder = tempfile::tempdir().unwrap();
+    let vault = Vault::open(folder.path()).unwrap();
+    for length in [0, 1, BLOCK_BYTES, 3 * BLOCK_BYTES + 5] {
+        let (bytes, blob) = bytes(length);
+        put(&vault, &bytes, blob).unwrap();
+        vault.verify(blob).unwrap();
+        let (reader, mut read) = (vault.reader(blob).unwrap(), bytes[..bytes.len() / 2].to_vec());
+        while read.len() < bytes.len() {
+            read.extend(reader.read(read.len() as u64..length).unwrap());
+        }
+        assert!(read == bytes);
+    }
+}
+
+#[test]
+fn the_wrong_bytes_leave_nothing_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut bytes, blob) = bytes(1000);
+    bytes[5] ^= 1;
+    assert!(put(&Vault::open(folder.path()).unwrap(), &bytes, blob).is_err());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_damaged_block_is_never_handed_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let vault = Vault::open(folder.path()).unwrap();
+    let (bytes, blob) = bytes(3 * BLOCK_BYTES);
+    put(&vault, &bytes, blob).unwrap();
+    let path = fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
+    let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(b"rot", BLOCK_BYTES + 9).unwrap();
+    let reader = vault.reader(blob).unwrap();
+    assert!(reader.read(0..blob.bytes).is_ok());
+    assert!(reader.read(BLOCK_BYTES + 100..blob.bytes).is_err());
+    assert!(vault.verify(blob).is_err());
+    put(&vault, &bytes, blob).unwrap();
+    vault.verify(blob).unwrap();
+}
+
+#[test]
+fn a_blob_that_was_just_vouched_for_is_not_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Vault::open(folder.path()).unwrap();
+    let (bytes, blob) = bytes(10);
+    put(&open(), &bytes, blob).unwrap();
+    let vault = open();
+    vault.secure(blob).unwrap();
+    assert!(!vault.remove(blob));
+    assert!(open().remove(blob));
+    assert_eq!(vault.list().unwrap(), []);
+}
