@@ -24,16 +24,21 @@ pub fn widest_tree(
     tree
 }
 
-/// The widest path between two sites, seen as one link.
-pub fn widest_path(network: &Network, from: Site, to: Site) -> Option<Link> {
-    let tree = widest_tree(network, from, |_| true);
-    let mut path = *tree.get(&to)?;
-    while let Some(before) = tree.get(&path.from) {
-        path.from = before.from;
-        path.round_trip += before.round_trip;
-        if before.capacity < path.capacity {
-            path.capacity = before.capacity;
-        }
+/// The direct link if there is one, or else the widest path, last link first. Empty without either.
+pub fn route(network: &Network, from: Site, to: Site) -> Vec<Link> {
+    if let Some(&direct) = network.link(from, to) {
+        return vec![direct];
     }
-    Some(path)
+    let tree = widest_tree(network, from, |_| true);
+    std::iter::successors(tree.get(&to), |link| tree.get(&link.from)).copied().collect()
+}
+
+/// The [`route`] between two sites, seen as one link.
+pub fn as_one_link(network: &Network, from: Site, to: Site) -> Option<Link> {
+    route(network, from, to).into_iter().reduce(|rest, before| Link {
+        from: before.from,
+        round_trip: before.round_trip + rest.round_trip,
+        capacity: if before.capacity < rest.capacity { before.capacity } else { rest.capacity },
+        ..rest
+    })
 }

@@ -1,4 +1,6 @@
 //! The wide-area tier of each collective. Nothing here touches a socket, a clock or a thread.
 
 pub mod broadcast;
+pub mod exchange;
 mod graph;
+pub mod reduce;

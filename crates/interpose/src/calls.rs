@@ -6,7 +6,7 @@
 use std::ffi::c_int;
 
 use crate::{
-    Word, abi,
+    HOOKS, Word, abi,
     patience::{hurrying, waiting},
     ucx,
 };
@@ -29,7 +29,7 @@ macro_rules! forward {
 
 forward! { starting; Init(a b) Init_thread(a b c d) }
 
-forward! { |call| ucx::finalizing(|| waiting(call)); Finalize() }
+forward! { finishing; Finalize() }
 
 forward! { waiting;
     Send(a b c d e f) Ssend(a b c d e f) Rsend(a b c d e f) Recv(a b c d e f g) Mrecv(a b c d e)
@@ -58,7 +58,18 @@ forward! { yielding;
 
 fn starting(call: impl FnOnce() -> c_int) -> c_int {
     abi::confirm();
-    waiting(call)
+    let code = waiting(call);
+    if let (0, Some(hooks)) = (code, HOOKS.get()) {
+        (hooks.started)();
+    }
+    code
+}
+
+fn finishing(call: impl FnOnce() -> c_int) -> c_int {
+    if let Some(hooks) = HOOKS.get() {
+        (hooks.finishing)();
+    }
+    ucx::finalizing(|| waiting(call))
 }
 
 /// A program that tests in a loop may be waiting for a rank that needs this core.

@@ -35,6 +35,14 @@ pub use patience::waiting;
 /// An integer, a pointer or an MPI handle, as one register or stack slot holds it.
 type Word = usize;
 
+/// What the collectives do just after `MPI_Init`, and just before `MPI_Finalize`.
+pub struct Hooks {
+    pub started: fn(),
+    pub finishing: fn(),
+}
+
+pub static HOOKS: OnceLock<Hooks> = OnceLock::new();
+
 static NODE: OnceLock<Node> = OnceLock::new();
 
 #[used]

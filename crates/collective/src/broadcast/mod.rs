@@ -112,7 +112,7 @@ impl Broadcast {
 
     /// Whether every member has said that it is complete. Over a lossy transport it may never be.
     pub fn released(&self) -> bool {
-        self.complete() && self.neighbours.iter().all(|neighbour| neighbour.held.is_full())
+        self.complete() && self.neighbours.iter().all(|neighbour| neighbour.complete)
     }
 
     /// A piece is stored and can be passed on. `from` is this site for one that was here already.
@@ -137,8 +137,14 @@ impl Broadcast {
             return;
         };
         message.holding.update(&mut sender.held);
-        sender.owed_summary |=
-            self.held.is_full() && matches!(message.holding, Holding::Summary(_));
+        match message.holding {
+            Holding::Gained(_) => {}
+            Holding::Summary(_) => {
+                sender.complete = false;
+                sender.owed_summary |= self.held.is_full();
+            }
+            Holding::All => sender.complete = true,
+        }
         let gifts = sender.gifts.flights().map(|flight| flight.piece);
         for piece in gifts.filter(|piece| sender.held[piece.index()]).collect::<Vec<_>>() {
             sender.gifts.delivered(now, piece);

@@ -16,6 +16,8 @@ const NEWS_PER_ROUND_TRIP: u32 = 16;
 pub(super) struct Neighbour {
     pub site: Site,
     pub held: FixedBitSet,
+    /// Whether it last said that it holds everything.
+    pub complete: bool,
     /// Whether pieces are asked of it at present.
     pub source: bool,
     /// What has been asked of it.
@@ -28,7 +30,7 @@ pub(super) struct Neighbour {
     pub wanted: Vec<(Piece, u64)>,
     pub owed_summary: bool,
     told: Time,
-    summarized: Option<Time>,
+    summarized: Time,
 }
 
 impl Neighbour {
@@ -36,24 +38,24 @@ impl Neighbour {
         Self {
             site,
             held: FixedBitSet::with_capacity(pieces.count()),
+            complete: false,
             source: false,
             inbound: Pipe::new(pieces.piece_bytes()),
             gifts: Pipe::new(pieces.piece_bytes()),
             served: BTreeMap::new(),
             gained: Vec::new(),
             wanted: Vec::new(),
-            owed_summary: false,
+            owed_summary: true,
             told: Time::default(),
-            summarized: None,
+            summarized: Time::default(),
         }
     }
 
     /// The message that is due, from a site that holds `mine`.
     pub fn message(&mut self, now: Time, mine: &FixedBitSet) -> Option<Message> {
-        // A site that lacks pieces keeps calling, so one that is known to needs no reminder.
-        let unsettled = !mine.is_full() || (!self.held.is_full() && self.summarized.is_none());
-        let stale = self.summarized.is_none_or(|then| now - then >= SUMMARY_EVERY);
-        if take(&mut self.owed_summary) || (unsettled && stale) {
+        // A complete site only answers: those that lack pieces keep calling.
+        let stale = !mine.is_full() && now - self.summarized >= SUMMARY_EVERY;
+        if take(&mut self.owed_summary) || stale {
             return Some(self.summary(now, mine));
         }
         if self.held.is_full() {
@@ -68,7 +70,7 @@ impl Neighbour {
     }
 
     fn summary(&mut self, now: Time, mine: &FixedBitSet) -> Message {
-        (self.told, self.summarized) = (now, Some(now));
+        (self.told, self.summarized) = (now, now);
         self.gained.clear();
         self.wanted.clear();
         let holding = match mine.is_full() {

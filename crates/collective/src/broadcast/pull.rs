@@ -20,15 +20,12 @@ impl Broadcast {
         let parent = tree.get(&self.me).map(|link| link.from);
         self.starved |= now - self.last_arrival >= STARVED_AFTER;
         for neighbour in &mut self.neighbours {
-            let direct = network.link(neighbour.site, self.me).copied();
             let chosen = match self.strategy {
-                Strategy::ManyTrees => direct.is_some(),
+                Strategy::ManyTrees => network.link(neighbour.site, self.me).is_some(),
                 Strategy::WidestTree => parent == Some(neighbour.site),
             };
             neighbour.source = chosen || self.starved || parent.is_none();
-            if let Some(link) =
-                direct.or_else(|| graph::widest_path(network, neighbour.site, self.me))
-            {
+            if let Some(link) = graph::as_one_link(network, neighbour.site, self.me) {
                 neighbour.inbound.measured(&link);
             }
         }

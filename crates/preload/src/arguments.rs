@@ -1,0 +1,246 @@
+//! From MPI's arguments to a [`Task`]. An argument that MPI calls insignificant at this rank is
+//! never looked at, since it may be anything.
+
+use std::{
+    ffi::c_int,
+    hash::{DefaultHasher, Hash, Hasher},
+    slice,
+};
+
+use gridspan_rank::Rank;
+
+use crate::{
+    buffer::{Buffer, Datatype},
+    call::{Kind, Signature},
+    collectives::{Allgather, Exchange, Reduction, Takers, Task},
+    communicator::Communicator,
+    operator::Operator,
+    vendor::{Handle, MPI, gridspan_is_built_in, gridspan_is_exact},
+};
+
+/// An array with one entry for each rank.
+#[derive(Clone, Copy)]
+pub enum Numbers {
+    Narrow(*const c_int),
+    #[cfg(mpich)]
+    Wide(*const i64),
+}
+
+/// One block, or a row of equal ones.
+#[derive(Clone, Copy)]
+pub struct Even(pub *mut u8, pub i64, pub Handle);
+
+#[derive(Clone, Copy)]
+pub enum Blocks {
+    Even(Even),
+    /// With counts and then offsets.
+    Uneven(*mut u8, Numbers, Numbers, Handle),
+}
+
+/// Who takes how many elements of a reduction.
+#[derive(Clone, Copy)]
+pub enum Taking {
+    All(i64),
+    Root(i64, c_int),
+    Even(i64),
+    Uneven(Numbers),
+}
+
+/// What is sent comes before what is received.
+#[derive(Clone, Copy)]
+pub enum Arguments {
+    Barrier,
+    Broadcast(Even, c_int),
+    Scatter(Blocks, Even, c_int),
+    Gather(Even, Blocks, c_int),
+    Allgather(Even, Blocks),
+    Alltoall(Blocks, Blocks),
+    Reduce { from: *mut u8, to: *mut u8, datatype: Handle, operator: Handle, taking: Taking },
+}
+
+impl Arguments {
+    pub fn order_matters(&self) -> bool {
+        matches!(*self, Self::Reduce { datatype, operator, .. }
+            if !gridspan_is_built_in(operator) || !gridspan_is_exact(datatype))
+    }
+
+    /// `None` if they are invalid.
+    ///
+    /// # Safety
+    /// The addresses must be as MPI demands, for as long as the task lives.
+    pub unsafe fn describe(self, kind: Kind, on: &Communicator) -> Option<(Signature, Task)> {
+        let signature = Signature { kind, root: None, bytes: None, counts: 0 };
+        let mut reader = Reader { me: on.me, ranks: on.size(), signature };
+        let task =
+            match self {
+                Self::Barrier => Task::Barrier,
+                Self::Broadcast(buffer, root) => Task::Broadcast(reader.broadcast(buffer, root)?),
+                Self::Scatter(all, mine, root) => {
+                    let (sends, receives) = reader.rooted(all, mine, root)?;
+                    Task::Exchange(Exchange { sends, receives, overwrites: false })
+                }
+                Self::Gather(mine, all, root) => {
+                    let (receives, sends) = reader.rooted(all, mine, root)?;
+                    Task::Exchange(Exchange { sends, receives, overwrites: false })
+                }
+                Self::Allgather(mine, all) => Task::Allgather(reader.allgather(mine, all)?),
+                Self::Alltoall(from, to) => Task::Exchange(reader.alltoall(from, to)?),
+                Self::Reduce { from, to, datatype, operator, taking } => Task::Reduce(
+                    reader.reduce([from, to], Datatype::of(datatype)?, operator, taking)?,
+                ),
+            };
+        Some((reader.signature, task))
+    }
+}
+
+type Addressed = Vec<(Rank, Buffer)>;
+
+/// Made only by [`Arguments::describe`], whose caller vouches for every address read here.
+struct Reader {
+    me: Rank,
+    ranks: usize,
+    signature: Signature,
+}
+
+impl Reader {
+    fn broadcast(&mut self, buffer: Even, root: c_int) -> Option<Buffer> {
+        self.root(root)?;
+        self.one(buffer).inspect(|buffer| self.sized(buffer))
+    }
+
+    /// The root's blocks, if this is the root, and this rank's own, if it moves.
+    fn rooted(&mut self, all: Blocks, mine: Even, root: c_int) -> Option<(Addressed, Addressed)> {
+        let root = self.root(root)?;
+        let mut row = if root == self.me { addressed(self.row(all)?) } else { Vec::new() };
+        let in_place = root == self.me && mine.0 == MPI.in_place;
+        let own = if in_place { row.remove(root as usize).1 } else { self.one(mine)? };
+        if matches!(all, Blocks::Even(_)) {
+            self.sized(&own);
+        }
+        Some((row, if in_place { Vec::new() } else { vec![(root, own)] }))
+    }
+
+    fn allgather(&mut self, mine: Even, all: Blocks) -> Option<Allgather> {
+        let blocks = self.row(all)?;
+        let sizes: Vec<usize> = blocks.iter().map(Buffer::bytes).collect();
+        self.signature.bytes = Some(sizes.iter().sum::<usize>() as u64);
+        self.divided(sizes);
+        let mine = if mine.0 == MPI.in_place { blocks[self.me as usize] } else { self.one(mine)? };
+        Some(Allgather { mine, blocks })
+    }
+
+    fn alltoall(&mut self, from: Blocks, to: Blocks) -> Option<Exchange> {
+        let (Blocks::Even(Even(address, ..)) | Blocks::Uneven(address, ..)) = from;
+        let (overwrites, receives) = (address == MPI.in_place, addressed(self.row(to)?));
+        if matches!(to, Blocks::Even(_)) {
+            self.sized(&receives[0].1);
+        }
+        let sends = if overwrites { receives.clone() } else { addressed(self.row(from)?) };
+        Some(Exchange { sends, receives, overwrites })
+    }
+
+    fn reduce(
+        &mut self,
+        [from, to]: [*mut u8; 2],
+        datatype: Datatype,
+        operator: Handle,
+        taking: Taking,
+    ) -> Option<Reduction> {
+        let (count, taken, takers) = match taking {
+            Taking::All(count) => (count, Some(count), Takers::All),
+            Taking::Root(count, root) => {
+                let root = self.root(root)?;
+                (count, (root == self.me).then_some(count), Takers::Root(root))
+            }
+            Taking::Even(each) => self.scattered(vec![each; self.ranks])?,
+            Taking::Uneven(counts) => self.scattered(self.numbers(counts)?)?,
+        };
+        let from = if from == MPI.in_place && taken.is_some() { to } else { from };
+        let input = self.buffer(from, count, datatype)?;
+        let output = match taken {
+            Some(count) => Some(self.buffer(to, count, datatype)?),
+            None => None,
+        };
+        self.sized(&input);
+        self.divided((self.signature.counts, input.bytes().min(input.count)));
+        Some(Reduction { input, output, operator: Operator::of(operator, datatype)?, takers })
+    }
+
+    fn scattered(&mut self, counts: Vec<i64>) -> Option<(i64, Option<i64>, Takers)> {
+        let mut bounds = vec![0usize];
+        for &count in &counts {
+            bounds.push(bounds.last()?.checked_add(count.try_into().ok()?)?);
+        }
+        self.divided(&counts);
+        let total = (*bounds.last()?).try_into().ok()?;
+        Some((total, Some(counts[self.me as usize]), Takers::Blocks(bounds)))
+    }
+
+    fn root(&mut self, root: c_int) -> Option<Rank> {
+        self.signature.root =
+            Rank::try_from(root).ok().filter(|&root| (root as usize) < self.ranks);
+        self.signature.root
+    }
+
+    fn sized(&mut self, buffer: &Buffer) {
+        self.signature.bytes = Some(buffer.bytes() as u64);
+    }
+
+    /// All ranks run the same build of this library, so the hash is the same too.
+    fn divided(&mut self, counts: impl Hash) {
+        let mut hasher = DefaultHasher::new();
+        counts.hash(&mut hasher);
+        self.signature.counts = hasher.finish();
+    }
+
+    fn one(&self, Even(address, count, datatype): Even) -> Option<Buffer> {
+        self.buffer(address, count, self.datatype(datatype, count == 0)?)
+    }
+
+    fn row(&self, blocks: Blocks) -> Option<Vec<Buffer>> {
+        let (address, counts, offsets, datatype) = match blocks {
+            Blocks::Even(Even(address, count, datatype)) => {
+                let offsets = (0..self.ranks as i64).map(|rank| rank.wrapping_mul(count));
+                (address, vec![count; self.ranks], offsets.collect(), datatype)
+            }
+            Blocks::Uneven(address, counts, offsets, datatype) => {
+                (address, self.numbers(counts)?, self.numbers(offsets)?, datatype)
+            }
+        };
+        let datatype = self.datatype(datatype, counts.iter().all(|&count| count == 0))?;
+        let block = |(count, offset): (i64, i64)| {
+            let offset = (offset as isize).wrapping_mul(datatype.extent);
+            self.buffer(address.wrapping_offset(offset), count, datatype)
+        };
+        counts.into_iter().zip(offsets).map(block).collect()
+    }
+
+    /// Some programs give no datatype for an empty buffer, and MPICH lets them.
+    fn datatype(&self, handle: Handle, empty: bool) -> Option<Datatype> {
+        Datatype::of(if empty { MPI.byte } else { handle })
+    }
+
+    fn buffer(&self, address: *mut u8, count: i64, datatype: Datatype) -> Option<Buffer> {
+        // SAFETY: see `Reader`.
+        unsafe { Buffer::new(address, count, datatype) }
+    }
+
+    fn numbers(&self, numbers: Numbers) -> Option<Vec<i64>> {
+        match numbers {
+            Numbers::Narrow(array) => self.widened(array),
+            #[cfg(mpich)]
+            Numbers::Wide(array) => self.widened(array),
+        }
+    }
+
+    fn widened<T: Copy + Into<i64>>(&self, array: *const T) -> Option<Vec<i64>> {
+        // SAFETY: see `Reader`.
+        let numbers =
+            (!array.is_null()).then(|| unsafe { slice::from_raw_parts(array, self.ranks) });
+        Some(numbers?.iter().map(|&number| number.into()).collect())
+    }
+}
+
+fn addressed(row: Vec<Buffer>) -> Addressed {
+    (0..).zip(row).collect()
+}

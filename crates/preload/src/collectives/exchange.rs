@@ -1,0 +1,226 @@
+//! Scatter, gather and all-to-all.
+//!
+//! Cost: that of [`gridspan_collective::exchange`], plus one message to the leader and one from it
+//! for each bundle. Blocks within a site pass through the leader too, so that no rank needs a
+//! connection to every other.
+
+use std::{borrow::Cow, collections::BTreeMap, iter};
+
+use bytes::Bytes;
+use gridspan_collective::exchange::{Bundle, Bundler, MAX_BUNDLE_BYTES, Parcel, parcels};
+use gridspan_rank::Rank;
+
+use crate::{
+    buffer::{Buffer, Target},
+    call::{Call, Kind},
+    far::{Far, Frame, Lane, Topic},
+    near::LEADER,
+};
+
+/// Bundles under way from one site to another: about 32 MB, which fills 1.5 Gb/s over 150 ms.
+const WINDOW_BUNDLES: usize = 128;
+
+pub struct Exchange {
+    pub sends: Vec<(Rank, Buffer)>,
+    pub receives: Vec<(Rank, Buffer)>,
+    /// Whether what is received overwrites what is sent.
+    pub overwrites: bool,
+}
+
+impl Exchange {
+    pub fn run(&self, call: &Call) {
+        let read = |buffer: &Buffer| match self.overwrites {
+            true => Cow::Owned(buffer.read().into_owned()),
+            false => buffer.read(),
+        };
+        let blocks: Vec<_> = self.sends.iter().map(|(to, buffer)| (*to, read(buffer))).collect();
+        let me = call.communicator.me;
+        let outgoing = bundles(parcels(me, blocks.iter().map(|(to, block)| (*to, &block[..]))));
+        let mut inbox = Inbox::new(call, &self.receives);
+        match &call.far {
+            Some(far) => Sorter::new(call, far, &mut inbox).run(outgoing),
+            None => {
+                let take = |bytes: &[u8]| {
+                    let bundle = open(call, bytes);
+                    bundle.parcels.iter().for_each(|parcel| inbox.take(parcel));
+                    !bundle.last
+                };
+                let outgoing = sends(call, me).then_some(outgoing).into_iter().flatten();
+                call.near.trade(outgoing, MAX_BUNDLE_BYTES, receives(call, me).then_some(take));
+            }
+        }
+        inbox.finish();
+    }
+}
+
+fn sends(call: &Call, rank: Rank) -> bool {
+    let signature = call.claim.signature;
+    !matches!(signature.kind, Kind::Scatter | Kind::Scatterv) || signature.root == Some(rank)
+}
+
+fn receives(call: &Call, rank: Rank) -> bool {
+    let signature = call.claim.signature;
+    !matches!(signature.kind, Kind::Gather | Kind::Gatherv) || signature.root == Some(rank)
+}
+
+fn bundles<'a>(mut parcels: impl Iterator<Item = Parcel<'a>>) -> impl Iterator<Item = Vec<u8>> {
+    let mut bundler = Some(Bundler::default());
+    iter::from_fn(move || {
+        let open = bundler.as_mut()?;
+        parcels.find_map(|parcel| open.add(&parcel)).or_else(|| bundler.take().map(Bundler::finish))
+    })
+}
+
+fn open<'a>(call: &Call, bytes: &'a [u8]) -> Bundle<'a> {
+    Bundle::open(bytes).unwrap_or_else(|| call.claim.garbled())
+}
+
+/// The blocks that this rank receives, and how far each is filled.
+struct Inbox<'a> {
+    call: &'a Call<'a>,
+    blocks: BTreeMap<Rank, (Target, usize)>,
+}
+
+impl<'a> Inbox<'a> {
+    fn new(call: &'a Call, receives: &[(Rank, Buffer)]) -> Self {
+        let blocks = receives.iter().map(|&(from, buffer)| (from, (buffer.target(), 0)));
+        Self { call, blocks: blocks.collect() }
+    }
+
+    fn take(&mut self, parcel: &Parcel) {
+        let Some((target, filled)) = self.blocks.get_mut(&parcel.from) else {
+            self.call.claim.garbled()
+        };
+        let block = target.bytes();
+        self.call.insist_on_length(parcel.from, parcel.block_bytes, block.len());
+        let place = block.get_mut(*filled..*filled + parcel.bytes.len());
+        place.unwrap_or_else(|| self.call.claim.garbled()).copy_from_slice(parcel.bytes);
+        *filled += parcel.bytes.len();
+    }
+
+    fn finish(self) {
+        for (from, (mut target, filled)) in self.blocks {
+            self.call.insist_on_length(from, filled as u64, target.bytes().len());
+            target.finish();
+        }
+    }
+}
+
+/// This site's flow to another.
+#[derive(Default)]
+struct Flow {
+    bundler: Bundler,
+    sent: usize,
+    taken: usize,
+}
+
+/// A leader's work: parcels from its ranks and from other sites, each to its next stop.
+struct Sorter<'a, 'b> {
+    call: &'a Call<'a>,
+    far: &'a Far<'a>,
+    inbox: &'b mut Inbox<'a>,
+    /// By team.
+    flows: BTreeMap<usize, Flow>,
+    /// By index in this team.
+    deliveries: BTreeMap<usize, Bundler>,
+    /// How many sites have yet to end their flows to this one.
+    inflows: usize,
+}
+
+impl<'a, 'b> Sorter<'a, 'b> {
+    fn new(call: &'a Call, far: &'a Far, inbox: &'b mut Inbox<'a>) -> Self {
+        let teams = &call.communicator.teams;
+        let any = |team: usize, does: fn(&Call, Rank) -> bool| {
+            teams[team].ranks.iter().any(|&rank| does(call, rank))
+        };
+        let flows = |from, to| any(from, sends) && any(to, receives);
+        let followers = teams[far.me].ranks.iter().enumerate().skip(1);
+        Self {
+            flows: (far.others().filter(|&team| flows(far.me, team)))
+                .map(|team| (team, Flow::default()))
+                .collect(),
+            deliveries: (followers.filter(|&(_, &rank)| receives(call, rank)))
+                .map(|(index, _)| (index, Bundler::default()))
+                .collect(),
+            inflows: far.others().filter(|&team| flows(team, far.me)).count(),
+            call,
+            far,
+            inbox,
+        }
+    }
+
+    fn run(mut self, mut own: impl Iterator<Item = Vec<u8>>) {
+        let (call, far) = (self.call, self.far);
+        let ranks = call.communicator.team().ranks.iter().enumerate();
+        for (index, _) in ranks.filter(|&(_, &rank)| sends(call, rank)) {
+            let mut next = || match index {
+                LEADER => own.next().expect("the last bundle says so"),
+                _ => call.near.receive(index),
+            };
+            while !self.sort(&next()) {
+                self.make_room();
+            }
+        }
+        let long = self.flows.values().any(|flow| flow.sent > 0);
+        for (&team, flow) in &mut self.flows {
+            let bundle = std::mem::take(&mut flow.bundler).finish();
+            let lane = if flow.sent == 0 { Lane::for_bytes(bundle.len()) } else { Lane::Wide };
+            far.send(team, lane, Topic::Bundle, bundle.into());
+        }
+        while self.inflows > 0 {
+            self.take(far.receive(|_| true));
+        }
+        for (index, bundler) in self.deliveries {
+            call.near.send(index, &bundler.finish());
+        }
+        if long {
+            // Or else a run of such calls could pile up at a site that is late.
+            far.wait_for_all();
+        }
+    }
+
+    fn make_room(&mut self) {
+        let far = self.far;
+        far.arrived().for_each(|frame| self.take(frame));
+        while self.flows.values().any(|flow| flow.sent >= flow.taken + WINDOW_BUNDLES) {
+            self.take(far.receive(|_| true));
+        }
+    }
+
+    fn take(&mut self, frame: Frame) {
+        let team = frame.header.team;
+        match (frame.header.topic, self.flows.get_mut(&team)) {
+            (Topic::Taken, Some(flow)) => flow.taken += 1,
+            (Topic::Bundle, _) if self.inflows > 0 => match self.sort(&frame.body) {
+                true => self.inflows -= 1,
+                false => self.far.send(team, Lane::Quick, Topic::Taken, Bytes::new()),
+            },
+            _ => self.call.claim.garbled(),
+        }
+    }
+
+    /// Says whether the bundle was its sender's last.
+    fn sort(&mut self, bytes: &[u8]) -> bool {
+        let bundle = open(self.call, bytes);
+        for parcel in &bundle.parcels {
+            self.forward(parcel).unwrap_or_else(|| self.call.claim.garbled());
+        }
+        bundle.last
+    }
+
+    fn forward(&mut self, parcel: &Parcel) -> Option<()> {
+        let seat = *self.call.communicator.seats.get(parcel.to as usize)?;
+        if seat.team != self.far.me {
+            let flow = self.flows.get_mut(&seat.team)?;
+            if let Some(bundle) = flow.bundler.add(parcel) {
+                flow.sent += 1;
+                self.far.send(seat.team, Lane::Wide, Topic::Bundle, bundle.into());
+            }
+        } else if seat.index == LEADER {
+            self.inbox.take(parcel);
+        } else if let Some(bundle) = self.deliveries.get_mut(&seat.index)?.add(parcel) {
+            self.call.near.send(seat.index, &bundle);
+        }
+        Some(())
+    }
+}

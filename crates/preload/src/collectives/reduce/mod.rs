@@ -1,0 +1,237 @@
+//! Reduce, all-reduce and reduce-scatter.
+//!
+//! Cost: a small one sends each site's value to every site that takes the result, in one wide-area
+//! step. A large one costs what [`gridspan_collective::reduce`] does. Its stripes go up the site's
+//! binomial tree, across, and down again, all three at the same time.
+
+mod order;
+mod owners;
+
+use std::{collections::VecDeque, ops::Range};
+
+use bytes::Bytes;
+use gridspan_collective::reduce::Stage;
+use gridspan_rank::Rank;
+
+pub use self::order::Orders;
+use self::{order::Order, owners::Owners};
+use crate::{
+    buffer::Buffer,
+    call::Call,
+    far::{Far, Lane, Topic},
+    near::LEADER,
+    operator::Operator,
+};
+
+/// Owners cost two more wide-area steps, in which even a slow link carries more than this.
+const SMALL_BYTES: usize = 512 << 10;
+/// A site's value for one stripe: 170 ms of the slowest links, and a few within a site.
+const STRIPE_BYTES: usize = 1 << 20;
+/// Enough stripes to give each owner a fair share of a middling buffer.
+const FEWEST_STRIPES: usize = 32;
+/// Stripes sent up before the first result must come down. It bounds memory, and covers the trip
+/// to an owner and back at a gigabit or so.
+const WINDOW_STRIPES: usize = 48;
+
+pub struct Reduction {
+    pub input: Buffer,
+    /// What this rank takes of the result.
+    pub output: Option<Buffer>,
+    pub operator: Operator,
+    pub takers: Takers,
+}
+
+pub enum Takers {
+    All,
+    Root(Rank),
+    /// Rank `r` takes the elements from entry `r` up to entry `r + 1`.
+    Blocks(Vec<usize>),
+}
+
+impl Reduction {
+    pub fn run(&self, call: &Call) {
+        if self.input.bytes() == 0 {
+            return;
+        }
+        let work = Work::new(call, self);
+        let mut across = call.far.as_ref().map(|far| Across::new(&work, far));
+        for step in 0..work.stripes + WINDOW_STRIPES.min(work.stripes) {
+            if step < work.stripes
+                && let (Some(value), Some(across)) = (work.go_up(step), &mut across)
+            {
+                across.offer(step, value);
+            }
+            if let Some(stripe) = step.checked_sub(WINDOW_STRIPES.min(work.stripes)) {
+                work.go_down(stripe, across.as_mut().map(|across| across.result(stripe)));
+            }
+        }
+    }
+}
+
+/// A reduction cut into stripes, alike at every rank.
+struct Work<'a> {
+    call: &'a Call<'a>,
+    task: &'a Reduction,
+    order: &'a Order,
+    stripe_elements: usize,
+    stripes: usize,
+}
+
+impl<'a> Work<'a> {
+    fn new(call: &'a Call, task: &'a Reduction) -> Self {
+        let (communicator, input) = (call.communicator, task.input);
+        let order = match communicator.process.world.reproducible || !task.operator.commutes() {
+            true => communicator.orders.by_rank(call),
+            false => communicator.orders.by_site(call),
+        };
+        let widest = order.far.widths().max().expect("a communicator has a team");
+        let stripe_bytes = match input.bytes().saturating_mul(widest) <= SMALL_BYTES {
+            true => input.bytes(),
+            false => (STRIPE_BYTES / widest).min(input.bytes() / FEWEST_STRIPES),
+        };
+        let stripe_elements = (stripe_bytes / input.datatype.bytes).max(1);
+        Self { call, task, order, stripe_elements, stripes: input.count.div_ceil(stripe_elements) }
+    }
+
+    fn elements(&self, stripe: usize) -> Range<usize> {
+        let start = stripe * self.stripe_elements;
+        start..self.task.input.count.min(start + self.stripe_elements)
+    }
+
+    fn bytes(&self, elements: usize) -> usize {
+        elements * self.task.input.datatype.bytes
+    }
+
+    fn combine(&self, stage: &Stage, stripe: usize, brought: Vec<Vec<u8>>) -> Vec<u8> {
+        let value_bytes = self.bytes(self.elements(stripe).len());
+        (stage.combine(brought, value_bytes, |left, right| self.task.operator.apply(left, right)))
+            .unwrap_or_else(|_| self.call.claim.garbled())
+    }
+
+    /// The site's value, at its leader.
+    fn go_up(&self, stripe: usize) -> Option<Vec<u8>> {
+        let near = &self.call.near;
+        let mut value = self.task.input.slice(self.elements(stripe)).read();
+        if near.below().next().is_some() {
+            let theirs = near.below().map(|ranks| near.receive(ranks.start));
+            let brought = std::iter::once(value.into_owned()).chain(theirs).collect();
+            value = self.combine(&self.order.near, stripe, brought).into();
+        }
+        let Some(parent) = near.above() else { return Some(value.into_owned()) };
+        near.send(parent, &value);
+        None
+    }
+
+    /// The elements of the result that a rank takes.
+    fn taken_by(&self, rank: Rank) -> Range<usize> {
+        match &self.task.takers {
+            Takers::Root(root) if *root != rank => 0..0,
+            Takers::All | Takers::Root(_) => 0..self.task.input.count,
+            Takers::Blocks(bounds) => bounds[rank as usize]..bounds[rank as usize + 1],
+        }
+    }
+
+    fn overlap(&self, stripe: usize, rank: Rank) -> Option<Range<usize>> {
+        let (stripe, taken) = (self.elements(stripe), self.taken_by(rank));
+        Some(stripe.start.max(taken.start)..stripe.end.min(taken.end))
+            .filter(|both| !both.is_empty())
+    }
+
+    /// What a team takes of a stripe, by index in the team. If all take it, the leader stands for all.
+    fn portions(&self, stripe: usize, team: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let ranks = &self.call.communicator.teams[team].ranks;
+        let takers = if matches!(self.task.takers, Takers::All) { 1 } else { ranks.len() };
+        (0..takers).filter_map(move |index| Some((index, self.overlap(stripe, ranks[index])?)))
+    }
+
+    /// A team's portions of a stripe's result, end to end.
+    fn share_of(&self, stripe: usize, team: usize, result: &Bytes) -> Bytes {
+        let offset = |element| self.bytes(element - self.elements(stripe).start);
+        let mut portions: Vec<_> = (self.portions(stripe, team))
+            .map(|(_, elements)| result.slice(offset(elements.start)..offset(elements.end)))
+            .collect();
+        if portions.len() == 1 { portions.remove(0) } else { portions.concat().into() }
+    }
+
+    /// `share` is the site's, at its leader.
+    fn go_down(&self, stripe: usize, share: Option<Bytes>) {
+        let (near, all) = (&self.call.near, matches!(self.task.takers, Takers::All));
+        let Some(mut share) = share else {
+            if let Some(elements) = self.overlap(stripe, self.call.communicator.me) {
+                let bytes = if all { near.receive_down() } else { near.receive(LEADER).into() };
+                self.keep(elements, &bytes);
+            }
+            return;
+        };
+        let _descending = all.then(|| near.pass_down(share.clone()));
+        for (index, elements) in self.portions(stripe, self.call.communicator.seat().team) {
+            if share.len() < self.bytes(elements.len()) {
+                self.call.claim.garbled();
+            }
+            let portion = share.split_to(self.bytes(elements.len()));
+            if index == LEADER { self.keep(elements, &portion) } else { near.send(index, &portion) }
+        }
+    }
+
+    /// In place, this overwrites only input that has already gone up.
+    fn keep(&self, elements: Range<usize>, bytes: &[u8]) {
+        if bytes.len() != self.bytes(elements.len()) {
+            self.call.claim.garbled();
+        }
+        let first = self.taken_by(self.call.communicator.me).start;
+        let output = self.task.output.expect("a taker has an output");
+        output.slice(elements.start - first..elements.end - first).write(bytes);
+    }
+}
+
+/// How the sites' values become results.
+enum Across<'a> {
+    /// Every site that takes a stripe combines it for itself.
+    AtOnce {
+        work: &'a Work<'a>,
+        far: &'a Far<'a>,
+        mine: VecDeque<Vec<u8>>,
+    },
+    ByOwners(Owners<'a>),
+}
+
+impl<'a> Across<'a> {
+    fn new(work: &'a Work, far: &'a Far) -> Self {
+        if work.stripes > 1 && work.call.communicator.spans_sites() {
+            Self::ByOwners(Owners::new(work, far))
+        } else {
+            Self::AtOnce { work, far, mine: VecDeque::new() }
+        }
+    }
+
+    fn offer(&mut self, stripe: usize, value: Vec<u8>) {
+        match self {
+            Self::ByOwners(owners) => owners.offer(stripe, value),
+            Self::AtOnce { work, far, mine } => {
+                for team in far.others().filter(|&team| work.portions(stripe, team).count() > 0) {
+                    let lane = Lane::for_bytes(value.len());
+                    far.send(team, lane, Topic::Value(stripe), value.clone().into());
+                }
+                mine.push_back(value);
+            }
+        }
+    }
+
+    /// This site's share of a stripe that it has offered.
+    fn result(&mut self, stripe: usize) -> Bytes {
+        match self {
+            Self::ByOwners(owners) => owners.result(stripe),
+            Self::AtOnce { work, far, mine } => {
+                let mine = mine.pop_front().expect("the stripe was offered");
+                if work.portions(stripe, far.me).next().is_none() {
+                    return Bytes::new();
+                }
+                let from = |team| far.receive(|header| header.team == team).body;
+                let mut brought: Vec<_> = far.others().map(from).collect();
+                brought.insert(far.me, mine);
+                let result = work.combine(&work.order.far, stripe, brought);
+                work.share_of(stripe, far.me, &result.into())
+            }
+        }
+    }
+}

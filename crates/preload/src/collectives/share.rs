@@ -1,0 +1,253 @@
+//! Brings what some sites' leaders hold to every rank.
+//!
+//! Cost: small parts go straight to every site, in one wide-area step. Large ones cost what
+//! [`gridspan_collective::broadcast`] does, and each piece goes down the site's tree as it comes.
+//! Either way each byte enters each site once.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use gridspan_collective::broadcast::{Broadcast, Effect, Piece, Pieces, Plan, Strategy, TICK};
+use gridspan_model::{Site, Time};
+
+use crate::{
+    call::Call,
+    far::{Far, Frame, Lane, Topic},
+    near::Sending,
+    vendor,
+};
+
+/// Asking for pieces costs two round trips, in which even a slow link carries more than this.
+const SMALL_BYTES: usize = 512 << 10;
+/// The most in one message down the site's tree, so that its levels work at the same time.
+const BATCH_BYTES: usize = 1 << 20;
+/// Two would keep the tree busy, if ranks were never descheduled.
+const BATCHES_UNDER_WAY: usize = 4;
+/// The vendor moves a message only while it is being called.
+const NAP_WHILE_SENDING: Duration = Duration::from_micros(200);
+/// How old the measurements of the links may get.
+const NETWORK_EVERY: Duration = Duration::from_millis(250);
+
+/// A stretch of the image, and the team whose leader holds it at first.
+pub struct Part {
+    pub team: usize,
+    pub range: Range<usize>,
+}
+
+pub enum Image<'a> {
+    /// A root's buffer may be read-only.
+    Known(&'a [u8]),
+    Growing(&'a mut [u8]),
+}
+
+/// A message down the tree: stretches of the image, each with its offset.
+type Batch<'a> = Vec<(usize, &'a serde_bytes::Bytes)>;
+
+impl Image<'_> {
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Known(bytes) => bytes,
+            Self::Growing(bytes) => bytes,
+        }
+    }
+
+    fn store(&mut self, call: &Call, range: Range<usize>, arrived: &[u8]) {
+        if range.len() != arrived.len() || range.end > self.bytes().len() {
+            call.claim.garbled();
+        }
+        if let Self::Growing(bytes) = self {
+            bytes[range].copy_from_slice(arrived);
+        }
+    }
+
+    fn batch(&self, ranges: impl IntoIterator<Item = Range<usize>>) -> Bytes {
+        let stretch = |range: Range<usize>| (range.start, self.bytes()[range].into());
+        let batch: Batch = ranges.into_iter().map(stretch).collect();
+        postcard::to_stdvec(&batch).expect("a batch is plain data").into()
+    }
+}
+
+/// The parts cover the image.
+pub fn share(call: &Call, image: Image, parts: &[Part]) {
+    match &call.far {
+        None => follow(call, image),
+        Some(far) if parts.iter().all(|part| part.range.len() <= SMALL_BYTES) => {
+            lead_at_once(call, far, image, parts);
+        }
+        Some(far) => Spreading::new(call, far, image, parts).run(),
+    }
+}
+
+fn follow(call: &Call, mut image: Image) {
+    let mut missing = image.bytes().len();
+    while missing > 0 {
+        let message = call.near.receive_down();
+        let batch: Batch = postcard::from_bytes(&message).unwrap_or_else(|_| call.claim.garbled());
+        for (offset, bytes) in batch {
+            image.store(call, offset..offset.saturating_add(bytes.len()), bytes);
+            missing = missing.saturating_sub(bytes.len());
+        }
+    }
+}
+
+fn lead_at_once(call: &Call, far: &Far, mut image: Image, parts: &[Part]) {
+    let parts = || parts.iter().filter(|part| !part.range.is_empty());
+    for mine in parts().filter(|part| part.team == far.me) {
+        let body = Bytes::copy_from_slice(&image.bytes()[mine.range.clone()]);
+        let lane = Lane::for_bytes(body.len());
+        far.others().for_each(|team| far.send(team, lane, Topic::Whole, body.clone()));
+    }
+    for theirs in parts().filter(|part| part.team != far.me) {
+        let frame = far.receive(|header| header.team == theirs.team);
+        image.store(call, theirs.range.clone(), &frame.body);
+    }
+    if parts().next().is_some() {
+        call.near.pass_down(image.batch(parts().map(|part| part.range.clone()))).finish();
+    }
+}
+
+/// A leader's work on large parts: one broadcast for each.
+struct Spreading<'a> {
+    call: &'a Call<'a>,
+    far: &'a Far<'a>,
+    image: Image<'a>,
+    parts: &'a [Part],
+    machines: Vec<Broadcast>,
+    start: Instant,
+    /// Here, and not yet on their way down the tree.
+    fresh: VecDeque<Range<usize>>,
+    descending: Vec<Sending>,
+}
+
+impl<'a> Spreading<'a> {
+    fn new(call: &'a Call, far: &'a Far, image: Image<'a>, parts: &'a [Part]) -> Self {
+        // A site that is merely late must not be taken for one that has lost its pieces.
+        far.wait_for_all();
+        let teams = &call.communicator.teams;
+        let machine = |part: &Part| {
+            let plan = Plan {
+                origin: teams[part.team].site,
+                bytes: part.range.len() as u64,
+                members: teams.iter().map(|team| team.site).collect(),
+                strategy: Strategy::default(),
+            };
+            Broadcast::new(Time::default(), teams[far.me].site, &plan)
+        };
+        let mine = parts.iter().filter(|part| part.team == far.me);
+        let fresh = mine.flat_map(|part| part.pieces().all().filter_map(|piece| part.place(piece)));
+        Self {
+            machines: parts.iter().map(machine).collect(),
+            fresh: fresh.collect(),
+            start: Instant::now(),
+            descending: Vec::new(),
+            call,
+            far,
+            image,
+            parts,
+        }
+    }
+
+    /// Stays until no site lacks anything, since afterwards the buffer is the program's again.
+    fn run(mut self) {
+        let process = self.call.communicator.process;
+        let (mut network, mut measured) = (process.network(), Instant::now());
+        loop {
+            let now = self.now();
+            self.machines.iter_mut().for_each(|machine| machine.advance(now, &network));
+            (0..self.parts.len()).for_each(|part| self.carry_out(part));
+            self.descend();
+            if self.fresh.is_empty() && self.machines.iter().all(Broadcast::released) {
+                return;
+            }
+            let nap = if self.descending.is_empty() { TICK } else { NAP_WHILE_SENDING };
+            let far = self.far;
+            for frame in far.receive_within(nap).into_iter().chain(far.arrived()) {
+                self.take(frame).unwrap_or_else(|| self.call.claim.garbled());
+            }
+            vendor::progress();
+            if measured.elapsed() >= NETWORK_EVERY {
+                (network, measured) = (process.network(), Instant::now());
+            }
+        }
+    }
+
+    fn carry_out(&mut self, part: usize) {
+        while let Some(effect) = self.machines[part].poll() {
+            match effect {
+                Effect::Tell(site, message) => {
+                    let body = postcard::to_stdvec(&message).expect("a message is plain data");
+                    self.far.send(self.team_at(site), Lane::Quick, Topic::Talk(part), body.into());
+                }
+                Effect::Send(site, piece) => {
+                    let place = self.parts[part].place(piece).expect("only held pieces are sent");
+                    let body = Bytes::copy_from_slice(&self.image.bytes()[place]);
+                    self.far.send(
+                        self.team_at(site),
+                        Lane::Direct,
+                        Topic::Piece(part, piece),
+                        body,
+                    );
+                }
+            }
+        }
+    }
+
+    fn take(&mut self, frame: Frame) -> Option<()> {
+        let (now, from) = (self.now(), self.call.communicator.teams[frame.header.team].site);
+        match frame.header.topic {
+            Topic::Talk(part) => {
+                let message = postcard::from_bytes(&frame.body).ok()?;
+                self.machines.get_mut(part)?.hear(now, from, message);
+            }
+            Topic::Piece(part, piece) => {
+                let place = self.parts.get(part)?.place(piece)?;
+                if !self.machines[part].has(piece) {
+                    self.image.store(self.call, place.clone(), &frame.body);
+                    self.fresh.push_back(place);
+                }
+                self.machines[part].arrived(now, from, piece);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Never waits for the site's ranks, so that a slow one does not hold up other sites.
+    fn descend(&mut self) {
+        if self.call.near.size == 1 {
+            self.fresh.clear();
+        }
+        self.descending.retain_mut(|sending| !sending.is_finished());
+        while self.descending.len() < BATCHES_UNDER_WAY
+            && let Some(first) = self.fresh.front()
+        {
+            let count = (BATCH_BYTES / first.len()).clamp(1, self.fresh.len());
+            let batch = self.image.batch(self.fresh.drain(..count));
+            self.descending.push(self.call.near.pass_down(batch));
+        }
+    }
+
+    fn team_at(&self, site: Site) -> usize {
+        let teams = &self.call.communicator.teams;
+        teams.iter().position(|team| team.site == site).expect("only members are addressed")
+    }
+
+    fn now(&self) -> Time {
+        Time(self.start.elapsed())
+    }
+}
+
+impl Part {
+    fn pieces(&self) -> Pieces {
+        Pieces::of(self.range.len() as u64)
+    }
+
+    fn place(&self, piece: Piece) -> Option<Range<usize>> {
+        let within = self.pieces().range(piece)?;
+        Some(self.range.start + within.start as usize..self.range.start + within.end as usize)
+    }
+}

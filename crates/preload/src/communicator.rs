@@ -1,0 +1,168 @@
+//! Where a communicator's ranks are. Worked out at its first collective, and kept as an attribute,
+//! so it does not matter how the communicator was made and freeing it frees this too.
+
+use std::{
+    ffi::{c_int, c_void},
+    fmt,
+    ptr::null_mut,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use gridspan_interpose::waiting;
+use gridspan_model::Site;
+use gridspan_rank::Rank;
+use serde::{Deserialize, Serialize};
+
+use crate::{collectives::Orders, process::Process, vendor::*};
+
+/// The same at all members, and never used twice in one incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommunicatorId(pub u64);
+
+impl CommunicatorId {
+    const WORLD: Self = Self(0);
+}
+
+impl fmt::Display for CommunicatorId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::WORLD => f.write_str("MPI_COMM_WORLD"),
+            Self(id) => write!(f, "communicator {id}"),
+        }
+    }
+}
+
+/// A communicator's ranks at one site, ascending. The first leads.
+pub struct Team {
+    pub site: Site,
+    pub ranks: Vec<Rank>,
+}
+
+/// A rank's team, and its index in it.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub team: usize,
+    pub index: usize,
+}
+
+pub struct Communicator {
+    pub process: &'static Process,
+    pub me: Rank,
+    /// The world's rank of each of its ranks.
+    pub in_world: Vec<Rank>,
+    /// In the order of their leaders.
+    pub teams: Vec<Team>,
+    pub seats: Vec<Seat>,
+    pub orders: Orders,
+    handle: Handle,
+    id: OnceLock<CommunicatorId>,
+    calls: AtomicU64,
+}
+
+impl Communicator {
+    /// `None` for what is left to the vendor: an intercommunicator, or an invalid handle.
+    ///
+    /// # Safety
+    /// The program must not free the communicator while the result is in use.
+    pub unsafe fn of<'a>(process: &'static Process, handle: Handle) -> Option<&'a Self> {
+        (handle != MPI.no_communicator).then_some(())?;
+        let (mut kept, mut found) = (null_mut(), 0);
+        // SAFETY: nothing but a boxed `Option<Self>` is ever kept under this key.
+        unsafe {
+            let code = PMPI_Comm_get_attr(handle, process.key, &mut kept, &mut found);
+            (code == SUCCESS).then_some(())?;
+            if found == 0 {
+                kept = Box::into_raw(Box::new(Self::survey(process, handle))).cast();
+                must(PMPI_Comm_set_attr(handle, process.key, kept));
+            }
+            (*kept.cast::<Option<Self>>()).as_ref()
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.seats.len()
+    }
+
+    pub fn spans_sites(&self) -> bool {
+        self.teams.len() > 1
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.seats[self.me as usize]
+    }
+
+    pub fn team(&self) -> &Team {
+        &self.teams[self.seat().team]
+    }
+
+    pub fn next_call(&self) -> u64 {
+        self.calls.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// The first use is collective: rank 0 names the communicator, by the vendor's own broadcast.
+    /// Counting communicators would be free, but threads may make them in any order.
+    pub fn id(&self) -> CommunicatorId {
+        *self.id.get_or_init(|| {
+            if self.handle == MPI.world {
+                return CommunicatorId::WORLD;
+            }
+            let mut name = self.process.name_communicator().0.to_le_bytes();
+            // SAFETY: the name holds eight bytes.
+            must(waiting(|| unsafe {
+                let broadcast = original!("Bcast", (*mut u8, c_int, Handle, c_int, Handle));
+                broadcast(name.as_mut_ptr(), 8, MPI.byte, 0, self.handle)
+            }));
+            CommunicatorId(u64::from_le_bytes(name))
+        })
+    }
+
+    fn survey(process: &'static Process, handle: Handle) -> Option<Self> {
+        let in_world = ranks_in_world(handle)?;
+        let (mut teams, mut seats) = (Vec::<Team>::new(), Vec::new());
+        for (rank, &in_world) in in_world.iter().enumerate() {
+            let site = process.world.sites[usize::from(process.world.site_of[in_world as usize])];
+            let team = teams.iter().position(|team| team.site == site).unwrap_or_else(|| {
+                teams.push(Team { site, ranks: Vec::new() });
+                teams.len() - 1
+            });
+            seats.push(Seat { team, index: teams[team].ranks.len() });
+            teams[team].ranks.push(rank as Rank);
+        }
+        Some(Self {
+            process,
+            // SAFETY: the handle has just been used.
+            me: output(|rank| unsafe { PMPI_Comm_rank(handle, rank) }) as Rank,
+            in_world,
+            teams,
+            seats,
+            orders: Orders::default(),
+            handle,
+            id: OnceLock::new(),
+            calls: AtomicU64::new(0),
+        })
+    }
+}
+
+fn ranks_in_world(handle: Handle) -> Option<Vec<Rank>> {
+    // SAFETY: the handle is valid, and both arrays hold `size` ranks.
+    unsafe {
+        (output(|inter| PMPI_Comm_test_inter(handle, inter)) == 0).then_some(())?;
+        let size = output(|size| PMPI_Comm_size(handle, size));
+        let (own, mut found): (Vec<c_int>, _) = ((0..size).collect(), vec![0; size as usize]);
+        let mut groups = [handle, MPI.world].map(|of| output(|group| PMPI_Comm_group(of, group)));
+        let [group, world] = groups;
+        must(PMPI_Group_translate_ranks(group, size, own.as_ptr(), world, found.as_mut_ptr()));
+        groups.iter_mut().for_each(|group| must(PMPI_Group_free(group)));
+        found.into_iter().map(|rank| (rank != MPI.undefined).then_some(rank as Rank)).collect()
+    }
+}
+
+/// Called by MPI when the program frees a communicator.
+pub unsafe extern "C" fn forget(_: Handle, _: c_int, kept: *mut c_void, _: *mut c_void) -> c_int {
+    // SAFETY: `Communicator::of` boxed it, and MPI deletes an attribute once.
+    drop(unsafe { Box::from_raw(kept.cast::<Option<Communicator>>()) });
+    SUCCESS
+}

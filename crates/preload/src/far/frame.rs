@@ -1,0 +1,103 @@
+//! What passes between leaders.
+
+use std::io;
+
+use gridspan_collective::broadcast::Piece;
+use gridspan_model::{Priority, Route};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::call::Claim;
+
+/// Set aside on a header's word alone. A longer body grows only as its bytes really come.
+const TRUSTED_BYTES: u64 = 4 << 20;
+/// The most that may overtake bulk: 2.6 ms of the slowest links.
+const INTERACTIVE_BYTES: usize = 16 << 10;
+
+/// A stream between two leaders. Frames keep their order only within one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// The route of least delay.
+    Quick,
+    /// All routes at once.
+    Wide,
+    /// The direct link, for a collective that does its own relaying.
+    Direct,
+}
+
+impl Lane {
+    pub fn for_bytes(bytes: usize) -> Self {
+        if bytes <= INTERACTIVE_BYTES { Self::Quick } else { Self::Wide }
+    }
+
+    pub fn service(self) -> (Priority, Route) {
+        match self {
+            Self::Quick => (Priority::Interactive, Route::Any),
+            Self::Wide => (Priority::Urgent, Route::Any),
+            Self::Direct => (Priority::Urgent, Route::Direct),
+        }
+    }
+}
+
+/// What a frame's body is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Topic {
+    /// Nothing: the sender's site has entered the call.
+    Opening,
+    /// All that the sender's site shares.
+    Whole,
+    /// A message about the broadcast from the team with this index.
+    Talk(usize),
+    Piece(usize, Piece),
+    /// The sender's value for a stripe.
+    Value(usize),
+    /// What the receiver's site takes of a stripe's result, which may be nothing.
+    Result(usize),
+    /// The owners of the next stripes.
+    Owners,
+    Bundle,
+    /// Nothing: a bundle has been passed on, so there is room for another.
+    Taken,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub claim: Claim,
+    /// The sender's.
+    pub team: usize,
+    pub topic: Topic,
+}
+
+#[derive(Debug)]
+pub struct Frame {
+    pub header: Header,
+    pub body: Vec<u8>,
+}
+
+impl Frame {
+    pub async fn write(
+        stream: &mut (impl AsyncWrite + Unpin),
+        header: &Header,
+        body: &[u8],
+    ) -> io::Result<()> {
+        let label = postcard::to_stdvec(&(header, body.len() as u64)).map_err(io::Error::other)?;
+        stream.write_u8(label.len().try_into().map_err(io::Error::other)?).await?;
+        stream.write_all(&label).await?;
+        stream.write_all(body).await
+    }
+
+    pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let mut label = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut label).await?;
+        let (header, bytes): (Header, u64) = postcard::from_bytes(&label)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let mut body = Vec::with_capacity(bytes.min(TRUSTED_BYTES) as usize);
+        let mut rest = stream.take(bytes);
+        while rest.limit() > 0 {
+            if rest.read_buf(&mut body).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(Self { header, body })
+    }
+}

@@ -1,0 +1,79 @@
+//! Frames that have arrived, by call. Every claim about a call is checked against the first, even
+//! when the call has already returned here.
+
+use std::collections::{HashMap, VecDeque};
+
+use super::frame::{Frame, Header, Topic};
+use crate::{
+    call::{CallId, Claim},
+    communicator::CommunicatorId,
+};
+
+#[derive(Default)]
+pub struct Mailbox {
+    calls: HashMap<CallId, Slot>,
+    /// For each communicator, how many of its calls have returned here.
+    returned: HashMap<CommunicatorId, u64>,
+}
+
+struct Slot {
+    first: Claim,
+    openings: usize,
+    /// How many other sites take part, once this one does.
+    others: Option<usize>,
+    frames: VecDeque<Frame>,
+}
+
+impl Mailbox {
+    pub fn open(&mut self, claim: Claim, others: usize) {
+        self.slot(claim).others = Some(others);
+    }
+
+    pub fn deliver(&mut self, frame: Frame) {
+        let Header { claim, topic, .. } = frame.header;
+        let returned = self.has_returned(claim.call);
+        if returned && !self.calls.contains_key(&claim.call) {
+            return;
+        }
+        let slot = self.slot(claim);
+        match topic {
+            Topic::Opening => slot.openings += 1,
+            _ if returned => {}
+            _ => slot.frames.push_back(frame),
+        }
+        self.tidy(claim.call);
+    }
+
+    pub fn take(&mut self, call: CallId, wanted: impl Fn(&Header) -> bool) -> Option<Frame> {
+        let frames = &mut self.calls.get_mut(&call)?.frames;
+        frames.remove(frames.iter().position(|frame| wanted(&frame.header))?)
+    }
+
+    /// Whether every site has entered a call that this one has entered.
+    pub fn all_entered(&self, call: CallId) -> bool {
+        self.calls.get(&call).is_none_or(|slot| Some(slot.openings) == slot.others)
+    }
+
+    pub fn close(&mut self, call: CallId) {
+        self.returned.insert(call.communicator, call.number + 1);
+        self.calls.entry(call).and_modify(|slot| slot.frames = VecDeque::new());
+        self.tidy(call);
+    }
+
+    fn slot(&mut self, claim: Claim) -> &mut Slot {
+        let new = || Slot { first: claim, openings: 0, others: None, frames: VecDeque::new() };
+        let slot = self.calls.entry(claim.call).or_insert_with(new);
+        slot.first.insist(&claim);
+        slot
+    }
+
+    fn has_returned(&self, call: CallId) -> bool {
+        self.returned.get(&call.communicator).is_some_and(|&calls| call.number < calls)
+    }
+
+    fn tidy(&mut self, call: CallId) {
+        if self.has_returned(call) && self.all_entered(call) {
+            self.calls.remove(&call);
+        }
+    }
+}

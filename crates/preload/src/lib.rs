@@ -1,0 +1,20 @@
+//! The library that `gridspan mpirun` preloads into every rank. It replaces the blocking
+//! collectives, and leaves the rest of MPI to the vendor.
+//!
+//! A call enters at `exports`, is described by `arguments`, and is sent one way or the other by
+//! `dispatch`. Each of `collectives` then works in two tiers: `near`, the vendor's point-to-point
+//! messages within a site, and `far`, the fabric's streams between the sites' leading ranks.
+
+mod arguments;
+mod buffer;
+mod call;
+mod collectives;
+mod communicator;
+mod dispatch;
+mod exports;
+mod far;
+mod log;
+mod near;
+mod operator;
+mod process;
+mod vendor;

@@ -1,0 +1,188 @@
+//! The fast tier: messages of any length among a communicator's ranks at one site, through the
+//! vendor's MPI. Ranks are named by their index in the team, and 0 leads.
+
+use std::{ffi::c_int, ops::Range};
+
+use bytes::Bytes;
+
+use crate::{buffer::BATCH_BYTES, communicator::Communicator, vendor::*};
+
+pub const LEADER: usize = 0;
+/// Children of a rank on the way down. Four leave a quarter of a site's 10 Gb/s, which is more
+/// than the wide area brings, and reach a thousand ranks in five steps.
+const FAN_OUT: usize = 4;
+
+#[derive(Clone, Copy)]
+pub struct Near<'a> {
+    communicator: &'a Communicator,
+    tag: c_int,
+    pub me: usize,
+    pub size: usize,
+}
+
+impl<'a> Near<'a> {
+    pub fn new(communicator: &'a Communicator) -> Self {
+        Self {
+            communicator,
+            tag: (communicator.id().0 % communicator.process.tag_bound as u64) as c_int,
+            me: communicator.seat().index,
+            size: communicator.team().ranks.len(),
+        }
+    }
+
+    /// The parent on the way up, which is the combine tree's: a binomial tree.
+    pub fn above(&self) -> Option<usize> {
+        (self.me != LEADER).then(|| self.me & (self.me - 1))
+    }
+
+    /// The ranks under each child on the way up. The child is the first of them.
+    pub fn below(&self) -> impl Iterator<Item = Range<usize>> {
+        (0..self.me.trailing_zeros().min(usize::BITS - 2))
+            .map(|level| self.me + (1 << level)..self.size.min(self.me + (2 << level)))
+            .take_while(|ranks| !ranks.is_empty())
+    }
+
+    /// A message of any length is a run of full batches and then a shorter one.
+    pub fn send(&self, to: usize, bytes: &[u8]) {
+        let (to, site) = (self.in_site(to), self.communicator.process.site);
+        for batch in batches(bytes) {
+            // SAFETY: the slice is valid, and its length fits.
+            must(unsafe {
+                PMPI_Send(batch.as_ptr(), batch.len() as _, MPI.byte, to, self.tag, site)
+            });
+        }
+    }
+
+    pub fn receive(&self, from: usize) -> Vec<u8> {
+        let (from, site) = (self.in_site(from), self.communicator.process.site);
+        let mut bytes = Vec::new();
+        loop {
+            // SAFETY: only this thread uses the tag, so the message probed is the one received.
+            unsafe {
+                let length = length_in(&output(|status| PMPI_Probe(from, self.tag, site, status)));
+                bytes.reserve(length);
+                let end = bytes.spare_capacity_mut().as_mut_ptr().cast();
+                must(PMPI_Recv(end, length as _, MPI.byte, from, self.tag, site, MPI.no_status));
+                bytes.set_len(bytes.len() + length);
+                if length < BATCH_BYTES {
+                    return bytes;
+                }
+            }
+        }
+    }
+
+    /// Starts a message from the leader on its way to all, or passes one on.
+    pub fn pass_down(&self, bytes: Bytes) -> Sending {
+        let children = (self.me * FAN_OUT + 1..self.size).take(FAN_OUT);
+        self.start(children, bytes)
+    }
+
+    /// The next message from the leader to all, once it has been passed on.
+    pub fn receive_down(&self) -> Bytes {
+        let bytes = Bytes::from(self.receive((self.me - 1) / FAN_OUT));
+        self.pass_down(bytes.clone()).finish();
+        bytes
+    }
+
+    /// Sends `outgoing` to the leader while taking messages from it, each of `most_bytes` at most,
+    /// for as long as `incoming` is there and says that more will come.
+    pub fn trade(
+        &self,
+        mut outgoing: impl Iterator<Item = Vec<u8>>,
+        most_bytes: usize,
+        mut incoming: Option<impl FnMut(&[u8]) -> bool>,
+    ) {
+        let (leader, site) = (self.in_site(LEADER), self.communicator.process.site);
+        let mut inbox = Vec::<u8>::with_capacity(if incoming.is_some() { most_bytes } else { 0 });
+        let (mut requests, mut leaving) = ([MPI.no_request; 2], Vec::new());
+        // SAFETY: neither `inbox` nor `leaving` changes while its request is under way.
+        unsafe {
+            loop {
+                if requests[0] == MPI.no_request && incoming.is_some() {
+                    let (room, most) = (inbox.as_mut_ptr(), most_bytes as c_int);
+                    must(PMPI_Irecv(
+                        room,
+                        most,
+                        MPI.byte,
+                        leader,
+                        self.tag,
+                        site,
+                        &mut requests[0],
+                    ));
+                }
+                if requests[1] == MPI.no_request
+                    && let Some(next) = outgoing.next()
+                {
+                    drop(std::mem::replace(&mut leaving, next));
+                    requests[1] = self.start_batch(LEADER, &leaving);
+                }
+                let mut status = Status::default();
+                match output(|done| PMPI_Waitany(2, requests.as_mut_ptr(), done, &mut status)) {
+                    0 => {
+                        let bytes = std::slice::from_raw_parts(inbox.as_ptr(), length_in(&status));
+                        incoming.take_if(|take| !take(bytes));
+                    }
+                    1 => {}
+                    _ => return,
+                }
+            }
+        }
+    }
+
+    fn start(&self, receivers: impl Iterator<Item = usize>, bytes: Bytes) -> Sending {
+        let sends = receivers.flat_map(|to| batches(&bytes).map(move |batch| (to, batch)));
+        // SAFETY: `Sending` keeps the bytes.
+        let requests = sends.map(|(to, batch)| unsafe { self.start_batch(to, batch) }).collect();
+        Sending { _bytes: bytes, requests }
+    }
+
+    /// # Safety
+    /// The bytes must outlive the request.
+    unsafe fn start_batch(&self, to: usize, batch: &[u8]) -> Handle {
+        let (to, site) = (self.in_site(to), self.communicator.process.site);
+        output(|request| unsafe {
+            PMPI_Isend(batch.as_ptr(), batch.len() as _, MPI.byte, to, self.tag, site, request)
+        })
+    }
+
+    fn in_site(&self, index: usize) -> c_int {
+        let rank = self.communicator.in_world[self.communicator.team().ranks[index] as usize];
+        let found = self.communicator.process.site_ranks.binary_search(&rank);
+        found.expect("a team is at one site") as c_int
+    }
+}
+
+/// A message on its way. Dropping it waits for the end.
+#[must_use]
+pub struct Sending {
+    _bytes: Bytes,
+    requests: Vec<Handle>,
+}
+
+impl Sending {
+    pub fn is_finished(&mut self) -> bool {
+        // SAFETY: the requests are this library's own.
+        self.requests.retain_mut(|request| !unsafe { test(request) });
+        self.requests.is_empty()
+    }
+
+    pub fn finish(self) {}
+}
+
+impl Drop for Sending {
+    fn drop(&mut self) {
+        for request in &mut self.requests {
+            // SAFETY: the requests are this library's own.
+            must(unsafe { PMPI_Wait(request, MPI.no_status) });
+        }
+    }
+}
+
+fn batches(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.chunks(BATCH_BYTES).chain(bytes.len().is_multiple_of(BATCH_BYTES).then_some(&bytes[..0]))
+}
+
+fn length_in(status: &Status) -> usize {
+    // SAFETY: MPI filled the status in.
+    output(|count| unsafe { PMPI_Get_count(status, MPI.byte, count) }) as usize
+}

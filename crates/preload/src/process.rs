@@ -1,0 +1,145 @@
+//! This rank, from `MPI_Init` to `MPI_Finalize`.
+
+use std::{
+    ffi::{c_int, c_void},
+    ptr::null_mut,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use gridspan_model::Network;
+use gridspan_rank::{Node, Rank, World};
+
+use crate::{
+    call::{Call, Kind, Signature},
+    collectives,
+    communicator::{self, Communicator, CommunicatorId},
+    far::Post,
+    log::Log,
+    vendor::*,
+};
+
+static PROCESS: OnceLock<Process> = OnceLock::new();
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: extern "C" fn() = {
+    extern "C" fn register() {
+        gridspan_interpose::HOOKS.get_or_init(|| gridspan_interpose::Hooks { started, finishing });
+    }
+    register
+};
+
+pub struct Process {
+    pub node: Node,
+    pub world: World,
+    /// This site's ranks, in the world's order. All traffic within the site uses this communicator,
+    /// where no receive of the program's can catch it.
+    pub site: Handle,
+    /// The world's rank of each rank of `site`.
+    pub site_ranks: Vec<Rank>,
+    pub tag_bound: c_int,
+    /// The attribute under which a communicator keeps its [`Communicator`].
+    pub key: c_int,
+    pub log: Option<Log>,
+    communicators_named: AtomicU64,
+    post: OnceLock<Post>,
+}
+
+impl Process {
+    /// `None` before `MPI_Init`, and in a program that `gridspan mpirun` did not start.
+    pub fn get() -> Option<&'static Self> {
+        PROCESS.get()
+    }
+
+    /// Starts its threads on first use, which only the leaders of sites make.
+    pub fn post(&self) -> &Post {
+        self.post.get_or_init(|| {
+            Post::start(self.node.clone(), self.world.incarnation)
+                .unwrap_or_else(|error| stop(&format!("cannot listen to other sites: {error}")))
+        })
+    }
+
+    /// Only speed depends on it, so no answer counts as nothing measured.
+    pub fn network(&self) -> Network {
+        self.node.network().unwrap_or_default()
+    }
+
+    /// An id that no rank has given before, or will.
+    pub fn name_communicator(&self) -> CommunicatorId {
+        let serial = 1 + self.communicators_named.fetch_add(1, Ordering::Relaxed);
+        CommunicatorId(serial * self.world.site_of.len() as u64 + u64::from(self.world.rank))
+    }
+
+    fn new(node: Node, world: World) -> Self {
+        let here = world.site_of[world.rank as usize];
+        let site_ranks: Vec<Rank> = (0..world.site_of.len() as Rank)
+            .filter(|&rank| world.site_of[rank as usize] == here)
+            .collect();
+        // SAFETY: MPI is initialized, and the bound is an attribute that points to an integer.
+        let (tag_bound, key) = unsafe {
+            let mut bound: *mut c_void = null_mut();
+            output(|found| PMPI_Comm_get_attr(MPI.world, MPI.tag_bound_key, &mut bound, found));
+            let key = output(|key| {
+                PMPI_Comm_create_keyval(MPI.never_copy, communicator::forget, key, null_mut())
+            });
+            (*bound.cast::<c_int>(), key)
+        };
+        Self {
+            site: communicator_of(&site_ranks),
+            log: Log::from_environment(&world),
+            node,
+            world,
+            site_ranks,
+            tag_bound,
+            key,
+            communicators_named: AtomicU64::new(0),
+            post: OnceLock::new(),
+        }
+    }
+}
+
+/// Involves only these ranks, so nothing crosses the wide area.
+fn communicator_of(ranks: &[Rank]) -> Handle {
+    let ranks: Vec<c_int> = ranks.iter().map(|&rank| rank as c_int).collect();
+    // SAFETY: MPI is initialized, and the program has posted no receive yet.
+    unsafe {
+        let mut all = output(|group| PMPI_Comm_group(MPI.world, group));
+        let mut some =
+            output(|new| PMPI_Group_incl(all, ranks.len() as c_int, ranks.as_ptr(), new));
+        let made = output(|new| PMPI_Comm_create_group(MPI.world, some, 0, new));
+        must(PMPI_Group_free(&mut some));
+        must(PMPI_Group_free(&mut all));
+        made
+    }
+}
+
+fn started() {
+    let Some(node) = Node::from_environment() else { return };
+    let world = node.world().unwrap_or_else(|error| node.abort(&format!("no layout: {error}")));
+    // SAFETY: MPI is initialized.
+    let size = output(|size| unsafe { PMPI_Comm_size(MPI.world, size) });
+    if size as usize == world.site_of.len() {
+        PROCESS.get_or_init(|| Process::new(node, world));
+    }
+}
+
+/// Ending counts as a collective, so a rank that has skipped the last one is caught.
+fn finishing() {
+    // SAFETY: the world lives until MPI is finalized.
+    let world = Process::get().and_then(|process| unsafe { Communicator::of(process, MPI.world) });
+    if let Some(world) = world.filter(|world| world.spans_sites()) {
+        let signature = Signature { kind: Kind::Finalize, root: None, bytes: None, counts: 0 };
+        collectives::barrier(&Call::open(world, world.next_call(), signature));
+    }
+}
+
+/// Fails the job, as the program's own fault.
+pub fn stop(message: &str) -> ! {
+    match Node::from_environment() {
+        Some(node) => node.abort(message),
+        None => panic!("{message}"),
+    }
+}
