@@ -168,7 +168,7 @@ impl<'a> Spreading<'a> {
             for frame in far.receive_within(nap).into_iter().chain(far.arrived()) {
                 self.take(frame).unwrap_or_else(|| self.call.claim.garbled());
             }
-            vendor::progress();
+            vendor::progress(process);
             if measured.elapsed() >= NETWORK_EVERY {
                 (network, measured) = (process.network(), Instant::now());
             }

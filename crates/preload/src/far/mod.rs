@@ -92,7 +92,7 @@ impl<'a> Far<'a> {
             let nap = (start.elapsed() / 8).clamp(SHORTEST_NAP, LONGEST_NAP);
             match self.post().watch(nap, &mut look) {
                 Some(found) => return found,
-                None => vendor::progress(),
+                None => vendor::progress(self.communicator.process),
             }
         }
     }
