@@ -1,7 +1,7 @@
 //! Writes a blob as fast as it can be made: the job is not done until this is.
 //!
-//! The caller's thread only cuts blocks. One thread hashes them, one writes them, and one keeps
-//! the disk busy meanwhile, so that the last sync has little left to do.
+//! The caller's thread only cuts blocks. One thread hashes them, and another writes them and starts
+//! their way to the disk at once, so that the last sync has little left to do.
 
 use std::{
     fs::File,
@@ -22,9 +22,6 @@ use crate::sync_folder;
 
 /// Lets each thread ride out another's pause, in a few megabytes.
 const QUEUED_BLOCKS: usize = 8;
-
-/// The disk is set going after so many blocks: large requests, and 10 ms or so left for the end.
-const WRITE_BACK_BLOCKS: u64 = 16;
 
 type Block = Arc<Vec<u8>>;
 
@@ -119,24 +116,14 @@ fn hash(blocks: Receiver<Block>) -> (Blob, Vec<u8>) {
     (Blob { digest, bytes: hasher.count() }, trailer)
 }
 
-fn write(file: File, blocks: Receiver<Block>) -> io::Result<()> {
-    let (nudge, nudges) = sync_channel(1);
-    thread::scope(|scope| {
-        scope.spawn(|| nudges.into_iter().for_each(|()| start_write_back(&file)));
-        let nudge = nudge;
-        for (block, count) in blocks.iter().zip(1u64..) {
-            (&file).write_all(&block)?;
-            if count % WRITE_BACK_BLOCKS == 0 {
-                // One nudge that is waiting covers this one too.
-                let _ = nudge.try_send(());
-            }
+fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {
+    for (block, offset) in blocks.iter().zip((0..).step_by(BLOCK_BYTES as usize)) {
+        file.write_all(&block)?;
+        // SAFETY: the call takes only numbers. It is a hint, and the last sync reports any error.
+        unsafe {
+            let bytes = BLOCK_BYTES as i64;
+            libc::sync_file_range(file.as_raw_fd(), offset, bytes, libc::SYNC_FILE_RANGE_WRITE);
         }
-        Ok(())
-    })
-}
-
-/// Only a hint, and the last sync reports any error. It blocks while the disk's queue is full.
-fn start_write_back(file: &File) {
-    // SAFETY: the call takes only numbers, and the descriptor is open.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+    Ok(())
 }
