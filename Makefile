@@ -28,7 +28,7 @@ test: build
 	scripts/test-python
 
 install: build
-	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan
+	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan target/release/gridspan-paced
 	find target/release -maxdepth 1 -name 'libgridspan*.so' \
 	    -exec install -D -m 644 -t '$(DESTDIR)$(PREFIX)/lib' {} +
 	scripts/install-c-library '$(PREFIX)' '$(DESTDIR)'

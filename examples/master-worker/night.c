@@ -2,11 +2,11 @@
  * with prefetch, and reduce the images. It is the peer that Gridspan is timed against, by
  * `gridspan bench WORKLOAD --stock-mpi`, and its arithmetic is that of crates/paced.
  *
- *   night OUTPUT MASTERS CHUNKS CHUNK_BYTES MODEL DTYPE IMAGE_GB APERTURE SECONDS_PER_GB SPREAD
- *         RECORDS [FROM TO FACTOR]...
+ *   night OUTPUT MASTERS ROOT CHUNKS CHUNK_BYTES MODEL DTYPE IMAGE_GB APERTURE SECONDS_PER_GB
+ *         SPREAD RECORDS [FROM TO FACTOR]...
  *
- * Rank 0 reads the model and writes the image. Rank 1 + m, for each master m, serves the files
- * survey-m-FIRSTCHUNK.bin in its working folder. All other ranks compute. */
+ * The first ranks are the masters: rank m serves the files survey-m-FIRSTCHUNK.bin in its working
+ * folder. All others are workers, and worker ROOT also reads the model and writes the image. */
 
 #define _GNU_SOURCE
 #define XXH_INLINE_ALL
@@ -33,7 +33,7 @@ static const uint64_t MOST_A_CALL = 1 << 30;
 
 static struct {
     const char *output, *model, *records;
-    int masters, hot_words, is_float, cell_bytes;
+    int masters, root, hot_words, is_float, cell_bytes;
     uint64_t chunks, chunk_bytes, cells, window_cells;
     double seconds_per_gb, spread, speed;
     char **hot;
@@ -46,21 +46,22 @@ static void require(int holds, const char *what) {
 }
 
 static void read_arguments(int count, char **words) {
-    require(count >= 12, "too few arguments");
+    require(count >= 13, "too few arguments");
     job.output = words[1];
     job.masters = atoi(words[2]);
-    job.chunks = atoll(words[3]);
-    job.chunk_bytes = atoll(words[4]);
-    job.model = words[5];
-    job.is_float = words[6][0] == 'f';
-    job.cell_bytes = atoi(words[6] + 1) / 8;
-    job.cells = fmax(1, llround(atof(words[7]) * 1e9) / job.cell_bytes);
-    job.window_cells = fmax(1, round(job.cells * atof(words[8])));
-    job.seconds_per_gb = atof(words[9]);
-    job.spread = atof(words[10]);
-    job.records = words[11];
-    job.hot = words + 12;
-    job.hot_words = count - 12;
+    job.root = atoi(words[3]);
+    job.chunks = atoll(words[4]);
+    job.chunk_bytes = atoll(words[5]);
+    job.model = words[6];
+    job.is_float = words[7][0] == 'f';
+    job.cell_bytes = atoi(words[7] + 1) / 8;
+    job.cells = fmax(1, llround(atof(words[8]) * 1e9) / job.cell_bytes);
+    job.window_cells = fmax(1, round(job.cells * atof(words[9])));
+    job.seconds_per_gb = atof(words[10]);
+    job.spread = atof(words[11]);
+    job.records = words[12];
+    job.hot = words + 13;
+    job.hot_words = count - 13;
     job.speed = getenv("GRIDSPAN_LAB_SPEED") ? atof(getenv("GRIDSPAN_LAB_SPEED")) : 1;
 }
 
@@ -150,7 +151,7 @@ static void serve(int master, int ranks) {
         for (uint64_t at = 0; at < bytes; at += job.chunk_bytes)
             answer_next(data + at, least(job.chunk_bytes, bytes - at), tag++, sends);
     }
-    for (int worker = 1 + job.masters; worker < ranks; worker++)
+    for (int worker = job.masters; worker < ranks; worker++)
         answer_next(NULL, 0, NONE_LEFT_TAG, sends);
     MPI_Waitall(ranks, sends, MPI_STATUSES_IGNORE);
 }
@@ -165,9 +166,9 @@ struct fetch {
 };
 
 static void ask(struct fetch *next) {
-    MPI_Irecv(next->buffer, job.chunk_bytes, MPI_BYTE, 1 + next->master, MPI_ANY_TAG,
+    MPI_Irecv(next->buffer, job.chunk_bytes, MPI_BYTE, next->master, MPI_ANY_TAG,
               MPI_COMM_WORLD, &next->request);
-    MPI_Send(NULL, 0, MPI_BYTE, 1 + next->master, ASK_TAG, MPI_COMM_WORLD);
+    MPI_Send(NULL, 0, MPI_BYTE, next->master, ASK_TAG, MPI_COMM_WORLD);
     next->arrived = 0;
 }
 
@@ -203,23 +204,23 @@ static void work(int rank, const char *model, uint64_t model_bytes, void *image)
     }
 }
 
-/* The collectives at either end. */
+/* The workers' collectives, at either end. */
 
-static char *broadcast_model(int rank, uint64_t *bytes) {
-    char *model = rank == 0 ? map_file(job.model, bytes) : NULL;
-    MPI_Bcast(bytes, 1, MPI_UINT64_T, 0, MPI_COMM_WORLD);
-    if (rank != 0) model = malloc(*bytes);
+static char *broadcast_model(MPI_Comm workers, int is_root, uint64_t *bytes) {
+    char *model = is_root ? map_file(job.model, bytes) : NULL;
+    MPI_Bcast(bytes, 1, MPI_UINT64_T, job.root, workers);
+    if (!is_root) model = malloc(*bytes);
     for (uint64_t at = 0; at < *bytes; at += MOST_A_CALL)
-        MPI_Bcast(model + at, least(MOST_A_CALL, *bytes - at), MPI_BYTE, 0, MPI_COMM_WORLD);
+        MPI_Bcast(model + at, least(MOST_A_CALL, *bytes - at), MPI_BYTE, job.root, workers);
     return model;
 }
 
-static void reduce_image(int rank, char *image) {
+static void reduce_image(MPI_Comm workers, int is_root, char *image) {
     MPI_Datatype types[2][2] = {{MPI_UINT32_T, MPI_UINT64_T}, {MPI_FLOAT, MPI_DOUBLE}};
     for (uint64_t cell = 0; cell < job.cells; cell += MOST_A_CALL) {
         char *part = image + cell * job.cell_bytes;
-        MPI_Reduce(rank == 0 ? MPI_IN_PLACE : part, part, least(MOST_A_CALL, job.cells - cell),
-                   types[job.is_float][job.cell_bytes == 8], MPI_SUM, 0, MPI_COMM_WORLD);
+        MPI_Reduce(is_root ? MPI_IN_PLACE : part, part, least(MOST_A_CALL, job.cells - cell),
+                   types[job.is_float][job.cell_bytes == 8], MPI_SUM, job.root, workers);
     }
 }
 
@@ -227,35 +228,32 @@ static void save(const char *image) {
     FILE *file = fopen(job.output, "wb");
     require(file && fwrite(image, job.cell_bytes, job.cells, file) == job.cells, job.output);
     require(fflush(file) == 0 && fsync(fileno(file)) == 0, job.output);
+    puts("saved");
 }
 
-/* Ranks that have finished sleep, so that on a crowded machine they take no core from the others. */
-static void wait_for_all(void) {
-    MPI_Request barrier;
-    MPI_Ibarrier(MPI_COMM_WORLD, &barrier);
-    for (int done = 0; !done; usleep(1000)) MPI_Test(&barrier, &done, MPI_STATUS_IGNORE);
+static void be_a_worker(MPI_Comm workers, int rank) {
+    int is_root = rank - job.masters == job.root;
+    uint64_t model_bytes;
+    char *model = broadcast_model(workers, is_root, &model_bytes);
+    char *image = calloc(job.cells, job.cell_bytes);
+    work(rank, model, model_bytes, image);
+    if (!is_root) free(model);
+    reduce_image(workers, is_root, image);
+    if (is_root) save(image);
 }
 
 int main(int count, char **words) {
     int rank, ranks;
+    MPI_Comm peers;
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     read_arguments(count, words);
     setlinebuf(stdout);
+    MPI_Comm_split(MPI_COMM_WORLD, rank < job.masters, rank, &peers);
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == 0) puts("started");
-
-    uint64_t model_bytes;
-    char *model = broadcast_model(rank, &model_bytes), *image = calloc(job.cells, job.cell_bytes);
-    if (rank > job.masters) work(rank, model, model_bytes, image);
-    else if (rank > 0) serve(rank - 1, ranks);
-    if (rank > 0) free(model);
-    wait_for_all();
-    reduce_image(rank, image);
-    if (rank == 0) {
-        save(image);
-        puts("saved");
-    }
+    if (rank - job.masters == job.root) puts("started");
+    if (rank < job.masters) serve(rank, ranks);
+    else be_a_worker(peers, rank);
     return MPI_Finalize();
 }

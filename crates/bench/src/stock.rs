@@ -42,13 +42,15 @@ pub(crate) fn can_run(workload: &Workload) -> Result<()> {
 /// the submitter's disk alone.
 pub(crate) fn run(lab: &Lab, night: &Night, timeout: Duration) -> Result<Observation> {
     let (workload, build) = (&night.workload, tempfile::tempdir()?);
-    // Rank 0 holds the model and the result, and one more rank serves each share of the survey.
-    let servers = [workload.model.at].into_iter().chain(night.holders());
-    let servers = servers.map(|site| lab.options().nodes(site, 0..1)[0].host);
-    let ranks: Vec<_> = servers.chain(lab.options().ranks(RankOrder::Site)).collect();
+    // A master for each share of the survey comes on top of the worker on each node.
+    let (holders, workers) = (night.holders(), lab.options().ranks(RankOrder::Site));
+    let root = workers.iter().position(|host| host.site == workload.model.at);
+    let root = root.context("the stock MPI needs a node at the model's site")?;
+    let masters = holders.iter().map(|&site| lab.options().nodes(site, 0..1)[0].host);
+    let ranks: Vec<_> = masters.chain(workers).collect();
     let mut mpirun = lab.stock_mpirun(&ranks, &[], compile(build.path())?.as_os_str())?;
-    let numbers =
-        [night.holders().len() as u64, workload.survey.chunks(), workload.survey.chunk_bytes()];
+    let survey = &workload.survey;
+    let numbers = [holders.len() as u64, root as u64, survey.chunks(), survey.chunk_bytes()];
     mpirun.arg(RESULT_FILE).args(numbers.map(|number| number.to_string()));
     mpirun.args(night.kernel_arguments(MODEL_FILE, Some(RECORDS_FILE.to_owned())).to_words());
     let mut mpirun = mpirun.stdout(Stdio::piped()).spawn()?;
