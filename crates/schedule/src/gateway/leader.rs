@@ -89,6 +89,10 @@ impl Leader {
         }
     }
 
+    pub fn has_run_dry(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(Job::is_idle)
+    }
+
     fn with_job(
         &mut self,
         site: &mut Surroundings,

@@ -25,7 +25,7 @@ use gridspan_model::{Network, NodeId, Peer, Role, Site, Time};
 pub use interface::*;
 use leader::Leader;
 
-use crate::message::{Directive, Hello, Message, Report, Serial};
+use crate::message::{Directive, FromNode, Hello, Message, Report, Serial};
 
 pub const TICK: Duration = Duration::from_millis(50);
 /// The plan's error in a site's finishing time is about half of this.
@@ -118,7 +118,15 @@ impl Gateway {
             _ => {}
         }
         if let Some(leader) = &mut self.leader {
+            let computed = match event {
+                Event::NodeSaid(_, FromNode::Computed { job, .. }) => Some(job),
+                _ => None,
+            };
             leader.handle(&mut self.site, event);
+            // The job may end before the next report, and its account would lack the last chunks.
+            if computed.is_some_and(|job| leader.has_run_dry(job)) {
+                self.next_report = now;
+            }
         }
         if now >= self.next_report {
             self.report();
