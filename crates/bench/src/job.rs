@@ -72,6 +72,10 @@ impl Client<'_> {
         self.call(&["fetch", self.id, "--output", &output.to_string_lossy()]).map(drop)
     }
 
+    pub(crate) fn report(&self, output: &Path) -> Result<()> {
+        self.call(&["report", self.id, "--output", &output.to_string_lossy()]).map(drop)
+    }
+
     pub fn status(&self) -> Result<JobStatus> {
         let json = self.call(&["status", self.id, "--json"])?;
         serde_json::from_str(&json).context("cannot read `gridspan status ID --json`")

@@ -1,7 +1,7 @@
 //! One benchmark run, from an empty lab to its report.
 
 use std::{
-    env,
+    env, fs,
     path::{Path, PathBuf},
     process,
     time::{Duration, Instant},
@@ -30,6 +30,7 @@ use crate::{
 
 const MEMORY_FOLDER: &str = "/dev/shm";
 pub(crate) const RESULT_FILE: &str = "image.bin";
+const REPORT_FILE: &str = "report.html";
 /// For what follows the job: fetching its result, or asking why there is none.
 const AFTERMATH: Duration = Duration::from_secs(600);
 const INQUEST: Duration = Duration::from_secs(20);
@@ -52,7 +53,7 @@ pub struct Settings {
     pub floor_s: f64,
     #[serde(skip)]
     pub timeout: Duration,
-    /// Where to keep the daemons' logs. Those of a run that fails are kept in any case.
+    /// Where to keep the job's report and the daemons' logs. Those of a run that fails are kept in any case.
     #[serde(skip)]
     pub logs: Option<PathBuf>,
 }
@@ -94,7 +95,7 @@ fn run_on(lab: &Lab, night: &Night, settings: &Settings) -> Result<Report> {
     eprintln!("the lab is up and the data made; the floor is {:.2} s", settings.floor_s);
     let (observation, result, status, standard) = match settings.contender {
         Contender::Gridspan => {
-            let (observation, result, status) = run_job(lab, night, settings.timeout)?;
+            let (observation, result, status) = run_job(lab, night, settings)?;
             (observation, result, Some(status), Standard::EveryBit)
         }
         Contender::StockMpi => {
@@ -112,8 +113,9 @@ fn run_on(lab: &Lab, night: &Night, settings: &Settings) -> Result<Report> {
 fn run_job(
     lab: &Lab,
     night: &Night,
-    timeout: Duration,
+    settings: &Settings,
 ) -> Result<(Observation, PathBuf, JobStatus)> {
+    let timeout = settings.timeout;
     let (id, survivor) = (format!("bench-{}", night.seed), survivor(&night.workload));
     let (at_home, at_survivor) =
         (|| lab.gridspan(night.workload.model.at), || lab.gridspan(survivor));
@@ -128,6 +130,12 @@ fn run_job(
         observation.inspect_err(|_| eprint!("{}", client(&at_survivor, INQUEST).story()))?;
     let (client, result) = (client(&at_survivor, AFTERMATH), lab.dir(survivor).join(RESULT_FILE));
     client.fetch(&result)?;
+    if let Some(logs) = &settings.logs {
+        let report = lab.dir(survivor).join(REPORT_FILE);
+        client.report(&report)?;
+        fs::create_dir_all(logs)?;
+        fs::copy(report, logs.join(REPORT_FILE))?;
+    }
     Ok((observation, result, client.status()?))
 }
 

@@ -34,7 +34,7 @@ pub struct Command {
     /// Give up after this many seconds [default: 2 minutes and 10 floors]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
-    /// Keep the daemons' logs in this folder
+    /// Keep the job's report and the daemons' logs in this folder
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
     /// End with all the figures as one line of JSON
