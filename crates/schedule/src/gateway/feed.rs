@@ -9,8 +9,10 @@ use gridspan_model::{Chunk, ChunkSet, Peer, Priority, Site, Time, first_chunks, 
 
 use super::{Effect, job::Context};
 
-/// Reading ahead keeps this much on its way from one source: a gigabit link for a quarter second.
-const SPARE_WINDOW_BYTES: u64 = 32 << 20;
+/// Reading ahead keeps this much on its way from one source: a gigabit link for 130 ms.
+const SPARE_WINDOW_BYTES: u64 = 16 << 20;
+/// A chunk that is wanted, and has been read ahead for this long, is asked for at full priority.
+const SPARE_PATIENCE: Duration = Duration::from_secs(2);
 /// Each fetch is a stream with state at both ends; tiny chunks must not open thousands.
 const MOST_FETCHES: u64 = 256;
 /// Bounds the bookkeeping when chunks are tiny.
@@ -44,8 +46,10 @@ struct Tap {
     /// Grows as it is drawn on, slower for a greater weight. The lowest is drawn on next.
     drawn: f64,
     gateway: Option<Peer>,
+    /// On their way at full priority.
     needed: ChunkSet,
-    spare: ChunkSet,
+    /// Being read ahead, and since when.
+    spare: BTreeMap<Chunk, Time>,
     paused_until: Time,
 }
 
@@ -57,7 +61,7 @@ impl Feed {
             drawn: 0.0,
             gateway: None,
             needed: ChunkSet::default(),
-            spare: ChunkSet::default(),
+            spare: BTreeMap::new(),
             paused_until: Time::default(),
         });
         Self {
@@ -145,7 +149,8 @@ impl Feed {
             .collect();
         for tap in &mut self.taps {
             let gateway = cx.site.gateway_of(tap.source.site);
-            let mut stale = tap.needed.clone().with(&tap.spare);
+            let mut stale = tap.needed.clone();
+            stale.extend(tap.spare.keys().map(|&chunk| chunk..chunk + 1));
             if std::mem::replace(&mut tap.gateway, gateway) == gateway {
                 stale = stale.without(waiting);
             }
@@ -165,34 +170,21 @@ impl Feed {
     ) {
         let in_reach = self.taps.iter().filter(|tap| tap.gateway.is_some());
         let total: u64 = in_reach.map(|tap| tap.weight).sum();
+        let window = (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
         let now = cx.site.now;
-        for tap in self.taps.iter_mut().filter(|tap| now >= tap.paused_until) {
-            let Some(from) = tap.gateway.filter(|_| tap.weight > 0 && demand.soon > 0) else {
-                continue;
-            };
+        for tap in self.taps.iter_mut().filter(|tap| now >= tap.paused_until && tap.weight > 0) {
+            let Some(from) = tap.gateway.filter(|_| demand.soon > 0) else { continue };
             let part = |chunks: u64| (chunks * tap.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, room) = (part(demand.soon.min(self.room)), part(self.room));
-            let missing = |count| -> Vec<Range<Chunk>> {
-                let next = first_chunks(tap.in_order(share, waiting), count);
-                next.flat_map(|range| self.kept.gaps(range))
-                    .flat_map(|gap| tap.needed.gaps(gap))
-                    .collect()
-            };
-            // A chunk that was being read ahead is asked for again: spare capacity may never come.
-            let slots = MOST_FETCHES.saturating_sub(tap.needed.count());
-            let needed: Vec<_> = first_chunks(missing(soon), slots).collect();
-            let window =
-                (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
-            let slots = window.saturating_sub(tap.spare.count());
-            let ahead = match from != cx.site.me && needed.is_empty() && slots > 0 {
-                true => missing(room),
-                false => Vec::new(),
-            };
-            let ahead: Vec<_> =
-                first_chunks(ahead.into_iter().flat_map(|gap| tap.spare.gaps(gap)), slots)
-                    .collect();
+            let line: Vec<_> = tap.in_order(share, waiting).collect();
+            let needed = tap.needed_next(now, &line, &self.kept, soon);
             tap.start_fetches(cx, from, needed, Priority::Feed);
-            tap.start_fetches(cx, from, ahead, Priority::Spare);
+            if from != cx.site.me {
+                let slots = window.saturating_sub(tap.spare.len() as u64);
+                let absent = tap.unasked(first_chunks(line, room), &self.kept);
+                let ahead = absent.filter(|chunk| !tap.spare.contains_key(chunk));
+                tap.start_fetches(cx, from, ahead.take(slots as usize).collect(), Priority::Spare);
+            }
         }
     }
 }
@@ -208,27 +200,59 @@ impl Tap {
         own.flat_map(|range| set.within(range))
     }
 
+    /// Those of `chunks` that are neither here nor on their way at full priority.
+    fn unasked(
+        &self,
+        chunks: impl Iterator<Item = Range<Chunk>>,
+        kept: &ChunkSet,
+    ) -> impl Iterator<Item = Chunk> {
+        chunks.flat_map(|range| kept.gaps(range)).flat_map(|gap| self.needed.gaps(gap)).flatten()
+    }
+
+    /// What to ask for, so that `soon` chunks of `line` are here or coming at full priority.
+    ///
+    /// Asking again for a chunk that is being read ahead throws away what has come of it. So it is
+    /// passed over for a later one, unless it is the last, or spare capacity has run dry.
+    fn needed_next(
+        &self,
+        now: Time,
+        line: &[Range<Chunk>],
+        kept: &ChunkSet,
+        soon: u64,
+    ) -> Vec<Chunk> {
+        let coming =
+            |chunk: &Chunk| self.spare.get(chunk).is_some_and(|&at| now - at < SPARE_PATIENCE);
+        let first = |count| first_chunks(line.iter().cloned(), count);
+        let passed_over = self.unasked(first(soon), kept).filter(coming).count() as u64;
+        let later =
+            first(soon + passed_over).map(|range| range.end - range.start).sum::<u64>() > soon;
+        let wanted =
+            self.unasked(first(soon + passed_over), kept).filter(|c| !(later && coming(c)));
+        wanted.take(MOST_FETCHES.saturating_sub(self.needed.count()) as usize).collect()
+    }
+
     fn start_fetches(
         &mut self,
         cx: &mut Context,
         from: Peer,
-        chunks: Vec<Range<Chunk>>,
+        chunks: Vec<Chunk>,
         priority: Priority,
     ) {
-        for chunk in chunks.into_iter().flatten() {
+        for chunk in chunks {
             self.end_fetch(chunk);
-            let fetches =
-                if priority == Priority::Spare { &mut self.spare } else { &mut self.needed };
-            fetches.insert(chunk..chunk + 1);
+            if priority == Priority::Spare {
+                self.spare.insert(chunk, cx.site.now);
+            } else {
+                self.needed.insert(chunk..chunk + 1);
+            }
             cx.site.emit(Effect::Fetch { job: cx.job, chunk, from, priority });
         }
     }
 
     /// Whether one was under way.
     fn end_fetch(&mut self, chunk: Chunk) -> bool {
-        let under_way = self.needed.contains(chunk) || self.spare.contains(chunk);
+        let needed = self.needed.contains(chunk);
         self.needed.remove(chunk..chunk + 1);
-        self.spare.remove(chunk..chunk + 1);
-        under_way
+        self.spare.remove(&chunk).is_some() || needed
     }
 }
