@@ -89,6 +89,8 @@ pub struct JobReport {
     /// Nodes that can work on the job, or will once its files have arrived.
     pub nodes: u64,
     pub granted: u64,
+    /// Those of the nodes that have nothing in hand, of this job or of any other.
+    pub idle_nodes: u64,
     pub has_files: bool,
     /// For how long the site has had chunks to compute, and none in a node's hands.
     pub stalled: Duration,

@@ -191,6 +191,8 @@ impl Job {
             overdue: self.overdue(now, roster),
             nodes: self.usable_nodes,
             granted: self.grants.len() as u64,
+            idle_nodes: roster.nodes().filter(|n| n.is_idle() && self.is_usable(now, n)).count()
+                as u64,
             has_files: self.hosts.any_ready(),
             stalled: now - self.record.last_busy,
             appetite: 2 * self.usable_nodes + self.wanted_soon() + self.feed.room(),

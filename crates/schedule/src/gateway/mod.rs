@@ -49,6 +49,8 @@ struct Surroundings {
     leaders: BTreeMap<Site, Peer>,
     keepers: Vec<Peer>,
     effects: VecDeque<Effect>,
+    /// The scheduler should hear of something without waiting for the next report.
+    has_news: bool,
 }
 
 impl Surroundings {
@@ -80,6 +82,7 @@ impl Gateway {
             leaders: BTreeMap::new(),
             keepers: Vec::new(),
             effects: VecDeque::new(),
+            has_news: false,
         };
         Self {
             site,
@@ -128,7 +131,7 @@ impl Gateway {
                 self.next_report = now;
             }
         }
-        if now >= self.next_report {
+        if std::mem::take(&mut self.site.has_news) || now >= self.next_report {
             self.report();
         }
     }

@@ -162,9 +162,8 @@ impl Run {
         for (slow, chunk) in late {
             let others =
                 self.present().filter(|(site, s)| *site != slow && s.report.overdue.is_empty());
-            let idle = others.map(|(site, s)| {
-                (s.report.nodes.saturating_sub(s.report.granted + s.waiting().count()), site)
-            });
+            let idle = others
+                .map(|(site, s)| (s.report.idle_nodes.saturating_sub(s.waiting().count()), site));
             if let Some((1.., site)) = idle.max() {
                 self.shares.entry(site).or_default().add(Some(chunk..chunk + 1));
             }

@@ -70,7 +70,7 @@ async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Op
             Response::Unavailable { leader, why: reason } => {
                 target =
                     leader.filter(|leader| *leader != replica && is_reachable(context, leader));
-                why = format!("{replica}: {reason}");
+                why = reason;
             }
             response => return (response, Some(exchange)),
         }
