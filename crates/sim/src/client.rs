@@ -1,0 +1,316 @@
+//! Stands in for the client and a gateway's desk, and records each call in the history.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_check::{Answer, Ask, Call, Inspection, State};
+use gridspan_model::{
+    Peer, Priority, Role,
+    job::{Blob, JobSpec, Work},
+    status::{Outcome, Story},
+};
+use gridspan_schedule::{
+    replica::{Event, Ticket},
+    request::{Request, Response},
+};
+use rand::seq::IndexedRandom;
+
+use crate::{
+    faults::Moment,
+    job::Job,
+    process::{Life, Pid},
+    world::{SiteIndex, World},
+};
+
+/// As the real ones: the client's patience in all, and the desk's with one replica.
+const PATIENCE: Duration = Duration::from_secs(8);
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(150);
+const FETCH_LIMIT: Duration = Duration::from_secs(30);
+
+type Then<T> = Box<dyn FnOnce(&mut World, T)>;
+
+#[derive(Default)]
+pub struct Desks {
+    /// Every copy of a result that has ever been synced.
+    pub synced: BTreeSet<(Blob, Pid)>,
+    /// How each job was first seen to have ended, and when.
+    pub endings: BTreeMap<String, (Duration, Outcome)>,
+    /// The latest that any client was told.
+    pub story: Story,
+    exchanges: BTreeMap<Ticket, Exchange>,
+    fetches: BTreeMap<u64, Then<Answer>>,
+}
+
+/// One request, through all its attempts.
+struct Errand {
+    site: SiteIndex,
+    request: Request,
+    deadline: Duration,
+    may_have_left: bool,
+    then: Then<Response>,
+}
+
+/// One attempt.
+struct Exchange {
+    errand: Errand,
+    desk: Life,
+    replica: Life,
+    heard: Duration,
+}
+
+fn user(world: &World) -> Peer {
+    let name = "alice".parse().expect("a word");
+    Peer { site: world.topology.sites[0].name, role: Role::User, name }
+}
+
+fn unavailable() -> Response {
+    Response::Unavailable { leader: None, why: "no majority answered".into() }
+}
+
+impl World {
+    /// Looks the name up, which confirms a majority, and then proposes the job if it is new.
+    pub fn submit(
+        &mut self,
+        site: SiteIndex,
+        job: Rc<Job>,
+        then: impl FnOnce(&mut Self, Answer) + 'static,
+    ) {
+        let (began, name) = (self.now, job.name.clone());
+        let record = move |world: &mut Self, response| {
+            let answer = world.record((site, name, Ask::Submit, began), response);
+            then(world, answer);
+        };
+        self.ask(site, Request::Status(job.name.clone()), move |world, response| match response {
+            Response::NoSuchJob => {
+                let (owner, submitted_at) =
+                    (user(world), world.wall_clock(world.processes[0].life));
+                let work = Work::Divisible(job.work.clone());
+                let spec = JobSpec {
+                    name: job.name.clone(),
+                    owner,
+                    priority: job.priority,
+                    submitted_at,
+                    work,
+                };
+                world.ask(site, Request::Submit(Arc::new(spec)), record);
+            }
+            response => record(world, response),
+        });
+    }
+
+    /// `request` is `Status`, `Wait` or `Cancel`.
+    pub fn enquire(
+        &mut self,
+        site: SiteIndex,
+        name: &str,
+        request: fn(String) -> Request,
+        then: impl FnOnce(&mut Self, Answer) + 'static,
+    ) {
+        let (began, name, request) = (self.now, name.to_owned(), request(name.into()));
+        let ask = if matches!(request, Request::Cancel(_)) { Ask::Cancel } else { Ask::Status };
+        self.ask(site, request, move |world, response| {
+            let answer = world.record((site, name, ask, began), response);
+            then(world, answer);
+        });
+    }
+
+    pub fn fetch_result(&mut self, site: SiteIndex, name: &str, ask: Ask) {
+        let (number, call) = (self.fresh_number(), (site, name.to_owned(), ask, self.now));
+        self.desks.fetches.insert(number, Box::new(|world, answer| world.note(call, answer)));
+        let end = move |world: &mut Self, answer| {
+            world
+                .desks
+                .fetches
+                .remove(&number)
+                .into_iter()
+                .for_each(|then| then(world, Answer::clone(&answer)));
+        };
+        self.after(FETCH_LIMIT, move |world| end(world, Answer::Unknown));
+        self.ask(site, Request::Status(name.into()), move |world, response| {
+            let (Response::Job(status), Some(desk)) = (&response, world.desk(site)) else {
+                let missing = matches!(response, Response::NoSuchJob);
+                return end(world, if missing { Answer::NoSuchJob } else { Answer::Refused });
+            };
+            let Some(Outcome::Saved(blob)) = status.outcome else {
+                return end(world, answer(&response));
+            };
+            world.load_blob(
+                (desk, Priority::Urgent),
+                blob,
+                world.replicas_in_view(desk),
+                move |world, found| {
+                    end(
+                        world,
+                        found.map_or(Answer::Unknown, |result| {
+                            Answer::Fetched(result.values.to_vec())
+                        }),
+                    );
+                },
+            );
+        });
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        !self.desks.fetches.is_empty()
+    }
+
+    fn record(&mut self, call: (SiteIndex, String, Ask, Duration), response: Response) -> Answer {
+        if let Response::Job(status) = &response {
+            self.desks.story.clone_from(&status.story);
+            if let Some(outcome) =
+                status.outcome.clone().filter(|_| !self.desks.endings.contains_key(&call.1))
+            {
+                self.inspect(&call.1, &outcome);
+                self.desks.endings.insert(call.1.clone(), (self.now, outcome));
+            } else if call.2 == Ask::Submit {
+                self.reach(Moment::Accepted);
+            }
+        }
+        self.note(call, answer(&response));
+        answer(&response)
+    }
+
+    fn inspect(&mut self, job: &str, outcome: &Outcome) {
+        let Outcome::Saved(result) = outcome else { return };
+        let copies = self.desks.synced.iter().filter(|(blob, _)| blob == result);
+        let synced_at = copies.map(|&(_, pid)| self.processes[pid].peer.site.to_string()).collect();
+        self.history.inspections.push(Inspection { job: job.into(), synced_at });
+        self.reach(Moment::Done);
+    }
+
+    fn note(
+        &mut self,
+        (site, job, ask, began): (SiteIndex, String, Ask, Duration),
+        answer: Answer,
+    ) {
+        let (start_s, end_s) = (began.as_secs_f64(), self.now.as_secs_f64());
+        let call = Call {
+            site: self.topology.sites[site].name.to_string(),
+            job,
+            ask,
+            start_s,
+            end_s,
+            answer,
+        };
+        self.log(format_args!("client: {} {call}", call.job));
+        self.history.calls.push(call);
+    }
+
+    /// Retries until a leader answers. `Unknown` only if a change may have been proposed.
+    pub fn ask(
+        &mut self,
+        site: SiteIndex,
+        request: Request,
+        then: impl FnOnce(&mut Self, Response) + 'static,
+    ) {
+        let deadline = self.now + PATIENCE;
+        self.attempt(
+            Errand { site, request, deadline, may_have_left: false, then: Box::new(then) },
+            None,
+        );
+    }
+
+    fn desk(&mut self, site: SiteIndex) -> Option<Life> {
+        let mut gateways = self.at(site, Role::Gateway);
+        gateways.retain(|&pid| self.processes[pid].is_running());
+        gateways.choose(&mut self.random).map(|&pid| self.processes[pid].life)
+    }
+
+    fn attempt(&mut self, errand: Errand, hint: Option<Peer>) {
+        if self.now >= errand.deadline {
+            return (errand.then)(
+                self,
+                if errand.may_have_left { Response::Unknown } else { unavailable() },
+            );
+        }
+        let Some(desk) = self.desk(errand.site) else { return self.retry(errand, None) };
+        let in_view = self.replicas_in_view(desk);
+        let known =
+            hint.or(self.gateway(desk).gateway.scheduler()).filter(|peer| in_view.contains(peer));
+        let Some(replica) = known.or(in_view.choose(&mut self.random).copied()) else {
+            return self.retry(errand, None);
+        };
+        let (ticket, replica) =
+            (Ticket(self.fresh_number()), self.processes[self.members[&replica]].life);
+        let event = Event::Request { ticket, user: user(self), request: errand.request.clone() };
+        self.desks.exchanges.insert(ticket, Exchange { errand, desk, replica, heard: self.now });
+        self.call(desk, replica.pid, move |world, callee| {
+            if callee == Some(replica) {
+                world.tell_replica(replica, event);
+            }
+        });
+        self.watch(ticket);
+    }
+
+    fn retry(&mut self, errand: Errand, hint: Option<Peer>) {
+        self.after(RETRY, move |world| world.attempt(errand, hint));
+    }
+
+    /// Gives an attempt up once either end has died, or the replica has been silent for too long.
+    fn watch(&mut self, ticket: Ticket) {
+        let Some(Exchange { errand, desk, replica, heard }) = self.desks.exchanges.get(&ticket)
+        else {
+            return;
+        };
+        let in_time = self.now < errand.deadline && self.now - *heard < ANSWER_LIMIT;
+        if in_time && self.lives(*desk) && self.lives(*replica) {
+            return self.after(RETRY, move |world| world.watch(ticket));
+        }
+        let replica = *replica;
+        self.after(RETRY, move |world| {
+            world.within(replica, move |w| w.tell_replica(replica, Event::HungUp(ticket)))
+        });
+        self.hear_response(ticket, Response::Unknown, true);
+    }
+
+    pub fn respond(&mut self, replica: Life, ticket: Ticket, response: Response, last: bool) {
+        let Some(exchange) = self.desks.exchanges.get(&ticket) else { return };
+        self.call(replica, exchange.desk.pid, move |world, desk| {
+            if desk.is_some() {
+                world.hear_response(ticket, response, last);
+            }
+        });
+    }
+
+    fn hear_response(&mut self, ticket: Ticket, response: Response, last: bool) {
+        let Some(mut exchange) = self.desks.exchanges.remove(&ticket) else { return };
+        match response {
+            Response::Job(status) if !last => {
+                self.desks.story = status.story;
+                (exchange.heard, exchange.errand.deadline) = (self.now, self.now + PATIENCE);
+                self.desks.exchanges.insert(ticket, exchange);
+            }
+            Response::Unavailable { leader, .. } => self.retry(exchange.errand, leader),
+            Response::Unknown => {
+                let errand = &mut exchange.errand;
+                errand.may_have_left |=
+                    matches!(errand.request, Request::Submit(_) | Request::Cancel(_));
+                self.retry(exchange.errand, None);
+            }
+            response => (exchange.errand.then)(self, response),
+        }
+    }
+}
+
+fn answer(response: &Response) -> Answer {
+    match response {
+        Response::Job(status) => {
+            let state = match &status.outcome {
+                None => State::Running,
+                Some(Outcome::Saved(result)) => State::Done(result.digest.to_string()),
+                Some(Outcome::Failed(why)) => State::Failed(why.clone()),
+                Some(Outcome::Cancelled) => State::Cancelled,
+            };
+            Answer::Job { number: Some(status.job.0), state: Some(state) }
+        }
+        Response::NoSuchJob => Answer::NoSuchJob,
+        Response::Unavailable { .. } => Answer::Refused,
+        Response::Unknown => Answer::Unknown,
+        other => panic!("a sound request about a job was answered with {other:?}"),
+    }
+}

@@ -1,0 +1,273 @@
+//! Drives a [`Worker`], and plays its kernels.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer};
+use gridspan_schedule::{
+    message::{ChunkFault, CombineFault, Computed, Hello, Part},
+    worker::{Effect, Event, TICK, Worker},
+};
+use rand::Rng;
+
+use super::{
+    COMBINE_RATE,
+    near::{NEAR_STALL, Session, address_of, life_at},
+};
+use crate::{
+    faults::Moment,
+    job::{Job, Partial},
+    process::{Life, Program},
+    world::World,
+};
+
+/// How long a kernel that hangs takes, if nothing stops it.
+const HANG: Duration = Duration::from_secs(15);
+
+pub struct NodeDriver {
+    pub jobs: BTreeMap<JobId, OpenJob>,
+    pub(super) hello: Hello,
+    pub(super) sessions: BTreeMap<Peer, Session>,
+    worker: Worker,
+}
+
+pub struct OpenJob {
+    pub partials: BTreeMap<PartialId, Partial>,
+    pub(super) job: Rc<Job>,
+    pub(super) preparing: Option<u64>,
+    pub(super) prepared: bool,
+    /// The number of the load or run that is under way for each chunk.
+    tasks: BTreeMap<Chunk, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Task {
+    node: Life,
+    job: JobId,
+    chunk: Chunk,
+    number: u64,
+}
+
+struct Combine {
+    node: Life,
+    job: JobId,
+    target: PartialId,
+    missing: Vec<Part>,
+    found: Vec<(PartialId, Option<Partial>)>,
+    bytes: u64,
+}
+
+impl NodeDriver {
+    pub(super) fn open_job(&mut self, job: JobId) -> &mut OpenJob {
+        self.jobs.get_mut(&job).expect("`Open` comes before a job's other effects")
+    }
+
+    pub(super) fn has_prepared(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|open| open.prepared)
+    }
+
+    /// A partial, after its size.
+    pub(super) fn read(&self, job: JobId, id: PartialId) -> Option<(u64, Partial)> {
+        let open = self.jobs.get(&job)?;
+        open.partials.get(&id).map(|partial| (open.job.extent(partial).bytes, partial.clone()))
+    }
+}
+
+impl World {
+    pub fn node(&mut self, life: Life) -> &mut NodeDriver {
+        match &mut self.processes[life.pid].program {
+            Program::Node(node) => node,
+            _ => panic!("{life:?} is no node"),
+        }
+    }
+
+    pub fn start_node(&mut self, life: Life) {
+        let (node, host) = (NodeId(self.random.random()), self.hosts.of(life.pid));
+        let hello = Hello { node, host, address: address_of(life) };
+        let (jobs, sessions, worker) = Default::default();
+        self.processes[life.pid].program =
+            Program::Node(Box::new(NodeDriver { jobs, hello, sessions, worker }));
+        let delay = self.some_seconds(0.0..0.1);
+        self.later(life, delay, move |world| world.connect_to_gateways(life));
+        self.later(life, delay * 10, move |world| {
+            world.every(life, TICK, |world, life| world.tell_worker(life, Event::Tick));
+        });
+    }
+
+    pub(super) fn tell_worker(&mut self, life: Life, event: Event) {
+        let (now, peer, id) =
+            (self.clock(life), self.processes[life.pid].peer, self.node(life).hello.node);
+        if !matches!(event, Event::Tick) {
+            self.log(format_args!("{peer} ({id}) < {event:?}"));
+        }
+        self.node(life).worker.handle(now, event);
+        while let Some(effect) = self.node(life).worker.poll() {
+            self.serve_worker(life, effect);
+        }
+    }
+
+    fn serve_worker(&mut self, node: Life, effect: Effect) {
+        match effect {
+            Effect::Say(gateway, message) => self.say(node, gateway, message),
+            Effect::Open { job, work, .. } => {
+                let (partials, preparing, prepared, tasks) = Default::default();
+                let open =
+                    OpenJob { job: self.job_of(&work), partials, preparing, prepared, tasks };
+                self.node(node).jobs.insert(job, open);
+            }
+            Effect::Prepare { job, from } => self.prepare(node, job, from),
+            Effect::Load { job, chunk, from } => {
+                let task = self.begin(node, job, chunk);
+                self.load(task, from);
+            }
+            Effect::Run { job, chunk } => {
+                let task = self.begin(node, job, chunk);
+                self.run_kernel(task);
+            }
+            Effect::Abandon { job, chunk } => {
+                drop(self.node(node).open_job(job).tasks.remove(&chunk))
+            }
+            Effect::Combine { job, target, parts } => {
+                self.combine(Combine {
+                    node,
+                    job,
+                    target,
+                    missing: parts,
+                    found: Vec::new(),
+                    bytes: 0,
+                });
+            }
+            Effect::Discard { job, partial } => {
+                drop(self.node(node).open_job(job).partials.remove(&partial))
+            }
+            Effect::Close(job) => {
+                self.node(node).jobs.remove(&job);
+                self.hosts.remove_files(node.pid, job);
+            }
+        }
+    }
+
+    fn begin(&mut self, node: Life, job: JobId, chunk: Chunk) -> Task {
+        let number = self.fresh_number();
+        self.node(node).open_job(job).tasks.insert(chunk, number);
+        Task { node, job, chunk, number }
+    }
+
+    /// Whether it had not been abandoned.
+    fn end(&mut self, Task { node, job, chunk, number }: Task) -> bool {
+        let Some(open) = self.node(node).jobs.get_mut(&job) else { return false };
+        open.tasks.extract_if(chunk..=chunk, |_, current| *current == number).count() > 0
+    }
+
+    fn load(&mut self, task: Task, from: Peer) {
+        let Task { node, job, chunk, .. } = task;
+        let gateway = self.processes[self.members[&from]].life;
+        let read = move |world: &mut Self| {
+            let open = world.gateway(gateway).jobs.get(&job)?;
+            open.chunks.contains(&chunk).then(|| (open.job.work.mean_chunk_bytes(), ()))
+        };
+        self.copy_near((node, gateway, self.now + NEAR_STALL), read, move |world, found| {
+            if world.end(task) {
+                let outcome = world
+                    .has_room(node)
+                    .map_err(ChunkFault::Node)
+                    .and(found.ok_or(ChunkFault::Input));
+                world.tell_worker(node, Event::Loaded { job, chunk, outcome });
+            }
+        });
+    }
+
+    pub(super) fn has_room(&self, life: Life) -> Result<(), String> {
+        let full = self.processes[life.pid].machine.disk_is_full;
+        (!full).then_some(()).ok_or_else(|| "the disk is full".into())
+    }
+
+    fn run_kernel(&mut self, task: Task) {
+        let (took, outcome) = self.play_kernel(task);
+        let Task { node, job, chunk, .. } = task;
+        self.tally.sites[self.processes[node.pid].site].first_start.get_or_insert(self.now);
+        self.later(node, took, move |world| {
+            if world.end(task) {
+                let outcome = outcome.and(world.has_room(node).map_err(ChunkFault::Node));
+                let outcome = outcome.map(|()| world.write_leaf(task, took));
+                world.tell_worker(node, Event::Ran { job, chunk, outcome });
+            }
+        });
+    }
+
+    fn play_kernel(
+        &mut self,
+        Task { node, job: id, chunk, .. }: Task,
+    ) -> (Duration, Result<(), ChunkFault>) {
+        let job = self.node(node).open_job(id).job.clone();
+        let (site, machine) = (self.processes[node.pid].site, self.processes[node.pid].machine);
+        let seconds =
+            job.seconds(chunk) / self.topology.sites[site].speed * machine.slowness.unwrap_or(1.0);
+        let took = Duration::from_secs_f64(seconds);
+        let fails = |why: &str| Err(ChunkFault::Kernel(why.into()));
+        if !self.hosts.has_files(node.pid, id) {
+            (Duration::ZERO, Err(ChunkFault::Unprepared))
+        } else if machine.kernels_fail || job.doomed.contains(&chunk) {
+            (took / 10, fails("exit code 1"))
+        } else if !(self.chance(self.faults.kernel_mishaps)
+            && self.faults.unlucky.insert((id, chunk)))
+        {
+            (took, Ok(()))
+        } else if self.chance(0.5) {
+            (took / 2, fails("signal 11"))
+        } else {
+            job.work.kernel.timeout.map_or((HANG, Ok(())), |timeout| (timeout, fails("timed out")))
+        }
+    }
+
+    fn write_leaf(&mut self, Task { node, job, chunk, .. }: Task, took: Duration) -> Computed {
+        let open = self.node(node).open_job(job);
+        let (leaf, chunks) = (open.job.leaf(chunk), open.job.work.chunks());
+        let extent = open.job.extent(&leaf);
+        open.partials.insert(PartialId::leaf(chunk), leaf);
+
+        let (computed, count) = self.tally.computed.entry(job).or_default();
+        let site = &mut self.tally.sites[self.processes[node.pid].site];
+        (site.chunks, site.busy, site.last_end) = (site.chunks + 1, site.busy + took, self.now);
+        site.repeated += u64::from(computed.contains(chunk));
+        *count += u64::from(!computed.contains(chunk));
+        computed.insert(chunk..chunk + 1);
+        let count = *count;
+        let moments = [(Moment::Midway, 50), (Moment::Reduce, 99), (Moment::Save, 100)];
+        moments
+            .into_iter()
+            .filter(|(_, percent)| count == (chunks * percent).div_ceil(100))
+            .for_each(|(m, _)| self.reach(m));
+        Computed { extent, took, stderr: String::new() }
+    }
+
+    /// Reads the parts one by one, from the last.
+    fn combine(&mut self, mut combine: Combine) {
+        let Combine { node, job, .. } = combine;
+        let Some(Part { partial, from }) = combine.missing.pop() else {
+            let time = COMBINE_RATE.time_for(combine.bytes);
+            return self.later(node, time, move |world| world.combined(combine));
+        };
+        let holder = from.map_or(node, life_at);
+        let read = move |world: &mut Self| {
+            let (bytes, value) = world.node(holder).read(job, partial)?;
+            Some((if holder == node { 0 } else { bytes }, (bytes, value)))
+        };
+        self.copy_near((node, holder, self.now + NEAR_STALL), read, move |world, found| {
+            let (bytes, value) = found.unzip();
+            combine.bytes += bytes.unwrap_or(0);
+            combine.found.insert(0, (partial, value));
+            world.combine(combine);
+        });
+    }
+
+    fn combined(&mut self, Combine { node, job, target, found, .. }: Combine) {
+        let room = self.has_room(node).map_err(CombineFault::Disk);
+        let Some(open) = self.node(node).jobs.get_mut(&job) else { return };
+        let outcome = room.and_then(|()| open.job.combine(target, found)).map(|partial| {
+            let extent = open.job.extent(&partial);
+            open.partials.insert(target, partial);
+            extent
+        });
+        self.tell_worker(node, Event::Combined { job, target, outcome });
+    }
+}

@@ -1,0 +1,263 @@
+//! Puts faults in force and undoes them. A workload's events are all here; `chaos` adds more.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gridspan_check::{Fault, FaultKind};
+use gridspan_model::{
+    Chunk, JobId, Role, Site,
+    workload::{self, Action, Direction, Victim},
+};
+use gridspan_schedule::request::{Request, Response};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::{
+    driver::Disk,
+    process::{Death, Pid, Program},
+    world::{SiteIndex, Step, World},
+};
+
+/// How often a replica that has lost its disk is looked at, to see whether it is whole again.
+const CONVALESCENCE_CHECK: Duration = Duration::from_millis(300);
+
+/// Where a job has got to, for faults that aim at one phase.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moment {
+    Accepted,
+    Broadcast,
+    Midway,
+    Reduce,
+    Save,
+    /// A replica begins to write the result.
+    Finishing,
+    Done,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    pub injected: BTreeMap<&'static str, u64>,
+    /// The chance that a kernel crashes or hangs, which happens once at most to each chunk.
+    pub kernel_mishaps: f64,
+    pub unlucky: BTreeSet<(JobId, Chunk)>,
+    /// Sites whose survey cannot be read just now.
+    pub exports_away: BTreeSet<SiteIndex>,
+    /// What the replicas' disks held at some earlier times.
+    pub backups: Vec<BTreeMap<Pid, Disk>>,
+    /// The replica whose disk has lied and that is not yet whole again. The model allows one.
+    pub convalescent: Option<(Pid, workload::Disk)>,
+    undoings: BTreeMap<u64, Step>,
+    on_links: BTreeMap<u64, Action>,
+}
+
+impl World {
+    /// Returns a number for `undo`, which happens by itself after `lasting`.
+    pub fn in_force(
+        &mut self,
+        lasting: Option<Duration>,
+        undoing: impl FnOnce(&mut Self) + 'static,
+    ) -> u64 {
+        let number = self.fresh_number();
+        self.faults.undoings.insert(number, Box::new(undoing));
+        lasting.into_iter().for_each(|time| self.after(time, move |world| world.undo(number)));
+        number
+    }
+
+    pub fn undo(&mut self, number: u64) {
+        self.faults.undoings.remove(&number).into_iter().for_each(|undoing| undoing(self));
+    }
+
+    pub fn heal(&mut self) {
+        self.log(format_args!("fault: all is healed"));
+        std::mem::take(&mut self.faults.undoings).into_values().for_each(|undoing| undoing(self));
+    }
+
+    pub fn apply(&mut self, action: Action, lasting: Option<Duration>) -> u64 {
+        self.log(format_args!("fault: {action:?} for {lasting:?}"));
+        match action {
+            Action::Link { .. } | Action::Partition { .. } => self.change_links(action, lasting),
+            Action::Slow { site, fraction, factor } => {
+                let nodes = self.victims(Victim::Nodes, Some(site), Some(fraction));
+                nodes.iter().for_each(|&pid| self.processes[pid].machine.slowness = Some(factor));
+                self.in_force(lasting, move |world| {
+                    nodes.iter().for_each(|&pid| world.processes[pid].machine.slowness = None);
+                })
+            }
+            Action::Kill { what, site, fraction, disk } => {
+                let victims = self.victims(what, site, fraction);
+                self.kill_all(victims, Death::Killed, disk, lasting)
+            }
+            Action::Pause { what, site, fraction } => {
+                let victims = self.victims(what, site, fraction);
+                victims.iter().for_each(|&pid| self.pause(pid));
+                self.in_force(lasting, move |world| {
+                    victims.iter().for_each(|&pid| world.resume(pid))
+                })
+            }
+            Action::Add { site, nodes } => {
+                self.add(self.site_index(site), Role::Node, nodes);
+                self.in_force(None, |_| {})
+            }
+            Action::Heal {} => {
+                self.heal();
+                self.in_force(None, |_| {})
+            }
+        }
+    }
+
+    pub fn site_index(&self, site: Site) -> SiteIndex {
+        self.topology.index_of(site).expect("the workload is valid")
+    }
+
+    fn change_links(&mut self, action: Action, lasting: Option<Duration>) -> u64 {
+        let recorded = self.history.faults.len();
+        let kind =
+            self.describe_cut(&action).unwrap_or_else(|| FaultKind::Other(format!("{action:?}")));
+        self.history.faults.push(Fault { start_s: self.now.as_secs_f64(), end_s: None, kind });
+        let number = self.fresh_number();
+        self.faults.on_links.insert(number, action);
+        self.set_lanes();
+        self.in_force(lasting, move |world| {
+            world.history.faults[recorded].end_s = Some(world.now.as_secs_f64());
+            let action = world.faults.on_links.remove(&number);
+            world.log(format_args!("fault: no more {action:?}"));
+            world.set_lanes();
+        })
+    }
+
+    fn describe_cut(&self, action: &Action) -> Option<FaultKind> {
+        let Action::Partition { sites, one_way } = action else { return None };
+        let names = |inside: bool| {
+            let all = self.topology.sites.iter().map(|site| site.name);
+            all.filter(|site| sites.contains(site) == inside).map(|site| site.to_string()).collect()
+        };
+        let inward = *one_way == Some(Direction::In);
+        Some(FaultKind::Cut { from: names(!inward), to: names(inward), one_way: one_way.is_some() })
+    }
+
+    fn set_lanes(&mut self) {
+        for index in 0..self.net.lanes.len() {
+            self.set_lane(
+                index,
+                self.net.lanes[index].spec.mbit_under(self.faults.on_links.values()),
+            );
+        }
+    }
+
+    pub fn victims(&mut self, what: Victim, site: Option<Site>, fraction: Option<f64>) -> Vec<Pid> {
+        let mut victims = self.select(|process| {
+            let chosen = match (&process.program, what) {
+                (_, Victim::Site | Victim::All) => true,
+                (Program::Gateway(gateway), Victim::Leader) => gateway.leads,
+                (Program::Gateway(gateway), Victim::Gateway) => !gateway.leads,
+                (Program::Replica(driver), Victim::Scheduler) => {
+                    driver.replica.leader() == Some(process.peer)
+                }
+                (Program::Replica(_), Victim::Replica) | (Program::Node(_), Victim::Nodes) => true,
+                _ => false,
+            };
+            chosen && site.is_none_or(|site| site == process.peer.site)
+        });
+        victims.shuffle(&mut self.random);
+        match what {
+            Victim::Nodes => {
+                victims.truncate((victims.len() as f64 * fraction.unwrap_or(1.0)).ceil() as usize)
+            }
+            Victim::Gateway | Victim::Replica => victims.truncate(1),
+            _ => {}
+        }
+        victims
+    }
+
+    /// `disk` befalls the hosts of the nodes, and one of the replicas if the fault model allows it.
+    pub fn kill_all(
+        &mut self,
+        mut victims: Vec<Pid>,
+        death: Death,
+        disk: Option<workload::Disk>,
+        lasting: Option<Duration>,
+    ) -> u64 {
+        victims.retain(|&pid| self.may_restart(pid));
+        victims.iter().for_each(|&pid| self.kill(pid, death));
+        for (&pid, disk) in victims.iter().zip(disk.iter().cycle()) {
+            match self.processes[pid].peer.role {
+                Role::Node => self.hosts.wipe(pid),
+                Role::Replica if self.may_spoil(pid, *disk) => self.spoil(pid, *disk),
+                _ => {}
+            }
+        }
+        self.in_force(lasting, move |world| victims.iter().for_each(|&pid| world.revive(pid)))
+    }
+
+    /// One of three replicas that restarts must hear both others. If one of those has lost its
+    /// identity with its disk and has not been replaced yet, only an operator can help.
+    pub fn may_restart(&self, pid: Pid) -> bool {
+        let waits_for_ever = |(other, disk)| other != pid && disk != workload::Disk::Old;
+        !(self.disks.len() == 3
+            && self.disks.contains_key(&pid)
+            && self.faults.convalescent.is_some_and(waits_for_ever))
+    }
+
+    fn may_spoil(&self, pid: Pid, disk: workload::Disk) -> bool {
+        let has_caught_up = |other: &Pid| match &self.processes[*other].program {
+            Program::Replica(driver) => driver.replica.catalog().is_some(),
+            _ => *other == pid,
+        };
+        let survivable = disk == workload::Disk::Old
+            || self.disks.len() > 3
+            || self.disks.keys().all(has_caught_up);
+        self.faults.convalescent.is_none() && survivable
+    }
+
+    fn spoil(&mut self, pid: Pid, how: workload::Disk) {
+        let disk = self.disks.get_mut(&pid).expect("every replica has a disk");
+        let kind = match how {
+            workload::Disk::Empty => {
+                *disk = Disk::default();
+                "disk: a replica's comes back empty"
+            }
+            workload::Disk::Old => {
+                disk.clone_from(
+                    &self.faults.backups.choose(&mut self.random).expect("one is made first")[&pid],
+                );
+                "disk: a replica's comes back old"
+            }
+            workload::Disk::Corrupt => {
+                disk.corrupt();
+                "disk: a replica's comes back corrupt"
+            }
+        };
+        let peer = self.processes[pid].peer;
+        self.count_fault(kind);
+        self.log(format_args!("fault: it is {peer}"));
+        self.faults.convalescent = Some((pid, how));
+        self.after(CONVALESCENCE_CHECK, move |world| world.await_recovery(pid));
+    }
+
+    pub fn count_fault(&mut self, kind: &'static str) {
+        self.log(format_args!("fault: {kind}"));
+        *self.faults.injected.entry(kind).or_default() += 1;
+    }
+
+    /// As an operator would: until the status shows all replicas voting, and the copies are repaired.
+    pub fn await_recovery(&mut self, pid: Pid) {
+        let life = self.processes[pid].life;
+        self.ask(self.processes[pid].site, Request::Cluster, move |world, response| {
+            let voting = match response {
+                Response::Cluster(status) => status.replicas.iter().filter(|r| r.voting).count(),
+                _ => 0,
+            };
+            match voting == world.disks.len() && world.lives(life) && world.has_every_result(pid) {
+                true => world.faults.convalescent = None,
+                false => world.after(CONVALESCENCE_CHECK, move |world| world.await_recovery(pid)),
+            }
+        });
+    }
+
+    pub fn has_every_result(&self, pid: Pid) -> bool {
+        let Program::Replica(driver) = &self.processes[pid].program else { return false };
+        let sound = |blob| self.disks[&pid].has_sound(blob);
+        driver.replica.catalog().is_some_and(|catalog| catalog.blobs().into_iter().all(sound))
+    }
+}

@@ -1,0 +1,146 @@
+//! What a simulated job's kernel costs and writes, and how its partials combine.
+
+use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Chunk, Digest, Extent, PartialId, Site, Tree,
+    job::*,
+    workload::{Compute, Image},
+};
+use gridspan_schedule::message::CombineFault;
+
+use crate::world::World;
+
+pub struct Job {
+    pub name: String,
+    pub priority: i8,
+    pub work: Arc<Divisible>,
+    pub compute: Compute,
+    pub outputs: Outputs,
+    /// Its kernel fails on these chunks, everywhere.
+    pub doomed: BTreeSet<Chunk>,
+}
+
+pub enum Outputs {
+    /// Real values, each of whose cells stands for this many bytes on links and disks.
+    Exact { job: gridspan_check::Job, cell_bytes: u64 },
+    /// Sizes alone, which is all that a night's speed depends on.
+    Sized(Image),
+}
+
+/// The contents of a file. Outputs of neighbouring chunks touch or overlap, so one stretch will do.
+#[derive(Clone)]
+pub struct Partial {
+    pub cells: Range<u64>,
+    /// Eight for each cell, or none at all.
+    pub values: Rc<[u8]>,
+    /// Whether it would pass its checksum.
+    pub sound: bool,
+}
+
+/// The description of the world's `index`th job. Each holding is a file of so many chunks.
+pub fn describe(
+    index: usize,
+    holdings: impl IntoIterator<Item = (Site, u64)>,
+    chunk_bytes: u64,
+    model: Option<(Site, u64)>,
+    timeout: Option<Duration>,
+) -> Arc<Divisible> {
+    let file = |site, bytes| SiteFile { site, path: "/export/file".into(), bytes, stamp: 0 };
+    let inputs = holdings.into_iter().map(|(site, repeat)| Input {
+        file: file(site, repeat * chunk_bytes),
+        header_bytes: 0,
+        runs: vec![Run { bytes: chunk_bytes, repeat }],
+    });
+    let model = model.map(|(site, bytes)| Origin::Exported(file(site, bytes)));
+    Arc::new(Divisible {
+        inputs: inputs.collect(),
+        files: Vec::from_iter(model.map(|origin| NamedFile { name: "model".into(), origin })),
+        kernel: Kernel {
+            program: Program::Installed(index.to_string()),
+            arguments: Vec::new(),
+            environment: Vec::new(),
+            timeout,
+            long_lived: false,
+        },
+        output: Output::Concat,
+    })
+}
+
+impl World {
+    pub fn job_of(&self, work: &Divisible) -> Rc<Job> {
+        let (Program::Installed(index) | Program::Sent(index)) = &work.kernel.program;
+        self.jobs[index.parse::<usize>().expect("`describe` wrote it")].clone()
+    }
+}
+
+impl Job {
+    pub fn tree(&self) -> Tree {
+        self.work.tree()
+    }
+
+    /// On a reference node. The same wherever and however often the chunk is computed.
+    pub fn seconds(&self, chunk: Chunk) -> f64 {
+        let hash = blake3::Hasher::new()
+            .update(self.name.as_bytes())
+            .update(&chunk.to_le_bytes())
+            .finalize();
+        let draw = f64::from(u32::from_le_bytes(hash.as_bytes().as_chunks().0[0])) / 2f64.powi(32);
+        self.compute.seconds(chunk, self.work.chunks(), self.work.mean_chunk_bytes(), draw)
+    }
+
+    pub fn leaf(&self, chunk: Chunk) -> Partial {
+        let (cells, values) = match &self.outputs {
+            Outputs::Sized(image) => (image.window(chunk, self.work.chunks()), Rc::default()),
+            Outputs::Exact { job, .. } => {
+                let window = &job.outputs[chunk as usize];
+                let cells = window.first as u64..(window.first + window.bits.len()) as u64;
+                (cells, window.bits.iter().flat_map(|bits| bits.to_le_bytes()).collect())
+            }
+        };
+        Partial { cells, values, sound: true }
+    }
+
+    pub fn extent(&self, partial: &Partial) -> Extent {
+        let cell_bytes = match &self.outputs {
+            Outputs::Exact { cell_bytes, .. } => *cell_bytes,
+            Outputs::Sized(image) => image.dtype.bytes(),
+        };
+        let cells = partial.cells.clone();
+        Extent { bytes: (cells.end - cells.start) * cell_bytes, cells }
+    }
+
+    /// A part is `None` if it could not be had.
+    pub fn combine(
+        &self,
+        target: PartialId,
+        parts: Vec<(PartialId, Option<Partial>)>,
+    ) -> Result<Partial, CombineFault> {
+        let sound = parts.into_iter().map(|(id, part)| {
+            Ok((id, part.filter(|part| part.sound).ok_or(CombineFault::Unreadable(id))?))
+        });
+        let parts = sound.collect::<Result<Vec<_>, _>>()?;
+        let folded = self.tree().fold(target, parts, |left, right| self.add(&left, &right));
+        folded.ok_or_else(|| CombineFault::Mismatch(format!("the parts do not make {target}")))
+    }
+
+    /// Cells that one side lacks are added to zero, which changes no bit of these jobs' values.
+    fn add(&self, left: &Partial, right: &Partial) -> Partial {
+        let cells = left.cells.start.min(right.cells.start)..left.cells.end.max(right.cells.end);
+        let Outputs::Exact { job, .. } = &self.outputs else {
+            return Partial { cells, ..left.clone() };
+        };
+        let cell = if job.cell == gridspan_check::Cell::F64 { Cell::F64 } else { Cell::I64 };
+        let mut values = vec![0; 8 * (cells.end - cells.start) as usize];
+        for part in [left, right] {
+            let place = &mut values[8 * (part.cells.start - cells.start) as usize..];
+            Operator::Sum.apply(cell, &mut place[..part.values.len()], &part.values);
+        }
+        Partial { cells, values: values.into(), sound: true }
+    }
+
+    pub fn blob(&self, result: &Partial) -> Blob {
+        let digest = Digest(blake3::hash(&result.values).into());
+        Blob { digest, bytes: self.extent(result).bytes }
+    }
+}

@@ -1,0 +1,18 @@
+//! The production state machines in virtual time, over links with bandwidth and disks that lie.
+//!
+//! Only the daemons' drivers, the fabric and the client are stood in for. One seed gives one trace.
+//! `docs/simulator.md` says what is modelled, and what is not.
+
+mod client;
+mod driver;
+mod faults;
+mod job;
+mod net;
+mod night;
+mod process;
+mod tally;
+mod world;
+
+pub use night::{Night, SiteNight};
+pub use tally::Thinking;
+pub use world::Trace;

@@ -1,0 +1,180 @@
+//! Shares the links among the flows, as a fluid.
+//!
+//! Priorities are strict. Within one, all flows grow alike, each on its cheapest path with room,
+//! until a link or an uplink is full; those that used it then look for a detour that beats waiting.
+//! Like the fabric this is greedy, and may fall short of the maximum flow.
+
+use std::time::Duration;
+
+use gridspan_model::{Priority, Route};
+
+use super::{NEAR_DELAY, NEAR_RATE, Net};
+use crate::world::SiteIndex;
+
+/// Bytes a second below which a link counts as full.
+const CRUMB: f64 = 1.0;
+
+pub struct Demand {
+    pub from: SiteIndex,
+    pub to: SiteIndex,
+    pub priority: Priority,
+    pub route: Route,
+    pub waiting_bytes: f64,
+}
+
+#[derive(Clone, Default)]
+pub struct Allotment {
+    pub bytes_per_second: f64,
+    /// Of the slowest path in use.
+    pub delay: Duration,
+    /// Each lane that it crosses, with its rate there.
+    pub lanes: Vec<(usize, f64)>,
+}
+
+struct Path {
+    lanes: Vec<usize>,
+    cost_s: f64,
+}
+
+/// What has room: the lanes, then each site's way out, its way in, and its inside.
+struct Room<'a> {
+    net: &'a Net,
+    left: Vec<f64>,
+}
+
+struct Growing {
+    demand: usize,
+    path: Path,
+    /// Places in `Room::left`.
+    uses: Vec<usize>,
+}
+
+/// `demands` are in order of priority. None gets more than would empty it in `step`.
+pub fn allocate(net: &Net, demands: &[Demand], step: Duration) -> Vec<Allotment> {
+    let lanes = net.lanes.iter().map(|lane| lane.rate.bytes_per_second);
+    let caps = net.uplinks.iter().map(|cap| cap.map_or(f64::INFINITY, |cap| cap.bytes_per_second));
+    let sites = caps.flat_map(|cap| [cap, cap, NEAR_RATE.bytes_per_second]);
+    let mut room = Room { net, left: lanes.chain(sites).collect() };
+    let mut allotments = Vec::new();
+    for class in demands.chunk_by(|a, b| a.priority == b.priority) {
+        allotments.extend(room.fill(class, step));
+    }
+    allotments
+}
+
+/// As the fabric's: the time that a relay must save to be worth the extra crossing.
+fn hop_penalty_s(priority: Priority) -> f64 {
+    match priority {
+        Priority::Interactive => 0.001,
+        Priority::Urgent => 0.010,
+        Priority::Feed => 0.050,
+        Priority::Spare => 1.0,
+    }
+}
+
+impl Room<'_> {
+    fn fill(&mut self, demands: &[Demand], step: Duration) -> Vec<Allotment> {
+        let mut allotments = vec![Allotment::default(); demands.len()];
+        let mut lacking: Vec<f64> =
+            demands.iter().map(|d| d.waiting_bytes / step.as_secs_f64() + CRUMB).collect();
+        let worth_s: Vec<f64> = demands.iter().map(|demand| self.cost_of_waiting(demand)).collect();
+        let mut growing: Vec<Growing> = Vec::new();
+        let mut homeless: Vec<usize> = (0..demands.len()).collect();
+        loop {
+            growing.extend(
+                homeless.drain(..).filter_map(|at| self.place(at, &demands[at], worth_s[at])),
+            );
+            let mut users = vec![0.0; self.left.len()];
+            growing.iter().flat_map(|flow| &flow.uses).for_each(|&place| users[place] += 1.0);
+            let shares =
+                growing.iter().flat_map(|flow| &flow.uses).map(|&at| self.left[at] / users[at]);
+            let Some(growth) =
+                shares.chain(growing.iter().map(|f| lacking[f.demand])).reduce(f64::min)
+            else {
+                return allotments;
+            };
+            for flow in &growing {
+                flow.uses.iter().for_each(|&place| self.left[place] -= growth);
+                lacking[flow.demand] -= growth;
+                allotments[flow.demand].grow(self.net, &flow.path, growth);
+            }
+            growing.retain(|flow| lacking[flow.demand] > 0.0);
+            let blocked = |flow: &mut Growing| flow.uses.iter().any(|&at| self.left[at] < CRUMB);
+            homeless.extend(growing.extract_if(.., blocked).map(|flow| flow.demand));
+        }
+    }
+
+    /// What a detour must cost less than.
+    fn cost_of_waiting(&self, demand: &Demand) -> f64 {
+        let Some(best) = self.cheapest(demand, |_| true) else { return 0.0 };
+        let rates = best.lanes.iter().map(|&lane| self.left[lane].max(CRUMB));
+        let draining_s = demand.waiting_bytes / rates.fold(f64::INFINITY, f64::min);
+        best.cost_s + if demand.route == Route::Any { draining_s } else { 0.0 }
+    }
+
+    fn place(&self, at: usize, demand: &Demand, worth_s: f64) -> Option<Growing> {
+        let has_room = |place: &usize| self.left[*place] >= CRUMB;
+        let path = self.cheapest(demand, |lane| self.uses(lane).iter().all(has_room))?;
+        let mut uses: Vec<usize> = path.lanes.iter().flat_map(|&lane| self.uses(lane)).collect();
+        uses.extend(path.lanes.is_empty().then(|| self.of_site(demand.from) + 2));
+        (path.cost_s <= worth_s && uses.iter().all(has_room)).then_some(Growing {
+            demand: at,
+            path,
+            uses,
+        })
+    }
+
+    fn of_site(&self, site: SiteIndex) -> usize {
+        self.net.lanes.len() + 3 * site
+    }
+
+    fn uses(&self, lane: usize) -> [usize; 3] {
+        [lane, self.of_site(self.net.lanes[lane].from), self.of_site(self.net.lanes[lane].to) + 1]
+    }
+
+    fn cheapest(&self, demand: &Demand, has_room: impl Fn(usize) -> bool) -> Option<Path> {
+        let (lanes, penalty_s) = (&self.net.lanes, hop_penalty_s(demand.priority));
+        let price_s = |lane: usize| lanes[lane].spec.rtt_ms / 2e3 + penalty_s;
+        let direct = || {
+            lanes
+                .iter()
+                .position(|l| (l.from, l.to, l.carries_bulk) == (demand.from, demand.to, true))
+        };
+        if demand.from == demand.to {
+            return Some(Path { lanes: Vec::new(), cost_s: 0.0 });
+        } else if demand.route == Route::Direct
+            && let Some(lane) = direct()
+        {
+            return has_room(lane).then(|| Path { lanes: vec![lane], cost_s: price_s(lane) });
+        }
+        let mut best = vec![(f64::INFINITY, 0); self.net.uplinks.len()];
+        best[demand.from].0 = 0.0;
+        let mut improved = true;
+        while std::mem::take(&mut improved) {
+            for (index, lane) in lanes.iter().enumerate().filter(|(_, lane)| lane.carries_bulk) {
+                let cost_s = best[lane.from].0 + price_s(index);
+                if cost_s < best[lane.to].0.min(best[demand.to].0) && has_room(index) {
+                    (best[lane.to], improved) = ((cost_s, index), true);
+                }
+            }
+        }
+        let cost_s = Some(best[demand.to].0).filter(|cost_s| cost_s.is_finite())?;
+        let into = |site: SiteIndex| (site != demand.from).then(|| best[site].1);
+        let path = std::iter::successors(into(demand.to), |&lane| into(lanes[lane].from));
+        Some(Path { lanes: path.collect(), cost_s })
+    }
+}
+
+impl Allotment {
+    fn grow(&mut self, net: &Net, path: &Path, growth: f64) {
+        let delay: Duration = path.lanes.iter().map(|&lane| net.lanes[lane].delay()).sum();
+        self.delay = self.delay.max(delay + NEAR_DELAY);
+        self.bytes_per_second += growth;
+        for &lane in &path.lanes {
+            match self.lanes.iter_mut().find(|(known, _)| *known == lane) {
+                Some((_, rate)) => *rate += growth,
+                None => self.lanes.push((lane, growth)),
+            }
+        }
+    }
+}

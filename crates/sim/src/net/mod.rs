@@ -1,0 +1,242 @@
+//! Stands in for the fabric: what is truly connected, what its members believe, and their messages.
+
+mod allocate;
+mod streams;
+mod view;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Network, Peer, Rate, Role,
+    workload::{self, Topology},
+};
+pub use streams::{StreamId, Transfer};
+
+use crate::{
+    process::{Life, Pid},
+    world::{SiteIndex, World},
+};
+
+/// One way, inside a site.
+pub const NEAR_DELAY: Duration = Duration::from_micros(200);
+/// 10 Gb/s.
+pub const NEAR_RATE: Rate = Rate { bytes_per_second: 1.25e9 };
+/// What is left of a link after the headers of IP, TCP, TLS and the fabric.
+const PAYLOAD_SHARE: f64 = 0.98;
+/// How long the fabric takes to learn of a silence, and of a reset or a new connection.
+const SILENCE_NOTICED: Duration = Duration::from_millis(1200);
+const NEWS_SPREAD: Duration = Duration::from_millis(80);
+
+pub struct Net {
+    pub lanes: Vec<Lane>,
+    pub noise: Noise,
+    uplinks: Vec<Option<Rate>>,
+    members: BTreeMap<Pid, Belief>,
+    /// By sender and receiver: the delay, if the route that the fabric believes in works.
+    routes: Vec<Vec<Option<Duration>>>,
+    /// By site.
+    views: Vec<Arc<Network>>,
+    streams: streams::Streams,
+}
+
+/// One direction of a link.
+pub struct Lane {
+    pub spec: workload::Lane,
+    pub carried_bytes: f64,
+    from: SiteIndex,
+    to: SiteIndex,
+    back: usize,
+    rate: Rate,
+    open: Belief,
+    /// Whether streams can use it: both directions work, and so do the gateways at its ends.
+    carries_bulk: bool,
+    meter: view::Meter,
+}
+
+/// The chances of each mishap, for each message between members.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noise {
+    pub lost: f64,
+    pub doubled: f64,
+    pub late: f64,
+}
+
+/// Whether something works, and whether the fabric thinks so.
+#[derive(Clone, Copy, Default)]
+struct Belief {
+    truly: bool,
+    believed: bool,
+    noticed_at: Duration,
+}
+
+impl Belief {
+    /// Returns how long the fabric takes to notice, if this is a change.
+    fn set(&mut self, now: Duration, truly: bool, silently: bool) -> Option<Duration> {
+        let lag = if silently { SILENCE_NOTICED } else { NEWS_SPREAD };
+        (truly != self.truly).then(|| (self.truly, self.noticed_at) = (truly, now + lag))?;
+        Some(lag)
+    }
+
+    fn catch_up(&mut self, now: Duration) {
+        if now >= self.noticed_at {
+            self.believed = self.truly;
+        }
+    }
+}
+
+impl Net {
+    pub fn new(topology: &Topology) -> Self {
+        let index = |site| topology.index_of(site).expect("the topology is valid");
+        let lanes = topology.lanes().enumerate().map(|(place, spec)| Lane {
+            spec,
+            carried_bytes: 0.0,
+            from: index(spec.from),
+            to: index(spec.to),
+            back: place ^ 1,
+            rate: payload_rate(spec, spec.mbit),
+            open: Belief { truly: true, believed: true, noticed_at: Duration::ZERO },
+            carries_bulk: false,
+            meter: view::Meter::new(payload_rate(spec, spec.mbit)),
+        });
+        let uplink = |mbit| Rate::from_mbit(mbit * PAYLOAD_SHARE);
+        let sites = topology.sites.len();
+        Self {
+            lanes: lanes.collect(),
+            noise: Noise::default(),
+            uplinks: topology.sites.iter().map(|site| site.uplink_mbit.map(uplink)).collect(),
+            members: BTreeMap::new(),
+            routes: vec![vec![None; sites]; sites],
+            views: vec![Arc::default(); sites],
+            streams: streams::Streams::default(),
+        }
+    }
+
+    pub fn view(&self, site: SiteIndex) -> Arc<Network> {
+        self.views[site].clone()
+    }
+}
+
+fn payload_rate(lane: workload::Lane, mbit: f64) -> Rate {
+    Rate::from_mbit(mbit * PAYLOAD_SHARE * (1.0 - lane.loss_percent / 100.0))
+}
+
+impl Lane {
+    fn delay(&self) -> Duration {
+        Duration::from_secs_f64(self.spec.rtt_ms / 2e3)
+    }
+}
+
+impl World {
+    pub fn set_lane(&mut self, index: usize, mbit: f64) {
+        let lane = &mut self.net.lanes[index];
+        let rate = payload_rate(lane.spec, mbit);
+        if std::mem::replace(&mut lane.rate, rate) != rate {
+            let lag = lane.open.set(self.now, mbit > 0.0, mbit == 0.0);
+            self.reroute_now_and_after(lag);
+        }
+    }
+
+    pub fn member_changed(&mut self, pid: Pid, silently: bool) {
+        let process = &self.processes[pid];
+        if process.peer.role != Role::Node {
+            let belief = self.net.members.entry(pid).or_default();
+            let lag = belief.set(self.now, process.is_running(), silently);
+            self.reroute_now_and_after(lag);
+        }
+    }
+
+    fn reroute_now_and_after(&mut self, lag: Option<Duration>) {
+        self.reroute();
+        lag.into_iter().for_each(|lag| self.after(lag, Self::reroute));
+    }
+
+    /// For each site, whether any of its gateways is so.
+    fn any_gateway(&self, is: impl Fn(&Belief) -> bool) -> Vec<bool> {
+        let mut found = vec![false; self.topology.sites.len()];
+        for (&pid, belief) in &self.net.members {
+            let process = &self.processes[pid];
+            found[process.site] |= process.peer.role == Role::Gateway && is(belief);
+        }
+        found
+    }
+
+    /// Messages still cross a link whose other direction is cut, which TCP allows only briefly: the
+    /// protocols above must not depend on that.
+    fn reroute(&mut self) {
+        let now = self.now;
+        self.net.members.values_mut().for_each(|belief| belief.catch_up(now));
+        self.net.lanes.iter_mut().for_each(|lane| lane.open.catch_up(now));
+        let believed = self.any_gateway(|gateway| gateway.believed);
+        let working = self.any_gateway(|gateway| gateway.believed && gateway.truly);
+        let swallowing = self.any_gateway(|gateway| gateway.believed && !gateway.truly);
+        let mut best = vec![vec![None; believed.len()]; believed.len()];
+        (0..believed.len()).for_each(|site| best[site][site] = Some((Duration::ZERO, true)));
+        for index in 0..self.net.lanes.len() {
+            let back = self.net.lanes[self.net.lanes[index].back].open;
+            let lane = &mut self.net.lanes[index];
+            let (from, to, open) = (lane.from, lane.to, lane.open);
+            let works = open.truly && working[from] && working[to];
+            if open.believed && believed[from] && believed[to] {
+                best[from][to] = Some((lane.delay(), works));
+            }
+            lane.carries_bulk = works
+                && (open.believed && back.truly && back.believed)
+                && !(swallowing[from] || swallowing[to]);
+        }
+        shorten(&mut best);
+        let delay =
+            |route: Option<(Duration, bool)>| route.filter(|r| r.1).map(|r| r.0 + NEAR_DELAY);
+        self.net.routes =
+            best.into_iter().map(|row| row.into_iter().map(delay).collect()).collect();
+        self.net.streams.forget_rates();
+        self.publish_views();
+    }
+
+    fn route(&self, from: Pid, to: Pid) -> Option<Duration> {
+        self.net.routes[self.processes[from].site][self.processes[to].site]
+    }
+
+    /// Sends a message, which may be lost, doubled or late, and so overtaken.
+    pub fn send<M: Clone + 'static>(
+        &mut self,
+        from: Life,
+        to: Peer,
+        message: M,
+        deliver: fn(&mut Self, Life, Peer, M),
+    ) {
+        let (sender, to) = (self.processes[from.pid].peer, self.processes[self.members[&to]].life);
+        let Some(delay) = self.route(from.pid, to.pid) else { return };
+        let Noise { lost, doubled, late } = self.net.noise;
+        let copies = if self.chance(lost) { 0 } else { 1 + usize::from(self.chance(doubled)) };
+        for message in std::iter::repeat_n(message, copies) {
+            let lateness = match self.chance(late) {
+                true => self.some_seconds(0.0..1.0).mul_f64(self.random_spread()),
+                false => Duration::ZERO,
+            };
+            // Whichever life holds the address by then gets it.
+            self.after(delay + lateness, move |world| {
+                let to = world.processes[to.pid].life;
+                world.within(to, move |world| deliver(world, to, sender, message));
+            });
+        }
+    }
+
+    /// Mostly small, and now and then longer than any timeout.
+    fn random_spread(&mut self) -> f64 {
+        if self.chance(0.1) { 6.0 } else { 0.3 }
+    }
+}
+
+/// Floyd and Warshall's, carrying along whether every hop works.
+fn shorten(best: &mut [Vec<Option<(Duration, bool)>>]) {
+    let sites = best.len();
+    for (via, from, to) in
+        (0..sites.pow(3)).map(|n| (n / sites / sites, n / sites % sites, n % sites))
+    {
+        if let (Some(first), Some(second)) = (best[from][via], best[via][to])
+            && best[from][to].is_none_or(|known| first.0 + second.0 < known.0)
+        {
+            best[from][to] = Some((first.0 + second.0, first.1 && second.1));
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Streams: reliable, and slowed by the links. A flow's streams go one after another, oldest first.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridspan_model::{Priority, Route};
+
+use super::{
+    NEAR_DELAY, SILENCE_NOTICED,
+    allocate::{Allotment, Demand, allocate},
+};
+use crate::{
+    process::{Life, Pid},
+    world::World,
+};
+
+/// Bytes move in steps of this long, about one of the fabric's segments.
+const STEP: Duration = Duration::from_millis(5);
+/// While the same flows keep sending, their rates stand for this many steps.
+const RATES_LAST_STEPS: u32 = 20;
+/// As the daemons': a transfer that makes no progress for this long is given up.
+const STALL: Duration = Duration::from_secs(60);
+/// How often a call that cannot get through looks again.
+const RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Transfer {
+    pub priority: Priority,
+    pub from: Life,
+    pub to: Life,
+    pub direct: bool,
+}
+
+/// Told whether all the bytes arrived.
+type Done = Box<dyn FnOnce(&mut World, bool)>;
+
+#[derive(Default)]
+pub struct Streams {
+    /// Those that have neither ended nor been cancelled, with their flow while they have bytes to send.
+    open: BTreeMap<StreamId, Option<Transfer>>,
+    flows: BTreeMap<Transfer, Flow>,
+    rates_last: u32,
+    stepping: bool,
+}
+
+#[derive(Default)]
+struct Flow {
+    queue: BTreeMap<StreamId, (f64, Done)>,
+    waiting_bytes: f64,
+    allotment: Allotment,
+    moved_at: Duration,
+}
+
+impl Streams {
+    pub fn forget_rates(&mut self) {
+        self.rates_last = 0;
+    }
+}
+
+impl World {
+    pub fn open_stream(&mut self) -> StreamId {
+        let id = StreamId(self.fresh_number());
+        self.net.streams.open.insert(id, None);
+        id
+    }
+
+    /// Whether it was still open. Nothing more is heard of it.
+    pub fn close_stream(&mut self, id: StreamId) -> bool {
+        let Some(transfer) = self.net.streams.open.remove(&id) else { return false };
+        if let Some(flow) = transfer.and_then(|transfer| self.net.streams.flows.get_mut(&transfer))
+        {
+            flow.waiting_bytes -= flow.queue.remove(&id).map_or(0.0, |(bytes, _)| bytes);
+        }
+        true
+    }
+
+    /// Takes the step if the far end dies while the stream is waiting for its answer.
+    pub fn unless_it_lives(
+        &mut self,
+        far_end: Life,
+        id: StreamId,
+        step: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.after(SILENCE_NOTICED, move |world| match world.lives(far_end) {
+            _ if !world.net.streams.open.contains_key(&id) => {}
+            true => world.unless_it_lives(far_end, id, step),
+            false => step(world),
+        });
+    }
+
+    /// Carries a few bytes reliably. `then` runs in the callee, or with `None` in the caller.
+    pub fn call(
+        &mut self,
+        from: Life,
+        to: Pid,
+        then: impl FnOnce(&mut Self, Option<Life>) + 'static,
+    ) {
+        self.call_until(self.now + STALL, from, to, Box::new(then));
+    }
+
+    fn call_until(&mut self, deadline: Duration, from: Life, to: Pid, then: Callback) {
+        let (callee, route) = (self.processes[to].life, self.route(from.pid, to));
+        let believed = self.net.members.get(&to).is_some_and(|belief| belief.believed);
+        match route.filter(|_| self.processes[to].is_running()) {
+            Some(delay) => self.after(delay, move |world| {
+                match world.processes[to].is_running() && world.lives(callee) {
+                    true => then(world, Some(callee)),
+                    false => world.call_until(deadline, from, to, then),
+                }
+            }),
+            None if self.now >= deadline || !(self.lives(callee) || believed) => {
+                self.later(from, NEAR_DELAY, |world| then(world, None));
+            }
+            None => {
+                self.later(from, RETRY, move |world| world.call_until(deadline, from, to, then))
+            }
+        }
+    }
+
+    /// Queues bytes on an open stream. `done` runs in neither end's process.
+    pub fn pour(
+        &mut self,
+        id: StreamId,
+        transfer: Transfer,
+        bytes: u64,
+        done: impl FnOnce(&mut Self, bool) + 'static,
+    ) {
+        let streams = &mut self.net.streams;
+        let Some(place) = streams.open.get_mut(&id) else { return };
+        *place = Some(transfer);
+        let flow = streams.flows.entry(transfer).or_insert_with(|| {
+            streams.rates_last = 0;
+            Flow { moved_at: self.now, ..Flow::default() }
+        });
+        flow.queue.insert(id, (bytes as f64, Box::new(done)));
+        flow.waiting_bytes += bytes as f64;
+        if !std::mem::replace(&mut streams.stepping, true) {
+            self.after(Duration::ZERO, Self::move_bytes);
+        }
+    }
+
+    /// Asks `from` for something that `read` finds there, with its size. `done` runs in `me`.
+    pub fn download<T: 'static>(
+        &mut self,
+        (me, from, priority): (Life, Pid, Priority),
+        read: impl FnOnce(&mut Self, Life) -> Option<(u64, T)> + 'static,
+        done: impl FnOnce(&mut Self, Option<T>) + 'static,
+    ) -> StreamId {
+        let id = self.open_stream();
+        let end = move |world: &mut Self, found: Option<T>| {
+            world.within(me, move |world| {
+                if world.close_stream(id) {
+                    done(world, found);
+                }
+            });
+        };
+        self.call(me, from, move |world, source| {
+            let Some(from) = source else { return end(world, None) };
+            let (bytes, found) = read(world, from).unzip();
+            let transfer = Transfer { priority, from, to: me, direct: false };
+            world.pour(id, transfer, bytes.unwrap_or(1), move |world, whole| {
+                end(world, found.filter(|_| whole));
+            });
+        });
+        id
+    }
+
+    fn move_bytes(&mut self) {
+        let streams = &mut self.net.streams;
+        let flows = streams.flows.len();
+        streams.flows.retain(|_, flow| !flow.queue.is_empty());
+        let running_dry = |flow: &Flow| {
+            flow.waiting_bytes < 2.0 * flow.allotment.bytes_per_second * STEP.as_secs_f64()
+        };
+        if streams.rates_last == 0
+            || streams.flows.len() < flows
+            || streams.flows.values().any(running_dry)
+        {
+            self.share_links();
+        }
+        self.net.streams.rates_last -= 1;
+        let mut ended = Vec::new();
+        for (transfer, flow) in &mut self.net.streams.flows {
+            let share =
+                flow.advance(self.now, &mut ended) / flow.allotment.bytes_per_second.max(1.0);
+            for &(lane, rate) in &flow.allotment.lanes {
+                self.net.lanes[lane].carried_bytes += rate * share;
+                *self.tally.wide_bytes.entry(transfer.priority).or_default() += rate * share;
+            }
+        }
+        ended.into_iter().for_each(|(delay, done)| self.after(delay, |world| done(world, true)));
+        self.net.streams.stepping = !self.net.streams.flows.is_empty();
+        if self.net.streams.stepping {
+            self.after(STEP, Self::move_bytes);
+        }
+    }
+
+    fn share_links(&mut self) {
+        let runs = |life: Life| self.lives(life) && self.processes[life.pid].is_running();
+        let moving =
+            self.net.streams.flows.iter().filter(|(key, _)| runs(key.from) && runs(key.to));
+        let demand = |(&transfer, flow): (&Transfer, &Flow)| {
+            let [from, to] = [transfer.from, transfer.to].map(|end| self.processes[end.pid].site);
+            let route = if transfer.direct { Route::Direct } else { Route::Any };
+            let waiting_bytes = flow.waiting_bytes.max(1.0);
+            (transfer, Demand { from, to, priority: transfer.priority, route, waiting_bytes })
+        };
+        let (transfers, demands): (Vec<_>, Vec<_>) = moving.map(demand).unzip();
+        let allotments = allocate(&self.net, &demands, STEP);
+        let mut allotments = transfers.into_iter().zip(allotments).peekable();
+        for (transfer, flow) in &mut self.net.streams.flows {
+            let own = allotments.next_if(|(other, _)| other == transfer);
+            flow.allotment = own.map(|(_, allotment)| allotment).unwrap_or_default();
+        }
+        self.net.streams.rates_last = RATES_LAST_STEPS;
+    }
+
+    pub(super) fn break_dead_streams(&mut self) {
+        let gone = |life: Life| {
+            let belief = self.net.members[&life.pid];
+            !self.lives(life) && (belief.truly || !belief.believed)
+        };
+        let broken = self.net.streams.flows.iter().filter(|(transfer, flow)| {
+            gone(transfer.from) || gone(transfer.to) || self.now - flow.moved_at > STALL
+        });
+        for transfer in broken.map(|(&transfer, _)| transfer).collect::<Vec<_>>() {
+            let flow = self.net.streams.flows.remove(&transfer).expect("it was just seen");
+            self.net.streams.forget_rates();
+            flow.queue
+                .into_values()
+                .for_each(|(_, done)| self.after(NEAR_DELAY, |world| done(world, false)));
+        }
+    }
+}
+
+type Callback = Box<dyn FnOnce(&mut World, Option<Life>)>;
+
+impl Flow {
+    /// Sends for one step, notes which streams end how soon, and returns the bytes sent.
+    fn advance(&mut self, now: Duration, ended: &mut Vec<(Duration, Done)>) -> f64 {
+        let budget = self.allotment.bytes_per_second * STEP.as_secs_f64();
+        let mut sent = 0.0;
+        while let Some(mut oldest) = self.queue.first_entry().filter(|_| budget > 0.0) {
+            self.moved_at = now;
+            let bytes = &mut oldest.get_mut().0;
+            if *bytes > budget - sent {
+                *bytes -= budget - sent;
+                sent = budget;
+                break;
+            }
+            sent += *bytes;
+            ended.push((STEP.mul_f64(sent / budget) + self.allotment.delay, oldest.remove().1));
+        }
+        self.waiting_bytes -= sent;
+        sent
+    }
+}

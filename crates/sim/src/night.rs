@@ -1,0 +1,219 @@
+//! Times a workload against its floor.
+
+use std::{cell::Cell, collections::BTreeSet, fmt, rc::Rc, time::Duration};
+
+use anyhow::{bail, ensure};
+use gridspan_check::{Answer, State};
+use gridspan_model::{
+    Priority, Role, Site,
+    status::{Note, Outcome},
+    workload::{Event, Phase, Workload},
+};
+use gridspan_schedule::request::{Request, Response};
+
+use crate::{
+    faults::Moment,
+    job::{Job, Outputs, describe},
+    tally::{SiteTally, Thinking},
+    world::{Shape, SiteIndex, Trace, World},
+};
+
+/// For the leaders to be elected and the nodes to join.
+const WARM_UP: Duration = Duration::from_secs(5);
+/// A night that takes this many floors, and a minute, is taken never to end.
+const MOST_FLOORS: f64 = 10.0;
+/// Half of a gateway's default memory.
+const BUFFER_BYTES: u64 = 512 << 20;
+const NODES_PER_HOST: u32 = 32;
+
+/// Times are in seconds since the job was submitted.
+pub struct Night {
+    pub makespan_s: f64,
+    pub floor_s: f64,
+    pub sites: Vec<SiteNight>,
+    /// Bytes on the wide area by priority, as multiples of the survey.
+    pub traffic: Vec<(Priority, f64)>,
+    /// Each lane's part of its capacity that was used, the fullest first.
+    pub lanes: Vec<(Site, Site, f64)>,
+    /// The real time that the busiest gateway's and replica's state machines took.
+    pub gateway: Thinking,
+    pub replica: Thinking,
+    pub notes: Vec<Note>,
+}
+
+pub struct SiteNight {
+    pub site: Site,
+    pub chunks: u64,
+    pub repeated: u64,
+    /// What the floor's schedule gives it.
+    pub ideal_chunks: u64,
+    pub first_s: f64,
+    pub last_s: f64,
+    pub utilisation: f64,
+}
+
+impl Night {
+    pub fn simulate(workload: &Workload, seed: u64, trace: Trace) -> anyhow::Result<Self> {
+        let floor = gridspan_floor::floor(workload)?;
+        let topology = workload.topology.clone();
+        let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
+        let mut world = World::new(seed, shape, trace);
+        world.run_for(WARM_UP);
+        world.faults.backups.push(world.disks.clone());
+        let (job, site) = (Rc::new(job(workload, seed)), world.site_index(workload.model.at));
+        world.jobs.push(job.clone());
+        see_through(&mut world, site, job.clone());
+        let unfired = Rc::new(Cell::new(workload.events.len()));
+        workload
+            .events
+            .iter()
+            .for_each(|event| schedule(&mut world, event.clone(), unfired.clone()));
+
+        let limit = Duration::from_secs_f64(floor.seconds * MOST_FLOORS + 60.0);
+        let ended = world.run_until(limit, |world| !world.desks.endings.is_empty());
+        ensure!(ended, "the job never ended: {:#?}", world.desks.story.progress);
+        let (end, outcome) = world.desks.endings[&job.name].clone();
+        let Outcome::Saved(_) = outcome else { bail!("the job ended as {outcome:?}") };
+        ensure!(unfired.get() == 0, "{} events never fired", unfired.get());
+        world.ask(site, Request::Story(job.name.clone()), |world, response| {
+            if let Response::Job(status) = response {
+                world.desks.story = status.story;
+            }
+        });
+        world.run_for(Duration::from_secs(1));
+        Ok(Self::of(&world, workload, &floor, (end - WARM_UP).as_secs_f64()))
+    }
+
+    fn of(
+        world: &World,
+        workload: &Workload,
+        floor: &gridspan_floor::Floor,
+        makespan_s: f64,
+    ) -> Self {
+        let since_submit = |time: Duration| time.saturating_sub(WARM_UP).as_secs_f64();
+        let sites = world.topology.sites.iter().zip(&world.tally.sites).map(|(spec, tally)| {
+            let SiteTally { chunks, repeated, busy, first_start, last_end } = *tally;
+            let share = floor.shares.get(&spec.name).copied().unwrap_or(0.0);
+            SiteNight {
+                site: spec.name,
+                chunks,
+                repeated,
+                ideal_chunks: (share * workload.survey.chunks() as f64).round() as u64,
+                first_s: since_submit(first_start.unwrap_or_default()),
+                last_s: since_submit(last_end),
+                utilisation: busy.as_secs_f64() / (makespan_s * f64::from(spec.nodes.max(1))),
+            }
+        });
+        let survey = workload.survey.bytes() as f64;
+        let lanes = world.net.lanes.iter().map(|lane| {
+            (
+                lane.spec.from,
+                lane.spec.to,
+                lane.carried_bytes / (lane.spec.mbit * 125e3 * makespan_s),
+            )
+        });
+        let mut lanes: Vec<_> = lanes.collect();
+        lanes.sort_by(|a, b| b.2.total_cmp(&a.2));
+        let busiest = |role| {
+            let all =
+                world.with_role(role).into_iter().filter_map(|pid| world.tally.thinking.get(&pid));
+            all.copied().max_by_key(|thinking| thinking.total).unwrap_or_default()
+        };
+        Self {
+            makespan_s,
+            floor_s: floor.seconds,
+            sites: sites.collect(),
+            traffic: world.tally.wide_bytes.iter().map(|(&p, bytes)| (p, bytes / survey)).collect(),
+            lanes,
+            gateway: busiest(Role::Gateway),
+            replica: busiest(Role::Replica),
+            notes: world.desks.story.notes.clone(),
+        }
+    }
+
+    pub fn ratio(&self) -> f64 {
+        self.makespan_s / self.floor_s
+    }
+
+    pub fn last_chunk_s(&self) -> f64 {
+        self.sites.iter().map(|site| site.last_s).fold(0.0, f64::max)
+    }
+
+    pub fn wide_surveys(&self) -> f64 {
+        self.traffic.iter().map(|(_, surveys)| surveys).sum()
+    }
+}
+
+fn job(workload: &Workload, seed: u64) -> Job {
+    let holdings =
+        workload.holdings().into_iter().map(|(site, span)| (site, span.end - span.start));
+    let model = Some((workload.model.at, workload.model.bytes()));
+    Job {
+        name: format!("night-{seed}"),
+        priority: 0,
+        work: describe(0, holdings, workload.survey.chunk_bytes(), model, None),
+        compute: workload.compute.clone(),
+        outputs: Outputs::Sized(workload.image),
+        doomed: BTreeSet::new(),
+    }
+}
+
+/// Submits and waits, again and again until the job has ended.
+fn see_through(world: &mut World, site: SiteIndex, job: Rc<Job>) {
+    world.submit(site, job.clone(), move |world, _| {
+        world.enquire(site, &job.name.clone(), Request::Wait, move |world, answer| {
+            if !matches!(answer, Answer::Job { state: Some(State::Done(_) | State::Failed(_)), .. })
+            {
+                see_through(world, site, job);
+            }
+        });
+    });
+}
+
+fn schedule(world: &mut World, event: Event, unfired: Rc<Cell<usize>>) {
+    let Event { at_s, when, action, for_s } = event;
+    let fire = move |world: &mut World| {
+        unfired.set(unfired.get() - 1);
+        world.apply(action, for_s.map(Duration::from_secs_f64));
+    };
+    match when {
+        Some(Phase::Reduce) => world.upon(Moment::Reduce, fire),
+        Some(Phase::Save) => world.upon(Moment::Save, fire),
+        None => world.after(Duration::from_secs_f64(at_s.unwrap_or(0.0)), fire),
+    }
+}
+
+impl fmt::Display for Night {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        /// Enough to show the narrowest cut.
+        const LANES_SHOWN: usize = 8;
+        let Self { makespan_s, floor_s, .. } = self;
+        writeln!(f, "makespan {makespan_s:.2} s, floor {floor_s:.2} s, ratio {:.3}", self.ratio())?;
+        writeln!(f, "site           chunks    ideal repeated  first_s   last_s  busy")?;
+        for SiteNight { site, chunks, ideal_chunks, repeated, first_s, last_s, utilisation } in
+            &self.sites
+        {
+            let counts = format!("{chunks:9}{ideal_chunks:9}{repeated:9}");
+            writeln!(f, "{site:12}{counts}{first_s:9.2}{last_s:9.2}{:5.0}%", 100.0 * utilisation)?;
+        }
+        writeln!(f, "from the last chunk to saved: {:.2} s", makespan_s - self.last_chunk_s())?;
+        write!(f, "wide area: {:.3} surveys", self.wide_surveys())?;
+        self.traffic
+            .iter()
+            .try_for_each(|(priority, surveys)| write!(f, ", {priority:?} {surveys:.3}"))?;
+        write!(f, "\nfullest links:")?;
+        for (from, to, used) in self.lanes.iter().take(LANES_SHOWN) {
+            write!(f, " {from}>{to} {:.0}%", 100.0 * used)?;
+        }
+        for (role, Thinking { total, longest }) in
+            [("gateway", self.gateway), ("replica", self.replica)]
+        {
+            let percent = 100.0 * total.as_secs_f64() / makespan_s;
+            write!(
+                f,
+                "\nthe busiest {role} decides for {percent:.2}% of a core, and {longest:.1?} at a time at most"
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! Processes, and how they start, freeze and die.
+
+use std::time::Duration;
+
+use gridspan_model::{Peer, Role, Time};
+
+use crate::{
+    driver::{Disk, GatewayDriver, NodeDriver, ReplicaDriver},
+    world::{SiteIndex, Step, World},
+};
+
+const GATEWAYS_PER_SITE: u32 = 2;
+
+/// A place for a process, through all its restarts.
+pub type Pid = usize;
+
+/// One run of a process, from a start to a death.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Life {
+    pub pid: Pid,
+    pub number: u16,
+}
+
+pub struct Process {
+    pub peer: Peer,
+    pub site: SiteIndex,
+    pub life: Life,
+    pub program: Program,
+    pub machine: Machine,
+    started: Duration,
+    /// Faults overlap, so each counts its own hold on the process.
+    kills: u32,
+    pauses: u32,
+    /// What came while it was paused.
+    held: Vec<Step>,
+}
+
+pub enum Program {
+    Dead,
+    Gateway(Box<GatewayDriver>),
+    Node(Box<NodeDriver>),
+    Replica(Box<ReplicaDriver>),
+}
+
+/// What is wrong with the machine, whichever process runs on it.
+#[derive(Clone, Copy, Default)]
+pub struct Machine {
+    /// Kernels take this many times as long.
+    pub slowness: Option<f64>,
+    pub kernels_fail: bool,
+    pub disk_is_full: bool,
+    pub extra_sync_time: Duration,
+    pub clock_error_s: f64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Death {
+    /// Its connections are reset, and the page cache lives on.
+    Killed,
+    /// Nobody is told, and unsynced files are lost or torn.
+    PowerCut,
+}
+
+impl Process {
+    pub fn is_alive(&self) -> bool {
+        !matches!(self.program, Program::Dead)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.is_alive() && self.pauses == 0
+    }
+}
+
+impl World {
+    pub fn populate(&mut self) {
+        for (site, spec) in self.topology.sites.clone().into_iter().enumerate() {
+            self.add(site, Role::Gateway, GATEWAYS_PER_SITE);
+            self.add(site, Role::Replica, spec.replicas);
+            self.add(site, Role::Node, spec.nodes);
+            self.history.replicas.extend((0..spec.replicas).map(|_| spec.name.to_string()));
+        }
+        let ends = self.topology.links.iter().map(|link| link.between.map(|end| end.to_string()));
+        self.history.links = ends.collect();
+        for pid in self.with_role(Role::Replica) {
+            self.disks.insert(pid, Disk::founded(self.processes[pid].peer, self.replica_peers()));
+        }
+    }
+
+    pub fn add(&mut self, site: SiteIndex, role: Role, count: u32) {
+        let first = self.at(site, role).len();
+        for index in first..first + count as usize {
+            let name = format!("{role}{index}").parse().expect("a word and a number");
+            let peer = Peer { site: self.topology.sites[site].name, role, name };
+            let pid = self.processes.len();
+            self.processes.push(Process {
+                peer,
+                site,
+                life: Life { pid, number: 0 },
+                program: Program::Dead,
+                machine: Machine::default(),
+                started: self.now,
+                kills: 1,
+                pauses: 0,
+                held: Vec::new(),
+            });
+            match role {
+                Role::Node => self.hosts.place(pid, site, index),
+                _ => drop(self.members.insert(peer, pid)),
+            }
+            let delay = self.some_seconds(0.0..0.1);
+            self.after(delay, move |world| world.revive(pid));
+        }
+    }
+
+    pub fn select(&self, wanted: impl Fn(&Process) -> bool) -> Vec<Pid> {
+        self.processes.iter().filter(|process| wanted(process)).map(|p| p.life.pid).collect()
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<Pid> {
+        self.select(|process| process.peer.role == role)
+    }
+
+    pub fn at(&self, site: SiteIndex, role: Role) -> Vec<Pid> {
+        let here = |pid: &Pid| self.processes[*pid].site == site;
+        match role {
+            Role::Node => self.select(|process| process.site == site && process.peer.role == role),
+            _ => self
+                .members
+                .iter()
+                .filter(|m| m.0.role == role)
+                .map(|m| *m.1)
+                .filter(here)
+                .collect(),
+        }
+    }
+
+    pub fn replica_peers(&self) -> Vec<Peer> {
+        self.members.keys().copied().filter(|peer| peer.role == Role::Replica).collect()
+    }
+
+    pub fn lives(&self, life: Life) -> bool {
+        self.processes[life.pid].life == life && self.processes[life.pid].is_alive()
+    }
+
+    /// The process's monotonic clock.
+    pub fn clock(&self, life: Life) -> Time {
+        Time(self.now - self.processes[life.pid].started)
+    }
+
+    /// Takes the step now, or when the process wakes, or never if it is dead.
+    pub fn within(&mut self, life: Life, step: impl FnOnce(&mut Self) + 'static) {
+        match (self.lives(life), self.processes[life.pid].pauses) {
+            (false, _) => {}
+            (true, 0) => step(self),
+            (true, _) => self.processes[life.pid].held.push(Box::new(step)),
+        }
+    }
+
+    pub fn later(&mut self, life: Life, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
+        self.after(delay, move |world| world.within(life, step));
+    }
+
+    pub fn every(&mut self, life: Life, period: Duration, step: fn(&mut Self, Life)) {
+        step(self, life);
+        self.later(life, period, move |world| world.every(life, period, step));
+    }
+
+    pub fn kill(&mut self, pid: Pid, death: Death) {
+        let process = &mut self.processes[pid];
+        process.kills += 1;
+        process.held.clear();
+        let (life, peer) = (process.life, process.peer);
+        match std::mem::replace(&mut process.program, Program::Dead) {
+            Program::Dead => return,
+            Program::Gateway(gateway) => self.bury_gateway(life, &gateway, death),
+            Program::Node(node) => self.bury_node(life, &node, death),
+            Program::Replica(replica) => self.bury_replica(life, *replica, death),
+        }
+        self.log(format_args!("{peer} dies"));
+        self.member_changed(pid, death == Death::PowerCut);
+    }
+
+    /// Undoes one `kill`.
+    pub fn revive(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        process.kills -= 1;
+        if process.kills > 0 {
+            return;
+        }
+        process.life.number += 1;
+        process.started = self.now;
+        let (life, peer) = (process.life, process.peer);
+        self.log(format_args!("{peer} starts"));
+        match peer.role {
+            Role::Gateway => self.start_gateway(life),
+            Role::Replica => self.start_replica(life),
+            Role::Node | Role::User => self.start_node(life),
+        }
+        self.member_changed(pid, false);
+    }
+
+    pub fn pause(&mut self, pid: Pid) {
+        self.processes[pid].pauses += 1;
+        self.member_changed(pid, true);
+    }
+
+    /// Undoes one `pause`.
+    pub fn resume(&mut self, pid: Pid) {
+        self.processes[pid].pauses -= 1;
+        self.member_changed(pid, false);
+        let life = self.processes[pid].life;
+        for step in std::mem::take(&mut self.processes[pid].held) {
+            self.within(life, step);
+        }
+    }
+}
