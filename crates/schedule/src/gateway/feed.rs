@@ -36,6 +36,9 @@ pub struct Demand {
     /// How many chunks the nodes will want soon.
     pub soon: u64,
     pub chunk_bytes: u64,
+    /// Until the job's files are here, nothing else is brought in: priorities order the bytes of one
+    /// link, and cannot keep chunks from crowding the model out of an uplink that links share.
+    pub has_files: bool,
 }
 
 /// The chunks that come from one site.
@@ -173,7 +176,9 @@ impl Feed {
         let window = (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
         let now = cx.site.now;
         for tap in self.taps.iter_mut().filter(|tap| now >= tap.paused_until && tap.weight > 0) {
-            let Some(from) = tap.gateway.filter(|_| demand.soon > 0) else { continue };
+            let is_open =
+                |from: &Peer| demand.soon > 0 && (demand.has_files || *from == cx.site.me);
+            let Some(from) = tap.gateway.filter(is_open) else { continue };
             let part = |chunks: u64| (chunks * tap.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, room) = (part(demand.soon.min(self.room)), part(self.room));
             let line: Vec<_> = tap.in_order(share, waiting).collect();

@@ -161,7 +161,11 @@ impl Job {
             pace: self.pace.pace(),
         };
         self.partials.advance(cx, &self.coming, &economy);
-        let demand = Demand { soon: self.wanted_soon(), chunk_bytes: self.chunk_bytes };
+        let demand = Demand {
+            soon: self.wanted_soon(),
+            chunk_bytes: self.chunk_bytes,
+            has_files: self.hosts.any_ready(),
+        };
         self.feed.fetch(cx, &self.share, &self.waiting, demand);
     }
 
