@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, ChunkSet, Extent, JobId, PartialId, Peer, Time, Tree, job::Blob};
+use gridspan_model::{
+    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Site, Time, Tree, job::Blob,
+};
 
 use super::{Claim, Effect};
 use crate::{
@@ -15,6 +17,8 @@ use crate::{
 
 /// Enough to keep several links busy when a new keeper catches up.
 const MOST_PULLS: usize = 8;
+/// A site's links count as full above this part of their capacity.
+const FULL: f64 = 0.7;
 /// A replica that failed to serve a partial is not asked again for this long.
 const PULL_DELAY: Duration = Duration::from_millis(300);
 /// After a write has failed, the disk is left alone for this long.
@@ -162,7 +166,7 @@ impl Shelf {
             self.finishing = true;
             effects.push_back(Effect::Finish { job, parts: self.ids() });
         } else if keepers.contains(&self.me) {
-            self.pull(now, view, claims, held.clone(), effects);
+            self.pull(now, view, keepers, claims, held.clone(), effects);
             // Parts that another keeper has yet to copy stay as they are.
             let others = claims.iter().filter(|(peer, _)| keepers.contains(peer));
             let everywhere = others.fold(held, |set, (_, claim)| set.shared_with(&claim.chunks));
@@ -171,10 +175,13 @@ impl Shelf {
     }
 
     /// Copies what is missing, each partial from the replica with the most room on its link to here.
+    /// A site whose links are full, such as the survey's, sends one copy only: to the first keeper
+    /// that lacks it, from which the rest then take theirs.
     fn pull(
         &mut self,
         now: Time,
         view: View,
+        keepers: &[Peer],
         claims: &[(Peer, &Claim)],
         mut expected: ChunkSet,
         effects: &mut VecDeque<Effect>,
@@ -190,10 +197,16 @@ impl Shelf {
         let mut offers = claims.to_vec();
         offers.retain(|(peer, _)| *peer != self.me && !self.shunned_until.contains_key(peer));
         offers.sort_by(|a, b| room(&b.0).total_cmp(&room(&a.0)));
+        let spares = |peer: &Peer| peer.site != self.me.site && is_full(view.network, peer.site);
+        offers.sort_by_key(|(peer, _)| spares(peer));
+        let earlier = claims.iter().filter(|(peer, _)| *peer < self.me && keepers.contains(peer));
         for (from, claim) in offers {
+            let sparing = spares(&from);
             for &partial in &claim.holding.partials {
-                if self.pulls.len() < MOST_PULLS && !expected.covers(&self.tree.span(partial)) {
-                    expected.insert(self.tree.span(partial));
+                let span = self.tree.span(partial);
+                let my_turn = || !sparing || earlier.clone().all(|(_, c)| c.chunks.covers(&span));
+                if self.pulls.len() < MOST_PULLS && !expected.covers(&span) && my_turn() {
+                    expected.insert(span);
                     self.pulls.insert(partial, from);
                     effects.push_back(Effect::Pull { job: self.job, partial, from });
                 }
@@ -218,6 +231,12 @@ impl Shelf {
         }
         None
     }
+}
+
+fn is_full(network: &Network, site: Site) -> bool {
+    let links = network.links.iter().filter(|link| link.from == site);
+    let used: f64 = links.map(|link| link.used.bytes_per_second).sum();
+    used > FULL * network.outbound(site).bytes_per_second
 }
 
 /// Judged by how far the stretches of the result that they touch overlap.
