@@ -39,6 +39,8 @@ pub struct Report {
     pub(crate) node_utilisation: f64,
     /// How much longer than their costs the kernels took. Above 1, the machine was short of cores.
     pub(crate) kernel_time_over_cost: f64,
+    /// How long after its due time the mean packet arrived. Near 0.2 unless the emulator fell behind.
+    pub(crate) emulator_late_ms: f64,
     pub(crate) wide_area_bytes: u64,
     pub(crate) wide_area_over_survey: f64,
     /// Of daemons that ended although no event told them to.
@@ -119,6 +121,7 @@ impl Report {
             node_utilisation: busy_s(&records) / (f64::from(nodes) * makespan_s),
             kernel_time_over_cost: busy_s(&records)
                 / records.iter().map(|it| it.cost_s).sum::<f64>(),
+            emulator_late_ms: mean_lateness_ms(&seen),
             wide_area_bytes,
             wide_area_over_survey: wide_area_bytes as f64 / night.workload.survey.bytes() as f64,
             crashes: lab.crashes()?.len(),
@@ -139,6 +142,12 @@ impl Report {
     pub fn counts(&self) -> bool {
         self.correct && self.events_fired == self.events.len()
     }
+}
+
+fn mean_lateness_ms(seen: &Observation) -> f64 {
+    let [before, after] = seen.lateness;
+    let packets = (after.packets - before.packets).max(1);
+    (after.microseconds - before.microseconds) as f64 / 1e3 / packets as f64
 }
 
 fn busy_s(records: &[Record]) -> f64 {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use gridspan_lab::{Folder, Lab, LinkBytes, Options, ProcessReport};
+use gridspan_lab::{Folder, Lab, Lateness, LinkBytes, Options, ProcessReport};
 use gridspan_model::{
     Site,
     workload::{Action, Victim, Workload},
@@ -66,6 +66,7 @@ pub(crate) struct Observation {
     pub(crate) progress: Progress,
     /// Before and after.
     pub(crate) bytes: [Vec<LinkBytes>; 2],
+    pub(crate) lateness: [Lateness; 2],
     pub(crate) processes: [Vec<ProcessReport>; 2],
 }
 
@@ -146,11 +147,12 @@ pub(crate) fn observe(
     job: impl FnOnce() -> Result<()>,
 ) -> Result<Observation> {
     let (mut progress, processes, bytes) = (Progress::new(lab)?, lab.processes()?, lab.bytes()?);
-    let started_s = now_s();
+    let (lateness, started_s) = (lab.lateness()?, now_s());
     let (makespan, firings) = Director::new(lab, workload).direct(&mut progress, job)?;
     let (bytes, processes) = ([bytes, lab.bytes()?], [processes, lab.processes()?]);
+    let lateness = [lateness, lab.lateness()?];
     progress.catch_up()?;
-    Ok(Observation { started_s, makespan, firings, progress, bytes, processes })
+    Ok(Observation { started_s, makespan, firings, progress, bytes, lateness, processes })
 }
 
 /// Where to wait for the job: at the submitter's site, unless an event takes that away.

@@ -45,7 +45,8 @@ impl Report {
             }
         }
         let (mb, ratio) = (self.wide_area_bytes as f64 / MB, self.wide_area_over_survey);
-        writeln!(f, "{mb:.1} MB in all, {ratio:.3} times the survey")
+        write!(f, "{mb:.1} MB in all, {ratio:.3} times the survey; ")?;
+        writeln!(f, "the emulator was {:.2} ms late with the mean packet", self.emulator_late_ms)
     }
 
     fn write_servers(&self, f: &mut Formatter) -> Result {

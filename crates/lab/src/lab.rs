@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 
 use crate::{
-    Crash, Folder, LinkBytes, Options, ProcessReport, Status, homes,
+    Crash, Folder, Lateness, LinkBytes, Options, ProcessReport, Status, homes,
     protocol::{Request, ask},
 };
 
@@ -154,6 +154,10 @@ impl Lab {
 
     pub fn bytes(&self) -> Result<Vec<LinkBytes>> {
         ask(&self.folder, &Request::Bytes)
+    }
+
+    pub fn lateness(&self) -> Result<Lateness> {
+        ask(&self.folder, &Request::Lateness)
     }
 
     pub fn processes(&self) -> Result<Vec<ProcessReport>> {

@@ -19,6 +19,7 @@ pub(crate) enum Request {
         leader: Option<Peer>,
     },
     Bytes,
+    Lateness,
     Processes,
     Crashes,
     Snapshot,
@@ -34,6 +35,13 @@ pub struct LinkBytes {
     pub from: Site,
     pub to: Site,
     pub bytes: u64,
+}
+
+/// How far behind their due times the emulator has delivered packets, in all.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lateness {
+    pub packets: u64,
+    pub microseconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -42,6 +42,7 @@ fn answer(request: Request, shared: &Shared) -> Result<Value> {
     Ok(match request {
         Request::Apply { event, leader } => json!(apply(event, leader, shared)?),
         Request::Bytes => json!(world().wan.bytes()),
+        Request::Lateness => json!(world().wan.lateness()),
         Request::Processes => json!(world().reports()),
         Request::Crashes => json!(world().crashes),
         Request::Snapshot => json!(world().snapshot()?),

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::Ordering::Relaxed,
     thread,
     time::{Duration, Instant},
 };
@@ -10,7 +9,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    Edge, Wan, Wire,
+    Edge, Wan,
     pipe::{LEAST_QUEUE, Pipe},
     tun::Frame,
 };
@@ -120,7 +119,7 @@ impl<'a> Forwarder<'a> {
 
     fn arrive(&mut self, due: Instant, flight: Flight) {
         let there = &self.wan.sites[flight.destination];
-        let wire: &Wire = self.here.wires[flight.destination].as_ref().expect("it crossed a link");
+        let wire = self.here.wires[flight.destination].as_ref().expect("it crossed a link");
         let bytes = flight.frame.packet_bytes();
         if let Some(uplink) = there.uplink.filter(|_| !flight.past_uplink) {
             let leaves = there.inbound.lock().unwrap().admit(due, bytes, uplink, LEAST_QUEUE);
@@ -128,7 +127,7 @@ impl<'a> Forwarder<'a> {
                 return self.hold(leaves, Flight { past_uplink: true, ..flight });
             }
         } else if wire.rate().is_some() && there.tun.deliver(&flight.frame).is_ok() {
-            wire.delivered_bytes.fetch_add(bytes, Relaxed);
+            wire.count(bytes, due.elapsed());
         }
         self.spare_frames.push(flight.frame);
     }

@@ -27,7 +27,7 @@ use gridspan_model::{
 use pipe::Pipe;
 pub(crate) use tun::Tun;
 
-use crate::{LinkBytes, Options};
+use crate::{Lateness, LinkBytes, Options};
 
 pub(crate) struct Wan {
     /// In the topology's order.
@@ -53,12 +53,22 @@ struct Wire {
     /// The bits of an `f64`, which events change while packets flow.
     mbit: AtomicU64,
     delivered_bytes: AtomicU64,
+    delivered_packets: AtomicU64,
+    late_microseconds: AtomicU64,
 }
 
 impl Wire {
     fn new(lane: Lane) -> Self {
         let delay = Duration::from_secs_f64(lane.rtt_ms / 2e3);
-        Self { lane, delay, mbit: lane.mbit.to_bits().into(), delivered_bytes: 0.into() }
+        let (delivered_bytes, delivered_packets, late_microseconds) = Default::default();
+        let mbit = lane.mbit.to_bits().into();
+        Self { lane, delay, mbit, delivered_bytes, delivered_packets, late_microseconds }
+    }
+
+    fn count(&self, bytes: u64, late: Duration) {
+        self.delivered_bytes.fetch_add(bytes, Relaxed);
+        self.delivered_packets.fetch_add(1, Relaxed);
+        self.late_microseconds.fetch_add(late.as_micros() as u64, Relaxed);
     }
 
     /// None while it is cut.
@@ -97,6 +107,13 @@ impl Wan {
 
     pub(crate) fn set_rates(&self, mbit_of: impl Fn(&Lane) -> f64) {
         self.wires().for_each(|wire| wire.mbit.store(mbit_of(&wire.lane).to_bits(), Relaxed));
+    }
+
+    pub(crate) fn lateness(&self) -> Lateness {
+        Lateness {
+            packets: self.wires().map(|wire| wire.delivered_packets.load(Relaxed)).sum(),
+            microseconds: self.wires().map(|wire| wire.late_microseconds.load(Relaxed)).sum(),
+        }
     }
 
     pub(crate) fn bytes(&self) -> Vec<LinkBytes> {
