@@ -1,6 +1,7 @@
 //! Runs a workload as an ordinary job, checks every bit of its result, and compares its time with
 //! the floor. [`run()`] does it all on a lab; its steps also work alone, against any cluster.
 
+pub mod collectives;
 mod data;
 mod events;
 mod job;

@@ -85,6 +85,8 @@ enum Step {
         #[arg(long, value_name = "K/N", default_value = "0/1")]
         part: Part,
     },
+    /// Times MPI's collectives on a lab of its own, and prints a table
+    Collectives(crate::bench_collectives::Command),
     /// Prints the time below which no schedule can finish
     Floor(Choice),
     /// Writes the workload, as shrunk and thinned, to workload.toml and topology.toml
@@ -197,6 +199,7 @@ impl Step {
                 println!("{verdict}\n{}", json!({ "correct": correct, "result_digest": digest }));
                 return Ok(correct);
             }
+            Self::Collectives(command) => command.run()?,
             Self::Floor(workload) => print_floor(&workload.load())?,
             Self::Write { workload, dir } => {
                 let workload = workload.load();

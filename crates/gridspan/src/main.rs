@@ -1,6 +1,7 @@
 //! The command line. Each family of commands has a module of its own.
 
 mod bench;
+mod bench_collectives;
 mod daemons;
 mod jobs;
 mod lab;

@@ -1,0 +1,58 @@
+//! `gridspan bench collectives`
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, value_parser};
+use gridspan_bench::{
+    Contender,
+    collectives::{self, Case, Row},
+};
+use gridspan_model::workload::Topology;
+
+use crate::lab::{Hosts, or_exit_2};
+
+#[derive(Args)]
+pub struct Command {
+    topology: PathBuf,
+    /// Each is CALL:BYTES
+    #[arg(value_parser = case, default_values = [
+        "Bcast:200e6", "Reduce:200e6", "Allreduce:200e6", "Scatter:200e6", "Gather:200e6",
+        "Allreduce:8", "Barrier:0",
+    ])]
+    cases: Vec<Case>,
+    /// Divide each site's nodes, and so its ranks, by this
+    #[arg(long, value_name = "M", default_value_t = 50, value_parser = value_parser!(u32).range(1..))]
+    thin: u32,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// Of each case, in each order of ranks
+    #[arg(long, default_value_t = 3)]
+    runs: u32,
+    /// Then time the stock Open MPI on the same links, with this many runs
+    #[arg(long, value_name = "RUNS", default_value_t = 0)]
+    stock_mpi: u32,
+}
+
+fn case(text: &str) -> Result<Case> {
+    let (call, bytes) = text.split_once(':').context("not CALL:BYTES")?;
+    Ok(Case { call: call.to_owned(), bytes: bytes.parse::<f64>()? as u64 })
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let name = self.topology.display().to_string();
+        let text = or_exit_2(fs::read_to_string(&self.topology).context(name.clone()));
+        let topology = or_exit_2(Topology::parse(&name, &text)).thin(self.thin);
+        println!("{}", Row::HEADING);
+        for (contender, runs) in
+            [(Contender::Gridspan, self.runs), (Contender::StockMpi, self.stock_mpi)]
+        {
+            if runs > 0 {
+                let options = self.hosts.options(topology.clone())?;
+                collectives::time(options, contender, &self.cases, runs, |row| println!("{row}"))?;
+            }
+        }
+        Ok(())
+    }
+}
