@@ -70,3 +70,10 @@ fn a_blob_that_was_just_vouched_for_is_not_removed() {
     assert!(open().remove(blob));
     assert_eq!(vault.list().unwrap(), []);
 }
+
+#[test]
+fn a_blob_larger_than_the_disk_is_refused_beforehand() {
+    let folder = tempfile::tempdir().unwrap();
+    let vault = Vault::open(folder.path()).unwrap();
+    assert_eq!(vault.require_room(1 << 60).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+}

@@ -104,7 +104,8 @@ async fn write(
     source: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<()> {
     let vault = context.vault.clone();
-    let writer = receive_into(source, blocking(move || vault.writer()).await?, blob.bytes).await?;
+    let writer = blocking(move || vault.require_room(blob.bytes).and_then(|()| vault.writer()));
+    let writer = receive_into(source, writer.await?, blob.bytes).await?;
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }
 

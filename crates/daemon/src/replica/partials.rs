@@ -6,7 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridspan_fabric::{Stream, wire};
@@ -207,7 +207,9 @@ async fn receive(
     let partials = partials_of(context, job)?;
     let (path, folder) = (partials.path(partial), partials.clone());
     let bytes = receive_length(stream, FAR_STALL).await?;
-    let file = receive_into(stream, blocking(move || folder.scratch()).await?, bytes).await?;
+    let vault = context.vault.clone();
+    let file = blocking(move || vault.require_room(bytes).and_then(|()| folder.scratch())).await?;
+    let file = receive_into(stream, file, bytes).await?;
     let extent = blocking(move || partials.adopt(partial, file)).await?;
     context.tell_keeper(Event::Stored { job, partial, extent }).await;
     tokio::spawn(sync_later(path));
@@ -234,14 +236,19 @@ async fn sync_later(path: PathBuf) {
 async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>) {
     context.finishing.send_modify(|results| *results += 1);
     let (partials, vault) = (partials_of(&context, job), context.vault.clone());
-    let started = std::time::Instant::now();
+    let started = Instant::now();
     let outcome = blocking(move || {
+        let partials = partials?;
+        vault.require_room(partials.result_bytes().unwrap_or(0))?;
         let mut writer = vault.writer()?;
-        partials?.finish(&parts, &mut writer)?;
+        partials.finish(&parts, &mut writer)?;
         Ok(writer.finish(None)?)
     });
     let outcome = outcome.await.map_err(combine_fault);
-    tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), ?outcome, "made the result");
+    match &outcome {
+        Ok(_) => tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), "made the result"),
+        Err(fault) => tracing::warn!(%job, ?fault, "cannot make the result"),
+    }
     context.tell_keeper(Event::Finished { job, outcome }).await;
     context.finishing.send_modify(|results| *results -= 1);
 }

@@ -147,6 +147,14 @@ impl Partials {
         finish::write_result(self, &parts, &steps, result)
     }
 
+    /// The result's length, if it is known before the parts are.
+    pub fn result_bytes(&self) -> Option<u64> {
+        match self.output {
+            Output::Cells { cell, cells, .. } => Some(cells * cell.bytes()),
+            Output::Traces { .. } | Output::Concat => None,
+        }
+    }
+
     fn arithmetic(&self) -> Option<(Operator, Cell)> {
         match self.output {
             Output::Cells { operator, cell, .. } => Some((operator, cell)),

@@ -27,6 +27,9 @@ pub const BLOCK_BYTES: u64 = 1 << 20;
 /// may not have heard of that yet, and the blob may be counted as saved.
 pub const VOUCHED_FOR: Duration = Duration::from_secs(5);
 
+/// Kept free for the log, whose failure stops the replica: this, or a twentieth of a small disk.
+const RESERVE_BYTES: u64 = 512 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Vault {
     folder: PathBuf,
@@ -46,6 +49,18 @@ impl Vault {
     /// The names in the folder. None has been checked.
     pub fn list(&self) -> io::Result<Vec<Blob>> {
         Ok(fs::read_dir(&self.folder)?.flatten().filter_map(|entry| name_of(&entry)).collect())
+    }
+
+    /// `StorageFull` unless so many more bytes would leave the log its reserve.
+    pub fn require_room(&self, bytes: u64) -> io::Result<()> {
+        let disk = nix::sys::statvfs::statvfs(&self.folder)?;
+        let reserve = RESERVE_BYTES.min(disk.blocks() * disk.fragment_size() / 20);
+        let room = (disk.blocks_available() * disk.fragment_size()).saturating_sub(reserve);
+        if bytes > room {
+            let why = format!("{}: no room for {bytes} more bytes", self.folder.display());
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(())
     }
 
     pub fn writer(&self) -> io::Result<BlobWriter> {

@@ -50,7 +50,7 @@ impl BlobWriter {
     /// Returns once the blob and its name are synced. `InvalidData` if it is not the one expected.
     pub fn finish(mut self, expected: Option<Blob>) -> io::Result<Blob> {
         if !self.block.is_empty() {
-            self.hand_over();
+            self.hand_over()?;
         }
         let (blob, trailer) = self.hashing.end();
         self.writing.end()?;
@@ -66,12 +66,13 @@ impl BlobWriter {
         Ok(blob)
     }
 
-    fn hand_over(&mut self) {
+    fn hand_over(&mut self) -> io::Result<()> {
+        self.vault.require_room(self.block.len() as u64)?;
         let block = Arc::new(std::mem::take(&mut self.block));
         for blocks in [&self.hashing.blocks, &self.writing.blocks] {
-            // A thread that has stopped says why in `finish`.
-            let _ = blocks.send(block.clone());
+            blocks.send(block.clone()).map_err(|_| io::Error::other("the disk refused a write"))?;
         }
+        Ok(())
     }
 }
 
@@ -82,7 +83,7 @@ impl Write for BlobWriter {
         self.block.reserve_exact(room);
         self.block.extend_from_slice(&bytes[..taken]);
         if taken == room {
-            self.hand_over();
+            self.hand_over()?;
         }
         Ok(taken)
     }
