@@ -24,7 +24,8 @@ impl Consortium {
         let pairs = SITES.iter().flat_map(|a| SITES.iter().map(move |b| (a, b)));
         let link = |(a, b)| format!("{{ between = ['{a}', '{b}'], mbit = 100, rtt_ms = 6 }}");
         let links: Vec<String> = pairs.filter(|(a, b)| a < b).map(link).collect();
-        let topology = format!("site = [{}]\nlink = [{}]", SITES.map(entry).join(","), links.join(","));
+        let topology =
+            format!("site = [{}]\nlink = [{}]", SITES.map(entry).join(","), links.join(","));
         let lab = TestLab::up(BINARY, &topology);
         let input: Vec<u8> = std::iter::repeat_with(rand::random).take(RESULT_BYTES).collect();
         fs::write(lab.dir(site("a")).join("input"), &input).unwrap();
@@ -32,7 +33,10 @@ impl Consortium {
         // The argument makes the log's entry too large for the control path.
         let job = "--input input --split bytes:500000 --reduce concat";
         let kernel = "sh -c cat $(printf %0100000d 0)";
-        lab.run("a", &format!("gridspan submit --id night {job} -- {kernel} && gridspan wait night"));
+        lab.run(
+            "a",
+            &format!("gridspan submit --id night {job} -- {kernel} && gridspan wait night"),
+        );
         Self { lab, input }
     }
 
@@ -48,25 +52,97 @@ impl Consortium {
     }
 
     fn sound_copy(&self, at: &str) -> Option<PathBuf> {
-        let is_sound = |path: &PathBuf| fs::read(path).is_ok_and(|file| file.starts_with(&self.input));
+        let is_sound =
+            |path: &PathBuf| fs::read(path).is_ok_and(|file| file.starts_with(&self.input));
         self.files(at, "vault").into_iter().find(is_sound)
     }
 
     fn wait_for_copies(&self) {
-        wait_until("every replica has the result", || SITES.iter().all(|at| self.sound_copy(at).is_some()));
+        wait_until("every replica has the result", || {
+            SITES.iter().all(|at| self.sound_copy(at).is_some())
+        });
     }
 
-    /// Fetches as the job's owner, through the gateways of `at`. A refusal for want of a majority
-    /// is tried again; any other answer must be the result.
     fn expect_result(&self, at: &str) {
-        let homes = ["a", at].map(|at| self.lab.run(at, "echo $GRIDSPAN_HOME"));
-        let _ = homes;
+        wait_until("the replicas have a leader", || self.voters(at) > 0);
+        self.lab.run(at, "rm -f fetched && gridspan fetch night --output fetched");
+        assert!(fs::read(self.lab.dir(site(at)).join("fetched")).unwrap() == self.input);
     }
 
-    fn voters(&self) -> usize {
-        let status = self.lab.attempt("a", "gridspan status --json");
+    fn voters(&self, at: &str) -> usize {
+        let status = self.lab.attempt(at, "gridspan status --json");
         let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
         let replicas = status["replicas"].as_array().into_iter().flatten();
         replicas.filter(|replica| replica["voting"] == true).count()
     }
+
+    fn kill(&self, what: &str, at: &str, rest: &str) {
+        self.lab.event(&format!("{{ do = 'kill', what = '{what}', site = '{at}' {rest} }}"));
+    }
+}
+
+#[test]
+fn a_result_outlives_its_submitter_s_site_and_a_restart_of_all_the_rest() {
+    let consortium = Consortium::with_a_result();
+    consortium.kill("site", "a", "");
+    consortium.kill("site", "b", ", for_s = 1, disk = 'old'");
+    SITES[2..].iter().for_each(|at| consortium.kill("site", at, ", for_s = 1"));
+    consortium.expect_result("b");
+}
+
+#[test]
+fn empty_old_and_corrupt_disks_get_the_log_and_the_result_back() {
+    let consortium = Consortium::with_a_result();
+    // In the end no original copy is left.
+    for (at, disk) in SITES.iter().zip(["empty", "old", "corrupt", "empty", "old"]) {
+        consortium.wait_for_copies();
+        consortium.kill("replica", at, &format!(", for_s = 3600, disk = '{disk}'"));
+        wait_until("the replica is missed", || consortium.voters(at) == 4);
+        consortium.lab.event("{ do = 'heal' }");
+        wait_until("it votes again", || consortium.voters(at) == 5);
+    }
+    consortium.wait_for_copies();
+    consortium.expect_result("c");
+    assert!(consortium.lab.crashes().unwrap().is_empty());
+}
+
+#[test]
+fn a_fetch_pieces_the_result_together_from_damaged_copies_which_are_then_repaired() {
+    let consortium = Consortium::with_a_result();
+    consortium.wait_for_copies();
+    for (at, block) in SITES.iter().zip([0, 1, 2, 3, 1]) {
+        let copy = fs::OpenOptions::new().write(true).open(consortium.sound_copy(at).unwrap());
+        copy.unwrap().write_all_at(&[0; 64], (block << 20) + 1000).unwrap();
+    }
+    consortium.expect_result("a");
+    consortium.wait_for_copies();
+}
+
+#[test]
+fn an_ended_job_leaves_only_its_result_and_a_removed_one_nothing() {
+    let consortium = Consortium::with_a_result();
+    let all_empty = |folder| SITES.iter().all(|at| consortium.files(at, folder).is_empty());
+    wait_until("the partials are gone", || all_empty("partials"));
+    consortium.wait_for_copies();
+    consortium.lab.run("a", "gridspan remove night");
+    wait_until("the result is gone", || all_empty("vault"));
+}
+
+#[test]
+fn an_operator_retires_a_replica_and_admits_it_again() {
+    let consortium = Consortium::with_a_result();
+    let operate = |option: &str| {
+        let (lab, data) = (&consortium.lab, consortium.data("a"));
+        let mut members = lab.processes().unwrap().into_iter().map(|process| process.member);
+        let host = members.find(|member| lab.folder().data(member) == data).unwrap().host;
+        let mut command = lab.exec_on(host.site, host.name, BINARY);
+        command.args(["replica", option, "b/replica0", "--data"]).arg(&data);
+        assert!(command.arg("--home").arg(lab.folder().home(&host)).status().unwrap().success());
+    };
+    operate("--retire");
+    let status: Value =
+        serde_json::from_str(&consortium.lab.run("a", "gridspan status --json")).unwrap();
+    assert_eq!(status["replicas"].as_array().unwrap().len(), 4);
+    operate("--admit");
+    wait_until("it votes again", || consortium.voters("a") == 5);
 }

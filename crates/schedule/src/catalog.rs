@@ -53,6 +53,14 @@ pub struct Entry {
     pub ending: Option<Ending>,
 }
 
+impl Entry {
+    /// A user's name holds across the consortium, whose authority gives it out. So a result can be
+    /// fetched from another site when the one that submitted the job is gone.
+    pub fn belongs_to(&self, user: Peer) -> bool {
+        (self.spec.owner.role, self.spec.owner.name) == (user.role, user.name)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     jobs: BTreeMap<JobId, Entry>,
@@ -128,7 +136,7 @@ impl Catalog {
     }
 
     pub fn named(&self, owner: Peer, name: &str) -> Option<JobId> {
-        self.jobs().find(|(_, e)| e.spec.owner == owner && e.spec.name == name).map(|(id, _)| id)
+        self.jobs().find(|(_, e)| e.belongs_to(owner) && e.spec.name == name).map(|(id, _)| id)
     }
 
     pub fn jobs(&self) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {

@@ -41,7 +41,7 @@ impl Knowledge<'_> {
             leader,
             nodes: self.scheduler.nodes(leader.site),
         };
-        let own = catalog.jobs().rev().filter(|(_, entry)| entry.spec.owner == user);
+        let own = catalog.jobs().rev().filter(|(_, entry)| entry.belongs_to(user));
         let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
