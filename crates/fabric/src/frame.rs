@@ -7,7 +7,7 @@ use gridspan_model::{Peer, Priority, Rate, Route, Uplink};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::wire;
+use crate::{measure::Strain, wire};
 
 /// The largest payload. A frame is never interrupted, so this is what urgent bytes may wait behind.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
@@ -78,7 +78,10 @@ pub struct Report {
 pub struct LinkReport {
     pub to: Life,
     pub capacity: Option<Rate>,
+    /// Less than the capacity while the link shares a full uplink.
+    pub available: Option<Rate>,
     pub used: Rate,
+    pub strain: Strain,
     /// For each priority, the bytes that a new segment would wait behind.
     pub ahead_bytes: [u64; PRIORITIES.len()],
     pub probed: bool,

@@ -2,17 +2,14 @@
 //!
 //! Time is cut into slots. A slot throughout which the sender had more than the link would take
 //! shows the capacity, and the estimate is the median of the last few. Any other slot shows only a
-//! lower bound, and can only raise it.
+//! lower bound, and can only raise it. While a shared uplink is full, a slot shows only the link's
+//! present share of that uplink.
 
 use std::{collections::VecDeque, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
-use super::{
-    faster,
-    pace::{LEAST_GAIN, Pace},
-    scaled,
-};
+use super::{Strain, faster, pace::Pace, scaled, slower, uplink};
 
 /// Acknowledgements come in bursts, so a slot also lasts at least a round trip.
 const SLOT: Duration = Duration::from_millis(200);
@@ -23,11 +20,17 @@ const SLOTS_KEPT: usize = 5;
 /// A slot must beat the estimate by more than noise to replace it at once.
 const RISE: f64 = 1.08;
 
+/// A link may deliver this much of its pace by chance alone.
+const PACING_ERROR: f64 = 0.985;
+
 /// Covers the longest window that anybody asks for.
 const HISTORY: Duration = Duration::from_secs(2);
 
 /// A link that carries nothing is cut, not slow, and the heartbeats will say so.
 const SLOWEST: Rate = Rate { bytes_per_second: 12_500.0 };
+
+/// No link's share of an uplink is taken to be less than this part of its capacity.
+const LEAST_SHARE: f64 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 pub struct Reading {
@@ -38,6 +41,8 @@ pub struct Reading {
     pub backlogged: bool,
     /// How much longer than usual a round trip takes.
     pub queue: Duration,
+    /// How late this process has lately been woken. Round trips mean less on a busy machine.
+    pub lateness: Duration,
 }
 
 pub struct Meter {
@@ -45,11 +50,14 @@ pub struct Meter {
     readings: VecDeque<Reading>,
     backlogged_since: Option<Time>,
     slot_start: Reading,
-    slots: VecDeque<Rate>,
+    /// The slowest pace during the slot.
+    slot_gain: f64,
+    /// Oldest first. None until the link has been probed.
+    slots: Option<[Rate; SLOTS_KEPT]>,
     /// The highest that the estimate has been.
     best: Rate,
+    share: Option<Rate>,
     pace: Pace,
-    gain: f64,
 }
 
 impl Meter {
@@ -60,14 +68,15 @@ impl Meter {
             readings: [first].into(),
             backlogged_since: None,
             slot_start: first,
-            slots: VecDeque::new(),
+            slot_gain: 1.0,
+            slots: None,
             best: Rate::default(),
+            share: None,
             pace: Pace::default(),
-            gain: 1.0,
         }
     }
 
-    /// While `crowded`, a shared uplink is full, so a low rate is not this link's fault.
+    /// While `crowded`, an uplink at one end of the link is full.
     pub fn record(&mut self, reading: Reading, crowded: bool) {
         while self.readings.len() > 1 && reading.at - self.readings[1].at > HISTORY {
             self.readings.pop_front();
@@ -75,60 +84,78 @@ impl Meter {
         self.readings.push_back(reading);
         self.backlogged_since =
             reading.backlogged.then(|| self.backlogged_since.unwrap_or(reading.at));
-        self.gain = self.pace.gain(reading.at, self.round_trip, reading.queue, reading.backlogged);
+        let squeeze =
+            self.available().map_or(1.0, |rate| self.best.bytes_per_second / rate.bytes_per_second);
+        self.pace.update(reading, self.round_trip, squeeze);
+        self.slot_gain = self.slot_gain.min(self.pace.gain);
         let length = reading.at - self.slot_start.at;
         if length >= SLOT.max(self.round_trip) {
-            let saturated = !crowded && self.saturated_for(length);
-            self.end_slot(rate_between(self.slot_start, reading), saturated);
-            self.slot_start = reading;
+            self.end_slot(
+                rate_between(self.slot_start, reading),
+                self.saturated_for(length),
+                crowded,
+            );
+            (self.slot_start, self.slot_gain) = (reading, self.pace.gain.min(1.0));
         }
     }
 
-    fn end_slot(&mut self, rate: Rate, saturated: bool) {
-        let Some(capacity) = self.capacity() else { return };
-        // Getting through all that the slowest pace sends says nothing about the link.
-        let throttled = self.gain <= LEAST_GAIN
-            && rate > scaled(capacity, LEAST_GAIN / RISE.sqrt())
-            && rate < scaled(capacity, LEAST_GAIN + 0.01);
+    fn end_slot(&mut self, rate: Rate, saturated: bool, crowded: bool) {
+        let (Some(capacity), Some(available)) = (self.capacity(), self.available()) else { return };
+        // While it grows back from a share, the link is held back by its pace and nothing else.
+        let sharing = crowded || (self.share.is_some() && self.pace.is_pressing());
         if rate > scaled(capacity, RISE) {
             self.raise(rate);
-        } else if saturated && !throttled {
-            self.slots.pop_front();
-            self.slots.push_back(faster(rate, SLOWEST));
+        }
+        if sharing {
+            if saturated || rate > available {
+                self.share = Some(faster(rate, scaled(capacity, LEAST_SHARE)));
+            }
+        } else if self.share.take().is_none() && saturated {
+            // A link that carried all that its pace let through has not shown that it is slower.
+            let paced = rate >= scaled(capacity, self.slot_gain * PACING_ERROR);
+            let slots = self.slots.get_or_insert_default();
+            slots.rotate_left(1);
+            slots[SLOTS_KEPT - 1] = faster(rate, if paced { capacity } else { SLOWEST });
         }
     }
 
     /// Takes a rate that the link is known to reach, from a probe or from an earlier measurer.
     pub fn raise(&mut self, rate: Rate) {
-        self.slots.resize(SLOTS_KEPT, SLOWEST);
-        self.slots.iter_mut().for_each(|slot| *slot = faster(*slot, rate));
+        self.slots = Some(self.slots.unwrap_or([SLOWEST; _]).map(|slot| faster(slot, rate)));
         self.best = faster(self.best, rate);
-    }
-
-    /// None until it is first raised.
-    pub fn capacity(&self) -> Option<Rate> {
-        let mut slots: [Rate; SLOTS_KEPT] = std::array::from_fn(|_| Rate::default());
-        slots.iter_mut().zip(&self.slots).for_each(|(place, slot)| *place = *slot);
-        slots.sort_by(|a, b| a.bytes_per_second.total_cmp(&b.bytes_per_second));
-        (!self.slots.is_empty()).then_some(slots[SLOTS_KEPT / 2])
     }
 
     /// For when another gateway measures the link, and this estimate would go stale.
     pub fn forget_capacity(&mut self) {
-        self.slots.clear();
+        (self.slots, self.share) = (None, None);
     }
 
-    /// The rate at which to feed the link, once it has been measured.
+    /// None until it is first raised.
+    pub fn capacity(&self) -> Option<Rate> {
+        let mut slots = self.slots?;
+        slots.sort_by(|a, b| a.bytes_per_second.total_cmp(&b.bytes_per_second));
+        Some(slots[SLOTS_KEPT / 2])
+    }
+
+    /// The capacity, or the link's share of a full uplink.
+    pub fn available(&self) -> Option<Rate> {
+        self.capacity().map(|capacity| slower(capacity, self.share.unwrap_or(capacity)))
+    }
+
+    /// The rate at which to feed the link.
     pub fn pace(&self) -> Option<Rate> {
-        Some(scaled(self.capacity()?, self.gain))
-    }
-
-    pub fn rate_now(&self) -> Rate {
-        self.rate_over(SLOT)
+        Some(scaled(self.available()?, self.pace.gain))
     }
 
     pub fn best(&self) -> Rate {
         self.best
+    }
+
+    pub fn strain(&self) -> Strain {
+        let rate = self.rate_over(uplink::WINDOW);
+        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(self.best, uplink::MARGIN);
+        let missing = Rate { bytes_per_second: self.best.bytes_per_second - rate.bytes_per_second };
+        Strain { rate, shortfall: short.then_some(missing) }
     }
 
     /// Whether all that was acknowledged in this last span was sent with more waiting.

@@ -8,7 +8,7 @@ mod uplink;
 use gridspan_model::Rate;
 pub use meter::{Meter, Reading};
 pub use probe::{Prober, Subject};
-pub use uplink::UplinkFinder;
+pub use uplink::{Strain, UplinkFinder, is_full};
 
 fn scaled(rate: Rate, factor: f64) -> Rate {
     Rate { bytes_per_second: rate.bytes_per_second * factor }
@@ -16,6 +16,10 @@ fn scaled(rate: Rate, factor: f64) -> Rate {
 
 fn faster(a: Rate, b: Rate) -> Rate {
     if a > b { a } else { b }
+}
+
+pub fn slower(a: Rate, b: Rate) -> Rate {
+    if a < b { a } else { b }
 }
 
 pub fn total(rates: impl Iterator<Item = Rate>) -> Rate {

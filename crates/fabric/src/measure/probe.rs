@@ -1,8 +1,8 @@
 //! When a gateway fills its links with padding, to measure them and to warm their connections.
 //!
 //! New links are probed one at a time, each until its rate stops growing. Then all run together
-//! for a moment, which is what shows a shared uplink. Later, a link that has become slow is tried
-//! again now and then, unless real traffic is doing that already.
+//! for a moment, which is what shows a shared uplink. Later, a link that has become slow, or
+//! is busy, is tried again now and then, unless real traffic is filling it already.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,11 +22,15 @@ const LONGEST_PROBE: Duration = Duration::from_secs(3);
 /// A link looks slow below this share of its best.
 const SLOW: f64 = 0.7;
 
+/// A link is busy when it carries this share of its capacity for this long.
+const BUSY: f64 = 0.6;
+const BUSY_WINDOW: Duration = Duration::from_millis(1500);
+
 /// A first result below this share of the other direction's gets a second look.
 const DOUBTFUL: f64 = 0.85;
 
 /// The pause before a slow link is retried. It doubles each time, up to the longest.
-const FIRST_RETRY: Duration = Duration::from_secs(5);
+const FIRST_RETRY: Duration = Duration::from_secs(3);
 const LONGEST_RETRY: Duration = Duration::from_secs(120);
 
 /// A link that carries this gateway's bulk.
@@ -67,6 +71,7 @@ struct Record {
     checked_at: Time,
     retry_after: Duration,
     repeated: bool,
+    slow: bool,
 }
 
 impl Prober {
@@ -95,18 +100,26 @@ impl Prober {
         }
     }
 
+    pub fn fills_all(&self) -> bool {
+        matches!(self.phase, Phase::Together { .. })
+    }
+
     pub fn has_probed(&self, link: Life) -> bool {
-        let finishing = self.together_due || matches!(self.phase, Phase::Together { .. });
+        let finishing = self.together_due || self.fills_all();
         self.records.contains_key(&link) && !finishing
     }
 
     fn note_real_traffic(&mut self, now: Time, link: &Subject) {
         let Some(record) = self.records.get_mut(&link.to) else { return };
-        let slow = link.meter.capacity() < Some(scaled(link.meter.best(), SLOW));
-        if !slow {
+        let capacity = link.meter.capacity().unwrap_or_default();
+        let slow = capacity < scaled(link.meter.best(), SLOW);
+        if slow && !record.slow {
             record.retry_after = FIRST_RETRY;
         }
-        if !slow || link.meter.saturated_for(uplink::WINDOW) {
+        // A plan made from too low an estimate keeps the link busy, yet never fills it.
+        let busy = link.meter.rate_over(BUSY_WINDOW) > scaled(capacity, BUSY);
+        record.slow = slow;
+        if !(slow || busy) || link.meter.saturated_for(uplink::WINDOW) {
             record.checked_at = now;
         }
     }
@@ -115,11 +128,14 @@ impl Prober {
         let Some(rate) = plateau(link.meter, elapsed) else { return false };
         self.together_due |= link.meter.capacity().is_none();
         link.meter.raise(rate);
+        let slow = self.records.get(&link.to).is_some_and(|record| record.slow);
         let repeated = self.records.contains_key(&link.to);
         let doubled = |record: &Record| (record.retry_after * 2).min(LONGEST_RETRY);
         let retry_after = self.records.get(&link.to).map_or(FIRST_RETRY, doubled);
-        self.records
-            .insert(link.to, Record { lanes: link.lanes, checked_at: now, retry_after, repeated });
+        self.records.insert(
+            link.to,
+            Record { lanes: link.lanes, checked_at: now, retry_after, repeated, slow },
+        );
         true
     }
 
@@ -134,7 +150,9 @@ impl Prober {
         let all_probed = links.iter().all(|link| self.records.contains_key(&link.to));
         if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {
             let longest = links.iter().map(|link| link.meter.round_trip).max().unwrap_or_default();
-            return Phase::Together { until: now + longest + uplink::WINDOW + SHORTEST_WINDOW };
+            return Phase::Together {
+                until: now + (longest + SHORTEST_WINDOW) * 2 + uplink::WINDOW,
+            };
         }
         Phase::Idle
     }

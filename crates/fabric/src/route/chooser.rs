@@ -51,11 +51,13 @@ fn hop_penalty_seconds(priority: Priority) -> f64 {
 pub struct Load {
     pub capacity: Rate,
     pub ahead_bytes: u64,
+    /// It may be part of a straightest path, and of no detour.
+    pub unwelcome: bool,
 }
 
 impl Load {
     pub const UNUSABLE: Self =
-        Self { capacity: Rate { bytes_per_second: 1.0 }, ahead_bytes: u64::MAX };
+        Self { capacity: Rate { bytes_per_second: 1.0 }, ahead_bytes: u64::MAX, unwelcome: true };
 
     fn wait_seconds(&self) -> f64 {
         self.ahead_bytes as f64 / self.capacity.bytes_per_second
@@ -84,17 +86,24 @@ pub struct Chooser<'a> {
     pub priority: Priority,
     /// By edge.
     pub loads: &'a [Load],
+    /// Queues must also last through this process's late wake-ups.
+    pub lateness: Duration,
 }
 
 impl Chooser<'_> {
     pub fn choose(&self, demands: &[Demand]) -> Option<Choice> {
-        let price_if_open =
-            |edge| if self.is_open(edge) { self.price(edge) } else { f64::INFINITY };
+        let price_if_open = |edge| {
+            if self.is_open(edge) && !self.loads[edge].unwelcome {
+                self.price(edge)
+            } else {
+                f64::INFINITY
+            }
+        };
         let open = Tree::grow(self.topology, price_if_open);
         let all = Tree::grow(self.topology, |edge| self.price(edge));
         let offers = demands.iter().enumerate().filter_map(|(index, demand)| {
             let straightest = self.topology.members[demand.member].straightest.as_ref()?;
-            let edges = if demand.may_detour {
+            let edges = if demand.may_detour && open.cost[demand.member].is_finite() {
                 self.path_that_beats_waiting(demand, &open, &all)?
             } else {
                 straightest.iter().all(|&edge| self.is_open(edge)).then(|| straightest.clone())?
@@ -122,7 +131,8 @@ impl Chooser<'_> {
     }
 
     fn is_open(&self, edge: usize) -> bool {
-        self.loads[edge].wait_seconds() < queue_limit_seconds(self.priority)
+        self.loads[edge].wait_seconds()
+            < queue_limit_seconds(self.priority) + self.lateness.as_secs_f64()
     }
 
     fn price(&self, index: usize) -> f64 {

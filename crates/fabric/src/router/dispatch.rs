@@ -56,7 +56,8 @@ impl Router {
             if loads.is_empty() {
                 loads.extend(topology.edges.iter().map(|edge| self.load(now, edge, priority)));
             }
-            let chooser = Chooser { topology: &topology, priority, loads: &loads };
+            let chooser =
+                Chooser { topology: &topology, priority, loads: &loads, lateness: self.lateness };
             let Some(choice) = chooser.choose(&demands) else { return true };
             self.send_bulk(now, handles[choice.demand], &choice, &mut loads);
         }
@@ -71,7 +72,7 @@ impl Router {
                 0 => false,
                 1 => {
                     !backlog.key.direct
-                        && self.view.detours_help(self.me.site, backlog.key.peer.site)
+                        && self.view.detours_help((self.me.site, backlog.key.peer.site))
                 }
                 _ => true,
             };
@@ -91,14 +92,19 @@ impl Router {
         if !edge.carries_bulk {
             return Load::UNUSABLE;
         }
-        let capacity = self.view.capacity(edge.sites);
+        let capacity = self.view.available(edge.sites);
         let ahead_bytes = if edge.lives.0 == self.life {
             let Some(neighbour) = self.neighbours.get(&edge.lives.1) else { return Load::UNUSABLE };
             neighbour.outlet.ahead_bytes(priority)
         } else {
             self.view.ahead_bytes(now, edge, priority, capacity)
         };
-        Load { capacity, ahead_bytes }
+        let relayed = edge.is_wide() && edge.sites.0 != self.me.site;
+        Load {
+            capacity,
+            ahead_bytes,
+            unwelcome: relayed && self.view.has_full_uplink(edge.sites.0),
+        }
     }
 
     fn send_bulk(&mut self, now: Time, handle: Handle, choice: &Choice, loads: &mut [Load]) {

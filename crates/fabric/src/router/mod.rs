@@ -33,6 +33,10 @@ const TICK: Duration = Duration::from_millis(25);
 /// While segments wait for a link to open, they are offered again this often.
 const RETRY: Duration = Duration::from_millis(3);
 
+/// Queues grow to cover a busy machine's late wake-ups, up to this, and shrink within seconds.
+const MOST_LATENESS: Duration = Duration::from_millis(50);
+const LATENESS_DECAY: f64 = 0.97;
+
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
 /// How often stalled streams are looked for, and acknowledgements repeated.
@@ -81,6 +85,8 @@ pub struct Router {
     /// By peer: when its small segments will have used up their share of the control connections.
     express_free_at: HashMap<Peer, Time>,
     pub arrivals: Vec<Arrival>,
+    /// How late ticks have lately been, at worst.
+    lateness: Duration,
     tick: Timer,
     heartbeat: Timer,
     sweep: Timer,
@@ -105,6 +111,7 @@ impl Router {
             streams: Streams::new(config.memory_bytes() / MEMORY_PARTS),
             express_free_at: HashMap::new(),
             arrivals: Vec::new(),
+            lateness: Duration::ZERO,
             tick: Timer::default(),
             heartbeat: Timer::default(),
             sweep: Timer::default(),
@@ -120,7 +127,9 @@ impl Router {
     pub fn advance(&mut self, now: Time) -> Duration {
         let since_tick = now - self.tick.last;
         if self.tick.fires(now, TICK) {
-            self.watch_neighbours(now, since_tick.saturating_sub(TICK));
+            let absent = since_tick.saturating_sub(TICK);
+            self.lateness = self.lateness.mul_f64(LATENESS_DECAY).max(absent.min(MOST_LATENESS));
+            self.watch_neighbours(now, absent);
             if self.heartbeat.fires(now, HEARTBEAT) {
                 self.send_heartbeats();
             }

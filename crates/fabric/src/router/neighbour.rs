@@ -73,7 +73,7 @@ impl Neighbour {
         (lanes as usize).clamp(MIN_LANES, MAX_LANES)
     }
 
-    pub fn read_lanes(&self, now: Time) -> Reading {
+    pub fn read_lanes(&self, now: Time, lateness: Duration) -> Reading {
         let (mut delivered_bytes, mut all_waiting) = (0, !self.lanes.is_empty());
         let mut round_trip = Duration::MAX;
         for counters in self.lanes.iter().map(Gauge::counters) {
@@ -83,7 +83,7 @@ impl Neighbour {
         }
         let backlogged = !self.suspected && (all_waiting || self.outlet.is_backlogged());
         let queue = round_trip.saturating_sub(self.meter.round_trip);
-        Reading { at: now, delivered_bytes, backlogged, queue }
+        Reading { at: now, delivered_bytes, backlogged, queue, lateness }
     }
 
     pub fn add_lane(&mut self, lane: Gauge) {

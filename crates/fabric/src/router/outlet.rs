@@ -9,12 +9,15 @@ use std::{
 use bytes::Bytes;
 use gridspan_model::{Priority, Rate, Time};
 
-use crate::frame::{Frame, Header, PRIORITIES};
+use crate::{
+    frame::{Frame, Header, PRIORITIES},
+    measure::slower,
+};
 
 /// Small control frames are written together, up to this much.
 const CONTROL_BATCH_BYTES: u64 = 64 << 10;
 
-/// A link may catch up by this much after a late timer.
+/// A link may catch up by this much, and by the process's lateness, after a late timer.
 const BURST: Duration = Duration::from_millis(10);
 
 static FILLER: [u8; 32 << 10] = [0; _];
@@ -57,6 +60,7 @@ pub struct Outlet {
     cap: Option<Rate>,
     /// What the link is measured to take.
     pace: Option<Rate>,
+    burst: Duration,
     free_at: Time,
 }
 
@@ -75,7 +79,8 @@ impl Outlet {
         self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
 
-    pub fn set_pace(&mut self, pace: Option<Rate>, filling: bool) {
+    pub fn set_pace(&mut self, pace: Option<Rate>, filling: bool, lateness: Duration) {
+        self.burst = BURST + lateness;
         (self.pace, self.filling) = (pace.filter(|_| !filling), filling);
         if filling {
             self.idle_lanes.drain(..).for_each(Waker::wake);
@@ -127,10 +132,10 @@ impl Outlet {
 
     fn pace(&mut self, now: Time, bytes: u64) -> Duration {
         let limits = self.cap.into_iter().chain(self.pace);
-        let Some(rate) = limits.reduce(|a, b| if a < b { a } else { b }) else {
+        let Some(rate) = limits.reduce(slower) else {
             return Duration::ZERO;
         };
-        let start = self.free_at.max(Time(now.0.saturating_sub(BURST)));
+        let start = self.free_at.max(Time(now.0.saturating_sub(self.burst)));
         self.free_at = start + rate.time_for(bytes);
         start - now
     }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     frame::{Body, Life, LinkReport, PRIORITIES, Report},
-    measure::{self, Meter, Prober, Subject, UplinkFinder},
+    measure::{Prober, Subject, UplinkFinder},
     route::Edge,
 };
 
@@ -61,13 +61,8 @@ impl Router {
         self.view.check_measured(now, &self.topology, &self.config);
     }
 
-    fn meters(&self, links: &[Edge]) -> Vec<&Meter> {
-        links.iter().filter_map(|edge| Some(&self.neighbours.get(&edge.lives.1)?.meter)).collect()
-    }
-
     fn read_meters(&mut self, now: Time, links: &[Edge]) {
-        let outbound = measure::total(self.meters(links).iter().map(|meter| meter.rate_now()));
-        let full_here = UplinkFinder::is_full(outbound, self.view.uplink(self.me.site).outbound);
+        self.view.find_full_uplinks(&self.topology);
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
             neighbour.tune_lanes(now, self.view.capacity(sites));
@@ -80,16 +75,19 @@ impl Router {
             {
                 neighbour.meter.raise(inherited);
             }
-            let inbound = self.view.inbound(&self.topology, sites.1);
-            let full_there = UplinkFinder::is_full(inbound, self.view.uplink(sites.1).inbound);
-            neighbour.meter.record(neighbour.read_lanes(now), full_here || full_there);
+            let crowded = self.view.is_crowded(sites) || self.survey.prober.fills_all();
+            neighbour.meter.record(neighbour.read_lanes(now, self.lateness), crowded);
         }
     }
 
     fn find_uplink(&mut self, links: &[Edge]) {
         let inherited = || UplinkFinder::inherit(self.view.uplink(self.me.site));
         let mut finder = self.survey.uplink.take().unwrap_or_else(inherited);
-        finder.observe(&self.meters(links), self.view.inbound(&self.topology, self.me.site));
+        let inbound = self.view.strains(&self.topology, |(_, to)| to == self.me.site);
+        finder.observe(
+            &inbound,
+            &self.view.strains(&self.topology, |(from, _)| from == self.me.site),
+        );
         self.survey.uplink = (!links.is_empty()).then_some(finder);
     }
 
@@ -108,7 +106,7 @@ impl Router {
         for (&life, neighbour) in &mut self.neighbours {
             let is_link = links.iter().any(|edge| edge.lives.1 == life);
             let filling = is_link && self.survey.prober.fills(life);
-            neighbour.outlet.set_pace(neighbour.meter.pace(), filling);
+            neighbour.outlet.set_pace(neighbour.meter.pace(), filling, self.lateness);
         }
     }
 
@@ -140,6 +138,8 @@ impl Router {
         let describe = |neighbour: &Neighbour| LinkReport {
             to: neighbour.session.life,
             capacity: neighbour.meter.capacity(),
+            available: neighbour.meter.available(),
+            strain: neighbour.meter.strain(),
             used: neighbour.meter.rate_over(USE_WINDOW),
             ahead_bytes: PRIORITIES.map(|priority| neighbour.outlet.ahead_bytes(priority)),
             probed: self.survey.prober.has_probed(neighbour.session.life),

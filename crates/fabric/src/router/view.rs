@@ -11,7 +11,7 @@ use gridspan_model::{Link, Network, Priority, Rate, Site, Time, Uplink, config::
 use super::Router;
 use crate::{
     frame::{Life, Report},
-    measure::{self, UplinkFinder},
+    measure::{self, Strain, is_full},
     route::{Edge, Forecast, Topology},
 };
 
@@ -34,7 +34,15 @@ const PATIENCE: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy, Default)]
 struct Known {
     capacity: Option<Rate>,
+    available: Option<Rate>,
     used: Rate,
+    strain: Strain,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Fullness {
+    inbound: bool,
+    outbound: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +50,7 @@ pub struct View {
     /// By site and not by gateway, so that a gateway that takes over inherits them.
     links: BTreeMap<(Site, Site), Known>,
     uplinks: BTreeMap<Site, Uplink>,
+    fullness: BTreeMap<Site, Fullness>,
     forecasts: HashMap<(Life, Life), Forecast>,
     probed: BTreeSet<(Life, Life)>,
     link_appeared_at: Time,
@@ -60,16 +69,21 @@ impl View {
             };
             if edge.is_wide() {
                 let known = self.links.entry(edge.sites).or_default();
-                *known =
-                    Known { capacity: link.capacity.map(sane).or(known.capacity), used: link.used };
+                *known = Known {
+                    capacity: link.capacity.map(sane).or(known.capacity),
+                    available: link.available.map(sane),
+                    used: link.used,
+                    strain: link.strain,
+                };
                 self.probed.extend(link.probed.then_some(edge.lives));
             }
-            let capacity = self.capacity(edge.sites);
-            self.forecast(edge).reported(now, member.delay, link.ahead_bytes, capacity);
+            let rate = self.available(edge.sites);
+            self.forecast(edge).reported(now, member.delay, link.ahead_bytes, rate);
         }
         if let Some(Uplink { inbound, outbound }) = report.uplink {
             let uplink = Uplink { inbound: inbound.map(sane), outbound: outbound.map(sane) };
             self.uplinks.insert(member.peer.site, uplink);
+            self.uplinks.retain(|_, uplink| *uplink != Uplink::default());
         }
         self.network = None;
     }
@@ -108,20 +122,55 @@ impl View {
         }
     }
 
+    pub fn available(&self, sites: (Site, Site)) -> Rate {
+        self.links
+            .get(&sites)
+            .and_then(|known| known.available)
+            .unwrap_or_else(|| self.capacity(sites))
+    }
+
     pub fn uplink(&self, site: Site) -> Uplink {
         self.uplinks.get(&site).copied().unwrap_or_default()
     }
 
-    /// All that working links bring into a site.
-    pub fn inbound(&self, topology: &Topology, site: Site) -> Rate {
-        let edges = topology.links().filter(|edge| edge.sites.1 == site);
-        measure::total(edges.filter_map(|edge| Some(self.links.get(&edge.sites)?.used)))
+    /// Of the working links whose two sites pass the test.
+    pub fn strains(&self, topology: &Topology, test: impl Fn((Site, Site)) -> bool) -> Vec<Strain> {
+        let edges = topology.links().filter(|edge| test(edge.sites));
+        edges.filter_map(|edge| Some(self.links.get(&edge.sites)?.strain)).collect()
     }
 
-    /// They cannot where the direct link alone fills an uplink at either end.
-    pub fn detours_help(&self, from: Site, to: Site) -> bool {
-        let caps = [self.uplink(from).outbound, self.uplink(to).inbound];
-        !caps.into_iter().any(|cap| UplinkFinder::is_full(self.capacity((from, to)), cap))
+    pub fn find_full_uplinks(&mut self, topology: &Topology) {
+        let rate = |strains: Vec<Strain>| measure::total(strains.iter().map(|strain| strain.rate));
+        let fullness = |(&site, uplink): (&Site, &Uplink)| {
+            let inbound =
+                is_full(rate(self.strains(topology, |(_, to)| to == site)), uplink.inbound);
+            let outbound =
+                is_full(rate(self.strains(topology, |(from, _)| from == site)), uplink.outbound);
+            (site, Fullness { inbound, outbound })
+        };
+        self.fullness = self.uplinks.iter().map(fullness).collect();
+    }
+
+    fn fullness(&self, site: Site) -> Fullness {
+        self.fullness.get(&site).copied().unwrap_or_default()
+    }
+
+    /// Whether an uplink at either end of the link is full.
+    pub fn is_crowded(&self, (from, to): (Site, Site)) -> bool {
+        self.fullness(from).outbound || self.fullness(to).inbound
+    }
+
+    /// Relaying would cost such a site some of its own traffic.
+    pub fn has_full_uplink(&self, site: Site) -> bool {
+        self.fullness(site).inbound || self.fullness(site).outbound
+    }
+
+    /// They cannot where an uplink, and not the direct link itself, is what holds the bytes back.
+    pub fn detours_help(&self, sites: (Site, Site)) -> bool {
+        let capacity = self.capacity(sites);
+        let caps = [self.uplink(sites.0).outbound, self.uplink(sites.1).inbound];
+        let squeezed = self.is_crowded(sites) && !is_full(self.available(sites), Some(capacity));
+        !squeezed && !caps.into_iter().any(|cap| is_full(capacity, cap))
     }
 
     pub fn forecast(&mut self, edge: &Edge) -> &mut Forecast {
@@ -143,8 +192,7 @@ impl View {
         };
         let mut links: Vec<Link> = topology.links().map(link).collect();
         links.sort_by_key(|link| (link.from, link.to));
-        let mut uplinks = self.uplinks.clone();
-        uplinks.retain(|_, uplink| *uplink != Uplink::default());
+        let uplinks = self.uplinks.clone();
         let reachable = topology.reachable().map(|member| member.peer).collect();
         Network { links, uplinks, reachable, measured: self.measured }
     }
