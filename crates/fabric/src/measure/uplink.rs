@@ -19,7 +19,13 @@ pub const MARGIN: f64 = 0.85;
 /// Wider than that, since the highest total ever seen is a lucky one.
 const NEAR_PEAK: f64 = 0.75;
 
-/// The weight of each new observation in the cap.
+/// The links must miss this much of what they carry. Less is as likely to be a busy machine.
+const CLEAR_SHORTFALL: f64 = 0.33;
+
+/// A cap is forgotten once the links carry this many times as much, steadily and with ease.
+const DISPROOF: f64 = 1.03;
+
+/// The weight of each new observation in a running mean.
 const SMOOTHING: f64 = 0.05;
 
 /// What a link has just done.
@@ -34,6 +40,7 @@ pub struct Strain {
 struct Direction {
     cap: Option<Rate>,
     peak: Rate,
+    mean: Rate,
 }
 
 #[derive(Default)]
@@ -45,7 +52,11 @@ pub struct UplinkFinder {
 impl UplinkFinder {
     /// Continues from what another gateway of the site had found.
     pub fn inherit(uplink: Uplink) -> Self {
-        let direction = |cap: Option<Rate>| Direction { cap, peak: cap.unwrap_or_default() };
+        let direction = |cap: Option<Rate>| Direction {
+            cap,
+            peak: cap.unwrap_or_default(),
+            ..Direction::default()
+        };
         Self { inbound: direction(uplink.inbound), outbound: direction(uplink.outbound) }
     }
 
@@ -66,22 +77,25 @@ impl Direction {
     fn observe(&mut self, links: &[Strain]) {
         let rate = total(links.iter().map(|link| link.rate));
         self.peak = faster(self.peak, rate);
+        self.mean = smoothed(self.mean, rate);
         let shortfalls = || links.iter().filter_map(|link| link.shortfall);
         let squeezed = shortfalls().count() >= 2
-            && total(shortfalls()) > scaled(rate, 1.0 - MARGIN)
+            && total(shortfalls()) > scaled(rate, CLEAR_SHORTFALL)
             && rate >= scaled(self.peak, NEAR_PEAK);
         if squeezed {
-            let parts =
-                [scaled(self.cap.unwrap_or(rate), 1.0 - SMOOTHING), scaled(rate, SMOOTHING)];
-            self.cap = Some(total(parts.into_iter()));
+            self.cap = Some(smoothed(self.cap.unwrap_or(rate), rate));
         } else {
-            self.cap.take_if(|cap| *cap < scaled(rate, NEAR_PEAK));
+            self.cap.take_if(|cap| self.mean > scaled(*cap, DISPROOF));
         }
     }
 
     fn cap_given(&self, other: &Self) -> Option<Rate> {
         self.cap.or(other.cap.filter(|cap| *cap >= scaled(self.peak, NEAR_PEAK)))
     }
+}
+
+fn smoothed(mean: Rate, rate: Rate) -> Rate {
+    total([scaled(mean, 1.0 - SMOOTHING), scaled(rate, SMOOTHING)].into_iter())
 }
 
 pub fn is_full(used: Rate, cap: Option<Rate>) -> bool {
