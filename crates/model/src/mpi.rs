@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::job::Blob;
+use crate::{Peer, Site, job::Blob};
 
 /// A rank of `MPI_COMM_WORLD`.
 pub type Rank = u32;
@@ -16,6 +16,8 @@ pub struct Incarnation(pub u32);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mpi {
     pub ranks: u32,
+    /// Where ranks may run, in the order in which to fill the sites. Empty for anywhere.
+    pub sites: Vec<Site>,
     pub map_by: MapBy,
     pub reproducible: bool,
     /// The program, then its arguments.
@@ -67,6 +69,49 @@ pub type Folder = BTreeMap<PathBuf, File>;
 pub struct File {
     pub blob: Blob,
     pub executable: bool,
+}
+
+/// One site's part in an incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// It carries the site's tunnels for as long as the incarnation lasts, whether or not it leads.
+    pub gateway: Peer,
+    pub nodes: u32,
+    pub ranks: u32,
+}
+
+/// What the log records of one incarnation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Life {
+    pub parts: Vec<Part>,
+    /// The checkpoint that it began from, or 0 for none.
+    pub from_checkpoint: u64,
+    /// Why it was halted, if it was.
+    pub halted: Option<String>,
+}
+
+/// What the scheduler tells users about an MPI job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MpiProgress {
+    pub ranks: u32,
+    pub restarts: u32,
+    /// The latest that is saved, or 0 for none. Numbers carry on across restarts.
+    pub checkpoint: u64,
+    pub incarnations: Vec<Life>,
+    /// That of the first rank to fail.
+    pub exit_code: Option<u8>,
+}
+
+impl MapBy {
+    /// For each rank, the index of its part.
+    pub fn deal(self, parts: &[Part]) -> Vec<u16> {
+        let seats = (0..).zip(parts).flat_map(|(site, part)| (0..part.ranks).map(move |n| (n, site)));
+        let mut seats: Vec<(u32, u16)> = seats.collect();
+        if self == Self::RoundRobin {
+            seats.sort_unstable();
+        }
+        seats.into_iter().map(|(_, site)| site).collect()
+    }
 }
 
 impl Abi {

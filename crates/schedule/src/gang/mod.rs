@@ -1,0 +1,139 @@
+//! MPI jobs, whose ranks must all run at once: a gang.
+//!
+//! The log holds each incarnation, its halt and its checkpoints ([`Record`]). The scheduler places,
+//! halts and commits ([`Conductor`]). One gateway a site seats the ranks on nodes, and stops them by
+//! itself when it no longer hears from a scheduler ([`Usher`]).
+
+mod conductor;
+mod placement;
+mod record;
+mod run;
+#[cfg(test)]
+mod tests;
+mod usher;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use conductor::Conductor;
+use gridspan_model::{
+    JobId, NodeId, Peer,
+    mpi::{Folder, Incarnation, Mpi, Part, Rank},
+};
+pub use record::{Record, Step};
+use serde::{Deserialize, Serialize};
+pub use usher::Usher;
+
+/// Added to a job's outage limit: the time that links and an election need to recover, so that an
+/// outage just short of the limit still costs only time.
+pub const RECOVERY_TIME: Duration = Duration::from_secs(4);
+
+/// One incarnation of one job. Every order, report and stream names its gang.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GangId {
+    pub job: JobId,
+    pub incarnation: Incarnation,
+}
+
+/// A gateway's part in a gang. A gang for which it is sent no order is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub gang: GangId,
+    /// Only from the scheduler that placed the gang, until the gateway has reported on it. So a
+    /// gateway that has restarted never starts the same incarnation again.
+    pub launch: Option<Arc<Launch>>,
+    pub errand: Option<Errand>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub owner: Peer,
+    pub work: Arc<Mpi>,
+    pub parts: Vec<Part>,
+    pub checkpoint: Checkpoint,
+}
+
+/// The default is the job's beginning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub number: u64,
+    pub folders: Arc<Folders>,
+}
+
+pub type Folders = BTreeMap<Shelf, Folder>;
+
+/// Whose files a folder holds. Of two outputs with one name, that on the earlier shelf is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Shelf {
+    Rank(Rank),
+    /// In this rank's output folder, but not written in this incarnation.
+    Leftover(Rank),
+}
+
+/// Files to be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cargo {
+    Checkpoint(u64),
+    Outputs,
+}
+
+/// The log lists a cargo's files before they are stored, so the vault never takes them for garbage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Name and hash the files. Earlier checkpoints are no longer needed.
+    List(Cargo),
+    /// Put the listed files on a majority of replicas.
+    Store(Cargo),
+    /// A rank has failed: end all of them, and say whether anything was lost.
+    Stop,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` unless the gateway leads, and has heard from its nodes.
+    pub seating: Option<Seating>,
+    pub gangs: BTreeMap<GangId, Standing>,
+}
+
+/// What a site's nodes are doing, as far as gangs care.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seating {
+    pub free: u32,
+    pub held: BTreeMap<JobId, u32>,
+}
+
+/// How a gang is doing at one site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Every site's nodes are drained, and the ranks have been started.
+    pub started: bool,
+    /// The latest checkpoint that every rank here has taken. `None` where no rank takes any.
+    pub taken: Option<u64>,
+    pub listed: Option<(Cargo, Arc<Folders>)>,
+    pub stored: Option<Cargo>,
+    /// Every rank here has exited with success.
+    pub finished: bool,
+    /// Every node here has obeyed [`Errand::Stop`].
+    pub stopped: bool,
+    pub failure: Option<Failure>,
+    /// A rank, a node or a path is gone, through no fault of the program.
+    pub loss: Option<String>,
+}
+
+/// The program's own failure, or one that a restart would only repeat.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failure {
+    /// Since the Unix epoch. It only chooses which of several failures the user is shown.
+    pub at: Duration,
+    pub exit_code: u8,
+    pub message: String,
+}
+
+/// What a gateway's driver does for a gang.
+#[derive(Clone, Debug)]
+pub enum Duty {
+    /// These nodes are about to join.
+    Begin(Arc<Launch>, Vec<NodeId>),
+    Run(Errand),
+    /// End the ranks and the tunnels.
+    End,
+}

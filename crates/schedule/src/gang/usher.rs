@@ -1,0 +1,89 @@
+//! A gateway's side of its gangs. It outlives the gateway's reign, since the tunnels do.
+
+use std::collections::BTreeMap;
+
+use gridspan_model::{NodeId, Peer, Time};
+
+use super::{Duty, Errand, GangId, Order, RECOVERY_TIME, Standing};
+
+#[derive(Default)]
+pub struct Usher {
+    gangs: BTreeMap<GangId, Gang>,
+    /// When a scheduler last gave orders. One without a majority soon gives none.
+    ordered: Time,
+}
+
+#[derive(Default)]
+struct Gang {
+    /// How long the ranks may run without orders. `None` if they are not running here.
+    lease: Option<std::time::Duration>,
+    errand: Option<Errand>,
+    standing: Standing,
+}
+
+impl Usher {
+    /// `seat` reserves so many nodes for a gang, if the site has them.
+    pub fn obey(
+        &mut self,
+        now: Time,
+        me: Peer,
+        orders: &[Order],
+        mut seat: impl FnMut(GangId, u32) -> Option<Vec<NodeId>>,
+    ) -> Vec<(GangId, Duty)> {
+        let mut duties = self.expire(now, me);
+        self.ordered = now;
+        let over = self.gangs.extract_if(.., |&id, _| orders.iter().all(|order| order.gang != id));
+        duties.extend(over.filter_map(|(id, gang)| gang.lease.map(|_| (id, Duty::End))));
+        for order in orders {
+            let gang = self.gangs.entry(order.gang).or_insert_with(|| {
+                let Some(launch) = &order.launch else {
+                    return Gang::lost(format!("{me} restarted, or was never told to start its ranks"));
+                };
+                let part = launch.parts.iter().find(|part| part.gateway == me);
+                let Some(nodes) = part.and_then(|part| seat(order.gang, part.nodes)) else {
+                    return Gang::lost(format!("{} lost nodes before its ranks had started", me.site));
+                };
+                duties.push((order.gang, Duty::Begin(launch.clone(), nodes)));
+                let lease = launch.work.outage_limit.saturating_add(RECOVERY_TIME);
+                Gang { lease: Some(lease), ..Gang::default() }
+            });
+            if std::mem::replace(&mut gang.errand, order.errand) != order.errand {
+                duties.extend(gang.lease.and(order.errand).map(|it| (order.gang, Duty::Run(it))));
+            }
+        }
+        duties
+    }
+
+    /// Ends the gangs that have gone without orders for too long.
+    pub fn expire(&mut self, now: Time, me: Peer) -> Vec<(GangId, Duty)> {
+        let silence = now - self.ordered;
+        let late = self.gangs.iter_mut().filter(|(_, gang)| gang.lease.is_some_and(|l| silence > l));
+        let end = |(&id, gang): (&GangId, &mut Gang)| {
+            *gang = Gang::lost(format!("{} was cut off from the scheduler's majority", me.site));
+            (id, Duty::End)
+        };
+        late.map(end).collect()
+    }
+
+    pub fn note(&mut self, gang: GangId, standing: Standing) {
+        if let Some(gang) = self.gangs.get_mut(&gang).filter(|gang| gang.lease.is_some()) {
+            gang.standing = standing;
+        }
+    }
+
+    /// A list of files is long, so it goes only while it is asked for.
+    pub fn report(&self) -> BTreeMap<GangId, Standing> {
+        let standing = |gang: &Gang| {
+            let mut standing = gang.standing.clone();
+            standing.listed.take_if(|(cargo, _)| gang.errand != Some(Errand::List(*cargo)));
+            standing
+        };
+        self.gangs.iter().map(|(&id, gang)| (id, standing(gang))).collect()
+    }
+}
+
+impl Gang {
+    fn lost(why: String) -> Self {
+        Self { standing: Standing { loss: Some(why), ..Standing::default() }, ..Self::default() }
+    }
+}
