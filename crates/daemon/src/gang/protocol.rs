@@ -1,0 +1,102 @@
+//! What passes between a seat and its hub, and between hubs.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridspan_model::{
+    Priority, Route, Site,
+    job::Blob,
+    mpi::{Folder, Mpi, Part, Rank},
+};
+use gridspan_mpi::Build;
+use gridspan_schedule::gang::{Cargo, Failure, Folders, Passage};
+use serde::{Deserialize, Serialize};
+
+/// How often each side of a control channel says that it is alive.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// Opens a channel from a seat to its hub.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Upward {
+    /// The first: a [`Briefing`] comes back, and then `ToSeat` and `FromSeat` pass.
+    Control,
+    Tunnel(Passage, Priority, Route),
+    /// One of the job's files or of its checkpoint's, which comes back as a sent file.
+    Want(Blob),
+    Network,
+    Desk,
+}
+
+/// Opens a channel from a hub to a seat.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Downward {
+    Tunnel(Passage),
+    /// A file that the seat has listed, which comes back as a sent file.
+    Give(Blob),
+    /// Rank 0's standard input.
+    Input,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    pub work: Arc<Mpi>,
+    pub parts: Vec<Part>,
+    /// The seat's ranks, and the restart files of each.
+    pub ranks: BTreeMap<Rank, Folder>,
+    pub checkpoint: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToSeat {
+    Heartbeat,
+    /// Every seat's share of the oldest fence that is open.
+    Fence(Share),
+    List(Cargo),
+    Stop,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromSeat {
+    Heartbeat,
+    Fence(Share),
+    Printed { is_error: bool, bytes: Bytes },
+    /// Every rank here has taken this checkpoint.
+    Taken(u64),
+    Listed(Cargo, Folders),
+    /// Every rank here has exited with success. Seats that share an output folder name the same.
+    Finished(Option<FolderId>),
+    Failed(Failure),
+    Lost(String),
+    Stopped,
+}
+
+/// A folder's inode, and its time of birth or failing that its host's address.
+pub type FolderId = (u64, u128);
+
+/// What some seats bring to a fence. The first fence comes before any rank is started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Share {
+    pub addresses: Vec<(Rank, Ipv4Addr)>,
+    /// Each build of MPI, and one site that has it.
+    pub builds: BTreeMap<Option<Build>, Site>,
+    /// The ports on which ranks have begun to listen.
+    pub listeners: Vec<(Rank, u16)>,
+    /// The MPI's own.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+    /// A rank that will never come, because it exited without calling `MPI_Init`.
+    pub absent: Option<Rank>,
+}
+
+impl FromIterator<Share> for Share {
+    fn from_iter<T: IntoIterator<Item = Share>>(shares: T) -> Self {
+        shares.into_iter().fold(Self::default(), |mut all, share| {
+            all.addresses.extend(share.addresses);
+            all.builds.extend(share.builds);
+            all.listeners.extend(share.listeners);
+            all.data.extend(share.data);
+            all.absent = all.absent.or(share.absent);
+            all
+        })
+    }
+}

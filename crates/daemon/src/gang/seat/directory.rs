@@ -1,0 +1,79 @@
+//! Where every rank is, and on which ports it listens, as learnt at the fences.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::{Ipv4Addr, SocketAddrV4},
+};
+
+use anyhow::{Result, bail};
+use gridspan_model::mpi::Rank;
+use gridspan_rank::World;
+use gridspan_schedule::gang::GangId;
+
+use crate::gang::protocol::{Briefing, Share};
+
+pub struct Directory {
+    /// As this seat's first rank sees it.
+    pub world: World,
+    listeners: HashMap<SocketAddrV4, Rank>,
+    /// The ports of this seat's ranks: the only ones to which it opens tunnels.
+    own: BTreeSet<(Rank, u16)>,
+    unannounced: Vec<(Rank, u16)>,
+}
+
+impl Directory {
+    pub fn new(gang: GangId, briefing: &Briefing) -> Self {
+        let site_of = briefing.work.map_by.deal(&briefing.parts);
+        let world = World {
+            job: gang.job,
+            incarnation: gang.incarnation,
+            rank: briefing.ranks.keys().next().copied().unwrap_or(Rank(0)),
+            reproducible: briefing.work.reproducible,
+            sites: briefing.parts.iter().map(|part| part.gateway.site).collect(),
+            addresses: vec![Ipv4Addr::UNSPECIFIED; site_of.len()],
+            site_of,
+        };
+        Self { world, listeners: HashMap::new(), own: BTreeSet::new(), unannounced: Vec::new() }
+    }
+
+    pub fn listen(&mut self, rank: Rank, port: u16) {
+        if self.own.insert((rank, port)) {
+            self.unannounced.push((rank, port));
+        }
+    }
+
+    pub fn is_listening(&self, rank: Rank, port: u16) -> bool {
+        self.own.contains(&(rank, port))
+    }
+
+    pub fn announce(&mut self) -> Vec<(Rank, u16)> {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    /// Sites may use the same private addresses, unless two ranks then also draw the same port.
+    pub fn learn(&mut self, everyones: &Share) -> Result<()> {
+        for &(rank, address) in &everyones.addresses {
+            self.world.addresses.get_mut(rank.0 as usize).into_iter().for_each(|at| *at = address);
+        }
+        for &(rank, port) in &everyones.listeners {
+            let Some(&address) = self.world.addresses.get(rank.0 as usize) else { continue };
+            let address = SocketAddrV4::new(address, port);
+            if let Some(other) = self.listeners.insert(address, rank)
+                && self.site_of(other) != self.site_of(rank)
+            {
+                bail!("ranks {other} and {rank} both listen at {address}: their sites' addresses overlap");
+            }
+        }
+        Ok(())
+    }
+
+    /// The rank that listens there, if it can be reached only through the tunnel.
+    pub fn far_rank_at(&self, address: SocketAddrV4) -> Option<Rank> {
+        let rank = *self.listeners.get(&address)?;
+        (self.site_of(rank) != self.site_of(self.world.rank)).then_some(rank)
+    }
+
+    fn site_of(&self, rank: Rank) -> Option<u16> {
+        self.world.site_of.get(rank.0 as usize).copied()
+    }
+}

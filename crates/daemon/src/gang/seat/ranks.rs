@@ -1,0 +1,240 @@
+//! Starts a seat's ranks, serves their fences, and says how each ended.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    os::unix::process::ExitStatusExt,
+    process::ExitStatus,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use gridspan_model::mpi::Rank;
+use gridspan_mpi::{Launcher, Linkage, Process, Request};
+use tokio::{
+    sync::{mpsc::UnboundedReceiver, oneshot},
+    time::{Instant, sleep},
+};
+
+use super::{Seat, output, service, workplace::Workplace};
+use crate::gang::{
+    lock,
+    protocol::{FromSeat, HEARTBEAT, Share},
+};
+
+/// Signals that come from outside. Any other is the program's own crash.
+const OUTSIDE_SIGNALS: [i32; 3] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP];
+
+/// How long to wait for the output of a process that a rank has left behind in another group.
+const LAST_WORDS: Duration = Duration::from_secs(5);
+
+/// Each yields its rank, and whether that exited with success.
+type Lives<'a> = FuturesUnordered<BoxFuture<'a, (Rank, bool)>>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Started,
+    Joined,
+    Finalized,
+    Exited,
+}
+
+struct Crew<'a> {
+    seat: &'a Seat,
+    stages: BTreeMap<Rank, Stage>,
+    waiting: VecDeque<oneshot::Sender<Bytes>>,
+    /// A rank anywhere that exited without calling `MPI_Init`.
+    absent: Option<Rank>,
+}
+
+pub async fn run(seat: &Arc<Seat>, drained: impl Future, fences: UnboundedReceiver<Share>) -> Infallible {
+    let mut lives = Lives::new();
+    if let Some(Err(error)) = seat.stop.run_until_cancelled(live(seat, drained, fences, &mut lives)).await {
+        seat.give_up(error).await;
+    }
+    while lives.next().await.is_some() {}
+    seat.stop.cancelled().await;
+    seat.say(FromSeat::Stopped).await;
+    std::future::pending().await
+}
+
+async fn live<'a>(
+    seat: &'a Arc<Seat>,
+    drained: impl Future,
+    mut fences: UnboundedReceiver<Share>,
+    lives: &mut Lives<'a>,
+) -> Result<()> {
+    let workplace = Workplace::prepare(seat).await?;
+    let linkage = Linkage::of(&workplace.program, seat.briefing.work.abi, &workplace.environment).await?;
+    let (mut launcher, mut requests) = Launcher::new(post(seat), linkage.as_ref())?;
+    drained.await;
+    meet(seat, linkage, &mut fences).await?;
+    for &rank in seat.briefing.ranks.keys() {
+        let socket = service::bind(seat, rank)?;
+        let command = workplace.command(seat, rank);
+        let mut process = launcher.start(rank, command).context("a rank could not be started")?;
+        seat.spawn(service::answer_rank(seat.clone(), rank, socket, process.session()));
+        if let Some(input) = process.child.stdin.take() {
+            let _ = seat.input.set(Mutex::new(Some(input)));
+        }
+        lives.push(supervise(seat, rank, process).boxed());
+    }
+    let stages = seat.briefing.ranks.keys().map(|&rank| (rank, Stage::Started)).collect();
+    let mut crew = Crew { seat, stages, waiting: VecDeque::new(), absent: None };
+    while crew.stages.values().any(|&stage| stage != Stage::Exited) {
+        tokio::select! {
+            // A rank's last request comes before its exit.
+            biased;
+            Some(request) = requests.recv() => crew.serve(request).await,
+            Some(everyones) = fences.recv() => crew.release(everyones)?,
+            Some((rank, succeeded)) = lives.next() => if succeeded { crew.retire(rank).await },
+            else => break,
+        }
+        crew.check_attendance().await;
+    }
+    seat.say(FromSeat::Finished(seat.scratch.output_id(seat.address))).await;
+    Ok(())
+}
+
+fn post(seat: &Seat) -> gridspan_mpi::Post {
+    gridspan_mpi::Post {
+        name: format!("gridspan-{}-{}", seat.gang.job, seat.gang.incarnation),
+        world_size: seat.briefing.work.ranks,
+        ranks: seat.briefing.ranks.keys().copied().collect(),
+        address: seat.address,
+        scratch: seat.scratch.temporary(),
+    }
+}
+
+/// The first fence: no rank starts until every seat is ready, and all have the same MPI.
+async fn meet(seat: &Seat, linkage: Option<Linkage>, fences: &mut UnboundedReceiver<Share>) -> Result<()> {
+    let addresses = seat.briefing.ranks.keys().map(|&rank| (rank, seat.address)).collect();
+    let builds = [(linkage.map(|linkage| linkage.build), seat.site())].into();
+    seat.say(FromSeat::Fence(Share { addresses, builds, ..Share::default() })).await;
+    let everyones = fences.recv().await.context("the gateway has gone")?;
+    if everyones.builds.len() > 1 {
+        let builds = everyones.builds.iter().map(|(build, site)| match build {
+            Some(build) => format!("{site} has {build}"),
+            None => format!("{site} has none"),
+        });
+        bail!("the nodes have different builds of MPI: {}", builds.collect::<Vec<_>>().join("; "));
+    }
+    lock(&seat.directory).learn(&everyones)
+}
+
+impl Crew<'_> {
+    async fn serve(&mut self, request: Request) {
+        match request {
+            Request::Joined(rank) => drop(self.stages.insert(rank, Stage::Joined)),
+            Request::Finalized(rank) => drop(self.stages.insert(rank, Stage::Finalized)),
+            Request::Abort { rank, code } => {
+                let message = format!("{} called MPI_Abort with code {code}", self.seat.name(rank));
+                self.seat.fail(code as u8, message).await;
+            }
+            Request::Fence { data, answer } => {
+                self.waiting.push_back(answer);
+                let listeners = lock(&self.seat.directory).announce();
+                let share = Share { listeners, data: data.into(), ..Share::default() };
+                self.seat.say(FromSeat::Fence(share)).await;
+            }
+        }
+    }
+
+    fn release(&mut self, everyones: Share) -> Result<()> {
+        lock(&self.seat.directory).learn(&everyones)?;
+        self.absent = self.absent.or(everyones.absent);
+        if let Some(answer) = self.waiting.pop_front().filter(|_| self.absent.is_none()) {
+            let _ = answer.send(everyones.data.into());
+        }
+        Ok(())
+    }
+
+    async fn retire(&mut self, rank: Rank) {
+        match self.stages[&rank] {
+            Stage::Joined => {
+                let message = format!("{} exited without calling MPI_Finalize", self.seat.name(rank));
+                return self.seat.fail(1, message).await;
+            }
+            Stage::Started if self.stages.values().all(|&stage| stage != Stage::Exited) => {
+                self.seat.say(FromSeat::Fence(Share { absent: Some(rank), ..Share::default() })).await;
+            }
+            _ => {}
+        }
+        self.stages.insert(rank, Stage::Exited);
+    }
+
+    async fn check_attendance(&mut self) {
+        let is_waiting = self.stages.values().any(|&stage| stage == Stage::Joined);
+        if let Some(rank) = self.absent.take_if(|_| is_waiting) {
+            let message = format!("rank {rank} exited without calling MPI_Init, which others called");
+            self.seat.fail(1, message).await;
+        }
+    }
+}
+
+async fn supervise(seat: &Seat, rank: Rank, mut process: Process) -> (Rank, bool) {
+    let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
+    let printing = async { tokio::join!(output::forward(seat, stdout, false), output::forward(seat, stderr, true)) };
+    let (printed, all_printed) = oneshot::channel();
+    let ending = async {
+        let status = wait(seat, rank, &mut process).await;
+        drop(process);
+        let succeeded = match status {
+            Some(status) => judge(seat, rank, status).await,
+            None => false,
+        };
+        let _ = tokio::time::timeout(LAST_WORDS, all_printed).await;
+        (rank, succeeded)
+    };
+    tokio::select! {
+        ended = ending => ended,
+        never = async { let _ = printed.send(printing.await); std::future::pending::<Infallible>().await } => match never {},
+    }
+}
+
+/// `None` if the seat itself has killed the rank.
+async fn wait(seat: &Seat, rank: Rank, process: &mut Process) -> Option<ExitStatus> {
+    let (limit, mut awake) = (seat.briefing.work.outage_limit, Instant::now());
+    while !seat.stop.is_cancelled() {
+        tokio::select! {
+            status = process.child.wait() => return status.ok(),
+            () = seat.stop.cancelled() => {}
+            () = sleep(HEARTBEAT) => {}
+        }
+        if !process.is_paused() {
+            awake = Instant::now();
+        } else if awake.elapsed() > limit + HEARTBEAT {
+            seat.say(FromSeat::Lost(format!("{} was paused for over {limit:?}", seat.name(rank)))).await;
+            break;
+        }
+    }
+    let own_end = process.child.try_wait().ok().flatten();
+    process.kill();
+    let _ = process.child.wait().await;
+    own_end
+}
+
+async fn judge(seat: &Seat, rank: Rank, status: ExitStatus) -> bool {
+    let name = seat.name(rank);
+    match (status.code(), status.signal()) {
+        (Some(0), _) => {}
+        (_, Some(signal)) if OUTSIDE_SIGNALS.contains(&signal) => {
+            seat.say(FromSeat::Lost(format!("{name} was killed ({status})"))).await;
+        }
+        (_, Some(signal)) => seat.fail(128 + signal as u8, format!("{name} crashed ({status})")).await,
+        (code, None) => {
+            let code = code.unwrap_or(1);
+            seat.fail(code as u8, format!("{name} exited with code {code}")).await;
+        }
+    }
+    status.success()
+}
+
+impl Seat {
+    pub(super) fn name(&self, rank: Rank) -> String {
+        format!("rank {rank} at {}", self.site())
+    }
+}

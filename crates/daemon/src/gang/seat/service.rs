@@ -1,0 +1,181 @@
+//! Answers a seat's ranks, and the channels that its hub opens. Both ends of the tunnel are here.
+
+use std::{
+    io,
+    net::{SocketAddr, SocketAddrV4},
+    os::{linux::net::SocketAddrExt, unix::net as unix},
+    sync::Arc,
+};
+
+use gridspan_fabric::wire;
+use gridspan_model::{Network, Priority, Route, mpi::Rank};
+use gridspan_rank::{
+    Arrival, World,
+    protocol::{Request, stand_in},
+};
+use gridspan_schedule::gang::{Door, Passage};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, UnixListener, UnixStream},
+    sync::{Mutex, mpsc},
+};
+
+use super::{Seat, snapshots};
+use crate::{
+    gang::{
+        lock,
+        mux::{Channel, Incoming},
+        protocol::{Downward, Upward},
+        pump::pump,
+    },
+    transfer,
+};
+
+/// Streams that a rank has yet to accept. Each holds a channel, and those are bounded.
+pub struct Inbox {
+    arrivals: mpsc::UnboundedSender<(Arrival, Channel)>,
+    waiting: Mutex<mpsc::UnboundedReceiver<(Arrival, Channel)>>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        let (arrivals, waiting) = mpsc::unbounded_channel();
+        Self { arrivals, waiting: Mutex::new(waiting) }
+    }
+}
+
+pub fn socket_name(seat: &Seat, rank: Rank) -> String {
+    format!("gridspan-{}-{}-{}-{rank}", seat.host.node, seat.gang.job, seat.gang.incarnation)
+}
+
+pub fn bind(seat: &Seat, rank: Rank) -> io::Result<UnixListener> {
+    let name = unix::SocketAddr::from_abstract_name(socket_name(seat, rank))?;
+    let listener = unix::UnixListener::bind_addr(&name)?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
+}
+
+/// Anybody on the host can see the socket's name, so only the rank's own session is answered.
+pub async fn answer_rank(seat: Arc<Seat>, rank: Rank, socket: UnixListener, session: i32) {
+    let error = loop {
+        let stream = match socket.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => break error,
+        };
+        let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
+        // SAFETY: touches no memory.
+        if process.is_some_and(|process| process > 0 && unsafe { libc::getsid(process) } == session) {
+            let serving = seat.clone();
+            seat.spawn(async move { insist(&serving, serve(&serving, rank, stream).await).await });
+        }
+    };
+    insist(&seat, Err(error)).await;
+}
+
+pub async fn answer_hub(seat: Arc<Seat>, incoming: Incoming) {
+    let serve = async {
+        match incoming.accept().await? {
+            (Downward::Tunnel(passage), channel) => deliver(&seat, passage, channel).await,
+            (Downward::Give(blob), mut channel) => {
+                let file = seat.snapshots.open(blob).transpose()?;
+                transfer::send_file(&mut channel, file.as_ref(), std::time::Duration::MAX).await?;
+                channel.shutdown().await
+            }
+            (Downward::Input, mut channel) => {
+                let input = lock(seat.input.wait().await).take();
+                tokio::io::copy(&mut channel, &mut input.ok_or(io::ErrorKind::NotFound)?).await.map(drop)
+            }
+        }
+    };
+    insist(&seat, serve.await).await;
+}
+
+/// Most errors here are a rank closing a socket. These would leave the job hanging.
+async fn insist(seat: &Seat, outcome: io::Result<()>) {
+    let Err(error) = outcome else { return };
+    let advice = match error.raw_os_error() {
+        Some(libc::EMFILE | libc::ENFILE) => "the node has run out of file descriptors (ulimit -n)",
+        Some(libc::EADDRINUSE | libc::EADDRNOTAVAIL | libc::ENOBUFS) => "the node has run out of ports",
+        _ => return,
+    };
+    seat.give_up(anyhow::Error::from(error).context(advice)).await;
+}
+
+async fn serve(seat: &Seat, from: Rank, mut stream: UnixStream) -> io::Result<()> {
+    match wire::read(&mut stream).await? {
+        Request::World => {
+            let world = World { rank: from, ..lock(&seat.directory).world.clone() };
+            wire::write(&mut stream, &world).await
+        }
+        Request::Network => {
+            let network: Network = wire::read(&mut seat.mux.open(&Upward::Network).await?).await?;
+            wire::write(&mut stream, &network).await
+        }
+        Request::Open { to, tag, priority, route } => {
+            let passage = Passage { from, to, door: Door::Tag(tag) };
+            relay(seat, &mut stream, Upward::Tunnel(passage, priority, route)).await
+        }
+        Request::Accept => {
+            let arrived = seat.inboxes[&from].waiting.lock().await.recv().await;
+            let (arrival, mut channel) = arrived.ok_or(io::ErrorKind::BrokenPipe)?;
+            wire::write(&mut stream, &arrival).await?;
+            pump(&mut stream, &mut channel).await
+        }
+        Request::Abort(message) => {
+            seat.fail(1, format!("{}: {message}", seat.name(from))).await;
+            std::future::pending().await
+        }
+        Request::Listening(port) => {
+            lock(&seat.directory).listen(from, port);
+            wire::write(&mut stream, &()).await
+        }
+        Request::Connect(address) => connect(seat, from, address, stream).await,
+        Request::Checkpoint(file) => match snapshots::take(seat, from, file).await {
+            Ok(()) => wire::write(&mut stream, &()).await,
+            Err(error) => {
+                seat.give_up(error.context("a checkpoint could not be taken")).await;
+                std::future::pending().await
+            }
+        },
+        Request::Desk => relay(seat, &mut stream, Upward::Desk).await,
+    }
+}
+
+async fn relay(
+    seat: &Seat,
+    rank: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    purpose: Upward,
+) -> io::Result<()> {
+    pump(rank, &mut seat.mux.open(&purpose).await?).await
+}
+
+async fn connect(seat: &Seat, from: Rank, address: SocketAddrV4, mut asker: UnixStream) -> io::Result<()> {
+    let Some(to) = lock(&seat.directory).far_rank_at(address) else {
+        return wire::write(&mut asker, &None::<SocketAddrV4>).await;
+    };
+    let listener = TcpListener::bind((stand_in(to), 0)).await?;
+    wire::write(&mut asker, &Some(SocketAddrV4::new(stand_in(to), listener.local_addr()?.port()))).await?;
+    drop(asker);
+    let (mut socket, _) = listener.accept().await?;
+    drop(listener);
+    socket.set_nodelay(true)?;
+    let passage = Passage { from, to, door: Door::Port(address.port()) };
+    relay(seat, &mut socket, Upward::Tunnel(passage, Priority::Urgent, Route::Any)).await
+}
+
+async fn deliver(seat: &Seat, Passage { from, to, door }: Passage, mut channel: Channel) -> io::Result<()> {
+    match door {
+        Door::Tag(tag) => {
+            let inbox = seat.inboxes.get(&to).ok_or(io::ErrorKind::NotFound)?;
+            inbox.arrivals.send((Arrival { from, tag }, channel)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        }
+        Door::Port(port) if lock(&seat.directory).is_listening(to, port) => {
+            let socket = TcpSocket::new_v4()?;
+            socket.bind(SocketAddr::from((stand_in(from), 0)))?;
+            let mut socket = socket.connect(SocketAddr::from((seat.address, port))).await?;
+            socket.set_nodelay(true)?;
+            pump(&mut socket, &mut channel).await
+        }
+        Door::Port(_) => Err(io::ErrorKind::PermissionDenied.into()),
+    }
+}

@@ -1,0 +1,241 @@
+//! The folders, the files and the command line with which a seat's ranks start.
+
+use std::{
+    env, fs, io,
+    net::Ipv4Addr,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::{MetadataExt, PermissionsExt},
+    },
+    path::{Path, PathBuf},
+    process::Stdio,
+    sync::OnceLock,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use gridspan_model::{
+    Digest,
+    job::Blob,
+    mpi::{File, Rank, Trigger, stays_inside},
+};
+use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, SOCKET_VARIABLE};
+use gridspan_runner::fence;
+use gridspan_schedule::gang::GangId;
+use tempfile::TempDir;
+use tokio::{process::Command, task::spawn_blocking};
+
+use super::{Host, Seat, service};
+use crate::{
+    gang::protocol::{FolderId, FromSeat, Upward},
+    transfer,
+};
+
+/// What ranks keep of the node's own environment.
+const INHERITED: [&str; 6] = ["PATH", "LD_LIBRARY_PATH", "HOME", "USER", "LANG", "HWLOC_SYNTHETIC"];
+
+const LOCK_POLL: Duration = Duration::from_millis(20);
+
+/// A seat's own files, which go when it does.
+pub struct Scratch {
+    root: TempDir,
+    /// The user's files, fetched once for all the seats of this host.
+    shared: PathBuf,
+    pub output: OnceLock<PathBuf>,
+    pub began: SystemTime,
+}
+
+impl Scratch {
+    pub fn new(host: &Host, gang: GangId) -> io::Result<Self> {
+        // A node has one seat at a time, so anything here was left by a crash.
+        let seats = host.data.join("seats");
+        let _ = fs::remove_dir_all(&seats);
+        fs::create_dir_all(&seats)?;
+        let root = TempDir::new_in(seats.canonicalize()?)?;
+        let shared = host.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
+        // By the file system's own clock, which is coarser than the system's.
+        let began = root.path().metadata()?.modified()?;
+        let scratch = Self { root, shared, output: OnceLock::new(), began };
+        for folder in [scratch.temporary(), scratch.copies(), scratch.directory()] {
+            fs::create_dir(folder)?;
+        }
+        Ok(scratch)
+    }
+
+    pub fn temporary(&self) -> PathBuf {
+        self.root.path().join("tmp")
+    }
+
+    pub fn copies(&self) -> PathBuf {
+        self.root.path().join("copies")
+    }
+
+    pub fn checkpoint(&self, rank: Rank) -> PathBuf {
+        self.root.path().join(format!("checkpoint-{rank}"))
+    }
+
+    fn directory(&self) -> PathBuf {
+        self.root.path().join("work")
+    }
+
+    pub fn output_id(&self, address: Ipv4Addr) -> Option<FolderId> {
+        let folder = self.output.get()?.metadata().ok()?;
+        let born = folder.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Some((folder.ino(), born.map_or(address.to_bits().into(), |at| at.as_nanos())))
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.shared);
+    }
+}
+
+pub struct Workplace {
+    pub program: PathBuf,
+    pub environment: Vec<(String, String)>,
+    words: Vec<String>,
+    directory: PathBuf,
+    fence: Option<OwnedFd>,
+}
+
+impl Workplace {
+    pub async fn prepare(seat: &Seat) -> Result<Self> {
+        let work = &seat.briefing.work;
+        let mut near_files = work.files.keys().filter(|path| path.is_relative());
+        let is_visible = work.directory.is_dir() && near_files.all(|path| work.directory.join(path).exists());
+        let directory = if is_visible { work.directory.clone() } else { seat.scratch.directory() };
+        let words = bring_files(seat, &directory, is_visible).await?;
+        restore_checkpoint(seat).await?;
+        let mut environment = environment(seat)?;
+        if let Some(output) = work.output_dir.as_ref().map(|output| directory.join(output)) {
+            // Only the ranks that write to it need it.
+            let _ = fs::create_dir_all(&output);
+            environment.push(("GRIDSPAN_OUTPUT".into(), output.display().to_string()));
+            let _ = seat.scratch.output.set(output);
+        }
+        let search_path = environment.iter().rfind(|(name, _)| name == "PATH").map_or("", |(_, path)| path);
+        let program = gridspan_mpi::locate(words.first().context("there is no program")?, search_path, &directory)?;
+        let fence = fence::build(&seat.host.hidden, vec![seat.scratch.root.path().to_owned()]);
+        Ok(Self { program, environment, words, directory, fence })
+    }
+
+    pub fn command(&self, seat: &Seat, rank: Rank) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg0(&self.words[0]).args(&self.words[1..]).current_dir(&self.directory);
+        command.env_clear().envs(self.environment.iter().cloned());
+        command.env("GRIDSPAN_RANK", rank.to_string());
+        command.env(SOCKET_VARIABLE, service::socket_name(seat, rank));
+        command.env(CHECKPOINT_VARIABLE, seat.scratch.checkpoint(rank));
+        match &seat.briefing.work.trigger {
+            Trigger::Each(pattern) => command.env(EACH_VARIABLE, pattern),
+            Trigger::On(pattern) if rank == Rank(0) => command.env(ON_VARIABLE, pattern),
+            Trigger::On(_) | Trigger::Call => &mut command,
+        };
+        command.stdin(if rank == Rank(0) { Stdio::piped() } else { Stdio::null() });
+        if let Some(ruleset) = self.fence.as_ref().map(AsRawFd::as_raw_fd) {
+            // SAFETY: `enter` only makes system calls, and the ruleset outlives the start.
+            unsafe { command.pre_exec(move || fence::enter(ruleset)) };
+        }
+        command
+    }
+}
+
+/// Later entries win.
+fn environment(seat: &Seat) -> Result<Vec<(String, String)>> {
+    let inherited = INHERITED.iter().filter_map(|&name| Some((name.to_owned(), env::var(name).ok()?)));
+    let mut environment: Vec<_> = inherited.collect();
+    environment.push(("TMPDIR".into(), seat.scratch.temporary().display().to_string()));
+    if let Some(file) = &seat.host.environment_file {
+        let text = fs::read_to_string(file)?;
+        let lines = text.lines().filter_map(|line| line.split_once('='));
+        environment.extend(lines.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    }
+    environment.extend(seat.briefing.work.environment.iter().cloned());
+    environment.extend([
+        ("GRIDSPAN_SITE".into(), seat.site().to_string()),
+        ("GRIDSPAN_RANKS".into(), seat.briefing.work.ranks.to_string()),
+        ("GRIDSPAN_RESTARTS".into(), seat.gang.incarnation.to_string()),
+    ]);
+    Ok(environment)
+}
+
+/// Returns the command line. A word that names a file which is not in its place names a copy.
+async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Vec<String>> {
+    let mut words = seat.briefing.work.command.clone();
+    for (index, (path, &file)) in seat.briefing.work.files.iter().enumerate() {
+        let place = directory.join(path);
+        if holds(place.clone(), file.blob).await {
+            continue;
+        }
+        if !is_users && stays_inside(path) {
+            link(seat, file, &place).await?;
+            continue;
+        }
+        let name = path.file_name().context("a file has no name")?;
+        let copy = seat.scratch.root.path().join(format!("sent-{index}")).join(name);
+        link(seat, file, &copy).await?;
+        words.iter_mut().filter(|word| Path::new(word) == path).for_each(|word| *word = copy.display().to_string());
+    }
+    Ok(words)
+}
+
+async fn holds(path: PathBuf, blob: Blob) -> bool {
+    path.metadata().is_ok_and(|file| file.is_file() && file.len() == blob.bytes)
+        && spawn_blocking(move || identify(&path).is_ok_and(|found| found == blob)).await.unwrap_or(false)
+}
+
+pub fn identify(path: &Path) -> io::Result<Blob> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(fs::File::open(path)?)?;
+    Ok(Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() })
+}
+
+async fn link(seat: &Seat, file: File, path: &Path) -> Result<()> {
+    let original = seat.scratch.shared.join(format!("{}-{}", file.blob.digest, file.executable));
+    make_room_for(&original)?;
+    let turn = fs::File::create(original.with_extension("lock"))?;
+    while let Err(fs::TryLockError::WouldBlock) = turn.try_lock() {
+        tokio::time::sleep(LOCK_POLL).await;
+    }
+    if !original.exists() {
+        let draft = original.with_extension("draft");
+        fetch(seat, file, &draft).await?;
+        fs::rename(draft, &original)?;
+    }
+    drop(turn);
+    make_room_for(path)?;
+    Ok(fs::hard_link(&original, path).or_else(|_| fs::copy(&original, path).map(drop))?)
+}
+
+async fn restore_checkpoint(seat: &Seat) -> Result<()> {
+    for (&rank, folder) in &seat.briefing.ranks {
+        let root = seat.scratch.checkpoint(rank);
+        fs::create_dir(&root)?;
+        for (name, &file) in folder {
+            ensure!(stays_inside(name), "the checkpoint names {name:?}, which is outside its folder");
+            make_room_for(&root.join(name))?;
+            fetch(seat, file, &root.join(name)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Only this node's own disk can fail this. Any other trouble is a loss, and halts the job.
+async fn fetch(seat: &Seat, file: File, path: &Path) -> Result<()> {
+    let mut copy = fs::File::create(path)?;
+    copy.set_permissions(fs::Permissions::from_mode(if file.executable { 0o755 } else { 0o644 }))?;
+    let mut hub = seat.mux.open(&Upward::Want(file.blob)).await?;
+    match transfer::receive_file(&mut hub, &mut copy, Duration::MAX).await {
+        Err(error) if error.raw_os_error().is_some() => Err(error).context(path.display().to_string()),
+        Ok(()) if holds(path.to_owned(), file.blob).await => Ok(()),
+        _ => {
+            seat.say(FromSeat::Lost(format!("a file did not arrive whole at {}", seat.site()))).await;
+            std::future::pending().await
+        }
+    }
+}
+
+fn make_room_for(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)
+}
