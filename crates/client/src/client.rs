@@ -22,6 +22,8 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Client {
     pub(crate) gateways: Gateways,
     pub(crate) site: Site,
+    /// In the topology's order.
+    pub(crate) sites: Vec<Site>,
 }
 
 impl Client {
@@ -31,7 +33,7 @@ impl Client {
             let silent = |error| Error::Unavailable(format!("this rank's node is silent: {error}"));
             let world = node.world().map_err(silent)?;
             let site = world.sites[usize::from(world.site_of[world.rank as usize])];
-            return Ok(Self { gateways: Gateways::Relayed(node), site });
+            return Ok(Self { gateways: Gateways::Relayed(node), site, sites: world.sites });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
         let home = env::var_os("GRIDSPAN_HOME").ok_or(Error::Invalid(advice.into()))?;
@@ -54,6 +56,7 @@ impl Client {
         Ok(Self {
             gateways: Gateways::Dialled { credentials, addresses, preferred },
             site: user.site,
+            sites: home.config.sites.iter().map(|site| site.name).collect(),
         })
     }
 

@@ -67,7 +67,7 @@ impl Client {
         self.persist(|| self.gateways.ask(&ask)).await
     }
 
-    async fn upload(&self, file: SiteFile) -> Result<Blob, Error> {
+    pub(crate) async fn upload(&self, file: SiteFile) -> Result<Blob, Error> {
         let path = file.path.clone();
         let hashed = tokio::task::spawn_blocking(move || digest_of(&path)).await;
         let digest = hashed.expect("hashing does not panic");

@@ -12,9 +12,9 @@ use tokio::{
 use crate::{Client, Error, client::PATIENCE};
 
 /// Long enough for the gateway to notice a dead replica and turn to another.
-const STALL: Duration = Duration::from_secs(15);
+pub(crate) const STALL: Duration = Duration::from_secs(15);
 
-const STEP_BYTES: usize = 256 << 10;
+pub(crate) const STEP_BYTES: usize = 256 << 10;
 
 struct Download<'a, W> {
     id: &'a str,

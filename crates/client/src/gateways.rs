@@ -87,7 +87,7 @@ impl Gateways {
 }
 
 impl Line {
-    pub async fn send(&mut self, ask: &Ask) -> Result<(), Error> {
+    pub async fn send(&mut self, ask: &impl serde::Serialize) -> Result<(), Error> {
         let sent = timeout(heartbeat::SILENCE, wire::write(&mut self.stream, ask)).await;
         sent.unwrap_or_else(|late| Err(late.into())).map_err(|error| self.broken(error))
     }

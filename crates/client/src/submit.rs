@@ -97,7 +97,7 @@ impl Client {
         // The gateway puts in the owner that the certificate names.
         let owner = Peer { site: self.site, role: Role::User, name: self.site.0 };
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let spec = JobSpec { name: id.into(), owner, priority, submitted_at, work };
+        let spec = JobSpec { name: id.into(), owner, priority, submitted_at, parent: None, work };
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "--input: too many files or chunks of different sizes; use larger ones";
             return Err(Error::Invalid(why.into()));

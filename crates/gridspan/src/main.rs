@@ -15,6 +15,8 @@ use clap::{CommandFactory, Parser};
 enum Command {
     #[command(flatten)]
     Job(Box<jobs::Command>),
+    /// Run an unchanged MPI program across the sites
+    Mpirun(Box<jobs::mpirun::Command>),
     #[command(flatten)]
     Daemon(daemons::Command),
     /// Emulates a consortium on this machine, in the folder $GRIDSPAN_LAB
@@ -27,9 +29,20 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// `mpirun -np N` is too old a habit to refuse, and the parser knows no short option of two letters.
+fn arguments() -> Vec<std::ffi::OsString> {
+    let mut arguments: Vec<_> = std::env::args_os().collect();
+    let count = arguments.iter().position(|word| ["-n", "-np", "--np"].iter().any(|it| word == it));
+    if let Some(index) = count.filter(|_| arguments[1] == "mpirun") {
+        arguments[index] = "-n".into();
+    }
+    arguments
+}
+
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let outcome = match Command::parse_from(arguments()) {
         Command::Job(command) => command.run(),
+        Command::Mpirun(command) => command.run(),
         Command::Completions { shell } => {
             clap_complete::generate(
                 shell,

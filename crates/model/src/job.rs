@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, ops::Range, path::PathBuf, sync::Arc, time::Duration}
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Digest, Peer, Site, Tree};
+use crate::{Chunk, Digest, JobId, Peer, Site, Tree, mpi::Mpi};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -15,12 +15,15 @@ pub struct JobSpec {
     pub priority: i8,
     /// Since the Unix epoch. Only ever shown: nothing is decided by a wall clock.
     pub submitted_at: Duration,
+    /// The MPI job whose rank submitted it. It may run on the nodes that those ranks hold.
+    pub parent: Option<JobId>,
     pub work: Work,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Work {
     Divisible(Arc<Divisible>),
+    Mpi(Arc<Mpi>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

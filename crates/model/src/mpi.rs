@@ -1,6 +1,11 @@
 //! An MPI program as a job: what the user asks for, and the files that its ranks leave.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::{Component, Path, PathBuf},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -102,10 +107,16 @@ pub struct MpiProgress {
     pub exit_code: Option<u8>,
 }
 
+/// Whether a folder may have a file of this name.
+pub fn stays_inside(path: &Path) -> bool {
+    path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+}
+
 impl MapBy {
     /// For each rank, the index of its part.
     pub fn deal(self, parts: &[Part]) -> Vec<u16> {
-        let seats = (0..).zip(parts).flat_map(|(site, part)| (0..part.ranks).map(move |n| (n, site)));
+        let seats =
+            (0..).zip(parts).flat_map(|(site, part)| (0..part.ranks).map(move |n| (n, site)));
         let mut seats: Vec<(u32, u16)> = seats.collect();
         if self == Self::RoundRobin {
             seats.sort_unstable();

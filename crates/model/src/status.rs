@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Site, job::Blob};
+use crate::{Site, job::Blob, mpi::MpiProgress};
 
 /// How a job ended. The log commits it once, and it never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct Progress {
     /// Why the job cannot go on just now, in words.
     pub waiting_for: Option<String>,
     pub sites: Vec<SiteProgress>,
+    pub mpi: Option<MpiProgress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

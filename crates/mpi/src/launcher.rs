@@ -14,7 +14,7 @@ use tokio::{process::Command, sync::mpsc, task::JoinSet};
 use crate::{Linkage, Process, Request, pmi, pmix};
 
 /// A node's place in one incarnation of a job.
-pub struct Seat {
+pub struct Post {
     /// Unique among the jobs and incarnations that this process ever starts.
     pub name: String,
     pub world_size: u32,
@@ -26,7 +26,7 @@ pub struct Seat {
 }
 
 pub struct Launcher {
-    seat: Seat,
+    post: Post,
     preload: Option<PathBuf>,
     interface: String,
     pmi: Option<Arc<pmi::Server>>,
@@ -36,19 +36,19 @@ pub struct Launcher {
 
 impl Launcher {
     pub fn new(
-        seat: Seat,
+        post: Post,
         linkage: Option<&Linkage>,
     ) -> Result<(Self, mpsc::UnboundedReceiver<Request>)> {
         let (requests, receiver) = mpsc::unbounded_channel();
         let (abi, certain) = (linkage.map(|l| l.build.abi), linkage.is_some_and(|l| l.certain));
         let pmix = (abi == Some(Abi::OpenMpi))
-            .then(|| pmix::Namespace::register(&seat, requests.clone()))
+            .then(|| pmix::Namespace::register(&post, requests.clone()))
             .transpose()?;
         let pmi = (abi == Some(Abi::Mpich) || !certain)
-            .then(|| pmi::Server::new(seat.world_size, seat.ranks.len(), requests));
+            .then(|| pmi::Server::new(post.world_size, post.ranks.len(), requests));
         let preload = linkage.map(|linkage| linkage.preload.clone());
-        let (interface, conversations) = (interface_with(seat.address)?, JoinSet::new());
-        Ok((Self { seat, preload, interface, pmi, pmix, conversations }, receiver))
+        let (interface, conversations) = (interface_with(post.address)?, JoinSet::new());
+        Ok((Self { post, preload, interface, pmi, pmix, conversations }, receiver))
     }
 
     /// Variables already set on `command` are the user's, and win over the MPIs' settings.
@@ -74,12 +74,12 @@ impl Launcher {
         ours.set_nonblocking(true)?;
         self.conversations.spawn(server.serve(rank, tokio::net::UnixStream::from_std(ours)?));
         command.env("PMI_FD", theirs.as_raw_fd().to_string());
-        command.env("PMI_RANK", rank.to_string()).env("PMI_SIZE", self.seat.world_size.to_string());
+        command.env("PMI_RANK", rank.to_string()).env("PMI_SIZE", self.post.world_size.to_string());
         Ok(Process::start(command, Some(theirs.into()))?)
     }
 
     fn settings(&self, rank: Rank) -> Vec<(&'static str, String)> {
-        let Seat { world_size, ranks, scratch, .. } = &self.seat;
+        let Post { world_size, ranks, scratch, .. } = &self.post;
         let fixed = [
             // Without these two, every rank is silently a world of one.
             ("OMPI_MCA_ess", "pmi"),

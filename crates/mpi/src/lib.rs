@@ -9,7 +9,7 @@ mod process;
 
 use bytes::Bytes;
 use gridspan_model::mpi::Rank;
-pub use launcher::{Launcher, Seat};
+pub use launcher::{Launcher, Post};
 pub use linkage::{Build, Linkage, locate};
 pub use process::Process;
 use tokio::sync::{mpsc, oneshot};

@@ -5,13 +5,24 @@ use std::{
     os::fd::{AsRawFd, OwnedFd},
 };
 
-use tokio::process::{Child, Command};
+use nix::{
+    fcntl::{OFlag, open},
+    pty,
+    sys::{stat::Mode, termios},
+};
+use tokio::{
+    net::unix::pipe,
+    process::{Child, Command},
+};
 
 /// Chooses the signal that a descriptor sends to its owner. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
 
 pub struct Process {
     pub child: Child,
+    /// Its standard output and its standard error.
+    pub outputs: Option<[pipe::Receiver; 2]>,
+    /// It leads a session and a process group of this number.
     group: libc::pid_t,
     /// When this closes, however the node has ended, the kernel kills the rank's process group.
     _lifeline: PipeWriter,
@@ -24,7 +35,8 @@ impl Process {
             (held.as_raw_fd(), inherited.as_ref().map(|d| d.as_raw_fd()));
         // SAFETY: only system calls are made between the fork and the exec.
         unsafe {
-            command.process_group(0).pre_exec(move || {
+            command.pre_exec(move || {
+                libc::setsid();
                 libc::fcntl(held_number, libc::F_SETOWN, -libc::getpid());
                 libc::fcntl(held_number, F_SETSIG, libc::SIGKILL);
                 libc::fcntl(held_number, libc::F_SETFL, libc::O_ASYNC);
@@ -42,9 +54,15 @@ impl Process {
                 Ok(())
             })
         };
-        let child = command.spawn()?;
+        let [(stdout, to_stdout), (stderr, to_stderr)] =
+            [terminal().or_else(|_| plain())?, plain()?];
+        let child = command.stdout(to_stdout).stderr(to_stderr).spawn()?;
         let group = child.id().expect("it has not been waited for") as libc::pid_t;
-        Ok(Self { child, group, _lifeline: lifeline })
+        Ok(Self { child, outputs: Some([stdout, stderr]), group, _lifeline: lifeline })
+    }
+
+    pub fn session(&self) -> libc::pid_t {
+        self.group
     }
 
     pub fn kill(&self) {
@@ -61,6 +79,23 @@ impl Process {
         status
             .is_ok_and(|text| text.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
     }
+}
+
+/// A program prints each line as it comes only to a terminal.
+fn terminal() -> io::Result<(pipe::Receiver, OwnedFd)> {
+    let flags = OFlag::O_RDWR | OFlag::O_NOCTTY | OFlag::O_CLOEXEC;
+    let ours = pty::posix_openpt(flags | OFlag::O_NONBLOCK)?;
+    pty::unlockpt(&ours)?;
+    let theirs = open(&*pty::ptsname_r(&ours)?, flags, Mode::empty())?;
+    let mut settings = termios::tcgetattr(&theirs)?;
+    termios::cfmakeraw(&mut settings);
+    termios::tcsetattr(&theirs, termios::SetArg::TCSANOW, &settings)?;
+    Ok((pipe::Receiver::from_owned_fd_unchecked(ours.into())?, theirs))
+}
+
+fn plain() -> io::Result<(pipe::Receiver, OwnedFd)> {
+    let (ours, theirs) = io::pipe()?;
+    Ok((pipe::Receiver::from_owned_fd(ours.into())?, theirs.into()))
 }
 
 impl Drop for Process {

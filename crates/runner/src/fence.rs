@@ -12,20 +12,17 @@ use std::{
 
 use landlock::{AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope, path_beneath_rules};
 
-use crate::Setup;
-
 /// Whether this system can keep kernels from what is hidden.
 pub fn can_isolate() -> bool {
     ruleset(Vec::new()).is_some()
 }
 
-pub(crate) fn build(setup: &Setup) -> Option<OwnedFd> {
-    let hidden: Vec<_> = setup.hidden.iter().flat_map(fs::canonicalize).collect();
+/// A ruleset under which nothing `hidden` can be read, apart from what is `readable`.
+pub fn build(hidden: &[PathBuf], mut readable: Vec<PathBuf>) -> Option<OwnedFd> {
+    let hidden: Vec<_> = hidden.iter().flat_map(fs::canonicalize).collect();
     if hidden.is_empty() {
         return None;
     }
-    let mut readable = vec![setup.scratch.clone()];
-    readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
     collect_beside(Path::new("/"), &hidden, &mut readable);
     ruleset(readable)
 }
@@ -55,7 +52,7 @@ fn ruleset(readable: Vec<PathBuf>) -> Option<OwnedFd> {
 }
 
 /// Only makes system calls, so that it can run between fork and exec.
-pub(crate) fn enter(ruleset: RawFd) -> io::Result<()> {
+pub fn enter(ruleset: RawFd) -> io::Result<()> {
     // SAFETY: neither call touches memory.
     let entered = unsafe {
         libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0

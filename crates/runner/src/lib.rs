@@ -1,7 +1,7 @@
 //! Runs a job's kernel. Nodes and the single-machine reference share this, so they cannot differ.
 
 mod command;
-mod fence;
+pub mod fence;
 mod process;
 pub mod warden;
 
@@ -52,7 +52,9 @@ pub struct Runner {
 
 impl Runner {
     pub fn new(setup: Setup) -> Self {
-        Self { fence: fence::build(&setup), setup, idle: Mutex::default() }
+        let files = setup.files.iter().map(|(_, path)| path);
+        let readable = files.chain([&setup.scratch]).cloned().collect();
+        Self { fence: fence::build(&setup.hidden, readable), setup, idle: Mutex::default() }
     }
 
     /// Returns the end of the kernel's standard error. Dropping the future kills the kernel.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     desk::{Inspection, Look},
+    gang::{GangCall, GangId},
     message::Hello,
 };
 
@@ -44,6 +45,8 @@ pub enum Call {
     Save { blob: Blob, lease: Duration },
     /// A `Message` that is too large for the control path follows, as that many bytes.
     Parcel { bytes: u64 },
+    /// Reaches a gateway's part in one incarnation of an MPI job.
+    Gang(GangId, GangCall),
     /// Relays a user's request to a replica. `Response`s follow, up to the stream's end.
     Ask { user: Peer, request: crate::request::Request },
 }
@@ -75,6 +78,7 @@ impl Call {
             (Self::Blob { .. } | Self::Save { .. }, Gateway | Replica, Replica) => true,
             (Self::Parcel { .. }, Gateway | Replica, Replica) => true,
             (Self::Ask { .. }, Gateway | Replica, Replica) => true,
+            (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
             _ => false,
         }
     }

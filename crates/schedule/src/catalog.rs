@@ -15,6 +15,8 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::gang::{self, GangId};
+
 /// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
 /// the whole catalog, so older ones keep only their figures.
 const WHOLE_STORIES: usize = 64;
@@ -30,6 +32,7 @@ pub enum Command {
     },
     /// Forgets a job that has ended.
     Remove(JobId),
+    Gang(GangId, gang::Step),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +54,8 @@ pub struct Entry {
     /// Of the work as it was submitted, to tell a retry from another job with the same name.
     pub fingerprint: Digest,
     pub ending: Option<Ending>,
+    /// Empty but for an MPI job.
+    pub gang: gang::Record,
 }
 
 impl Entry {
@@ -82,7 +87,8 @@ impl Catalog {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
                     let fingerprint = fingerprint(&spec.work);
-                    self.jobs.insert(self.next_job(), Entry { spec, fingerprint, ending: None });
+                    let entry = Entry { spec, fingerprint, ending: None, gang: <_>::default() };
+                    self.jobs.insert(self.next_job(), entry);
                     self.submitted += 1;
                 }
             }
@@ -93,6 +99,11 @@ impl Catalog {
                 }
             }
             Command::End { job, ending } => self.end(job, ending),
+            Command::Gang(gang, step) => {
+                if let Some(entry) = self.jobs.get_mut(&gang.job).filter(|e| e.ending.is_none()) {
+                    entry.gang.apply(gang.incarnation, step);
+                }
+            }
             Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
         }
     }
@@ -102,6 +113,7 @@ impl Catalog {
             return;
         };
         (entry.spec, entry.ending) = (condensed(&entry.spec), Some(ending));
+        entry.gang.close();
         let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
         for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_STORIES) {
             if !(old.story.samples.is_empty() && old.story.notes.is_empty()) {
@@ -115,7 +127,10 @@ impl Catalog {
     pub fn blobs(&self) -> BTreeSet<Blob> {
         let mut blobs = BTreeSet::new();
         for entry in self.jobs.values() {
+            blobs.extend(entry.gang.saved());
             match (&entry.ending, &entry.spec.work) {
+                (None, Work::Mpi(work)) => blobs.extend(work.files.values().map(|file| file.blob)),
+                (Some(_), Work::Mpi(_)) => {}
                 (Some(Ending { outcome: Outcome::Saved(result), .. }), _) => {
                     blobs.extend([*result])
                 }
@@ -168,7 +183,7 @@ pub fn fingerprint(work: &Work) -> Digest {
 
 /// The same job with its inputs as one run of chunks of the mean size, under the first one's name.
 pub fn condensed(spec: &Arc<JobSpec>) -> Arc<JobSpec> {
-    let Work::Divisible(work) = &spec.work;
+    let Work::Divisible(work) = &spec.work else { return spec.clone() };
     let Some(first) = work.inputs.first() else { return spec.clone() };
     let mut file = first.file.clone();
     file.bytes = work.inputs.iter().map(|input| input.file.bytes).sum();

@@ -5,12 +5,15 @@
 use std::path::PathBuf;
 
 use gridspan_model::{
-    Site,
+    Peer, Site,
     job::{Blob, SiteFile, Split},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::request::Request;
+use crate::{
+    gang::{Console, GangId},
+    request::Request,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
@@ -23,6 +26,11 @@ pub enum Ask {
     Upload(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
     Download { job: String, offset: u64 },
+    /// Answered with the `Folder` that an MPI job left. Its files' bytes follow in order, but for
+    /// the first `skip`.
+    Outputs { job: String, skip: usize },
+    /// Passed on to the gateway that has some of an MPI job's ranks.
+    Console { gateway: Peer, gang: GangId, what: Console },
 }
 
 /// Finds the files that a path or a glob names at a site, and the chunks in each.

@@ -6,6 +6,7 @@
 pub mod call;
 pub mod catalog;
 pub mod desk;
+pub mod gang;
 pub mod gateway;
 pub mod keeper;
 pub mod message;

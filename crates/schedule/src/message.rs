@@ -8,11 +8,15 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::D
 use gridspan_model::{
     Chunk, ChunkSet, Epoch, Extent, HostId, JobId, NodeId, PartialId, Peer, Site,
     job::{Blob, Divisible, JobSpec},
+    mpi::Incarnation,
     status::NoteKind,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Reign;
+use crate::{
+    catalog::Reign,
+    gang::{self, GangId},
+};
 
 /// Between gateways and replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +52,7 @@ pub struct Directive {
     pub next_job: JobId,
     pub open: Vec<JobId>,
     pub orders: Vec<Order>,
+    pub gangs: Vec<gang::Order>,
 }
 
 /// A site's part in one job.
@@ -75,6 +80,7 @@ pub struct Report {
     pub nodes: u64,
     /// Empty unless the gateway leads, and has heard what its nodes hold.
     pub jobs: BTreeMap<JobId, JobReport>,
+    pub gangs: gang::Report,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -170,6 +176,8 @@ pub enum ToNode {
         partial: PartialId,
     },
     Forget(JobId),
+    /// Join this gateway's gang, in place of any other. Its ranks wait for the chunks in hand.
+    Seat(GangId),
 }
 
 /// An ingredient of a combine. A combine lists them in ascending order of chunks.
@@ -185,6 +193,7 @@ pub enum FromNode {
     /// The answer to `Lead`.
     Inventory(BTreeMap<JobId, Stock>),
     Heartbeat,
+    Unseated(GangId),
     /// The gateway need no longer keep the chunk.
     Loaded {
         job: JobId,
@@ -209,6 +218,8 @@ pub enum FromNode {
 /// What a node has of one job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stock {
+    /// The node has ranks of this incarnation of an MPI job.
+    pub seat: Option<Incarnation>,
     pub prepared: bool,
     pub granted: Vec<Chunk>,
     pub partials: BTreeMap<PartialId, Extent>,

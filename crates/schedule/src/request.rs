@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gridspan_model::{
     JobId, Network, Peer, Site,
     job::JobSpec,
+    mpi::Folder,
     status::{Outcome, Progress, Story},
 };
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub enum Request {
     Wait(String),
     /// Answered with the job as it ended, which may have been in another way.
     Cancel(String),
+    /// The files that an MPI job has left, once it is done.
+    Outputs(String),
     /// Forgets a job that has ended, frees its name, and drops its result.
     Remove(String),
     /// Takes a replica out and keeps it out, or lets it join again. Only a replica may ask.
@@ -41,6 +44,7 @@ pub enum Response {
     /// Answers `Submit`, `Status`, `Story`, `Wait` and `Cancel`.
     Job(Box<JobStatus>),
     /// Answers `Remove` and `Retire`.
+    Outputs(Arc<Folder>),
     Removed,
     /// This replica does not lead, or has no majority. The request changed nothing.
     Unavailable {

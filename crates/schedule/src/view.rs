@@ -23,9 +23,9 @@ impl<'a> View<'a> {
     pub fn divisible_jobs(
         self,
     ) -> impl Iterator<Item = (JobId, &'a Arc<JobSpec>, &'a Arc<Divisible>)> {
-        self.catalog.open_jobs().map(|(id, spec)| {
-            let Work::Divisible(work) = &spec.work;
-            (id, spec, work)
+        self.catalog.open_jobs().filter_map(|(id, spec)| {
+            let Work::Divisible(work) = &spec.work else { return None };
+            Some((id, spec, work))
         })
     }
 }

@@ -40,10 +40,14 @@ pub fn start(
     let mut wish = None;
     let carry = poll_fn(move |context| {
         loop {
-            if wish.is_none() && let Poll::Ready(next) = wishes.poll_recv(context) {
+            if wish.is_none()
+                && let Poll::Ready(next) = wishes.poll_recv(context)
+            {
                 wish = next;
             }
-            if wish.is_some() && let Poll::Ready(opened) = connection.poll_new_outbound(context) {
+            if wish.is_some()
+                && let Poll::Ready(opened) = connection.poll_new_outbound(context)
+            {
                 let Ok(stream) = opened else { return Poll::Ready(()) };
                 wish.take().map(|wish| wish.send(stream));
                 continue;

@@ -59,7 +59,10 @@ pub enum ToSeat {
 pub enum FromSeat {
     Heartbeat,
     Fence(Share),
-    Printed { is_error: bool, bytes: Bytes },
+    Printed {
+        is_error: bool,
+        bytes: Bytes,
+    },
     /// Every rank here has taken this checkpoint.
     Taken(u64),
     Listed(Cargo, Folders),

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use gridspan_fabric::wire;
 use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer, Time};
 use gridspan_schedule::{
+    gang::{GangId, Standing},
     gateway::{Effect, Event, Gateway, SourceFault, TICK},
     message::{FromNode, Hello, ToNode},
 };
@@ -16,13 +17,14 @@ use tokio::{
 };
 
 use super::{Context, buffer, gather, job::Job, session::SessionId, ship};
-use crate::tasks::Tasks;
+use crate::{gang::hub::Hubs, tasks::Tasks};
 
 pub enum News {
     Joined(SessionId, Hello, mpsc::Sender<ToNode>),
     Said(SessionId, FromNode),
     Left(SessionId),
     GatherFailed(JobId, SourceFault),
+    Gang(GangId, Standing),
 }
 
 pub struct Driver {
@@ -91,6 +93,7 @@ impl Driver {
                 self.handle(Event::NodeLeft(id.node));
             }
             News::Said(..) | News::Left(_) => {}
+            News::Gang(gang, standing) => self.handle(Event::Gang(gang, standing)),
             News::GatherFailed(job, fault) => self.handle(Event::GatherFailed { job, fault }),
         }
     }
@@ -132,6 +135,7 @@ impl Driver {
                 context.jobs.send_modify(|jobs| drop(jobs.insert(id, job)));
                 self.gather(id, true);
             }
+            Effect::Gang(gang, duty) => Hubs::perform(context, gang, duty),
             Effect::Gather(job) => self.gather(job, false),
             Effect::Fetch { job, chunk, from, priority } => {
                 let task = buffer::fetch(context, &self.job(job), chunk, from, priority);

@@ -20,12 +20,17 @@ use std::{
 
 use gridspan_fabric::{Fabric, Home, Stream};
 use gridspan_model::{JobId, NodeId, Peer, Site};
-use gridspan_schedule::{call::Call, gateway::Gateway, message::Hello};
+use gridspan_schedule::{
+    call::Call,
+    gang::{GangId, Standing},
+    gateway::Gateway,
+    message::Hello,
+};
 use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, watch};
 
 use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job};
-use crate::{scratch, transfer};
+use crate::{gang::hub::Hubs, scratch, transfer};
 
 /// The rest of the gateway's memory is for the fabric's queues and for the sessions.
 const BUFFER_SHARE_OF_MEMORY: f64 = 0.6;
@@ -39,6 +44,7 @@ pub struct Context {
     pub home: Home,
     /// For files that need not outlive the process. It is emptied at each start.
     pub data: PathBuf,
+    pub(crate) hubs: Hubs,
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     nodes: Mutex<HashMap<NodeId, Hello>>,
@@ -59,6 +65,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         fabric,
         home,
         data,
+        hubs: Hubs::default(),
         scheduler: watch::Sender::default(),
         leaders: watch::Sender::default(),
         nodes: Mutex::default(),
@@ -91,6 +98,10 @@ impl Context {
 
     pub async fn dial_node(&self, address: SocketAddr, call: &Call) -> io::Result<Stream> {
         transfer::call_node(&self.fabric, address, call).await
+    }
+
+    pub(crate) async fn report_gang(&self, gang: GangId, standing: Standing) {
+        let _ = self.news.send(driver::News::Gang(gang, standing)).await;
     }
 
     fn job(&self, job: JobId) -> Option<Arc<Job>> {

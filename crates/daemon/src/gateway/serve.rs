@@ -32,7 +32,7 @@ async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::
     let door = |job, file| gather::Door::find(&context, job, file);
     match call {
         Call::Session(hello) => session::hold(&context, hello, stream).await,
-        Call::Desk => desk::serve(&context, caller, &mut stream).await,
+        Call::Desk => desk::serve(&context, caller, None, &mut stream).await,
         Call::Inspect(what) => {
             heartbeat::answer(&mut stream, desk::inspect_here(&context, what)).await?;
             stream.shutdown().await
@@ -41,6 +41,7 @@ async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::
         Call::Pieces { job, file } => door(job, file).await?.reader.serve(stream).await,
         Call::SwarmTalk { job, file } => door(job, file).await?.hear(caller.site, stream).await,
         Call::SwarmPieces { job, file } => door(job, file).await?.take(caller.site, stream).await,
+        Call::Gang(gang, call) => context.hubs.serve(caller, gang, call, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }

@@ -68,7 +68,7 @@ fn setup(context: &Context, job: &Job, copy: PathBuf) -> Setup {
         chunks: job.chunks,
         site: context.fabric.peer().site,
         scratch: job.folder.path().to_owned(),
-        hidden: vec![context.options.home.clone()],
+        hidden: context.secrets(),
         environment_file: context.options.kernel_environment.clone(),
     }
 }

@@ -9,12 +9,12 @@ use gridspan_schedule::{
     worker::{Effect, Event, TICK, Worker},
 };
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, interval},
 };
 
 use super::{Context, combine, compute, job::Job, load, prepare, session::News};
-use crate::tasks::Tasks;
+use crate::{gang::seat, tasks::Tasks};
 
 pub struct Driver {
     context: Arc<Context>,
@@ -24,10 +24,13 @@ pub struct Driver {
     /// Kept apart from the open jobs, so that a job whose folders could not be made is tried again.
     described: HashMap<JobId, (Arc<Divisible>, u64)>,
     tasks: Tasks<(JobId, Task), Event>,
+    /// Lets the ranks of the latest seat start.
+    drained: Option<oneshot::Sender<()>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Task {
+    Seat,
     Prepare,
     Chunk(Chunk),
     Combine(PartialId),
@@ -42,6 +45,7 @@ impl Driver {
             sessions: HashMap::new(),
             described: HashMap::new(),
             tasks: Tasks::default(),
+            drained: None,
         }
     }
 
@@ -108,6 +112,14 @@ impl Driver {
             Effect::Discard { job, partial } => {
                 context.job(job).inspect(|job| job.discard(partial));
             }
+            Effect::Seat(gang, gateway) => {
+                let (sender, drained) = oneshot::channel();
+                self.drained = Some(sender);
+                self.tasks.stop_all(|&(_, task)| task == Task::Seat);
+                let task = seat::take(context, gang, gateway, drained);
+                self.tasks.start((gang.job, Task::Seat), task.map(move |()| Event::Unseated(gang)));
+            }
+            Effect::Drained => drop(self.drained.take().map(|drained| drained.send(()))),
             Effect::Close(job) => {
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 self.described.remove(&job);

@@ -42,6 +42,7 @@ pub struct Context {
     pub home: Home,
     pub options: Options,
     pub scratch: PathBuf,
+    pub hello: Hello,
     host: Host,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
     /// The connection that brought the last chunk, which saves the next one a handshake.
@@ -62,6 +63,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         home,
         options,
         scratch,
+        hello,
         host,
         jobs: Mutex::default(),
         feed: Mutex::default(),
@@ -78,6 +80,11 @@ impl Context {
         let (_, address) =
             self.gateways().find(|&(peer, _)| peer == gateway).ok_or(io::ErrorKind::NotFound)?;
         transfer::call_near(&self.fabric, address, Role::Gateway, call).await
+    }
+
+    /// What users' programs may not read.
+    pub fn secrets(&self) -> Vec<PathBuf> {
+        vec![self.options.home.clone()]
     }
 
     fn gateways(&self) -> impl Iterator<Item = (Peer, &str)> {

@@ -2,6 +2,7 @@
 
 mod dashboard;
 mod json;
+pub mod mpirun;
 mod plan;
 mod progress;
 mod run;
@@ -10,6 +11,7 @@ mod text;
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use gridspan_client::{Client, Error, JobOptions, OutputFile};
+use gridspan_model::job::Work;
 use tokio::signal::unix::{SignalKind, signal};
 
 const EXAMPLES: &str = "\
@@ -50,7 +52,7 @@ pub enum Command {
     },
     /// Wait until a job's result is saved
     Wait(Named),
-    /// Write a finished job's result to a file
+    /// Write a finished job's result to a file, or an MPI job's to a folder
     #[command(
         after_help = "Example:\n  gridspan wait monday && gridspan fetch monday -o image.bin"
     )]
@@ -178,9 +180,16 @@ async fn overview(common: &Common) -> Result<(), Error> {
 }
 
 async fn fetch(job: &Named, path: PathBuf) -> Result<(), Error> {
-    let mut output = OutputFile::create(&path)?;
-    let result = job.common.client()?.fetch(&job.id, &mut output).await?;
-    output.keep()?;
+    let client = job.common.client()?;
+    let status = client.status(&job.id).await?;
+    let result = Client::result_of(&status)?;
+    if matches!(status.spec.work, Work::Mpi(_)) {
+        client.fetch_folder(&job.id, &path).await?;
+    } else {
+        let mut output = OutputFile::create(&path)?;
+        client.fetch(&job.id, &mut output).await?;
+        output.keep()?;
+    }
     job.common.report(json::fetched(&job.id, result), String::new);
     Ok(())
 }

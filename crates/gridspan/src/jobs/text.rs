@@ -6,6 +6,7 @@ use comfy_table::{Table, presets};
 use gridspan_client::{ClusterStatus, JobStatus};
 use gridspan_model::{
     job::Blob,
+    mpi::MpiProgress,
     status::{Outcome, Progress},
 };
 use indicatif::DecimalBytes;
@@ -29,10 +30,24 @@ pub fn job(status: &JobStatus) -> String {
     let (id, state) = (&status.spec.name, state(status.outcome.as_ref()));
     let Progress { computed, chunks, saved, .. } = progress;
     let detail: String = detail.iter().map(|line| format!("{line}\n")).collect();
+    if let Some(mpi) = &progress.mpi {
+        return format!("job {id}: {state}, {}{detail}", ranks(mpi));
+    }
     format!(
         "job {id}: {state}, {computed} of {chunks} chunks computed, {saved} saved\n{}{detail}",
         sites(progress)
     )
+}
+
+fn ranks(mpi: &MpiProgress) -> String {
+    let MpiProgress { ranks, restarts, checkpoint, incarnations, .. } = mpi;
+    let rows = incarnations.iter().enumerate().map(|(number, life)| {
+        let parts = life.parts.iter().map(|part| format!("{} {}", part.gateway.site, part.ranks));
+        let (from, halted) = (life.from_checkpoint.to_string(), life.halted.clone());
+        [number.to_string(), from, parts.collect::<Vec<_>>().join(", "), halted.unwrap_or_default()]
+    });
+    let lives = table(["start", "from checkpoint", "ranks", "halted because"], rows);
+    format!("{ranks} ranks, {restarts} restarts, checkpoint {checkpoint} saved\n{lives}")
 }
 
 pub fn sites(progress: &Progress) -> String {

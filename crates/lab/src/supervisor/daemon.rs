@@ -91,6 +91,8 @@ impl Daemon {
             command.arg("--kernel-env").arg(folder.kernel_environment(&self.member));
         }
         command.env_remove(Folder::VARIABLE).env("PATH", search_path(&options.binary)?);
+        // Thousands of ranks that each explore the one real machine start eight times slower.
+        command.env("HWLOC_SYNTHETIC", "pu:32");
         command.envs(options.environment.iter().cloned()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)

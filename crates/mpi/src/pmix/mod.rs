@@ -17,7 +17,7 @@ use gridspan_model::mpi::Rank;
 use library::{Callbacks, Done, FenceDone, Library, Opaque, Process, Status, Value, check};
 use tokio::{runtime::Handle, sync::oneshot};
 
-use crate::{Request, Requests, Seat};
+use crate::{Post, Request, Requests};
 
 static CALLBACKS: Callbacks =
     Callbacks { connected, finalized, abort, fence, unsupported: [0; 60] };
@@ -31,11 +31,11 @@ pub struct Namespace {
 }
 
 impl Namespace {
-    pub fn register(seat: &Seat, requests: Requests) -> Result<Self> {
-        let (library, name) = (server()?, CString::new(&*seat.name)?);
-        let count = seat.ranks.len() as c_int;
+    pub fn register(post: &Post, requests: Requests) -> Result<Self> {
+        let (library, name) = (server()?, CString::new(&*post.name)?);
+        let count = post.ranks.len() as c_int;
         // SAFETY: with no callback, the call is finished with its arguments when it returns.
-        library.with_info(&describe(seat), |info| unsafe {
+        library.with_info(&describe(post), |info| unsafe {
             (library.register)(name.as_ptr(), count, info.items, info.length, None, null_mut())
         })?;
         namespaces().insert(name.clone(), (requests, Handle::current()));
@@ -87,25 +87,25 @@ fn server() -> Result<&'static Library> {
 
 /// Only this node is described. A map of all nodes would cost each of them time and memory for
 /// every other, and Open MPI treats the ranks that it is not told of as remote.
-fn describe(seat: &Seat) -> Vec<(&'static CStr, Value)> {
-    let local = seat.ranks.len() as u32;
-    let peers = seat.ranks.iter().map(Rank::to_string).collect::<Vec<_>>().join(",");
+fn describe(post: &Post) -> Vec<(&'static CStr, Value)> {
+    let local = post.ranks.len() as u32;
+    let peers = post.ranks.iter().map(Rank::to_string).collect::<Vec<_>>().join(",");
     let path = |path: &Path| Value::Text(path.to_string_lossy().into_owned());
     let mut entries = vec![
-        (c"pmix.jobid", Value::Text(seat.name.clone())),
-        (c"pmix.univ.size", Value::Long(seat.world_size)),
-        (c"pmix.job.size", Value::Long(seat.world_size)),
-        (c"pmix.max.size", Value::Long(seat.world_size)),
+        (c"pmix.jobid", Value::Text(post.name.clone())),
+        (c"pmix.univ.size", Value::Long(post.world_size)),
+        (c"pmix.job.size", Value::Long(post.world_size)),
+        (c"pmix.max.size", Value::Long(post.world_size)),
         (c"pmix.job.napps", Value::Long(1)),
         (c"pmix.local.size", Value::Long(local)),
         (c"pmix.node.size", Value::Long(local)),
         (c"pmix.lpeers", Value::Text(peers)),
-        (c"pmix.lldr", Value::Rank(seat.ranks[0])),
-        (c"pmix.tmpdir", path(&seat.scratch)),
-        (c"pmix.nsdir", path(&seat.scratch)),
+        (c"pmix.lldr", Value::Rank(post.ranks[0])),
+        (c"pmix.tmpdir", path(&post.scratch)),
+        (c"pmix.nsdir", path(&post.scratch)),
         (c"pmix.tdir.rmclean", Value::Flag(true)),
     ];
-    for (index, &rank) in (0..).zip(&seat.ranks) {
+    for (index, &rank) in (0..).zip(&post.ranks) {
         let facts = vec![
             (c"pmix.rank", Value::Rank(rank)),
             (c"pmix.lrank", Value::Short(index)),

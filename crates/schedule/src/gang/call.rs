@@ -36,7 +36,7 @@ pub enum Door {
 pub enum Console {
     /// Answered with one `Option<Printed>` after another, from this position on. `None` is the end.
     Output(u64),
-    /// Takes one [`Typed`] after another, and answers each with `()`.
+    /// Takes one [`Typed`] after another, and answers each with whether rank 0 takes more.
     Input,
 }
 

@@ -82,7 +82,9 @@ impl Conductor {
     pub fn advance(&mut self, now: Time, view: View) -> Vec<Command> {
         self.follow(now, view);
         let mut queue: Vec<JobId> = self.jobs.keys().copied().collect();
-        queue.sort_by_key(|id| (self.jobs[id].placed.is_none(), Reverse(self.jobs[id].spec.priority)));
+        queue.sort_by_key(|id| {
+            (self.jobs[id].placed.is_none(), Reverse(self.jobs[id].spec.priority))
+        });
         // Nodes cannot be counted while a gang is taking its seats.
         let mut runs = self.jobs.values().filter_map(|job| job.run.as_ref());
         let mut is_next = runs.all(|(_, run)| run.is_seated());
@@ -94,8 +96,10 @@ impl Conductor {
                 Some(_) => self.supervise(now, view, id, &mut job, record),
                 None => self.start(now, view, id, &mut job, record, std::mem::take(&mut is_next)),
             };
-            let is_repeat = |(at, seen): &(Time, Record)| now - *at < PROPOSAL_RETRY && seen == record;
-            if let Some(command) = command.filter(|_| !job.proposed.as_ref().is_some_and(is_repeat)) {
+            let is_repeat =
+                |(at, seen): &(Time, Record)| now - *at < PROPOSAL_RETRY && seen == record;
+            if let Some(command) = command.filter(|_| !job.proposed.as_ref().is_some_and(is_repeat))
+            {
                 job.proposed = Some((now, record.clone()));
                 commands.push(command);
             }
@@ -107,7 +111,9 @@ impl Conductor {
     fn follow(&mut self, now: Time, view: View) {
         self.jobs.retain(|&id, _| view.catalog.job(id).is_some_and(|entry| entry.ending.is_none()));
         for (id, spec) in view.catalog.open_jobs() {
-            let (Work::Mpi(work), Some(entry)) = (&spec.work, view.catalog.job(id)) else { continue };
+            let (Work::Mpi(work), Some(entry)) = (&spec.work, view.catalog.job(id)) else {
+                continue;
+            };
             let job = self.jobs.entry(id).or_insert_with(|| Job {
                 spec: spec.clone(),
                 work: work.clone(),
@@ -119,22 +125,32 @@ impl Conductor {
             });
             let live = entry.gang.live();
             if job.run.as_ref().map(|(number, _)| *number) != live.map(|(number, _)| number) {
-                job.run = live.map(|(number, life)| (number, Run::new(now, work.clone(), &life.parts)));
+                job.run =
+                    live.map(|(number, life)| (number, Run::new(now, work.clone(), &life.parts)));
                 job.waiting_since = now;
             }
             job.narrate(view.wall_clock, &entry.gang);
         }
     }
 
-    fn supervise(&self, now: Time, view: View, id: JobId, job: &mut Job, record: &Record) -> Option<Command> {
+    fn supervise(
+        &self,
+        now: Time,
+        view: View,
+        id: JobId,
+        job: &mut Job,
+        record: &Record,
+    ) -> Option<Command> {
         if let Some(outputs) = &record.outputs {
             return Some(job.end(id, Outcome::Saved(record::summary(outputs)), 0));
         }
         let (incarnation, run) = job.run.as_mut()?;
         let gang = GangId { job: id, incarnation: *incarnation };
-        let mut silent = run.silences(now).filter(|&(_, silence)| silence > FRESHNESS).map(|(at, _)| at);
+        let mut silent =
+            run.silences(now).filter(|&(_, silence)| silence > FRESHNESS).map(|(at, _)| at);
         let first_silent = silent.next();
-        let dead = first_silent.into_iter().chain(silent).find(|&at| self.has_died(now, view, id, at));
+        let dead =
+            first_silent.into_iter().chain(silent).find(|&at| self.has_died(now, view, id, at));
         job.story.progress.waiting_for = match first_silent {
             Some(gateway) => Some(format!("{} is out of reach", gateway.site)),
             None => (!run.has_started()).then(|| "nodes are finishing their chunks".into()),
@@ -142,7 +158,9 @@ impl Conductor {
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
         Some(match halt.or_else(|| run.judge(now, record))? {
             Verdict::Commit(step) => Command::Gang(gang, step),
-            Verdict::Fail(failure) => job.end(id, Outcome::Failed(failure.message), failure.exit_code),
+            Verdict::Fail(failure) => {
+                job.end(id, Outcome::Failed(failure.message), failure.exit_code)
+            }
             Verdict::Done => job.end(id, Outcome::Saved(record::summary(&Folder::new())), 0),
         })
     }
@@ -154,7 +172,15 @@ impl Conductor {
         })
     }
 
-    fn start(&self, now: Time, view: View, id: JobId, job: &mut Job, record: &Record, is_next: bool) -> Option<Command> {
+    fn start(
+        &self,
+        now: Time,
+        view: View,
+        id: JobId,
+        job: &mut Job,
+        record: &Record,
+        is_next: bool,
+    ) -> Option<Command> {
         let (work, waited) = (job.work.clone(), now - job.waiting_since);
         let halted = record.lives.last().and_then(|life| life.halted.as_ref());
         if let Some(why) = halted.filter(|_| record.next().0 > work.max_restarts) {
@@ -163,12 +189,17 @@ impl Conductor {
         }
         let (seatings, is_complete) = self.survey(now, view, &work);
         let nodes: u32 = seatings.iter().map(|(_, s)| s.free + s.held.values().sum::<u32>()).sum();
-        let offer = |&(leader, s): &(Peer, &Seating)| (leader, s.free + s.held.get(&id).unwrap_or(&0));
+        let offer =
+            |&(leader, s): &(Peer, &Seating)| (leader, s.free + s.held.get(&id).unwrap_or(&0));
         let offers: Vec<_> = seatings.iter().map(offer).collect();
         let free: u32 = offers.iter().map(|(_, nodes)| nodes).sum();
         let needed = if halted.is_some() { 1 } else { work.ranks };
-        if halted.is_none() && nodes < needed && waited > COUNTING_TIME {
-            let why = format!("too many ranks: {needed} were asked for, and there are {nodes} nodes");
+        if halted.is_none()
+            && nodes < needed
+            && waited > if is_complete { RESTART_PAUSE } else { COUNTING_TIME }
+        {
+            let why =
+                format!("too many ranks: {needed} were asked for, and there are {nodes} nodes");
             return Some(job.end(id, Outcome::Failed(why), 1));
         }
         let outranked = view.catalog.open_jobs().any(|(_, other)| {

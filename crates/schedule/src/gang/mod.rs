@@ -4,6 +4,7 @@
 //! halts and commits ([`Conductor`]). One gateway a site seats the ranks on nodes, and stops them by
 //! itself when it no longer hears from a scheduler ([`Usher`]).
 
+mod call;
 mod conductor;
 mod placement;
 mod record;
@@ -14,6 +15,7 @@ mod usher;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+pub use call::*;
 pub use conductor::Conductor;
 use gridspan_model::{
     JobId, NodeId, Peer,

@@ -46,11 +46,17 @@ impl Record {
         match step {
             _ if self.outputs.is_some() => {}
             Step::Start(parts) if live.is_none() && incarnation == self.next() => {
-                self.lives.push(Life { parts, from_checkpoint: self.checkpoint.number, halted: None });
+                self.lives.push(Life {
+                    parts,
+                    from_checkpoint: self.checkpoint.number,
+                    halted: None,
+                });
             }
             Step::Start(_) => {}
             _ if live != Some(incarnation) => {}
-            Step::Draft(cargo, folders) if self.may_draft(cargo) => self.draft = Some((cargo, folders)),
+            Step::Draft(cargo, folders) if self.may_draft(cargo) => {
+                self.draft = Some((cargo, folders))
+            }
             Step::Draft(..) => {}
             Step::Seal(cargo) => self.seal(cargo),
             Step::Halt(why) => {
@@ -69,15 +75,18 @@ impl Record {
     }
 
     fn seal(&mut self, cargo: Cargo) {
-        let Some((_, folders)) = self.draft.take_if(|(drafted, _)| *drafted == cargo) else { return };
+        let Some((_, folders)) = self.draft.take_if(|(drafted, _)| *drafted == cargo) else {
+            return;
+        };
         match cargo {
             Cargo::Checkpoint(number) => self.checkpoint = Checkpoint { number, folders },
             Cargo::Outputs => {
                 let files = folders.values().rev().flat_map(Folder::clone);
-                self.outputs = Some(Arc::new(files.fold(Folder::new(), |mut all, (path, file)| {
-                    all.insert(path, file);
-                    all
-                })));
+                self.outputs =
+                    Some(Arc::new(files.fold(Folder::new(), |mut all, (path, file)| {
+                        all.insert(path, file);
+                        all
+                    })));
             }
         }
     }

@@ -34,7 +34,8 @@ pub enum Verdict {
 
 impl Run {
     pub fn new(now: Time, work: Arc<Mpi>, parts: &[Part]) -> Self {
-        let member = |part: &Part| (part.gateway, Member { heard: now, standing: None, listed: None });
+        let member =
+            |part: &Part| (part.gateway, Member { heard: now, standing: None, listed: None });
         Self { work, sites: parts.iter().map(member).collect(), errand: None }
     }
 
@@ -94,8 +95,10 @@ impl Run {
 
     fn loss(&self, now: Time) -> Option<String> {
         let limit = self.work.outage_limit;
-        let mut silent = self.silences(now).filter(|&(_, t)| t > limit.saturating_add(RECOVERY_TIME));
-        let silent = silent.next().map(|(at, _)| format!("{} was out of reach for over {limit:?}", at.site));
+        let mut silent =
+            self.silences(now).filter(|&(_, t)| t > limit.saturating_add(RECOVERY_TIME));
+        let silent =
+            silent.next().map(|(at, _)| format!("{} was out of reach for over {limit:?}", at.site));
         silent.or_else(|| self.standings().find_map(|standing| standing.loss.clone()))
     }
 
@@ -116,9 +119,11 @@ impl Run {
     }
 
     fn draft(&self, cargo: Cargo) -> Option<Verdict> {
-        let lists = self.sites.values().map(|site| site.listed.as_ref().filter(|(c, _)| *c == cargo));
+        let lists =
+            self.sites.values().map(|site| site.listed.as_ref().filter(|(c, _)| *c == cargo));
         let lists: Vec<_> = lists.collect::<Option<_>>()?;
-        let folders: Folders = lists.into_iter().flat_map(|(_, list)| Folders::clone(list)).collect();
+        let folders: Folders =
+            lists.into_iter().flat_map(|(_, list)| Folders::clone(list)).collect();
         if folders.values().map(BTreeMap::len).sum::<usize>() > MAX_FILES {
             let message = format!("the ranks have left over {MAX_FILES} files to be saved at once");
             return Some(Verdict::Fail(Failure { at: Duration::ZERO, exit_code: 1, message }));

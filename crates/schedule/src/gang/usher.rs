@@ -37,11 +37,16 @@ impl Usher {
         for order in orders {
             let gang = self.gangs.entry(order.gang).or_insert_with(|| {
                 let Some(launch) = &order.launch else {
-                    return Gang::lost(format!("{me} restarted, or was never told to start its ranks"));
+                    return Gang::lost(format!(
+                        "{me} restarted, or was never told to start its ranks"
+                    ));
                 };
                 let part = launch.parts.iter().find(|part| part.gateway == me);
                 let Some(nodes) = part.and_then(|part| seat(order.gang, part.nodes)) else {
-                    return Gang::lost(format!("{} lost nodes before its ranks had started", me.site));
+                    return Gang::lost(format!(
+                        "{} lost nodes before its ranks had started",
+                        me.site
+                    ));
                 };
                 duties.push((order.gang, Duty::Begin(launch.clone(), nodes)));
                 let lease = launch.work.outage_limit.saturating_add(RECOVERY_TIME);
@@ -57,7 +62,8 @@ impl Usher {
     /// Ends the gangs that have gone without orders for too long.
     pub fn expire(&mut self, now: Time, me: Peer) -> Vec<(GangId, Duty)> {
         let silence = now - self.ordered;
-        let late = self.gangs.iter_mut().filter(|(_, gang)| gang.lease.is_some_and(|l| silence > l));
+        let late =
+            self.gangs.iter_mut().filter(|(_, gang)| gang.lease.is_some_and(|l| silence > l));
         let end = |(&id, gang): (&GangId, &mut Gang)| {
             *gang = Gang::lost(format!("{} was cut off from the scheduler's majority", me.site));
             (id, Duty::End)

@@ -30,7 +30,9 @@ impl Job {
     }
 
     pub(super) fn is_usable(&self, now: Time, node: &Node) -> bool {
-        !self.retries.is_resting(now, node.hello.node) && !self.hosts.is_resting(node.hello.host)
+        node.seat.is_none_or(|gang| Some(gang.job) == self.parent)
+            && !self.retries.is_resting(now, node.hello.node)
+            && !self.hosts.is_resting(node.hello.host)
     }
 
     /// The chunk that this job would give the node, if any.

@@ -6,7 +6,10 @@ use gridspan_model::{
     Chunk, Epoch, JobId, Network, NodeId, PartialId, Peer, Priority, job::Divisible,
 };
 
-use crate::message::{FromNode, Hello, Message, ToNode};
+use crate::{
+    gang::{Duty, GangId, Standing},
+    message::{FromNode, Hello, Message, ToNode},
+};
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -20,6 +23,8 @@ pub enum Event {
     NodeJoined(Hello),
     NodeSaid(NodeId, FromNode),
     NodeLeft(NodeId),
+    /// A gang's standing here has changed.
+    Gang(GangId, Standing),
     /// Ends a `Fetch`, unless the chunk was released or fetched anew in the meantime.
     Fetched {
         job: JobId,
@@ -92,4 +97,5 @@ pub enum Effect {
     },
     /// Stop all work on the job, and remove what it left here.
     Close(JobId),
+    Gang(GangId, Duty),
 }

@@ -43,6 +43,8 @@ pub struct Job {
     pub(super) tree: Tree,
     /// The job without its inputs, for the nodes.
     outline: Arc<Divisible>,
+    /// The MPI job whose nodes this one may use too.
+    pub(super) parent: Option<JobId>,
     chunk_bytes: u64,
     pub(super) weight: f64,
     pub(super) share: Vec<Range<Chunk>>,
@@ -84,7 +86,7 @@ impl Record {
 }
 
 impl Job {
-    pub fn new(now: Time, work: &Divisible) -> Self {
+    pub fn new(now: Time, work: &Divisible, parent: Option<JobId>) -> Self {
         let Divisible { files, kernel, output, .. } = work;
         let outline = Divisible {
             inputs: Vec::new(),
@@ -95,6 +97,7 @@ impl Job {
         Self {
             tree: work.tree(),
             outline: Arc::new(outline),
+            parent,
             chunk_bytes: work.mean_chunk_bytes(),
             weight: 1.0,
             share: Vec::new(),

@@ -9,6 +9,7 @@ use super::{
     job::{Context, Job},
     roster::Roster,
 };
+use crate::gang::GangId;
 use crate::message::{Directive, FromNode, Hello, Message, Report, Stock, ToNode};
 
 /// A new leader waits this long for nodes to say what they hold, before it takes the silent ones'
@@ -60,7 +61,7 @@ impl Leader {
             Event::Message { message: Message::Directive(directive), .. } => {
                 self.obey(site, directive)
             }
-            Event::Tick(_) | Event::Message { .. } => {}
+            Event::Tick(_) | Event::Message { .. } | Event::Gang(..) => {}
             Event::NodeJoined(hello) => self.ask(site, hello),
             Event::NodeLeft(node) => drop(self.lose(node)),
             Event::NodeSaid(node, FromNode::Inventory(stocks)) => self.admit(site, node, stocks),
@@ -84,6 +85,7 @@ impl Leader {
     pub fn report(&mut self, site: &Surroundings, report: &mut Report) {
         report.nodes = self.roster.count();
         if self.settling_until.is_none() {
+            report.gangs.seating = Some(self.roster.seating());
             let jobs = self.jobs.iter_mut();
             report.jobs = jobs.map(|(&id, job)| (id, job.report(site.now, &self.roster))).collect();
         }
@@ -91,6 +93,21 @@ impl Leader {
 
     pub fn has_run_dry(&self, job: JobId) -> bool {
         self.jobs.get(&job).is_some_and(Job::is_idle)
+    }
+
+    /// Reserves nodes for a gang, if there are enough.
+    pub fn seat(
+        &mut self,
+        site: &mut Surroundings,
+        gang: GangId,
+        count: u32,
+    ) -> Option<Vec<NodeId>> {
+        let nodes = self.roster.choose_seats(gang, count as usize)?;
+        for &node in &nodes {
+            self.roster.set_seat(node, |_| Some(gang));
+            site.emit(Effect::Tell(node, ToNode::Seat(gang)));
+        }
+        Some(nodes)
     }
 
     fn with_job(
@@ -111,10 +128,10 @@ impl Leader {
         }
         for order in directive.orders {
             if let Some(spec) = order.spec.as_ref().filter(|_| !self.jobs.contains_key(&order.job))
+                && let Work::Divisible(work) = &spec.work
             {
-                let Work::Divisible(work) = &spec.work;
                 site.emit(Effect::Open { job: order.job, work: work.clone() });
-                self.jobs.insert(order.job, Job::new(site.now, work));
+                self.jobs.insert(order.job, Job::new(site.now, work, spec.parent));
                 // What these nodes hold of the job was passed over while it was unknown here.
                 let holders = self.roster.nodes().filter(|node| node.jobs.contains(&order.job));
                 for hello in holders.map(|node| node.hello).collect::<Vec<_>>() {
@@ -154,6 +171,8 @@ impl Leader {
     fn admit(&mut self, site: &mut Surroundings, node: NodeId, stocks: BTreeMap<JobId, Stock>) {
         let Some(hello) = self.lose(node) else { return };
         self.roster.admit(site.now, hello, stocks.keys().copied().collect());
+        let seat = stocks.iter().find_map(|(&job, it)| Some(GangId { job, incarnation: it.seat? }));
+        self.roster.set_seat(node, |_| seat);
         self.jobs.values_mut().for_each(Job::welcome);
         if stocks.keys().any(|job| !self.open.contains(job)) {
             self.forget_ended_jobs(site);
@@ -169,6 +188,9 @@ impl Leader {
         }
         match message {
             FromNode::Inventory(_) | FromNode::Heartbeat => {}
+            FromNode::Unseated(gang) => {
+                self.roster.set_seat(node, |it| it.filter(|&it| it != gang))
+            }
             FromNode::Loaded { job, chunk } => {
                 self.with_job(site, job, |job, cx| job.loaded(cx, chunk));
             }

@@ -25,7 +25,10 @@ use gridspan_model::{Network, NodeId, Peer, Role, Site, Time};
 pub use interface::*;
 use leader::Leader;
 
-use crate::message::{Directive, FromNode, Hello, Message, Report, Serial};
+use crate::{
+    gang::{self, Usher},
+    message::{Directive, FromNode, Hello, Message, Report, Serial},
+};
 
 pub const TICK: Duration = Duration::from_millis(50);
 /// The plan's error in a site's finishing time is about half of this.
@@ -38,6 +41,7 @@ pub struct Gateway {
     obeyed: Serial,
     next_report: Time,
     leader: Option<Leader>,
+    usher: Usher,
 }
 
 /// What every part of a gateway can see, and where it puts its effects.
@@ -91,6 +95,7 @@ impl Gateway {
             obeyed: Serial::default(),
             next_report: Time::default(),
             leader: None,
+            usher: Usher::default(),
         }
     }
 
@@ -109,12 +114,20 @@ impl Gateway {
     pub fn handle(&mut self, now: Time, event: Event) {
         self.site.now = now;
         match &event {
-            Event::Tick(network) => self.site.network = network.clone(),
+            Event::Tick(network) => {
+                self.site.network = network.clone();
+                let duties = self.usher.expire(now, self.site.me);
+                self.site
+                    .effects
+                    .extend(duties.into_iter().map(|(id, duty)| Effect::Gang(id, duty)));
+            }
+            Event::Gang(gang, standing) => self.usher.note(*gang, standing.clone()),
             Event::Message { from, message: Message::Directive(directive) } => {
                 if from.role != Role::Replica || directive.serial <= self.obeyed {
                     return;
                 }
                 self.note_reign(*from, directive);
+                self.direct_gangs(&directive.gangs);
             }
             Event::NodeJoined(hello) => drop(self.sessions.insert(hello.node, *hello)),
             Event::NodeLeft(node) => drop(self.sessions.remove(node)),
@@ -154,10 +167,19 @@ impl Gateway {
         self.leader = epoch.map(|epoch| Leader::new(&mut self.site, epoch, self.sessions.values()));
     }
 
+    fn direct_gangs(&mut self, orders: &[gang::Order]) {
+        let (site, leader) = (&mut self.site, &mut self.leader);
+        let (now, me) = (site.now, site.me);
+        let seat = |gang, nodes| leader.as_mut()?.seat(site, gang, nodes);
+        let duties = self.usher.obey(now, me, orders, seat);
+        site.effects.extend(duties.into_iter().map(|(gang, duty)| Effect::Gang(gang, duty)));
+    }
+
     fn report(&mut self) {
         let Some(scheduler) = self.scheduler else { return };
         self.next_report = self.site.now + REPORT_INTERVAL;
         let mut report = Report { serial: self.obeyed, ..Report::default() };
+        report.gangs.gangs = self.usher.report();
         if let Some(leader) = &mut self.leader {
             leader.report(&self.site, &mut report);
         }

@@ -8,7 +8,11 @@ use std::{
 
 use gridspan_model::{Chunk, JobId, NodeId, Time};
 
-use crate::{message::Hello, worker};
+use crate::{
+    gang::{GangId, Seating},
+    message::Hello,
+    worker,
+};
 
 /// Three missed heartbeats. A mistake costs only the node's chunks in hand being granted twice.
 const SILENCE: Duration = worker::TICK.saturating_mul(4);
@@ -32,6 +36,8 @@ pub struct Node {
     pub hello: Hello,
     /// The jobs that it has heard of.
     pub jobs: BTreeSet<JobId>,
+    /// The gang for which it is reserved.
+    pub seat: Option<GangId>,
     queue: Vec<Grant>,
     /// When it began on the first chunk of its queue.
     since: Time,
@@ -101,7 +107,7 @@ impl Roster {
     }
 
     pub fn admit(&mut self, now: Time, hello: Hello, jobs: BTreeSet<JobId>) {
-        let node = Node { hello, jobs, queue: Vec::new(), since: now, heard: now };
+        let node = Node { hello, jobs, seat: None, queue: Vec::new(), since: now, heard: now };
         self.wanting.insert(node.turn());
         self.nodes.insert(hello.node, node);
     }
@@ -130,6 +136,29 @@ impl Roster {
             self.revise(now, id, |queue| queue.retain(|grant| grant.job != job));
         }
         stale
+    }
+
+    pub fn seating(&self) -> Seating {
+        let mut seating = Seating::default();
+        for node in self.nodes() {
+            match node.seat {
+                Some(gang) => *seating.held.entry(gang.job).or_default() += 1,
+                None => seating.free += 1,
+            }
+        }
+        seating
+    }
+
+    /// Nodes that are free or have an earlier incarnation of the job; those with no chunks first.
+    pub fn choose_seats(&self, gang: GangId, count: usize) -> Option<Vec<NodeId>> {
+        let is_free = |node: &&Node| node.seat.is_none_or(|seat| seat.job == gang.job);
+        let mut free: Vec<&Node> = self.nodes().filter(is_free).collect();
+        free.sort_by_key(|node| (!node.is_idle(), node.hello.host));
+        Some(free.get(..count)?.iter().map(|node| node.hello.node).collect())
+    }
+
+    pub fn set_seat(&mut self, id: NodeId, change: impl FnOnce(Option<GangId>) -> Option<GangId>) {
+        self.nodes.entry(id).and_modify(|node| node.seat = change(node.seat));
     }
 
     pub fn grant(&mut self, now: Time, id: NodeId, grant: Grant) {

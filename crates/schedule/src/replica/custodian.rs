@@ -62,6 +62,8 @@ pub struct Custodian {
     named: BTreeSet<Blob>,
     /// Results that the scheduler may be counting on, though the catalog does not name them yet.
     made: BTreeSet<(JobId, Blob)>,
+    /// The files of checkpoints that are being stored: kept, but not yet repaired.
+    drafted: BTreeSet<Blob>,
     held: BTreeMap<Blob, Held>,
     /// When to try next.
     missing: BTreeMap<Blob, Time>,
@@ -113,6 +115,7 @@ impl Custodian {
 
     pub fn follow(&mut self, now: Time, catalog: &Catalog) {
         self.named = catalog.blobs();
+        self.drafted = catalog.jobs().flat_map(|(_, entry)| entry.gang.drafted()).collect();
         self.made.retain(|&(job, _)| catalog.job(job).is_some_and(|entry| entry.ending.is_none()));
         for &blob in self.named.iter().filter(|blob| lacks(&self.held, blob)) {
             self.missing.entry(blob).or_insert(now + REPAIR_AFTER);
@@ -127,7 +130,8 @@ impl Custodian {
         let current = in_touch && now - self.next_pass < PASS_EVERY;
         self.next_pass = now + PASS_EVERY;
         for (blob, held) in &mut self.held {
-            if !current || self.named.contains(blob) || self.made.iter().any(|(_, b)| b == blob) {
+            let is_listed = self.named.contains(blob) || self.drafted.contains(blob);
+            if !current || is_listed || self.made.iter().any(|(_, b)| b == blob) {
                 held.keep_until = held.keep_until.max(now + DROP_AFTER);
             }
         }

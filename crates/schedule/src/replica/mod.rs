@@ -253,9 +253,9 @@ impl Replica {
 fn divisible_jobs(catalog: &Catalog) -> BTreeMap<JobId, Arc<Divisible>> {
     let mut jobs = BTreeMap::new();
     for (job, spec) in catalog.open_jobs() {
-        match &spec.work {
-            Work::Divisible(work) => jobs.insert(job, work.clone()),
-        };
+        if let Work::Divisible(work) = &spec.work {
+            jobs.insert(job, work.clone());
+        }
     }
     jobs
 }

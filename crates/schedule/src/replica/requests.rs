@@ -155,6 +155,7 @@ impl Turn<'_> {
             Request::Status(name)
             | Request::Wait(name)
             | Request::Cancel(name)
+            | Request::Outputs(name)
             | Request::Remove(name) => (name, false),
         };
         let Some(job) = self.catalog().named(open.user, name) else {
@@ -168,6 +169,10 @@ impl Turn<'_> {
                     job,
                     ending: Ending { outcome: Outcome::Cancelled, story },
                 })
+            }
+            (Request::Outputs(_), true) => {
+                let outputs = self.catalog().job(job).and_then(|entry| entry.gang.outputs.clone());
+                Step::End(Response::Outputs(outputs.unwrap_or_default()))
             }
             (Request::Remove(_), true) => self.propose(Command::Remove(job)),
             (Request::Remove(_), false) => {

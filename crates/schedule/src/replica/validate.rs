@@ -1,10 +1,11 @@
 //! Checks a job before it enters the log, where a bad one would stop every replica at every start.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use gridspan_model::{
     Peer,
     job::{Divisible, Input, JobSpec, Output, Program, Work},
+    mpi::Mpi,
 };
 
 const MAX_NAME_BYTES: usize = 128;
@@ -25,6 +26,11 @@ const MAX_CHUNK_BYTES: u64 = 1 << 36;
 
 const MAX_FILES: usize = 1024;
 
+/// A fence's data, at a few hundred bytes a rank, must fit one frame.
+const MAX_RANKS: u32 = 30_000;
+
+const MAX_OUTAGE: Duration = Duration::from_secs(24 * 3600);
+
 pub fn validate(spec: &JobSpec, user: Peer) -> Result<(), String> {
     require(spec.owner == user, "a job's owner must be the user who submits it")?;
     let name_fits = (1..=MAX_NAME_BYTES).contains(&spec.name.len());
@@ -34,7 +40,17 @@ pub fn validate(spec: &JobSpec, user: Peer) -> Result<(), String> {
     require(bytes <= MAX_SPEC_BYTES, "the job's description is too large: use fewer chunks")?;
     match &spec.work {
         Work::Divisible(work) => validate_divisible(work),
+        Work::Mpi(work) => validate_mpi(work),
     }
+}
+
+fn validate_mpi(work: &Mpi) -> Result<(), String> {
+    require((1..=MAX_RANKS).contains(&work.ranks), &format!("-n must be from 1 to {MAX_RANKS}"))?;
+    require(work.command.first().is_some_and(|name| !name.is_empty()), "the program has no name")?;
+    require(work.files.len() <= MAX_FILES, &format!("a job may have at most {MAX_FILES} files"))?;
+    let sites: BTreeSet<_> = work.sites.iter().collect();
+    require(sites.len() == work.sites.len(), "--sites names a site twice")?;
+    require(work.outage_limit <= MAX_OUTAGE, "--outage-limit must be at most a day")
 }
 
 fn validate_divisible(work: &Divisible) -> Result<(), String> {

@@ -148,6 +148,7 @@ impl Run {
         let sites =
             self.shares.iter().map(|(&site, share)| self.site_progress(site, share, forecast_s));
         let progress = Progress {
+            mpi: None,
             chunks: self.tree.chunks(),
             computed: computed.count(),
             saved: self.saved.count(),

@@ -24,6 +24,7 @@ use sites::Sites;
 use crate::{
     View,
     catalog::Command,
+    gang::Conductor,
     keeper::Keeper,
     message::{Directive, Message, Report, Serial},
 };
@@ -49,6 +50,7 @@ pub struct Scheduler {
     sites: Sites,
     keepers: Vec<Peer>,
     runs: BTreeMap<JobId, Run>,
+    gangs: Conductor,
     effects: VecDeque<Effect>,
 }
 
@@ -62,6 +64,7 @@ impl Scheduler {
             sites: Sites::new(now),
             keepers: Vec::new(),
             runs: BTreeMap::new(),
+            gangs: Conductor::default(),
             effects: VecDeque::new(),
         }
     }
@@ -71,14 +74,15 @@ impl Scheduler {
     }
 
     pub fn story(&self, job: JobId) -> Option<&Story> {
-        self.runs.get(&job).map(Run::story)
+        self.runs.get(&job).map(Run::story).or_else(|| self.gangs.story(job))
     }
 
     pub fn nodes(&self, site: Site) -> u64 {
         self.sites.nodes(site)
     }
 
-    pub fn handle_report(&mut self, now: Time, view: View, from: Peer, report: Report) {
+    pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
+        self.gangs.hear(now, from, std::mem::take(&mut report.gangs));
         if from.role != Role::Gateway || !self.sites.hear(now, view, from, &report) {
             return;
         }
@@ -95,6 +99,7 @@ impl Scheduler {
             let ending = run.conclude(now, view, &keeper.claims(now, view, run.job()));
             self.effects.extend(ending.map(Effect::Propose));
         }
+        self.effects.extend(self.gangs.advance(now, view).into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.elect(now, view).into_iter().map(Effect::Propose));
         if news || now >= self.next_round {
             self.next_round = now + ROUND;
@@ -165,6 +170,7 @@ impl Scheduler {
             serial: self.serial,
             reign,
             orders: orders.collect(),
+            gangs: self.gangs.orders(view.catalog, gateway),
             leaders: self.sites.leaders(),
             keepers: self.keepers.clone(),
             next_job: view.catalog.next_job(),

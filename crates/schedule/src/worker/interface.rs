@@ -4,6 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use gridspan_model::{Chunk, Extent, JobId, PartialId, Peer, job::Divisible};
 
+use crate::gang::GangId;
 use crate::message::{ChunkFault, CombineFault, Computed, FromNode, Part, ToNode};
 
 /// A node keeps a session with every gateway of its site, so a new leader need not wait for it.
@@ -13,6 +14,8 @@ pub enum Event {
     Tick,
     Told(Peer, ToNode),
     SessionEnded(Peer),
+    /// Ends a `Seat`, unless another has replaced it.
+    Unseated(GangId),
     Prepared {
         job: JobId,
         outcome: Result<(), String>,
@@ -81,6 +84,10 @@ pub enum Effect {
     },
     /// The job has ended: stop all work on it, and remove what it left here and on the host.
     Close(JobId),
+    /// Join the gang at this gateway, and leave any other.
+    Seat(GangId, Peer),
+    /// The chunks that were in hand at the `Seat` are done, so its ranks may start.
+    Drained,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -10,6 +10,7 @@ use std::{
 use gridspan_model::{Chunk, Epoch, Extent, JobId, PartialId, Peer, Time};
 pub use interface::*;
 
+use crate::gang::GangId;
 use crate::message::{ChunkFault, Computed, FromNode, Stock, ToNode};
 
 /// How often a node tells its leader that it is alive.
@@ -23,6 +24,8 @@ pub struct Worker {
     jobs: BTreeMap<JobId, Job>,
     /// In the order of granting.
     queue: Vec<Task>,
+    seat: Option<GangId>,
+    is_draining: bool,
     effects: VecDeque<Effect>,
 }
 
@@ -56,6 +59,10 @@ impl Worker {
             }
             Event::Told(..) => {}
             Event::SessionEnded(gateway) => drop(self.leader.take_if(|leader| *leader == gateway)),
+            Event::Unseated(gang) => {
+                self.seat.take_if(|seat| *seat == gang);
+                self.say(FromNode::Unseated(gang));
+            }
             Event::Prepared { job, outcome } => {
                 if let Some(state) = self.jobs.get_mut(&job) {
                     state.prepared = outcome.is_ok();
@@ -74,6 +81,9 @@ impl Worker {
             }
         }
         self.run_next();
+        if self.queue.is_empty() && std::mem::take(&mut self.is_draining) {
+            self.effects.push_back(Effect::Drained);
+        }
     }
 
     pub fn poll(&mut self) -> Option<Effect> {
@@ -93,9 +103,19 @@ impl Worker {
         self.abandon(|task| task.stage == Stage::Loading);
         let stock = |(&id, job): (&JobId, &Job)| {
             let granted = self.queue.iter().filter(|t| t.job == id).map(|t| t.chunk).collect();
-            (id, Stock { prepared: job.prepared, granted, partials: job.partials.clone() })
+            (
+                id,
+                Stock {
+                    prepared: job.prepared,
+                    granted,
+                    partials: job.partials.clone(),
+                    seat: None,
+                },
+            )
         };
-        self.say(FromNode::Inventory(self.jobs.iter().map(stock).collect()));
+        let seat =
+            self.seat.map(|it| (it.job, Stock { seat: Some(it.incarnation), ..Stock::default() }));
+        self.say(FromNode::Inventory(self.jobs.iter().map(stock).chain(seat).collect()));
     }
 
     fn obey(&mut self, leader: Peer, order: ToNode) {
@@ -124,6 +144,10 @@ impl Worker {
                 if self.jobs.get_mut(&job).and_then(|s| s.partials.remove(&partial)).is_some() =>
             {
                 self.effects.push_back(Effect::Discard { job, partial });
+            }
+            ToNode::Seat(gang) => {
+                (self.seat, self.is_draining) = (Some(gang), true);
+                self.effects.push_back(Effect::Seat(gang, leader));
             }
             ToNode::Forget(job) if self.jobs.contains_key(&job) => {
                 self.abandon(|task| task.job == job);

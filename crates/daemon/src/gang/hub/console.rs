@@ -57,7 +57,10 @@ impl Terminal {
                 ..MAX_OUTPUT_BYTES => (is_error, &bytes[..]),
                 _ if !extent.is_full => {
                     extent.is_full = true;
-                    (true, &b"gridspan: a site's ranks have printed 4 GiB; the rest is dropped\n"[..])
+                    (
+                        true,
+                        &b"gridspan: a site's ranks have printed 4 GiB; the rest is dropped\n"[..],
+                    )
                 }
                 _ => return,
             };
@@ -89,7 +92,11 @@ impl Terminal {
         let length = u64::from(header >> 1).min(end - position).min(wire::MAX_VALUE_BYTES as u64);
         let mut bytes = vec![0; length as usize];
         self.spool.read_exact_at(&mut bytes, position + HEADER_BYTES)?;
-        Ok(Printed { is_error: header & 1 == 1, bytes: bytes.into(), next: position + HEADER_BYTES + length })
+        Ok(Printed {
+            is_error: header & 1 == 1,
+            bytes: bytes.into(),
+            next: position + HEADER_BYTES + length,
+        })
     }
 }
 
@@ -107,9 +114,9 @@ pub async fn serve(hub: Option<&Hub>, what: Console, user: &mut Stream) -> io::R
         },
         (Some(hub), Console::Input) => loop {
             let typed = wire::read(user).await?;
-            let fed = heartbeat::during(user, hub.over.run_until_cancelled(feed(hub, typed))).await?;
-            let fed = fed.and_then(Result::ok).ok_or(Trouble::Invalid("rank 0 takes no more".into()));
-            wire::write(user, &Some(fed)).await?;
+            let fed =
+                heartbeat::during(user, hub.over.run_until_cancelled(feed(hub, typed))).await?;
+            wire::write(user, &Some(Ok::<_, Trouble>(matches!(fed, Some(Ok(())))))).await?;
         },
     }
     user.shutdown().await
@@ -119,7 +126,7 @@ pub async fn serve(hub: Option<&Hub>, what: Console, user: &mut Stream) -> io::R
 async fn feed(hub: &Hub, typed: Typed) -> io::Result<()> {
     let Input { channel, bytes: fed } = &mut *hub.terminal.input.lock().await;
     let channel = loop {
-        match (&mut *channel, hub.mux_of(Rank(0))) {
+        match (&mut *channel, hub.mux_of(0)) {
             (Some(channel), _) => break channel,
             (None, Ok(mux)) => *channel = Some(mux.open(&Downward::Input).await?),
             (None, Err(_)) => tokio::time::sleep(SEAT_POLL).await,

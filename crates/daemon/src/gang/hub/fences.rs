@@ -46,7 +46,9 @@ impl Fences {
         let connect = |gateway| {
             let (sender, shares) = mpsc::unbounded_channel();
             let sending = hub.clone();
-            hub.spawn(async move { sending.lose_path(gateway, send(&sending, gateway, shares).await) });
+            hub.spawn(
+                async move { sending.lose_path(gateway, send(&sending, gateway, shares).await) },
+            );
             sender
         };
         let others = gateways().filter(|&gateway| gateway != hub.me()).map(connect).collect();

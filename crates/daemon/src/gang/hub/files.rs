@@ -9,7 +9,7 @@ use gridspan_model::{
     job::Blob,
     mpi::{Folder, Rank},
 };
-use gridspan_schedule::gang::{Cargo, Folders, Launch, Shelf};
+use gridspan_schedule::gang::{Cargo, Folders, Launch, RECOVERY_TIME, Shelf};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -74,7 +74,8 @@ pub async fn store(hub: Arc<Hub>, cargo: Cargo, folders: Arc<Folders>) {
         holders.extend(folder.values().map(|file| (file.blob, rank)));
     }
     let hub = &*hub;
-    let saves = futures::stream::iter(holders).map(|(blob, rank)| persist(hub, move || save(hub, rank, blob)));
+    let saves = futures::stream::iter(holders)
+        .map(|(blob, rank)| persist(hub, move || save(hub, rank, blob)));
     hub.note(match saves.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await {
         Ok(()) => Event::Stored(cargo),
         Err(error) => Event::Lost(format!("{} could not save the ranks' files: {error}", hub.me())),
@@ -97,7 +98,7 @@ where
     loop {
         let outcome = attempt().await;
         let failing_for = first_failure.get_or_insert_with(tokio::time::Instant::now).elapsed();
-        if outcome.is_ok() || failing_for > hub.launch.work.patience() {
+        if outcome.is_ok() || failing_for > hub.launch.work.outage_limit + RECOVERY_TIME {
             return outcome;
         }
         tokio::time::sleep(RETRY_PAUSE).await;

@@ -55,44 +55,30 @@ struct Seat {
 }
 
 impl Hubs {
-    /// `report` is told of every change in a gang that this duty begins.
-    pub fn perform(
-        context: &Arc<Context>,
-        gang: GangId,
-        duty: Duty,
-        report: impl Fn(Standing) + Send + 'static,
-    ) {
+    pub fn perform(context: Arc<Context>, gang: GangId, duty: Duty) {
         let event = match duty {
-            Duty::Begin(launch, nodes) => return Self::begin(context, gang, launch, &nodes, report),
+            Duty::Begin(launch, nodes) => return Self::begin(context, gang, launch, &nodes),
             Duty::Run(errand) => Event::Errand(errand),
             Duty::End => Event::End,
         };
         context.hubs.get(gang).inspect(|hub| hub.note(event));
     }
 
-    fn begin(
-        context: &Arc<Context>,
-        gang: GangId,
-        launch: Arc<Launch>,
-        nodes: &[NodeId],
-        report: impl Fn(Standing) + Send + 'static,
-    ) {
+    fn begin(context: Arc<Context>, gang: GangId, launch: Arc<Launch>, nodes: &[NodeId]) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let hub = match Hub::new(context.clone(), gang, launch, nodes, events) {
-            Ok(hub) => Arc::new(hub),
-            Err(error) => {
-                let loss = Some(format!("{} has no scratch: {error}", context.fabric.peer()));
-                return report(Standing { loss, ..Standing::default() });
-            }
-        };
-        context.hubs.0.send_modify(|hubs| drop(hubs.insert(gang, hub.clone())));
+        let hub = Hub::new(context.clone(), gang, launch, nodes, events).map(Arc::new);
+        if let Ok(hub) = &hub {
+            context.hubs.0.send_modify(|hubs| drop(hubs.insert(gang, hub.clone())));
+        }
         tokio::spawn(async move {
-            tally::keep(&hub, inbox, report).await;
-            hub.over.cancel();
-            hub.terminal.close();
-            hub.cache.clear();
-            tokio::time::sleep(LINGER).await;
-            hub.context.hubs.0.send_modify(|hubs| drop(hubs.remove(&gang)));
+            match hub {
+                Ok(hub) => hub.last(inbox).await,
+                Err(error) => {
+                    let loss = Some(format!("{} has no scratch: {error}", context.fabric.peer()));
+                    context.report_gang(gang, Standing { loss, ..Standing::default() }).await;
+                }
+            }
+            context.hubs.0.send_modify(|hubs| drop(hubs.remove(&gang)));
         });
     }
 
@@ -128,7 +114,8 @@ impl Hubs {
 
     async fn wait_for(&self, gang: GangId) -> io::Result<Arc<Hub>> {
         let mut hubs = self.0.subscribe();
-        let hubs = hubs.wait_for(|hubs| hubs.contains_key(&gang)).await.map_err(io::Error::other)?;
+        let hubs =
+            hubs.wait_for(|hubs| hubs.contains_key(&gang)).await.map_err(io::Error::other)?;
         Ok(hubs[&gang].clone())
     }
 }
@@ -143,7 +130,7 @@ impl Hub {
     ) -> io::Result<Self> {
         let site_of = launch.work.map_by.deal(&launch.parts);
         let is_here = |site: u16| launch.parts[usize::from(site)].gateway == context.fabric.peer();
-        let ranks = (0..).zip(&site_of).filter(|&(_, &site)| is_here(site)).map(|(rank, _)| Rank(rank));
+        let ranks = (0..).zip(&site_of).filter(|&(_, &site)| is_here(site)).map(|(rank, _)| rank);
         let ranks: Vec<Rank> = ranks.collect();
         let seat = |(index, &rank)| (rank, nodes[index * nodes.len() / ranks.len()]);
         let node_of: BTreeMap<Rank, NodeId> = ranks.iter().enumerate().map(seat).collect();
@@ -154,12 +141,20 @@ impl Hub {
         Ok(Self { context, gang, launch, site_of, seats, node_of, events, over, terminal, cache })
     }
 
+    async fn last(self: Arc<Self>, events: mpsc::UnboundedReceiver<Event>) {
+        tally::keep(&self, events).await;
+        self.over.cancel();
+        self.terminal.close();
+        self.cache.clear();
+        tokio::time::sleep(LINGER).await;
+    }
+
     fn me(&self) -> Peer {
         self.context.fabric.peer()
     }
 
     fn gateway_of(&self, rank: Rank) -> Option<Peer> {
-        let site = *self.site_of.get(rank.0 as usize)?;
+        let site = *self.site_of.get(rank as usize)?;
         Some(self.launch.parts[usize::from(site)].gateway)
     }
 

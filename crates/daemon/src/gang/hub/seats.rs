@@ -50,11 +50,17 @@ async fn answer(hub: Arc<Hub>, node: NodeId, incoming: Incoming) -> io::Result<(
     match purpose {
         Upward::Control => match control(&hub, node, &mut channel).await {
             Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-                lose(&hub, node, &format!("was silent for over {:?}", hub.launch.work.outage_limit));
+                lose(
+                    &hub,
+                    node,
+                    &format!("was silent for over {:?}", hub.launch.work.outage_limit),
+                );
             }
             _ => lose(&hub, node, "died"),
         },
-        Upward::Tunnel(passage, priority, route) if hub.node_of.get(&passage.from) == Some(&node) => {
+        Upward::Tunnel(passage, priority, route)
+            if hub.node_of.get(&passage.from) == Some(&node) =>
+        {
             tunnel::forward(&hub, passage, priority, route, &mut channel).await?;
         }
         Upward::Tunnel(..) => return Err(io::ErrorKind::PermissionDenied.into()),
@@ -104,7 +110,7 @@ async fn speak(
 fn brief(hub: &Hub, node: NodeId) -> Briefing {
     let (work, checkpoint) = (hub.launch.work.clone(), &hub.launch.checkpoint);
     let restored = |&rank: &Rank| {
-        let writer = if matches!(work.trigger, Trigger::On(_)) { Rank(0) } else { rank };
+        let writer = if matches!(work.trigger, Trigger::On(_)) { 0 } else { rank };
         (rank, checkpoint.folders.get(&Shelf::Rank(writer)).cloned().unwrap_or_default())
     };
     let ranks = hub.seats[&node].ranks.iter().map(restored).collect();

@@ -53,7 +53,7 @@ struct Tally<'a> {
 }
 
 /// Returns when the gang is over.
-pub async fn keep(hub: &Arc<Hub>, mut events: UnboundedReceiver<Event>, report: impl Fn(Standing)) {
+pub async fn keep(hub: &Arc<Hub>, mut events: UnboundedReceiver<Event>) {
     let mut tally = Tally::new(hub);
     let mut reported = Standing::default();
     let joining_ends = Instant::now() + JOINING_TIME;
@@ -70,7 +70,7 @@ pub async fn keep(hub: &Arc<Hub>, mut events: UnboundedReceiver<Event>, report: 
         }
         if tally.standing != reported {
             reported = tally.standing.clone();
-            report(reported.clone());
+            hub.context.report_gang(hub.gang, reported.clone()).await;
         }
     }
     tally.stop();
@@ -84,7 +84,8 @@ pub async fn keep(hub: &Arc<Hub>, mut events: UnboundedReceiver<Event>, report: 
 
 impl<'a> Tally<'a> {
     fn new(hub: &'a Arc<Hub>) -> Self {
-        let takes = |ranks: &[Rank]| !matches!(hub.launch.work.trigger, Trigger::On(_)) || ranks[0] == Rank(0);
+        let takes =
+            |ranks: &[Rank]| !matches!(hub.launch.work.trigger, Trigger::On(_)) || ranks[0] == 0;
         let takers = hub.seats.iter().filter(|(_, seat)| takes(&seat.ranks));
         let taken: BTreeMap<_, _> = takers.map(|(&node, _)| (node, 0)).collect();
         Self {
@@ -131,7 +132,8 @@ impl<'a> Tally<'a> {
                 self.standing.taken = self.taken.values().copied().min();
             }
             FromSeat::Listed(cargo, folders) => {
-                if let Some((_, awaited, all)) = self.listing.as_mut().filter(|(c, ..)| *c == cargo) {
+                if let Some((_, awaited, all)) = self.listing.as_mut().filter(|(c, ..)| *c == cargo)
+                {
                     awaited.remove(&node);
                     all.extend(folders);
                 }
@@ -145,7 +147,8 @@ impl<'a> Tally<'a> {
                 }
             }
             FromSeat::Failed(failure) => {
-                self.standing.failure = self.standing.failure.take().into_iter().chain([failure]).min();
+                self.standing.failure =
+                    self.standing.failure.take().into_iter().chain([failure]).min();
             }
             FromSeat::Lost(why) => drop(self.standing.loss.get_or_insert(why)),
             FromSeat::Stopped => {
@@ -180,7 +183,9 @@ impl<'a> Tally<'a> {
     }
 
     fn finish_listing(&mut self) {
-        if let Some((cargo, _, folders)) = self.listing.take_if(|(_, awaited, _)| awaited.is_empty()) {
+        if let Some((cargo, _, folders)) =
+            self.listing.take_if(|(_, awaited, _)| awaited.is_empty())
+        {
             self.standing.listed = Some((cargo, Arc::new(folders)));
         }
     }

@@ -27,7 +27,7 @@ impl Directory {
         let world = World {
             job: gang.job,
             incarnation: gang.incarnation,
-            rank: briefing.ranks.keys().next().copied().unwrap_or(Rank(0)),
+            rank: briefing.ranks.keys().next().copied().unwrap_or(0),
             reproducible: briefing.work.reproducible,
             sites: briefing.parts.iter().map(|part| part.gateway.site).collect(),
             addresses: vec![Ipv4Addr::UNSPECIFIED; site_of.len()],
@@ -53,15 +53,17 @@ impl Directory {
     /// Sites may use the same private addresses, unless two ranks then also draw the same port.
     pub fn learn(&mut self, everyones: &Share) -> Result<()> {
         for &(rank, address) in &everyones.addresses {
-            self.world.addresses.get_mut(rank.0 as usize).into_iter().for_each(|at| *at = address);
+            self.world.addresses.get_mut(rank as usize).into_iter().for_each(|at| *at = address);
         }
         for &(rank, port) in &everyones.listeners {
-            let Some(&address) = self.world.addresses.get(rank.0 as usize) else { continue };
+            let Some(&address) = self.world.addresses.get(rank as usize) else { continue };
             let address = SocketAddrV4::new(address, port);
             if let Some(other) = self.listeners.insert(address, rank)
                 && self.site_of(other) != self.site_of(rank)
             {
-                bail!("ranks {other} and {rank} both listen at {address}: their sites' addresses overlap");
+                bail!(
+                    "ranks {other} and {rank} both listen at {address}: their sites' addresses overlap"
+                );
             }
         }
         Ok(())
@@ -74,6 +76,6 @@ impl Directory {
     }
 
     fn site_of(&self, rank: Rank) -> Option<u16> {
-        self.world.site_of.get(rank.0 as usize).copied()
+        self.world.site_of.get(rank as usize).copied()
     }
 }

@@ -12,21 +12,19 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr},
-    path::PathBuf,
     sync::{Arc, Mutex},
     time::SystemTime,
 };
 
-use anyhow::{Context, Result, bail};
-use gridspan_fabric::{Home, wire};
-use gridspan_model::{NodeId, Peer, Site, mpi::Rank};
+use anyhow::{Result, bail};
+use gridspan_fabric::wire;
+use gridspan_model::{Peer, Site, mpi::Rank};
 use gridspan_schedule::{
     call::Call,
     gang::{Failure, GangCall, GangId, RECOVERY_TIME},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::UdpSocket,
     process::ChildStdin,
     sync::{self, mpsc},
     time::timeout,
@@ -38,24 +36,16 @@ use super::{
     mux::{self, Incoming, Mux},
     protocol::{Briefing, FromSeat, HEARTBEAT, Share, ToSeat, Upward},
 };
-use crate::transfer::{FAR_STALL, within};
+use crate::{
+    node,
+    transfer::{FAR_STALL, within},
+};
 
 /// Messages that may wait for the hub. When it is full, ranks that print are held up.
 const OUTBOX_MESSAGES: usize = 16;
 
-/// What a seat needs of its node.
-pub struct Host {
-    pub home: Home,
-    pub node: NodeId,
-    pub data: PathBuf,
-    pub host_data: PathBuf,
-    /// What ranks may not read.
-    pub hidden: Vec<PathBuf>,
-    pub environment_file: Option<PathBuf>,
-}
-
 struct Seat {
-    host: Arc<Host>,
+    node: Arc<node::Context>,
     gang: GangId,
     briefing: Briefing,
     address: Ipv4Addr,
@@ -74,31 +64,32 @@ struct Seat {
 }
 
 /// The ranks start once `drained` is ready. Returns when the hub is gone, or has long been silent.
-pub async fn take(host: Arc<Host>, gang: GangId, gateway: Peer, drained: impl Future) -> Result<()> {
-    let gateways = host.home.config.site(gateway.site).into_iter().flat_map(|site| &site.gateways);
-    let mut gateways = gateways.filter(|listed| listed.name == gateway.name);
-    let inside = &gateways.next().with_context(|| format!("{gateway} is not listed"))?.inside;
-    let address = own_address(inside).await?;
-    let (_, mut connection) = gridspan_fabric::dial(&host.home.credentials, inside).await?;
-    wire::write(&mut connection, &Call::Gang(gang, GangCall::Join(host.node))).await?;
+pub async fn take(node: Arc<node::Context>, gang: GangId, gateway: Peer, drained: impl Future) {
+    if let Err(error) = join(node, gang, gateway, drained).await {
+        tracing::warn!(?gang, "left its seat: {error:#}");
+    }
+}
+
+async fn join(
+    node: Arc<node::Context>,
+    gang: GangId,
+    gateway: Peer,
+    drained: impl Future,
+) -> Result<()> {
+    let IpAddr::V4(address) = node.hello.address.ip() else { bail!("MPI jobs need IPv4") };
+    let call = Call::Gang(gang, GangCall::Join(node.hello.node));
+    let connection = node.call_gateway(gateway, &call).await?;
     let (mux, incoming, carry) = mux::start(connection, yamux::Mode::Client);
     tokio::select! {
         // First, so that no rank outlives the connection and reads the end of its tunnels.
         biased;
         () = carry => Ok(()),
-        outcome = sit(host.clone(), gang, address, mux, incoming, drained) => outcome,
+        outcome = sit(node, gang, address, mux, incoming, drained) => outcome,
     }
 }
 
-async fn own_address(gateway: &str) -> Result<Ipv4Addr> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?;
-    probe.connect(gateway).await.context("MPI jobs need IPv4 within each site")?;
-    let IpAddr::V4(address) = probe.local_addr()?.ip() else { bail!("the probe is IPv4") };
-    Ok(address)
-}
-
 async fn sit(
-    host: Arc<Host>,
+    node: Arc<node::Context>,
     gang: GangId,
     address: Ipv4Addr,
     mux: Mux,
@@ -108,7 +99,7 @@ async fn sit(
     let (mut reader, mut writer) = tokio::io::split(mux.open(&Upward::Control).await?);
     let briefing: Briefing = within(FAR_STALL, wire::read(&mut reader)).await?;
     let (outbox, to_say) = mpsc::channel(OUTBOX_MESSAGES);
-    let seat = Arc::new(Seat::new(host, gang, briefing, address, mux, outbox)?);
+    let seat = Arc::new(Seat::new(node, gang, briefing, address, mux, outbox)?);
     let _ends_its_tasks = seat.over.clone().drop_guard();
     let (fences, completed) = mpsc::unbounded_channel();
     let accept = async {
@@ -143,7 +134,9 @@ async fn speak(
     hub: &mut (impl AsyncWrite + Unpin),
     mut messages: mpsc::Receiver<FromSeat>,
 ) -> io::Result<()> {
-    while let Some(message) = timeout(HEARTBEAT, messages.recv()).await.unwrap_or(Some(FromSeat::Heartbeat)) {
+    while let Some(message) =
+        timeout(HEARTBEAT, messages.recv()).await.unwrap_or(Some(FromSeat::Heartbeat))
+    {
         wire::write(hub, &message).await?;
     }
     Ok(())
@@ -151,7 +144,7 @@ async fn speak(
 
 impl Seat {
     fn new(
-        host: Arc<Host>,
+        node: Arc<node::Context>,
         gang: GangId,
         briefing: Briefing,
         address: Ipv4Addr,
@@ -159,14 +152,14 @@ impl Seat {
         outbox: mpsc::Sender<FromSeat>,
     ) -> Result<Self> {
         Ok(Self {
-            scratch: Scratch::new(&host, gang)?,
+            scratch: Scratch::new(&node, gang)?,
             directory: Mutex::new(Directory::new(gang, &briefing)),
             inboxes: briefing.ranks.keys().map(|&rank| (rank, Inbox::new())).collect(),
             snapshots: Snapshots::new(&briefing),
             input: sync::SetOnce::new(),
             stop: CancellationToken::new(),
             over: CancellationToken::new(),
-            host,
+            node,
             gang,
             briefing,
             address,
@@ -176,7 +169,7 @@ impl Seat {
     }
 
     fn site(&self) -> Site {
-        self.host.home.credentials.peer().site
+        self.node.fabric.peer().site
     }
 
     async fn say(&self, message: FromSeat) {

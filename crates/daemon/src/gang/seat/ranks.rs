@@ -50,9 +50,15 @@ struct Crew<'a> {
     absent: Option<Rank>,
 }
 
-pub async fn run(seat: &Arc<Seat>, drained: impl Future, fences: UnboundedReceiver<Share>) -> Infallible {
+pub async fn run(
+    seat: &Arc<Seat>,
+    drained: impl Future,
+    fences: UnboundedReceiver<Share>,
+) -> Infallible {
     let mut lives = Lives::new();
-    if let Some(Err(error)) = seat.stop.run_until_cancelled(live(seat, drained, fences, &mut lives)).await {
+    if let Some(Err(error)) =
+        seat.stop.run_until_cancelled(live(seat, drained, fences, &mut lives)).await
+    {
         seat.give_up(error).await;
     }
     while lives.next().await.is_some() {}
@@ -68,7 +74,8 @@ async fn live<'a>(
     lives: &mut Lives<'a>,
 ) -> Result<()> {
     let workplace = Workplace::prepare(seat).await?;
-    let linkage = Linkage::of(&workplace.program, seat.briefing.work.abi, &workplace.environment).await?;
+    let linkage =
+        Linkage::of(&workplace.program, seat.briefing.work.abi, &workplace.environment).await?;
     let (mut launcher, mut requests) = Launcher::new(post(seat), linkage.as_ref())?;
     drained.await;
     meet(seat, linkage, &mut fences).await?;
@@ -110,7 +117,11 @@ fn post(seat: &Seat) -> gridspan_mpi::Post {
 }
 
 /// The first fence: no rank starts until every seat is ready, and all have the same MPI.
-async fn meet(seat: &Seat, linkage: Option<Linkage>, fences: &mut UnboundedReceiver<Share>) -> Result<()> {
+async fn meet(
+    seat: &Seat,
+    linkage: Option<Linkage>,
+    fences: &mut UnboundedReceiver<Share>,
+) -> Result<()> {
     let addresses = seat.briefing.ranks.keys().map(|&rank| (rank, seat.address)).collect();
     let builds = [(linkage.map(|linkage| linkage.build), seat.site())].into();
     seat.say(FromSeat::Fence(Share { addresses, builds, ..Share::default() })).await;
@@ -155,11 +166,14 @@ impl Crew<'_> {
     async fn retire(&mut self, rank: Rank) {
         match self.stages[&rank] {
             Stage::Joined => {
-                let message = format!("{} exited without calling MPI_Finalize", self.seat.name(rank));
+                let message =
+                    format!("{} exited without calling MPI_Finalize", self.seat.name(rank));
                 return self.seat.fail(1, message).await;
             }
             Stage::Started if self.stages.values().all(|&stage| stage != Stage::Exited) => {
-                self.seat.say(FromSeat::Fence(Share { absent: Some(rank), ..Share::default() })).await;
+                self.seat
+                    .say(FromSeat::Fence(Share { absent: Some(rank), ..Share::default() }))
+                    .await;
             }
             _ => {}
         }
@@ -169,7 +183,8 @@ impl Crew<'_> {
     async fn check_attendance(&mut self) {
         let is_waiting = self.stages.values().any(|&stage| stage == Stage::Joined);
         if let Some(rank) = self.absent.take_if(|_| is_waiting) {
-            let message = format!("rank {rank} exited without calling MPI_Init, which others called");
+            let message =
+                format!("rank {rank} exited without calling MPI_Init, which others called");
             self.seat.fail(1, message).await;
         }
     }
@@ -177,7 +192,9 @@ impl Crew<'_> {
 
 async fn supervise(seat: &Seat, rank: Rank, mut process: Process) -> (Rank, bool) {
     let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
-    let printing = async { tokio::join!(output::forward(seat, stdout, false), output::forward(seat, stderr, true)) };
+    let printing = async {
+        tokio::join!(output::forward(seat, stdout, false), output::forward(seat, stderr, true))
+    };
     let (printed, all_printed) = oneshot::channel();
     let ending = async {
         let status = wait(seat, rank, &mut process).await;
@@ -207,7 +224,8 @@ async fn wait(seat: &Seat, rank: Rank, process: &mut Process) -> Option<ExitStat
         if !process.is_paused() {
             awake = Instant::now();
         } else if awake.elapsed() > limit + HEARTBEAT {
-            seat.say(FromSeat::Lost(format!("{} was paused for over {limit:?}", seat.name(rank)))).await;
+            seat.say(FromSeat::Lost(format!("{} was paused for over {limit:?}", seat.name(rank))))
+                .await;
             break;
         }
     }
@@ -224,7 +242,9 @@ async fn judge(seat: &Seat, rank: Rank, status: ExitStatus) -> bool {
         (_, Some(signal)) if OUTSIDE_SIGNALS.contains(&signal) => {
             seat.say(FromSeat::Lost(format!("{name} was killed ({status})"))).await;
         }
-        (_, Some(signal)) => seat.fail(128 + signal as u8, format!("{name} crashed ({status})")).await,
+        (_, Some(signal)) => {
+            seat.fail(128 + signal as u8, format!("{name} crashed ({status})")).await
+        }
         (code, None) => {
             let code = code.unwrap_or(1);
             seat.fail(code as u8, format!("{name} exited with code {code}")).await;

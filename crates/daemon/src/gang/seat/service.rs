@@ -45,7 +45,7 @@ impl Inbox {
 }
 
 pub fn socket_name(seat: &Seat, rank: Rank) -> String {
-    format!("gridspan-{}-{}-{}-{rank}", seat.host.node, seat.gang.job, seat.gang.incarnation)
+    format!("gridspan-{}-{}-{}-{rank}", seat.node.hello.node, seat.gang.job, seat.gang.incarnation)
 }
 
 pub fn bind(seat: &Seat, rank: Rank) -> io::Result<UnixListener> {
@@ -64,7 +64,8 @@ pub async fn answer_rank(seat: Arc<Seat>, rank: Rank, socket: UnixListener, sess
         };
         let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
         // SAFETY: touches no memory.
-        if process.is_some_and(|process| process > 0 && unsafe { libc::getsid(process) } == session) {
+        if process.is_some_and(|process| process > 0 && unsafe { libc::getsid(process) } == session)
+        {
             let serving = seat.clone();
             seat.spawn(async move { insist(&serving, serve(&serving, rank, stream).await).await });
         }
@@ -83,7 +84,9 @@ pub async fn answer_hub(seat: Arc<Seat>, incoming: Incoming) {
             }
             (Downward::Input, mut channel) => {
                 let input = lock(seat.input.wait().await).take();
-                tokio::io::copy(&mut channel, &mut input.ok_or(io::ErrorKind::NotFound)?).await.map(drop)
+                tokio::io::copy(&mut channel, &mut input.ok_or(io::ErrorKind::NotFound)?)
+                    .await
+                    .map(drop)
             }
         }
     };
@@ -95,7 +98,9 @@ async fn insist(seat: &Seat, outcome: io::Result<()>) {
     let Err(error) = outcome else { return };
     let advice = match error.raw_os_error() {
         Some(libc::EMFILE | libc::ENFILE) => "the node has run out of file descriptors (ulimit -n)",
-        Some(libc::EADDRINUSE | libc::EADDRNOTAVAIL | libc::ENOBUFS) => "the node has run out of ports",
+        Some(libc::EADDRINUSE | libc::EADDRNOTAVAIL | libc::ENOBUFS) => {
+            "the node has run out of ports"
+        }
         _ => return,
     };
     seat.give_up(anyhow::Error::from(error).context(advice)).await;
@@ -149,12 +154,18 @@ async fn relay(
     pump(rank, &mut seat.mux.open(&purpose).await?).await
 }
 
-async fn connect(seat: &Seat, from: Rank, address: SocketAddrV4, mut asker: UnixStream) -> io::Result<()> {
+async fn connect(
+    seat: &Seat,
+    from: Rank,
+    address: SocketAddrV4,
+    mut asker: UnixStream,
+) -> io::Result<()> {
     let Some(to) = lock(&seat.directory).far_rank_at(address) else {
         return wire::write(&mut asker, &None::<SocketAddrV4>).await;
     };
     let listener = TcpListener::bind((stand_in(to), 0)).await?;
-    wire::write(&mut asker, &Some(SocketAddrV4::new(stand_in(to), listener.local_addr()?.port()))).await?;
+    wire::write(&mut asker, &Some(SocketAddrV4::new(stand_in(to), listener.local_addr()?.port())))
+        .await?;
     drop(asker);
     let (mut socket, _) = listener.accept().await?;
     drop(listener);
@@ -163,11 +174,18 @@ async fn connect(seat: &Seat, from: Rank, address: SocketAddrV4, mut asker: Unix
     relay(seat, &mut socket, Upward::Tunnel(passage, Priority::Urgent, Route::Any)).await
 }
 
-async fn deliver(seat: &Seat, Passage { from, to, door }: Passage, mut channel: Channel) -> io::Result<()> {
+async fn deliver(
+    seat: &Seat,
+    Passage { from, to, door }: Passage,
+    mut channel: Channel,
+) -> io::Result<()> {
     match door {
         Door::Tag(tag) => {
             let inbox = seat.inboxes.get(&to).ok_or(io::ErrorKind::NotFound)?;
-            inbox.arrivals.send((Arrival { from, tag }, channel)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+            inbox
+                .arrivals
+                .send((Arrival { from, tag }, channel))
+                .map_err(|_| io::ErrorKind::BrokenPipe.into())
         }
         Door::Port(port) if lock(&seat.directory).is_listening(to, port) => {
             let socket = TcpSocket::new_v4()?;

@@ -55,7 +55,7 @@ struct Snapshot {
 
 impl Snapshots {
     pub fn new(briefing: &Briefing) -> Self {
-        let takes = |rank: Rank| !matches!(briefing.work.trigger, Trigger::On(_)) || rank == Rank(0);
+        let takes = |rank: Rank| !matches!(briefing.work.trigger, Trigger::On(_)) || rank == 0;
         let takers = briefing.ranks.keys().filter(|&&rank| takes(rank));
         let latest = takers.map(|&rank| (rank, briefing.checkpoint)).collect();
         let shelves = Mutex::new(Shelves { latest, ..Shelves::default() });
@@ -95,7 +95,10 @@ pub async fn take(seat: &Seat, rank: Rank, file: Option<PathBuf>) -> Result<()> 
 
 async fn wait_for_room(seat: &Seat, rank: Rank, number: u64) {
     let mut wanted = seat.snapshots.wanted.subscribe();
-    while timeout(EXPLAIN_AFTER, wanted.wait_for(|wanted| number < wanted + MAX_UNSAVED)).await.is_err() {
+    while timeout(EXPLAIN_AFTER, wanted.wait_for(|wanted| number < wanted + MAX_UNSAVED))
+        .await
+        .is_err()
+    {
         let text = format!(
             "gridspan: rank {rank} waits at checkpoint {number}: saving is far behind, \
              or another rank takes no checkpoints\n"
@@ -122,7 +125,8 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
     shelves.copies.retain(|_, copy| copy.strong_count() > 0);
     let folder = |&rank: &Rank| {
         let snapshot = shelves.checkpoints.get(&(number, rank));
-        let snapshot = snapshot.with_context(|| format!("rank {rank} has no checkpoint {number}"))?;
+        let snapshot =
+            snapshot.with_context(|| format!("rank {rank} has no checkpoint {number}"))?;
         Ok((Shelf::Rank(rank), snapshot.folder.clone()))
     };
     shelves.latest.keys().map(folder).collect()
@@ -131,7 +135,9 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
 async fn list_outputs(seat: &Seat) -> Result<Folders> {
     let rank = lock(&seat.directory).world.rank;
     let files = seat.scratch.output.get().map(|root| files_under(root)).transpose()?;
-    let is_new = |path: &Path| path.metadata().and_then(|file| file.modified()).is_ok_and(|at| at >= seat.scratch.began);
+    let is_new = |path: &Path| {
+        path.metadata().and_then(|file| file.modified()).is_ok_and(|at| at >= seat.scratch.began)
+    };
     let (new, old) = files.into_iter().flatten().partition(|(_, path)| is_new(path));
     let mut folders = Folders::new();
     for (shelf, files) in [(Shelf::Rank(rank), new), (Shelf::Leftover(rank), old)] {

@@ -25,10 +25,10 @@ use gridspan_schedule::gang::GangId;
 use tempfile::TempDir;
 use tokio::{process::Command, task::spawn_blocking};
 
-use super::{Host, Seat, service};
+use super::{Seat, service};
 use crate::{
     gang::protocol::{FolderId, FromSeat, Upward},
-    transfer,
+    node, transfer,
 };
 
 /// What ranks keep of the node's own environment.
@@ -46,13 +46,9 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub fn new(host: &Host, gang: GangId) -> io::Result<Self> {
-        // A node has one seat at a time, so anything here was left by a crash.
-        let seats = host.data.join("seats");
-        let _ = fs::remove_dir_all(&seats);
-        fs::create_dir_all(&seats)?;
-        let root = TempDir::new_in(seats.canonicalize()?)?;
-        let shared = host.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
+    pub fn new(node: &node::Context, gang: GangId) -> io::Result<Self> {
+        let root = TempDir::with_prefix_in("seat-", &node.scratch)?;
+        let shared = node.options.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
         // By the file system's own clock, which is coarser than the system's.
         let began = root.path().metadata()?.modified()?;
         let scratch = Self { root, shared, output: OnceLock::new(), began };
@@ -80,7 +76,8 @@ impl Scratch {
 
     pub fn output_id(&self, address: Ipv4Addr) -> Option<FolderId> {
         let folder = self.output.get()?.metadata().ok()?;
-        let born = folder.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let born =
+            folder.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
         Some((folder.ino(), born.map_or(address.to_bits().into(), |at| at.as_nanos())))
     }
 }
@@ -103,7 +100,8 @@ impl Workplace {
     pub async fn prepare(seat: &Seat) -> Result<Self> {
         let work = &seat.briefing.work;
         let mut near_files = work.files.keys().filter(|path| path.is_relative());
-        let is_visible = work.directory.is_dir() && near_files.all(|path| work.directory.join(path).exists());
+        let is_visible =
+            work.directory.is_dir() && near_files.all(|path| work.directory.join(path).exists());
         let directory = if is_visible { work.directory.clone() } else { seat.scratch.directory() };
         let words = bring_files(seat, &directory, is_visible).await?;
         restore_checkpoint(seat).await?;
@@ -114,9 +112,14 @@ impl Workplace {
             environment.push(("GRIDSPAN_OUTPUT".into(), output.display().to_string()));
             let _ = seat.scratch.output.set(output);
         }
-        let search_path = environment.iter().rfind(|(name, _)| name == "PATH").map_or("", |(_, path)| path);
-        let program = gridspan_mpi::locate(words.first().context("there is no program")?, search_path, &directory)?;
-        let fence = fence::build(&seat.host.hidden, vec![seat.scratch.root.path().to_owned()]);
+        let search_path =
+            environment.iter().rfind(|(name, _)| name == "PATH").map_or("", |(_, path)| path);
+        let program = gridspan_mpi::locate(
+            words.first().context("there is no program")?,
+            search_path,
+            &directory,
+        )?;
+        let fence = fence::build(&seat.node.secrets(), vec![seat.scratch.root.path().to_owned()]);
         Ok(Self { program, environment, words, directory, fence })
     }
 
@@ -129,10 +132,10 @@ impl Workplace {
         command.env(CHECKPOINT_VARIABLE, seat.scratch.checkpoint(rank));
         match &seat.briefing.work.trigger {
             Trigger::Each(pattern) => command.env(EACH_VARIABLE, pattern),
-            Trigger::On(pattern) if rank == Rank(0) => command.env(ON_VARIABLE, pattern),
+            Trigger::On(pattern) if rank == 0 => command.env(ON_VARIABLE, pattern),
             Trigger::On(_) | Trigger::Call => &mut command,
         };
-        command.stdin(if rank == Rank(0) { Stdio::piped() } else { Stdio::null() });
+        command.stdin(if rank == 0 { Stdio::piped() } else { Stdio::null() });
         if let Some(ruleset) = self.fence.as_ref().map(AsRawFd::as_raw_fd) {
             // SAFETY: `enter` only makes system calls, and the ruleset outlives the start.
             unsafe { command.pre_exec(move || fence::enter(ruleset)) };
@@ -143,10 +146,11 @@ impl Workplace {
 
 /// Later entries win.
 fn environment(seat: &Seat) -> Result<Vec<(String, String)>> {
-    let inherited = INHERITED.iter().filter_map(|&name| Some((name.to_owned(), env::var(name).ok()?)));
+    let inherited =
+        INHERITED.iter().filter_map(|&name| Some((name.to_owned(), env::var(name).ok()?)));
     let mut environment: Vec<_> = inherited.collect();
     environment.push(("TMPDIR".into(), seat.scratch.temporary().display().to_string()));
-    if let Some(file) = &seat.host.environment_file {
+    if let Some(file) = &seat.node.options.kernel_environment {
         let text = fs::read_to_string(file)?;
         let lines = text.lines().filter_map(|line| line.split_once('='));
         environment.extend(lines.map(|(name, value)| (name.to_owned(), value.to_owned())));
@@ -175,14 +179,19 @@ async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Ve
         let name = path.file_name().context("a file has no name")?;
         let copy = seat.scratch.root.path().join(format!("sent-{index}")).join(name);
         link(seat, file, &copy).await?;
-        words.iter_mut().filter(|word| Path::new(word) == path).for_each(|word| *word = copy.display().to_string());
+        words
+            .iter_mut()
+            .filter(|word| Path::new(word) == path)
+            .for_each(|word| *word = copy.display().to_string());
     }
     Ok(words)
 }
 
 async fn holds(path: PathBuf, blob: Blob) -> bool {
     path.metadata().is_ok_and(|file| file.is_file() && file.len() == blob.bytes)
-        && spawn_blocking(move || identify(&path).is_ok_and(|found| found == blob)).await.unwrap_or(false)
+        && spawn_blocking(move || identify(&path).is_ok_and(|found| found == blob))
+            .await
+            .unwrap_or(false)
 }
 
 pub fn identify(path: &Path) -> io::Result<Blob> {
@@ -213,7 +222,10 @@ async fn restore_checkpoint(seat: &Seat) -> Result<()> {
         let root = seat.scratch.checkpoint(rank);
         fs::create_dir(&root)?;
         for (name, &file) in folder {
-            ensure!(stays_inside(name), "the checkpoint names {name:?}, which is outside its folder");
+            ensure!(
+                stays_inside(name),
+                "the checkpoint names {name:?}, which is outside its folder"
+            );
             make_room_for(&root.join(name))?;
             fetch(seat, file, &root.join(name)).await?;
         }
@@ -227,10 +239,13 @@ async fn fetch(seat: &Seat, file: File, path: &Path) -> Result<()> {
     copy.set_permissions(fs::Permissions::from_mode(if file.executable { 0o755 } else { 0o644 }))?;
     let mut hub = seat.mux.open(&Upward::Want(file.blob)).await?;
     match transfer::receive_file(&mut hub, &mut copy, Duration::MAX).await {
-        Err(error) if error.raw_os_error().is_some() => Err(error).context(path.display().to_string()),
+        Err(error) if error.raw_os_error().is_some() => {
+            Err(error).context(path.display().to_string())
+        }
         Ok(()) if holds(path.to_owned(), file.blob).await => Ok(()),
         _ => {
-            seat.say(FromSeat::Lost(format!("a file did not arrive whole at {}", seat.site()))).await;
+            seat.say(FromSeat::Lost(format!("a file did not arrive whole at {}", seat.site())))
+                .await;
             std::future::pending().await
         }
     }

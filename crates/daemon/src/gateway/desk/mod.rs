@@ -1,31 +1,47 @@
 //! What a gateway does for users. Any gateway will do, whether or not it leads its site.
 
 mod inspect;
+mod mpi;
 mod relay;
 mod vault;
 
 use std::{fmt::Display, io};
 
 use gridspan_fabric::{heartbeat, wire};
-use gridspan_model::Peer;
-use gridspan_schedule::desk::{Ask, Trouble};
+use gridspan_model::{JobId, Peer};
+use gridspan_schedule::{
+    call::Call,
+    desk::{Ask, Trouble},
+    gang::GangCall,
+};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 pub use self::inspect::here as inspect_here;
 use super::Context;
 use crate::transfer::{FAR_STALL, within};
 
-/// Reads one question from `user`, and answers it.
+/// Reads one question from `user`, and answers it. `parent` is the MPI job of a rank that asks.
 pub async fn serve(
     context: &Context,
     user: Peer,
+    parent: Option<JobId>,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
     match within(FAR_STALL, wire::read(stream)).await? {
-        Ask::Scheduler(request) => relay::serve(context, user, request, stream).await,
+        Ask::Scheduler(request) => relay::serve(context, user, parent, request, stream).await,
         Ask::Inspect(what) => heartbeat::answer(stream, inspect::anywhere(context, what)).await,
         Ask::Upload(blob) => vault::upload(context, blob, stream).await,
         Ask::Download { job, offset } => vault::download(context, user, job, offset, stream).await,
+        Ask::Outputs { job, skip } => mpi::outputs(context, user, job, skip, stream).await,
+        Ask::Console { gateway, gang, what } => {
+            return mpi::console(
+                context,
+                gateway,
+                Call::Gang(gang, GangCall::Console(user, what)),
+                stream,
+            )
+            .await;
+        }
     }?;
     stream.shutdown().await
 }

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use gridspan_fabric::{Stream, heartbeat, wire};
-use gridspan_model::{Peer, Priority, Route};
+use gridspan_model::{JobId, Peer, Priority, Route};
 use gridspan_schedule::{
     call::Call,
     desk::Trouble,
@@ -30,11 +30,13 @@ struct Exchange {
 pub async fn serve(
     context: &Context,
     user: Peer,
+    parent: Option<JobId>,
     mut request: Request,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     if let Request::Submit(spec) = &mut request {
-        Arc::make_mut(spec).owner = user;
+        let spec = Arc::make_mut(spec);
+        (spec.owner, spec.parent) = (user, parent);
     }
     let repeats = matches!(request, Request::Wait(_));
     let (mut response, mut exchange) =

@@ -3,7 +3,11 @@
 use std::io;
 
 use gridspan_fabric::{heartbeat, wire};
-use gridspan_model::{Digest, Peer, Priority, job::Blob, status::Outcome};
+use gridspan_model::{
+    Digest, Peer, Priority,
+    job::{Blob, Work},
+    status::Outcome,
+};
 use gridspan_schedule::{
     desk::Trouble,
     request::{Request, Response},
@@ -61,6 +65,9 @@ pub async fn download(
 
 async fn result_of(context: &Context, user: Peer, job: String) -> Result<Blob, Trouble> {
     match relay::ask(context, user, Request::Status(job.clone())).await {
+        Response::Job(status) if matches!(status.spec.work, Work::Mpi(_)) => {
+            Err(Trouble::Invalid(format!("the result of job {job} is a folder, not one file")))
+        }
         Response::Job(status) if let Some(Outcome::Saved(result)) = status.outcome => Ok(result),
         Response::Unavailable { why, .. } => Err(Trouble::Unavailable(why)),
         Response::Unknown => Err(Trouble::Unavailable("the scheduler stopped answering".into())),

@@ -1,0 +1,176 @@
+//! Stands as the terminal of an MPI job's ranks, through every restart.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+};
+
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use gridspan_model::{Peer, mpi::Incarnation};
+use gridspan_schedule::{
+    desk::Ask,
+    gang::{Console, GangId, Printed, Typed},
+    request::JobStatus,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    sync::{Mutex, mpsc, watch},
+};
+
+use crate::{Client, Error, gateways::Line};
+
+/// One step of standard input takes a round trip.
+const INPUT_STEP_BYTES: usize = 1 << 20;
+
+/// Once an incarnation is over, a gateway that fails this often is taken to be gone.
+const LAST_ATTEMPTS: u32 = 2;
+
+/// Standard input, and all that has been read of it: each incarnation gets it from the start.
+struct Input<R> {
+    source: R,
+    copy: File,
+    bytes: u64,
+}
+
+struct Terminal<'a, R> {
+    client: &'a Client,
+    input: Mutex<Input<R>>,
+    /// Every incarnation before this one is over.
+    live: watch::Sender<u32>,
+}
+
+impl Client {
+    /// As [`watch`](Self::watch), while giving rank 0 `input`, and printing what the ranks print.
+    pub async fn attend(
+        &self,
+        id: &str,
+        input: impl AsyncRead + Unpin,
+        mut observe: impl FnMut(Result<&JobStatus, &Error>),
+    ) -> Result<JobStatus, Error> {
+        let copy =
+            tempfile::tempfile().map_err(|error| Error::in_file(&std::env::temp_dir(), error))?;
+        let input = Mutex::new(Input { source: input, copy, bytes: 0 });
+        let terminal = &Terminal { client: self, input, live: watch::Sender::new(0) };
+        let (found, mut sites) = mpsc::unbounded_channel();
+        let watch = async move {
+            let mut known = 0;
+            let mut notice = |status: &JobStatus| terminal.notice(status, &mut known, &found);
+            let ended = self.watch(id, |news| observe(news.inspect(|status| notice(status)))).await;
+            ended.iter().for_each(notice);
+            terminal.live.send_replace(u32::MAX);
+            ended
+        };
+        let serve = async {
+            let mut served = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    Some((gang, gateway, has_input)) = sites.recv() => {
+                        served.push(terminal.serve(gang, gateway, has_input));
+                    }
+                    Some(()) = served.next() => {}
+                    else => break,
+                }
+            }
+        };
+        tokio::join!(watch, serve).0
+    }
+}
+
+impl<R: AsyncRead + Unpin> Terminal<'_, R> {
+    fn notice(
+        &self,
+        status: &JobStatus,
+        known: &mut u32,
+        found: &mpsc::UnboundedSender<(GangId, Peer, bool)>,
+    ) {
+        let lives = status.story.progress.mpi.iter().flat_map(|mpi| &mpi.incarnations);
+        for (number, life) in (0..).zip(lives) {
+            if life.halted.is_some() {
+                self.live.send_modify(|live| *live = (*live).max(number + 1));
+            }
+            let gang = GangId { job: status.job, incarnation: Incarnation(number) };
+            for (index, part) in life.parts.iter().enumerate().filter(|_| number >= *known) {
+                let _ = found.send((gang, part.gateway, index == 0));
+            }
+            *known = (*known).max(number + 1);
+        }
+    }
+
+    async fn serve(&self, gang: GangId, gateway: Peer, has_input: bool) {
+        let mut live = self.live.subscribe();
+        let feed = async {
+            while has_input && self.feed(gang, gateway).await.is_err() {
+                self.client.step_back().await;
+            }
+        };
+        let feed = async {
+            tokio::select! {
+                () = feed => {}
+                _ = live.wait_for(|&live| live > gang.incarnation.0) => {}
+            }
+        };
+        tokio::select! {
+            () = self.print_all(gang, gateway) => {}
+            () = feed.then(|()| std::future::pending()) => {}
+        }
+    }
+
+    async fn print_all(&self, gang: GangId, gateway: Peer) {
+        let (mut position, mut last_attempts) = (0, 0..LAST_ATTEMPTS);
+        while self.print(gang, gateway, &mut position).await.is_err() {
+            if *self.live.borrow() > gang.incarnation.0 && last_attempts.next().is_none() {
+                break;
+            }
+            self.client.step_back().await;
+        }
+    }
+
+    async fn print(&self, gang: GangId, gateway: Peer, position: &mut u64) -> Result<(), Error> {
+        let mut line = self.open(gang, gateway, Console::Output(*position)).await?;
+        while let Some(Printed { is_error, bytes, next }) = line.answer().await? {
+            // A reader that has gone, such as `head`, is no reason to stop the job.
+            let _ = match is_error {
+                true => io::stderr().write_all(&bytes),
+                false => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush()),
+            };
+            *position = next;
+        }
+        Ok(())
+    }
+
+    async fn feed(&self, gang: GangId, gateway: Peer) -> Result<(), Error> {
+        let (mut line, mut offset) = (self.open(gang, gateway, Console::Input).await?, 0);
+        loop {
+            let bytes = self.input.lock().await.read_at(offset).await.unwrap_or_default();
+            let length = bytes.len() as u64;
+            line.send(&Typed { offset, bytes }).await?;
+            if !line.answer::<bool>().await? || length == 0 {
+                return Ok(());
+            }
+            offset += length;
+        }
+    }
+
+    async fn open(&self, gang: GangId, gateway: Peer, what: Console) -> Result<Line, Error> {
+        let mut line = self.client.gateways.connect().await?;
+        line.send(&Ask::Console { gateway, gang, what }).await?;
+        Ok(line)
+    }
+}
+
+impl<R: AsyncRead + Unpin> Input<R> {
+    /// No bytes at the end.
+    async fn read_at(&mut self, offset: u64) -> io::Result<Bytes> {
+        if offset < self.bytes {
+            let mut bytes = vec![0; (self.bytes - offset).min(INPUT_STEP_BYTES as u64) as usize];
+            return self.copy.read_exact_at(&mut bytes, offset).map(|()| bytes.into());
+        }
+        let mut bytes = BytesMut::with_capacity(INPUT_STEP_BYTES);
+        self.source.read_buf(&mut bytes).await?;
+        self.copy.write_all(&bytes)?;
+        self.bytes += bytes.len() as u64;
+        Ok(bytes.freeze())
+    }
+}

@@ -1,0 +1,164 @@
+//! The options of `gridspan mpirun`, and the job that they describe.
+
+use std::{
+    collections::BTreeSet,
+    env,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::future::try_join_all;
+use gridspan_model::{
+    Site,
+    job::Work,
+    mpi::{Abi, File, MapBy, Mpi, Trigger},
+};
+use gridspan_mpi::Linkage;
+use gridspan_store::input::Shelf;
+
+use crate::{Client, Error};
+
+/// A file that an argument names is sent along if it is no larger: a script or a parameter file.
+const SMALL_FILE_BYTES: u64 = 16 << 20;
+
+/// As under the MPIs' own launchers, their settings need no `-x`.
+const FORWARDED_PREFIXES: [&str; 2] = ["OMPI_MCA_", "MPIR_CVAR_"];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct MpiOptions {
+    /// How many ranks; each has a node to itself
+    #[arg(short = 'n', long = "np", value_name = "N")]
+    ranks: u32,
+    /// Fill the sites one after another, or deal the ranks out across them
+    #[arg(long, default_value = "site", value_parser = PossibleValuesParser::new(["site", "round-robin"])
+        .map(|order| if order == "site" { MapBy::Site } else { MapBy::RoundRobin }))]
+    map_by: MapBy,
+    /// Use only these sites, in this order
+    #[arg(long, value_name = "SITE,..", value_delimiter = ',')]
+    sites: Vec<Site>,
+    /// Make floating-point reductions independent of which ranks share a site
+    #[arg(long)]
+    reproducible: bool,
+    /// Give the ranks this variable, with the value that it has here or with another
+    #[arg(short = 'x', value_name = "VAR[=VALUE]")]
+    export: Vec<String>,
+    /// Send this file to the ranks too. Small files that the arguments name are sent anyway
+    #[arg(long, value_name = "PATH")]
+    send: Vec<PathBuf>,
+    /// The MPI that an interpreter will load, if that is not Open MPI
+    #[arg(long, value_parser = PossibleValuesParser::new(["openmpi", "mpich"])
+        .map(|name| if name == "mpich" { Abi::Mpich } else { Abi::OpenMpi }))]
+    mpi: Option<Abi>,
+    /// Checkpoint each rank's $GRIDSPAN_CHECKPOINT folder whenever it has written such a file
+    #[arg(long, value_name = "GLOB", conflicts_with = "checkpoint_on")]
+    checkpoint_each: Option<String>,
+    /// Checkpoint each such file that rank 0 writes; after a restart every rank has the last one
+    #[arg(long, value_name = "GLOB")]
+    checkpoint_on: Option<String>,
+    /// The files that the ranks leave in this folder are the job's result
+    #[arg(long, value_name = "DIR")]
+    pub output_dir: Option<PathBuf>,
+    /// How often to restart after losing a rank, a node or a site
+    #[arg(long, value_name = "N", default_value_t = 5)]
+    max_restarts: u32,
+    /// For how long a site, a node or a rank may be silent before the job restarts without it
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    outage_limit: u32,
+    /// The program and its arguments. A program that is named by a path is sent to the nodes
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    command: Vec<String>,
+}
+
+impl Client {
+    /// Uploads the program and its files.
+    pub async fn describe_mpi(&self, options: &MpiOptions) -> Result<Work, Error> {
+        let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
+        let (command, sites) = (options.command(&directory)?, self.sites_for(&options.sites)?);
+        let (paths, environment) = (options.files(&command), options.environment()?);
+        let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
+        let on = options.checkpoint_on.clone().map(Trigger::On);
+        Ok(Work::Mpi(Arc::new(Mpi {
+            ranks: options.ranks,
+            sites,
+            map_by: options.map_by,
+            reproducible: options.reproducible,
+            command,
+            environment,
+            directory,
+            files: files.into_iter().collect(),
+            abi: options.mpi,
+            trigger: on
+                .or(options.checkpoint_each.clone().map(Trigger::Each))
+                .unwrap_or(Trigger::Call),
+            output_dir: options.output_dir.clone(),
+            max_restarts: options.max_restarts,
+            outage_limit: Duration::from_secs(options.outage_limit.into()),
+        })))
+    }
+
+    fn sites_for(&self, chosen: &[Site]) -> Result<Vec<Site>, Error> {
+        match chosen.iter().find(|site| !self.sites.contains(site)) {
+            Some(site) => Err(Error::Invalid(format!("--sites: there is no site {site}"))),
+            None if chosen.is_empty() => Ok(self.sites.clone()),
+            None => Ok(chosen.to_vec()),
+        }
+    }
+
+    async fn send_file(&self, path: PathBuf) -> Result<(PathBuf, File), Error> {
+        let found = path.metadata().map_err(|error| Error::in_file(&path, error))?;
+        let file = Shelf::unrestricted(self.site).describe(path.clone()).map_err(Error::Invalid)?;
+        let executable = found.permissions().mode() & 0o111 != 0;
+        Ok((path, File { blob: self.upload(file).await?, executable }))
+    }
+}
+
+impl MpiOptions {
+    /// A program that is found only in the working directory is named by its path.
+    fn command(&self, directory: &Path) -> Result<Vec<String>, Error> {
+        let (mut command, invalid) =
+            (self.command.clone(), |error| Error::Invalid(format!("{error:#}")));
+        let search_path = env::var("PATH").unwrap_or_default();
+        match gridspan_mpi::locate(&command[0], &search_path, directory) {
+            Ok(program) if command[0].contains('/') => {
+                Linkage::refuse_static(&program).map_err(invalid)?
+            }
+            Ok(program) if program.parent() == Some(directory) => command[0].insert_str(0, "./"),
+            Err(error) if command[0].contains('/') => return Err(invalid(error)),
+            // The nodes may have programs that this machine has not.
+            Ok(_) | Err(_) => {}
+        }
+        Ok(command)
+    }
+
+    fn files(&self, command: &[String]) -> BTreeSet<PathBuf> {
+        let is_small = |path: &PathBuf| {
+            let size = path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len());
+            // What is under /proc and /dev is each process's own.
+            let is_special = ["/proc", "/sys", "/dev/std", "/dev/fd"]
+                .iter()
+                .any(|it| path.to_string_lossy().starts_with(it));
+            !is_special && size.is_some_and(|bytes| (1..=SMALL_FILE_BYTES).contains(&bytes))
+        };
+        let program = Some(&command[0]).filter(|name| name.contains('/')).map(PathBuf::from);
+        let named = command[1..].iter().map(PathBuf::from).filter(is_small);
+        program.into_iter().chain(named).chain(self.send.iter().cloned()).collect()
+    }
+
+    fn environment(&self) -> Result<Vec<(String, String)>, Error> {
+        let exported = |entry: &String| match entry.split_once('=') {
+            Some((name, value)) => Ok((name.to_owned(), value.to_owned())),
+            None => env::var(entry)
+                .map(|value| (entry.clone(), value))
+                .map_err(|error| Error::Invalid(format!("-x {entry}: {error}"))),
+        };
+        let own = env::vars_os().filter_map(|(name, value)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
+        });
+        let settings =
+            own.filter(|(name, _)| FORWARDED_PREFIXES.iter().any(|it| name.starts_with(it)));
+        settings.map(Ok).chain(self.export.iter().map(exported)).collect()
+    }
+}

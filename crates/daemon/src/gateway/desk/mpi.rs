@@ -1,0 +1,64 @@
+//! What users ask about MPI jobs: their ranks' terminals, and the files that they leave.
+
+use std::{io, sync::Arc};
+
+use futures::StreamExt;
+use gridspan_fabric::{heartbeat, wire};
+use gridspan_model::{Peer, Priority, Route, job::Blob, mpi::Folder};
+use gridspan_schedule::{
+    call::Call,
+    desk::Trouble,
+    request::{Request, Response},
+};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
+
+use super::{Context, relay};
+use crate::{transfer::STEP_BYTES, vault};
+
+/// The starts of so many files are read ahead, to hide the round trips when they are small.
+const FILES_AHEAD: usize = 32;
+
+pub async fn console(
+    context: &Context,
+    gateway: Peer,
+    call: Call,
+    client: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let mut hub = context.fabric.open(gateway, Priority::Interactive, Route::Any)?;
+    wire::write(&mut hub, &call).await?;
+    let step = STEP_BYTES as usize;
+    tokio::io::copy_bidirectional_with_sizes(client, &mut hub, step, step).await.map(drop)
+}
+
+pub async fn outputs(
+    context: &Context,
+    user: Peer,
+    job: String,
+    skip: usize,
+    client: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let folder = heartbeat::during(client, list(context, user, job)).await?;
+    wire::write(client, &Some(&folder)).await?;
+    let blobs: Vec<Blob> =
+        folder.iter().flat_map(|it| it.values()).skip(skip).map(|it| it.blob).collect();
+    let replicas: Vec<_> = context.home.config.replicas().collect();
+    let open = |blob| {
+        let bytes = vault::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
+        let mut bytes = BufReader::with_capacity(STEP_BYTES as usize, bytes);
+        async { bytes.fill_buf().await.map(drop).map(|()| bytes) }
+    };
+    let mut files = futures::stream::iter(blobs).map(open).buffered(FILES_AHEAD);
+    while let Some(bytes) = files.next().await {
+        tokio::io::copy_buf(&mut bytes?, client).await?;
+    }
+    Ok(())
+}
+
+async fn list(context: &Context, user: Peer, job: String) -> Result<Arc<Folder>, Trouble> {
+    match relay::ask(context, user, Request::Outputs(job.clone())).await {
+        Response::Outputs(folder) => Ok(folder),
+        Response::Unavailable { why, .. } => Err(Trouble::Unavailable(why)),
+        Response::Unknown => Err(Trouble::Unavailable("the scheduler stopped answering".into())),
+        _ => Err(Trouble::Invalid(format!("you have no saved result with the id {job}"))),
+    }
+}

@@ -1,0 +1,147 @@
+//! `mpirun`. Standard output is the ranks' alone.
+
+use std::{io::IsTerminal, pin::pin};
+
+use gridspan_client::{Client, Error, JobStatus, MpiOptions, Outcome};
+use tokio::{
+    io::AsyncRead,
+    signal::unix::{SignalKind, signal},
+};
+
+use super::complain;
+
+const EXAMPLES: &str = "\
+Examples:
+  Run a program that was built for one cluster on 3,000 nodes of all sites:
+    gridspan mpirun -n 3000 ./solver input.txt
+  Let LAMMPS's own restart files carry it over the loss of a site:
+    gridspan mpirun -n 60 --checkpoint-on 'restart.*' --output-dir out ./run-lammps.sh
+
+The exit code is that of the first rank to fail, or else as for `gridspan run`.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Command {
+    /// The job's name. Giving the same name again attaches to the same job
+    #[arg(long, value_name = "NAME")]
+    id: Option<String>,
+    /// Jobs of a higher priority start first
+    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+    priority: i8,
+    /// The folder with gridspan.toml and your key and certificates
+    #[arg(long, env = "GRIDSPAN_HOME", value_name = "DIR")]
+    home: Option<std::path::PathBuf>,
+    #[command(flatten)]
+    options: MpiOptions,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<std::process::ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let code = runtime.block_on(self.until_signalled());
+        // A read of standard input cannot be interrupted.
+        runtime.shutdown_background();
+        Ok(code.unwrap_or_else(|error| complain(&error)).into())
+    }
+
+    /// Unlike other jobs, this one ends with its command. A second signal does not wait for that.
+    async fn until_signalled(self) -> Result<u8, Error> {
+        let client =
+            self.home.as_deref().map_or_else(Client::from_environment, Client::from_home)?;
+        let id = self.id.clone().unwrap_or_else(gridspan_client::Job::new_id);
+        let mut job = pin!(self.carry_out(&client, &id));
+        let signal = tokio::select! {
+            code = &mut job => return code,
+            signal = next_signal() => signal,
+        };
+        let cancel = async {
+            // If there is no such job yet, its submission is dropped with `job`.
+            if client.cancel(&id).await.inspect_err(|error| drop(complain(error))).is_ok() {
+                let _ = job.await;
+            }
+        };
+        tokio::select! {
+            () = cancel => {}
+            _ = next_signal() => {}
+        }
+        Ok(128 + signal as u8)
+    }
+
+    async fn carry_out(&self, client: &Client, id: &str) -> Result<u8, Error> {
+        let work = client.describe_mpi(&self.options);
+        if client.submit_work(id, self.priority, work).await?.attached {
+            eprintln!("gridspan: job {id} exists already: attached to it");
+        } else if self.id.is_none() && self.options.output_dir.is_some() {
+            eprintln!("gridspan: this is job {id}");
+        }
+        let mut narrator = Narrator::default();
+        let status = client.attend(id, input(), |news| narrator.tell(id, news)).await?;
+        if let Err(error) = Client::result_of(&status) {
+            let own = status.story.progress.mpi.as_ref().and_then(|mpi| mpi.exit_code);
+            let code = complain(&error);
+            return Ok(own.filter(|_| status.outcome != Some(Outcome::Cancelled)).unwrap_or(code));
+        }
+        if let Some(folder) = &self.options.output_dir {
+            client.fetch_folder(id, folder).await?;
+        }
+        Ok(0)
+    }
+}
+
+async fn next_signal() -> i32 {
+    let listen = |number| async move {
+        match signal(SignalKind::from_raw(number)) {
+            Ok(mut signals) => signals.recv().await.map_or(number, |()| number),
+            Err(_) => std::future::pending().await,
+        }
+    };
+    tokio::select! {
+        number = listen(libc::SIGINT) => number,
+        number = listen(libc::SIGTERM) => number,
+    }
+}
+
+/// A command in the background would be stopped if it read the terminal.
+fn input() -> Box<dyn AsyncRead + Unpin> {
+    // SAFETY: neither call touches memory.
+    let is_behind = unsafe { libc::tcgetpgrp(libc::STDIN_FILENO) != libc::getpgrp() };
+    match std::io::stdin().is_terminal() && is_behind {
+        true => Box::new(tokio::io::empty()),
+        false => Box::new(tokio::io::stdin()),
+    }
+}
+
+/// Explains restarts, and waits that are longer than a moment.
+#[derive(Default)]
+struct Narrator {
+    halts: usize,
+    wait: Option<String>,
+    repeats: u32,
+}
+
+impl Narrator {
+    /// About three seconds of the scheduler's updates.
+    const REPEATS_WORTH_TELLING: u32 = 12;
+
+    fn tell(&mut self, id: &str, news: Result<&JobStatus, &Error>) {
+        let wait = news.map_or_else(
+            |error| Some(error.to_string()),
+            |it| it.story.progress.waiting_for.clone(),
+        );
+        self.repeats = if wait == self.wait { self.repeats + 1 } else { 0 };
+        self.wait = wait;
+        if let Some(wait) =
+            self.wait.as_ref().filter(|_| self.repeats == Self::REPEATS_WORTH_TELLING)
+        {
+            eprintln!("gridspan: job {id} is waiting: {wait}");
+        }
+        let Some(mpi) = news.ok().and_then(|status| status.story.progress.mpi.as_ref()) else {
+            return;
+        };
+        for why in mpi.incarnations.iter().filter_map(|life| life.halted.as_ref()).skip(self.halts)
+        {
+            eprintln!("gridspan: job {id} is halted at checkpoint {}: {why}", mpi.checkpoint);
+            self.halts += 1;
+        }
+    }
+}
