@@ -50,7 +50,7 @@ pub enum MapBy {
 }
 
 /// A family of MPI libraries that share one binary interface.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Abi {
     OpenMpi,
     Mpich,

@@ -28,7 +28,7 @@ pub struct Linkage {
 }
 
 /// All ranks must have the same: builds differ in their wire formats.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build {
     pub abi: Abi,
     file: String,

@@ -56,7 +56,7 @@ impl Command {
         };
         let cancel = async {
             // If there is no such job yet, its submission is dropped with `job`.
-            if client.cancel(&id).await.inspect_err(|error| drop(complain(error))).is_ok() {
+            if client.cancel(&id).await.inspect_err(|error| _ = complain(error)).is_ok() {
                 let _ = job.await;
             }
         };

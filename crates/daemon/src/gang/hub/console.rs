@@ -5,7 +5,6 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::Path, time::Duration};
 
 use bytes::Bytes;
 use gridspan_fabric::{Stream, heartbeat, wire};
-use gridspan_model::mpi::Rank;
 use gridspan_schedule::{
     desk::Trouble,
     gang::{Console, Printed, Typed},

@@ -239,9 +239,7 @@ async fn fetch(seat: &Seat, file: File, path: &Path) -> Result<()> {
     copy.set_permissions(fs::Permissions::from_mode(if file.executable { 0o755 } else { 0o644 }))?;
     let mut hub = seat.mux.open(&Upward::Want(file.blob)).await?;
     match transfer::receive_file(&mut hub, &mut copy, Duration::MAX).await {
-        Err(error) if error.raw_os_error().is_some() => {
-            Err(error).context(path.display().to_string())
-        }
+        Err(transfer::Broken::Sink(error)) => Err(error).context(path.display().to_string()),
         Ok(()) if holds(path.to_owned(), file.blob).await => Ok(()),
         _ => {
             seat.say(FromSeat::Lost(format!("a file did not arrive whole at {}", seat.site())))
