@@ -108,6 +108,7 @@ impl World {
 
     fn serve_gateway(&mut self, life: Life, effect: Effect) {
         match effect {
+            Effect::Gang(..) => unreachable!("the simulator submits no MPI jobs"),
             Effect::Send(to, message) => self.send(life, to, message, Self::deliver),
             Effect::Tell(node, message) => self.order(life, node, message),
             Effect::Reign(epoch) => self.gateway(life).leads = epoch.is_some(),

@@ -107,6 +107,7 @@ impl World {
 
     fn serve_worker(&mut self, node: Life, effect: Effect) {
         match effect {
+            Effect::Seat(..) | Effect::Drained => unreachable!("the simulator submits no MPI jobs"),
             Effect::Say(gateway, message) => self.say(node, gateway, message),
             Effect::Open { job, work, .. } => {
                 let (partials, preparing, prepared, tasks) = Default::default();
