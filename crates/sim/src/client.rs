@@ -91,6 +91,7 @@ impl World {
                     (user(world), world.wall_clock(world.processes[0].life));
                 let work = Work::Divisible(job.work.clone());
                 let spec = JobSpec {
+                    parent: None,
                     name: job.name.clone(),
                     owner,
                     priority: job.priority,

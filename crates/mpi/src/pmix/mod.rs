@@ -105,13 +105,14 @@ fn describe(post: &Post) -> Vec<(&'static CStr, Value)> {
         (c"pmix.nsdir", path(&post.scratch)),
         (c"pmix.tdir.rmclean", Value::Flag(true)),
     ];
-    for (index, &rank) in (0..).zip(&post.ranks) {
-        let facts = vec![
-            (c"pmix.rank", Value::Rank(rank)),
-            (c"pmix.lrank", Value::Short(index)),
-            (c"pmix.nrank", Value::Short(index)),
-            (c"pmix.appnum", Value::Long(0)),
-        ];
+    // PMIx 4.2 fails on a rank of which it knows nothing at all.
+    for rank in 0..post.world_size {
+        let mut facts = vec![(c"pmix.rank", Value::Rank(rank)), (c"pmix.appnum", Value::Long(0))];
+        if let Ok(index) = post.ranks.binary_search(&rank) {
+            facts.extend(
+                [c"pmix.lrank", c"pmix.nrank"].map(|key| (key, Value::Short(index as u16))),
+            );
+        }
         entries.push((c"pmix.pdata", Value::List(facts)));
     }
     entries

@@ -43,7 +43,14 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
     };
     change(&mut work);
     let (owner, work) = (user("ada"), Work::Divisible(Arc::new(work)));
-    Arc::new(JobSpec { name: name.into(), owner, priority: 0, submitted_at: Duration::ZERO, work })
+    Arc::new(JobSpec {
+        name: name.into(),
+        owner,
+        priority: 0,
+        submitted_at: Duration::ZERO,
+        parent: None,
+        work,
+    })
 }
 
 /// Three replicas with instant links and disks, and no sites.
