@@ -38,7 +38,11 @@ what the old one acknowledged, and a candidate gives up its count. `lives.rs` ha
 **Evidence.** 12,000 random storms of about a minute each in virtual time (lost, late and doubled
 messages; kills, pauses, partitions, old and empty disks, all restarting together) committed 3.8
 million commands with no divergence, stale read or failure to settle. With recovery switched off, the
-scripted rollback loses a commit; that test is kept. MUTATION
+scripted rollback loses a commit; that test is kept.
+
+Three planted bugs show what the tests can see. Taking one answer too few diverges in the seventh
+storm. Counting an old life's acknowledgements, and not spending the vote, both got through 300 storms:
+they need coincidences that chance does not supply, so each has a scripted test that catches it.
 
 The tests' first run found one real bug: a snapshot was reported to Raft as applied before it was
 synced, which stopped any replica that was sent one.

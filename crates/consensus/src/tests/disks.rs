@@ -1,4 +1,14 @@
-use super::{all_but, settled, world::World};
+use gridspan_model::Time;
+use raft::eraftpb::{Message, MessageType};
+
+use super::{
+    all_but, settled,
+    world::{World, peer},
+};
+use crate::{
+    Durable, Envelope, Event,
+    message::{Body, RaftMessage},
+};
 
 /// Commits 2 on a bare majority, rolls one of those back, and leaves it with the two that never saw
 /// the value: a majority that knows nothing of it. Returns the world and that replica.
@@ -61,6 +71,31 @@ fn an_acknowledgement_from_before_a_rollback_stops_counting() {
 }
 
 #[test]
+fn a_replica_that_has_forgotten_its_vote_does_not_cast_another() {
+    let mut world = settled(5, 0);
+    let leader = world.leader().unwrap();
+    let [forgetful, rival, ..] = all_but(&world, leader)[..] else { unreachable!() };
+    let term = world.process(leader).leading().unwrap();
+    world.kill(leader);
+    world.restart_from(forgetful, Durable::found(peer(forgetful), (0..5).map(peer)));
+    world.until(|world| world.process(forgetful).applied() > 1);
+
+    // A late request from one who lost that term's election, with a log that is good enough.
+    let disk = |world: &World, host: usize| world.hosts[host].disk.clone().unwrap();
+    let (to, from) = (disk(&world, forgetful).identity.0, disk(&world, rival));
+    let (msg_type, (log_term, index)) = (MessageType::MsgRequestVote, from.end());
+    let request = Message { msg_type, to, term, log_term, index, ..Message::default() };
+    let body = Body::Raft(Box::new(RaftMessage::from_raft(request)));
+    let envelope = Envelope { from: from.identity, lives: from.header.lives, body };
+    let now = Time(std::time::Duration::from_millis(world.now_ms));
+    world.act(forgetful, |it| it.handle(now, Event::Message { from: peer(rival), envelope }));
+    world.run(15);
+    let header = disk(&world, forgetful).header;
+    assert_eq!(header.term, term);
+    assert_ne!(header.vote, Some(from.identity));
+}
+
+#[test]
 fn all_restart_together_with_one_disk_old_and_one_site_gone() {
     for (forgetful, gone) in (0..5).flat_map(|a| (0..5).map(move |b| (a, b))) {
         let mut world = settled(5, 0);
@@ -118,7 +153,7 @@ fn an_operator_can_vouch_for_the_three_disks_that_are_left() {
 fn an_operator_can_found_anew_on_one_survivor() {
     let mut world = settled(5, 0);
     (0..5).for_each(|host| world.kill(host));
-    world.hosts[3].disk.as_mut().unwrap().refound(super::world::peer(3));
+    world.hosts[3].disk.as_mut().unwrap().refound(peer(3));
     (3..5).for_each(|host| world.start(host));
     (0..3).for_each(|host| world.restart_from(host, None));
     world.until(|world| world.voting() == 5);
