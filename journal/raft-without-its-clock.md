@@ -16,8 +16,9 @@ number is then never read, and the timeouts are plain durations.
 
 **Figures.** In virtual time, on `halvard.toml`'s round trips, with a frozen leader that the fabric
 never reports: 659 to 759 ms to a new leader that has committed, median 712, over 100 seeds. On the
-lab (`leader-death.toml`, shrink 200, thin 50, one run on a shared and loaded machine), the followers
-logged a new leader about 0.1 s after they gave up a killed one.
+lab (`halvard.toml`, idle, on a shared machine at a load of about 120), from the event to the first
+replica's logging a new leader: 0.74, 0.76 and 0.76 s for a frozen one; 0.39, 0.36 and 0.40 s for a
+killed one.
 
 My first figure was 459 to 559 ms, and wrong: the test's spare replica was 10 ms from every site, so
 the shortest routes ran through it. It showed only because the far leader would not hand over.
