@@ -18,6 +18,7 @@ mod calls;
 mod checkpoint;
 mod patience;
 mod sockets;
+mod spinning;
 mod ucx;
 mod unsupported;
 

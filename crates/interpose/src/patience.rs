@@ -10,6 +10,8 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use crate::spinning::may_spin;
+
 /// An MPI runs its slower chores on every eighth turn of its loop; two rounds let them all run.
 const EAGER_POLLS: c_int = 16;
 
@@ -52,8 +54,11 @@ fn patiently(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
     let (Some(empty), 0) = (EMPTY_POLLS.get(), timeout_ms) else { return poll(timeout_ms) };
     let threaded = THREADS_IN_MPI.load(Relaxed) > 1;
     let longest = if threaded { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS };
-    let ready = poll((empty - EAGER_POLLS).clamp(0, longest));
-    EMPTY_POLLS.set(Some(if ready == 0 { empty.saturating_add(1) } else { 0 }));
+    // The count stands still for as long as the thread may spin.
+    let spins = matches!(empty - EAGER_POLLS, 0 | 1) && may_spin(empty == EAGER_POLLS);
+    let ready = poll(if spins { 0 } else { (empty - EAGER_POLLS).clamp(0, longest) });
+    let next = if spins { EAGER_POLLS + 1 } else { empty.saturating_add(1) };
+    EMPTY_POLLS.set(Some(if ready == 0 { next } else { 0 }));
     ready
 }
 
