@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub use bottleneck::{Bottleneck, Limit};
 use graph::Graph;
-use gridspan_model::{Network, Site};
+use gridspan_model::{Network, Rate, Site};
 use serde::Serialize;
 
 /// The search for the finishing time runs from a millisecond to three years.
@@ -114,6 +114,16 @@ impl Problem<'_> {
             flows,
         }
     }
+}
+
+/// The most that one site can send to another, over all routes at once.
+pub fn max_flow(network: &Network, from: Site, to: Site) -> Rate {
+    // Single bytes for nodes that take no time, and for so long that delays do not count.
+    let (seconds, plenty) = (1e3, 1 << 50);
+    let crews = [(to, Crew { nodes: plenty as f64, ..Crew::default() })].into();
+    let supply = [(from, plenty)].into();
+    let problem = Problem { network, link_share: 1.0, chunk_bytes: 1, supply, crews };
+    Rate { bytes_per_second: Graph::new(&problem).flow_by(seconds).chunks as f64 / seconds }
 }
 
 impl Plan {

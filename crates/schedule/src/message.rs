@@ -26,11 +26,20 @@ pub enum Message {
     /// From a gateway to the scheduler.
     Report(Report),
     /// From the scheduler to a replica: who collects the partials.
-    Keepers(Vec<Peer>),
+    Keepers(Keepers),
     /// From a replica to the others.
     Holdings(Holdings),
     /// Between replicas, about the log.
     Consensus(gridspan_consensus::Envelope),
+}
+
+/// The replicas that collect partials.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Keepers {
+    /// A majority: the save waits for each of them.
+    pub needed: Vec<Peer>,
+    /// Copies with what the links have to spare, so that it has little to do if it is called on.
+    pub reserve: Option<Peer>,
 }
 
 /// Orders directives: by the scheduler's Raft term, then by a count of its own.
@@ -47,7 +56,7 @@ pub struct Directive {
     pub reign: Option<Reign>,
     /// Who leads every site, and so who serves its files.
     pub leaders: BTreeMap<Site, Peer>,
-    pub keepers: Vec<Peer>,
+    pub keepers: Keepers,
     /// Every job before this one that is not in `open` has ended.
     pub next_job: JobId,
     pub open: Vec<JobId>,
@@ -68,6 +77,8 @@ pub struct Order {
     pub share: Option<Vec<Range<Chunk>>>,
     /// How many more chunks the site should take from each site's files, to draw on them evenly.
     pub mix: BTreeMap<Site, u64>,
+    /// How long the plan gives the whole job.
+    pub finish_in: Duration,
     pub saved: ChunkSet,
     /// What the site has computed so far, for a new leader to carry forward.
     pub computed: ChunkSet,
@@ -90,8 +101,8 @@ pub struct JobReport {
     pub started: ChunkSet,
     /// Not started, and already at the site.
     pub buffered: ChunkSet,
-    /// Running far longer than expected, with no node of the site left to try them.
-    pub overdue: ChunkSet,
+    /// Once little else waits: the chunks that will take longest yet, and about how long.
+    pub lagging: Vec<(Chunk, Duration)>,
     /// Nodes that can work on the job, or will once its files have arrived.
     pub nodes: u64,
     pub granted: u64,

@@ -100,9 +100,9 @@ impl Clerk {
     async fn carry_out(&mut self, effect: Effect) {
         let context = self.context.clone();
         match effect {
-            Effect::Pull { job, partial, from } => {
+            Effect::Pull { job, partial, from, priority } => {
                 self.pulls.retain(|_, pull| !pull.is_finished());
-                let pull = tokio::spawn(pull(context, job, partial, from)).abort_handle();
+                let pull = tokio::spawn(pull(context, job, partial, from, priority)).abort_handle();
                 self.pulls.insert((job, partial), pull).inspect(AbortHandle::abort);
             }
             Effect::Combine { job, target, parts } => {
@@ -180,9 +180,15 @@ pub async fn give(
     Ok(())
 }
 
-async fn pull(context: Arc<Context>, job: JobId, partial: PartialId, from: Peer) {
+async fn pull(
+    context: Arc<Context>,
+    job: JobId,
+    partial: PartialId,
+    from: Peer,
+    priority: Priority,
+) {
     let attempt = async {
-        let mut stream = context.fabric.open(from, Priority::Urgent, Route::Any)?;
+        let mut stream = context.fabric.open(from, priority, Route::Any)?;
         within(FAR_STALL, wire::write(&mut stream, &Call::Partial { job, partial })).await?;
         let outcome = receive(&context, job, partial, &mut stream).await;
         let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));

@@ -1,6 +1,6 @@
 //! Which node computes which chunk, and what is done about those that fail or lag.
 
-use std::{ops::Range, time::Duration};
+use std::{cmp::Reverse, ops::Range, time::Duration};
 
 use gridspan_model::{Chunk, ChunkSet, NodeId, PartialId, Time, status::NoteKind};
 
@@ -12,10 +12,11 @@ use crate::message::{ChunkFault, Computed, ToNode};
 
 /// Very short chunks are granted in aligned runs of up to this many, which one node can combine.
 const LONGEST_RUN: u64 = 16;
-/// Once nothing else waits, a chunk that has taken this many times the slow pace runs again here.
-const LATE: f64 = 1.25;
-/// And at this many times, at another site too.
-const VERY_LATE: f64 = 3.0;
+/// A node is given no chunk that it would finish after the job's planned end, unless it takes no
+/// more than this many times the site's median.
+const SLOW: f64 = 1.6;
+/// Bounds a report.
+const MOST_LAGGING: usize = 64;
 /// Less than this is the noise of a busy machine, not a straggler.
 const JITTER: Duration = Duration::from_millis(100);
 
@@ -45,9 +46,15 @@ impl Job {
             return None;
         }
         // Towards the end, chunks go only to nodes that can start them at once and finish in time.
-        let rounds_left = self.waiting.count() as f64 / self.usable_nodes.max(1) as f64;
-        let too_slow = self.pace.lag(id).is_some_and(|lag| !node.is_idle() || lag > rounds_left);
-        if (too_slow && !self.grants.is_empty()) || (!node.is_idle() && rounds_left < 1.0) {
+        let expected = self.pace.expected_of(id).unwrap_or_default();
+        let slow = self.pace.median().is_some_and(|median| expected > median.mul_f64(SLOW));
+        let unfit = match node.is_idle() {
+            true => slow && expected > self.finish_in && !self.grants.is_empty(),
+            false => {
+                slow || 3 * expected > self.finish_in || self.waiting.count() < self.usable_nodes
+            }
+        };
+        if unfit {
             return None;
         }
         let trying_new = || self.grants.keys().any(|&chunk| !self.retries.has_failed(chunk));
@@ -159,33 +166,32 @@ impl Job {
         self.hold(cx, node, PartialId::leaf(chunk), computed.extent);
     }
 
-    /// For how long each granted chunk's earliest node has been at its present chunk.
-    pub(super) fn running_times<'a>(
-        &'a self,
-        now: Time,
-        roster: &'a Roster,
-    ) -> impl Iterator<Item = (Chunk, Duration)> + 'a {
-        self.grants.iter().filter_map(move |(&chunk, nodes)| {
-            Some((chunk, roster.get(*nodes.first()?)?.busy_for(now)))
-        })
+    /// For how long each granted chunk's node has been at its present chunk.
+    pub(super) fn running_times(&self, now: Time, roster: &Roster) -> Vec<Duration> {
+        let nodes = self.grants.values().filter_map(|nodes| roster.get(*nodes.first()?));
+        nodes.map(|node| node.busy_for(now)).collect()
     }
 
-    fn later_than(&self, now: Time, roster: &Roster, factor: f64) -> impl Iterator<Item = Chunk> {
-        let limit = self.pace.usual_slow().map(|slow| slow.mul_f64(factor) + JITTER);
-        let late = self.running_times(now, roster).filter(|&(_, t)| limit.is_some_and(|l| t > l));
-        late.map(|(chunk, _)| chunk).collect::<Vec<_>>().into_iter()
+    /// Once little else waits: the running chunks, those that should take longest yet first.
+    pub(super) fn lagging(&self, now: Time, roster: &Roster) -> Vec<(Chunk, Duration)> {
+        let ending = self.waiting.count() <= self.usable_nodes / 4;
+        let running = self.grants.iter().filter(|_| ending).filter_map(|(&chunk, nodes)| {
+            let left = |&node: &NodeId| self.pace.time_left(node, roster.get(node)?.busy_for(now));
+            Some((chunk, nodes.iter().filter_map(left).min()?.saturating_sub(JITTER)))
+        });
+        let mut running: Vec<_> = running.collect();
+        running.sort_by_key(|&(_, left)| Reverse(left));
+        running.truncate(MOST_LAGGING);
+        running
     }
 
-    /// Chunks to run a second time, on nodes that would otherwise soon stand idle.
+    /// Chunks that an ordinary node, which would otherwise stand idle, could finish sooner.
     pub(super) fn stragglers(&self, now: Time, roster: &Roster) -> ChunkSet {
-        if self.waiting.count() > self.usable_nodes / 4 || self.usable_nodes < 2 {
-            return ChunkSet::default();
-        }
-        let once = self.later_than(now, roster, LATE).filter(|chunk| self.grants[chunk].len() == 1);
-        once.map(|chunk| chunk..chunk + 1).collect()
-    }
-
-    pub(super) fn overdue(&self, now: Time, roster: &Roster) -> ChunkSet {
-        self.later_than(now, roster, VERY_LATE).map(|chunk| chunk..chunk + 1).collect()
+        let limit = self.pace.median().filter(|_| self.usable_nodes > 1).map(|m| m.mul_f64(SLOW));
+        let lagging = self.lagging(now, roster).into_iter();
+        let late = lagging.filter(|(chunk, left)| {
+            limit.is_some_and(|l| *left > l) && self.grants[chunk].len() == 1
+        });
+        late.map(|(chunk, _)| chunk..chunk + 1).collect()
     }
 }

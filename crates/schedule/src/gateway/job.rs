@@ -49,10 +49,10 @@ pub struct Job {
     pub(super) weight: f64,
     pub(super) share: Vec<Range<Chunk>>,
     pub(super) saved: ChunkSet,
-    /// What needs a node: the share, less what is saved, held or granted, and the chunks in `again`.
+    /// How long the plan gives the whole job.
+    pub(super) finish_in: Duration,
+    /// What needs a node: the share, less what is saved, held or granted, and stragglers to run again.
     pub(super) waiting: ChunkSet,
-    /// Granted, but so late that a second node should try.
-    pub(super) again: ChunkSet,
     /// All that this site will have held before long; so whether a partial's sibling is coming.
     coming: ChunkSet,
     pub(super) grants: BTreeMap<Chunk, Vec<NodeId>>,
@@ -72,7 +72,9 @@ pub struct Record {
     pub last_computed: Option<Time>,
     pub output_bytes: u64,
     pub failure: Option<String>,
-    last_busy: Time,
+    /// Kept when the share is taken away, or the site would look fit for the same chunks again.
+    stalled: Duration,
+    reviewed: Time,
     complaint: Option<(Time, String)>,
     notes: Vec<(NoteKind, String)>,
 }
@@ -102,8 +104,9 @@ impl Job {
             weight: 1.0,
             share: Vec::new(),
             saved: ChunkSet::default(),
+            finish_in: Duration::MAX,
             waiting: ChunkSet::default(),
-            again: ChunkSet::default(),
+
             coming: ChunkSet::default(),
             grants: BTreeMap::new(),
             usable_nodes: 0,
@@ -112,7 +115,7 @@ impl Job {
             partials: Partials::new(work.tree()),
             retries: Retries::default(),
             pace: PaceMeter::default(),
-            record: Record { last_busy: now, ..Record::default() },
+            record: Record { reviewed: now, ..Record::default() },
         }
     }
 
@@ -121,7 +124,7 @@ impl Job {
         self.weight = order.weight;
         self.record.computed.extend(order.computed.ranges());
         if let Some(share) = order.share {
-            (self.share, self.saved) = (share, order.saved);
+            (self.share, self.saved, self.finish_in) = (share, order.saved, order.finish_in);
             self.feed.set_mix(&order.mix);
         }
     }
@@ -135,15 +138,12 @@ impl Job {
         let now = cx.site.now;
         let usable = cx.roster.nodes().filter(|node| self.is_usable(now, node));
         self.usable_nodes = usable.count() as u64;
-        self.pace.settle(
-            self.usable_nodes,
-            self.running_times(now, cx.roster).map(|(_, t)| t).collect(),
-        );
+        self.pace.settle(self.usable_nodes, self.running_times(now, cx.roster));
 
         let (share, started) = (ChunkSet::from_iter(self.share.clone()), self.started());
         self.waiting = share.clone().without(&self.saved).without(&started);
-        self.again = self.stragglers(now, cx.roster);
-        self.waiting.extend(self.again.ranges());
+        let again = self.stragglers(now, cx.roster);
+        self.waiting.extend(again.ranges());
         self.coming = share.with(&started).without(&self.saved);
         self.retries.retain(|chunk| self.coming.contains(chunk));
 
@@ -151,9 +151,12 @@ impl Job {
         self.feed.review(cx, &self.waiting, expected, buffer_bytes / self.chunk_bytes);
         self.hosts.review(cx, |cx, node| introduce(cx, node, &self.outline, self.tree));
         self.partials.review(cx);
-        if self.waiting.is_empty() || !self.grants.is_empty() {
-            self.record.last_busy = now;
-        }
+        let elapsed = now - std::mem::replace(&mut self.record.reviewed, now);
+        self.record.stalled = match (self.grants.is_empty(), self.waiting.is_empty()) {
+            (false, _) => Duration::ZERO,
+            (true, false) => self.record.stalled + elapsed,
+            (true, true) => self.record.stalled,
+        };
     }
 
     /// Follows every event.
@@ -195,13 +198,13 @@ impl Job {
             share: self.share.clone(),
             started: self.started(),
             buffered: self.feed.ready().clone(),
-            overdue: self.overdue(now, roster),
+            lagging: self.lagging(now, roster),
             nodes: self.usable_nodes,
             granted: self.grants.len() as u64,
             idle_nodes: roster.nodes().filter(|n| n.is_idle() && self.is_usable(now, n)).count()
                 as u64,
             has_files: self.hosts.any_ready(),
-            stalled: now - self.record.last_busy,
+            stalled: self.record.stalled,
             appetite: 2 * self.usable_nodes + self.wanted_soon() + self.feed.room(),
             computed: self.record.computed.clone(),
             since_computed: self.record.last_computed.map(|at| now - at),

@@ -27,7 +27,7 @@ use leader::Leader;
 
 use crate::{
     gang::{self, Usher},
-    message::{Directive, FromNode, Hello, Message, Report, Serial},
+    message::{Directive, FromNode, Hello, Keepers, Message, Report, Serial},
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -51,7 +51,7 @@ struct Surroundings {
     buffer_bytes: u64,
     network: Arc<Network>,
     leaders: BTreeMap<Site, Peer>,
-    keepers: Vec<Peer>,
+    keepers: Keepers,
     effects: VecDeque<Effect>,
     /// The scheduler should hear of something without waiting for the next report.
     has_news: bool,
@@ -84,7 +84,7 @@ impl Gateway {
             buffer_bytes,
             network: Arc::default(),
             leaders: BTreeMap::new(),
-            keepers: Vec::new(),
+            keepers: Keepers::default(),
             effects: VecDeque::new(),
             has_news: false,
         };

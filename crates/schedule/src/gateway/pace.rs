@@ -12,8 +12,8 @@ use crate::message::Pace;
 /// The mean is over this many rounds of all the nodes: steady to about 1%, and quick to follow.
 const ROUNDS: u64 = 3;
 const LEAST_SAMPLES: u64 = 48;
-/// A node whose last chunk took this many times the mean is a straggler.
-const STRAGGLER: f64 = 2.5;
+/// A chunk that has overrun is taken to need this many times its overrun yet.
+const OVERRUN: u32 = 3;
 /// Keeps rates finite.
 const SHORTEST: Duration = Duration::from_micros(10);
 /// Keeps sums of times finite, whatever a node claims.
@@ -22,7 +22,9 @@ const LONGEST: Duration = Duration::from_secs(100 * 86_400);
 #[derive(Default)]
 pub struct PaceMeter {
     samples: VecDeque<Duration>,
-    last_of: BTreeMap<NodeId, Duration>,
+    /// Each node's own recent mean, half of it its last chunk.
+    of_node: BTreeMap<NodeId, Duration>,
+    median: Option<Duration>,
     finished: Option<Pace>,
     /// Half of the chunks now running have taken longer than this already.
     median_running: Duration,
@@ -32,17 +34,18 @@ impl PaceMeter {
     pub fn record(&mut self, node: NodeId, took: Duration) {
         let took = took.clamp(SHORTEST, LONGEST);
         self.samples.push_back(took);
-        self.last_of.insert(node, took);
+        self.of_node.entry(node).and_modify(|mean| *mean = (*mean + took) / 2).or_insert(took);
     }
 
     pub fn lose(&mut self, node: NodeId) {
-        self.last_of.remove(&node);
+        self.of_node.remove(&node);
     }
 
     pub fn settle(&mut self, nodes: u64, mut running: Vec<Duration>) {
         let kept = (nodes * ROUNDS).max(LEAST_SAMPLES) as usize;
         self.samples.drain(..self.samples.len().saturating_sub(kept));
         let mut samples = Vec::from(self.samples.clone());
+        self.median = quantile(&mut samples, 0.5);
         self.finished = quantile(&mut samples, 0.9).map(|slow| Pace {
             mean: samples.iter().sum::<Duration>() / samples.len() as u32,
             slow,
@@ -58,15 +61,19 @@ impl PaceMeter {
         self.finished.map(|pace| Pace { mean: pace.mean.max(least), slow: pace.slow.max(least) })
     }
 
-    /// Nine in ten of the finished chunks took no longer.
-    pub fn usual_slow(&self) -> Option<Duration> {
-        self.finished.map(|pace| pace.slow)
+    pub fn median(&self) -> Option<Duration> {
+        self.median
     }
 
-    /// For a straggler, how many times the mean its last chunk took.
-    pub fn lag(&self, node: NodeId) -> Option<f64> {
-        Some(self.last_of.get(&node)?.div_duration_f64(self.pace()?.mean))
-            .filter(|&l| l > STRAGGLER)
+    pub fn expected_of(&self, node: NodeId) -> Option<Duration> {
+        self.of_node.get(&node).copied().or(self.median)
+    }
+
+    /// How much longer a chunk that the node has been at for `age` is likely to take.
+    pub fn time_left(&self, node: NodeId, age: Duration) -> Option<Duration> {
+        let expected = self.expected_of(node)?;
+        let overrun = age.saturating_sub(expected.max(self.median?.mul_f64(1.25)));
+        Some(expected.saturating_sub(age).max(OVERRUN * overrun))
     }
 }
 

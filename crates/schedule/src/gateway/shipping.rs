@@ -40,14 +40,16 @@ impl Economy {
     }
 }
 
-/// The keepers in reach, nearest first. The others copy from whichever one is sent a partial.
+/// The keepers in reach, nearest first and the reserve last. The others copy from whichever one is sent a partial.
 pub fn keepers_by_distance(site: &Surroundings) -> Vec<Peer> {
-    let mut keepers = site.keepers.clone();
-    keepers.retain(|keeper| site.network.reachable.contains(keeper));
+    let mut keepers = site.keepers.needed.clone();
+
     keepers.sort_by_key(|keeper| match site.network.link(site.me.site, keeper.site) {
         _ if keeper.site == site.me.site => Duration::ZERO,
         Some(link) => link.round_trip,
         None => Duration::MAX,
     });
+    keepers.extend(site.keepers.reserve);
+    keepers.retain(|keeper| site.network.reachable.contains(keeper));
     keepers
 }

@@ -1,6 +1,6 @@
 //! What a replica's driver tells its keeper, and does for it.
 
-use gridspan_model::{Extent, JobId, PartialId, Peer, job::Blob};
+use gridspan_model::{Extent, JobId, PartialId, Peer, Priority, job::Blob};
 
 use crate::message::{CombineFault, Message};
 
@@ -48,6 +48,7 @@ pub enum Effect {
         job: JobId,
         partial: PartialId,
         from: Peer,
+        priority: Priority,
     },
     /// Make `target` from `parts`, which are ascending, and which stay.
     Combine {

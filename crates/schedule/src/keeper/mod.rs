@@ -17,7 +17,7 @@ use shelf::Shelf;
 
 use crate::{
     View,
-    message::{Holding, Holdings, Message},
+    message::{Holding, Holdings, Keepers, Message},
 };
 
 /// Holdings are sent when they change, and this often in case they were lost.
@@ -27,7 +27,7 @@ const CREDIT: Duration = Duration::from_secs(3);
 
 pub struct Keeper {
     me: Peer,
-    keepers: Vec<Peer>,
+    keepers: Keepers,
     shelves: BTreeMap<JobId, Shelf>,
     /// What each replica last said, this one included.
     claims: BTreeMap<Peer, (Time, BTreeMap<JobId, Claim>)>,
@@ -52,7 +52,7 @@ impl Keeper {
     pub fn new(me: Peer) -> Self {
         Self {
             me,
-            keepers: Vec::new(),
+            keepers: Keepers::default(),
             shelves: BTreeMap::new(),
             claims: BTreeMap::new(),
             next_repeat: Time::default(),
@@ -65,7 +65,7 @@ impl Keeper {
     }
 
     /// Whom the scheduler last named.
-    pub fn keepers(&self) -> &[Peer] {
+    pub fn keepers(&self) -> &Keepers {
         &self.keepers
     }
 

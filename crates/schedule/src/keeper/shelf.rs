@@ -6,13 +6,13 @@ use std::{
 };
 
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Site, Time, Tree, job::Blob,
+    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Priority, Site, Time, Tree, job::Blob,
 };
 
 use super::{Claim, Effect};
 use crate::{
     View,
-    message::{CombineFault, Holding},
+    message::{CombineFault, Holding, Keepers},
 };
 
 /// Enough to keep several links busy when a new keeper catches up.
@@ -36,7 +36,7 @@ pub struct Shelf {
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
     /// Files to remove, once no combine can be reading them.
     obsolete: Vec<PartialId>,
-    pulls: BTreeMap<PartialId, Peer>,
+    pulls: BTreeMap<PartialId, (Peer, Priority)>,
     shunned_until: BTreeMap<Peer, Time>,
     combining: bool,
     finishing: bool,
@@ -107,7 +107,7 @@ impl Shelf {
     }
 
     pub fn pull_failed(&mut self, now: Time, id: PartialId) {
-        self.shunned_until.extend(self.pulls.remove(&id).map(|from| (from, now + PULL_DELAY)));
+        self.shunned_until.extend(self.pulls.remove(&id).map(|(from, _)| (from, now + PULL_DELAY)));
     }
 
     pub fn combined(
@@ -143,7 +143,7 @@ impl Shelf {
         &mut self,
         now: Time,
         view: View,
-        keepers: &[Peer],
+        keepers: &Keepers,
         claims: &[(Peer, &Claim)],
         effects: &mut VecDeque<Effect>,
     ) {
@@ -165,10 +165,10 @@ impl Shelf {
         } else if held.count() == self.tree.chunks() {
             self.finishing = true;
             effects.push_back(Effect::Finish { job, parts: self.ids() });
-        } else if keepers.contains(&self.me) {
+        } else if keepers.needed.contains(&self.me) || keepers.reserve == Some(self.me) {
             self.pull(now, view, keepers, claims, held.clone(), effects);
             // Parts that another keeper has yet to copy stay as they are.
-            let others = claims.iter().filter(|(peer, _)| keepers.contains(peer));
+            let others = claims.iter().filter(|(peer, _)| keepers.needed.contains(peer));
             let everywhere = others.fold(held, |set, (_, claim)| set.shared_with(&claim.chunks));
             effects.extend(self.combine(&everywhere));
         }
@@ -181,12 +181,16 @@ impl Shelf {
         &mut self,
         now: Time,
         view: View,
-        keepers: &[Peer],
+        keepers: &Keepers,
         claims: &[(Peer, &Claim)],
         mut expected: ChunkSet,
         effects: &mut VecDeque<Effect>,
     ) {
-        self.pulls.retain(|_, from| claims.iter().any(|(peer, _)| peer == from));
+        let priority =
+            if keepers.needed.contains(&self.me) { Priority::Urgent } else { Priority::Spare };
+        self.pulls.retain(|_, (from, old)| {
+            *old <= priority && claims.iter().any(|(peer, _)| peer == from)
+        });
         self.shunned_until.retain(|_, until| now < *until);
         expected.extend(self.pulls.keys().map(|&id| self.tree.span(id)));
         let room = |peer: &Peer| match view.network.link(peer.site, self.me.site) {
@@ -199,7 +203,9 @@ impl Shelf {
         offers.sort_by(|a, b| room(&b.0).total_cmp(&room(&a.0)));
         let spares = |peer: &Peer| peer.site != self.me.site && is_full(view.network, peer.site);
         offers.sort_by_key(|(peer, _)| spares(peer));
-        let earlier = claims.iter().filter(|(peer, _)| *peer < self.me && keepers.contains(peer));
+        let ahead =
+            |peer: &Peer| keepers.needed.iter().take_while(|&&k| k != self.me).any(|k| k == peer);
+        let earlier = claims.iter().filter(|(peer, _)| ahead(peer));
         for (from, claim) in offers {
             let sparing = spares(&from);
             for &partial in &claim.holding.partials {
@@ -207,8 +213,8 @@ impl Shelf {
                 let my_turn = || !sparing || earlier.clone().all(|(_, c)| c.chunks.covers(&span));
                 if self.pulls.len() < MOST_PULLS && !expected.covers(&span) && my_turn() {
                     expected.insert(span);
-                    self.pulls.insert(partial, from);
-                    effects.push_back(Effect::Pull { job: self.job, partial, from });
+                    self.pulls.insert(partial, (from, priority));
+                    effects.push_back(Effect::Pull { job: self.job, partial, from, priority });
                 }
             }
         }

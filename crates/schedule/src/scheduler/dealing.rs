@@ -1,6 +1,6 @@
 //! Plan early, bind late: turns the plan's numbers into ranges of chunks.
 //!
-//! A site is dealt about half of what the plan has for it, in one aligned block, whenever it runs
+//! A site is dealt about a quarter of what the plan has for it, in one aligned block, whenever it runs
 //! low. So blocks shrink towards the end, and each is settled on fresher measurements than the last.
 //! When the pool is empty a site takes over the work of absent sites, and then the unstarted end of
 //! the share that is furthest behind.
@@ -13,12 +13,16 @@ use super::run::Run;
 use crate::View;
 
 /// Each block ends as at least one partial, so it should hold this many times that partial's bytes.
-const INPUT_PER_OUTPUT: u64 = 8;
+const INPUT_PER_OUTPUT: u64 = 16;
 /// A site is topped up only by this part of what it has left, or more. Smaller errors can wait, and
 /// most of them cancel out.
 const LEAST_TOP_UP: f64 = 0.25;
 /// A move must gain more than it costs to tell both sites and to fetch the chunks again.
 const LEAST_GAIN_S: f64 = 0.05;
+
+/// A site that is this part of the job's remaining time behind loses chunks even while the pool has
+/// some. It may be in a costly stretch, and costly chunks must not be left for the end.
+const FAR_BEHIND: f64 = 0.15;
 
 /// A site's standing in the chunks of one source.
 #[derive(Clone, Copy)]
@@ -44,7 +48,7 @@ impl Run {
                 }
             }
         }
-        self.share_out_overdue();
+        self.share_out_lagging(view.network);
     }
 
     pub(super) fn is_hungry(&self, site: Site) -> bool {
@@ -76,39 +80,50 @@ impl Run {
             return None;
         }
         let report = &self.shares[&site].report;
-        let grain = report
-            .nodes
-            .max(INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes);
         let size = match report.pace {
             None => lacking.min(report.nodes.saturating_mul(4)),
-            Some(_) => lacking.min((lacking / 2).max(grain.saturating_mul(2))),
+            Some(_) => lacking.min((lacking / 4).max(self.grain(site).saturating_mul(2))),
         };
         Some(1 << size.max(1).ilog2())
     }
 
+    /// The least that is worth a block of its own, until the end is near.
+    fn grain(&self, site: Site) -> u64 {
+        let for_output = INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes;
+        for_output.max(self.shares[&site].report.nodes)
+    }
+
     fn find(&mut self, view: View, site: Site, source: usize, wanted: u64) -> Option<Range<Chunk>> {
-        let chunks = &self.sources[source].chunks;
+        let (chunks, least) = (&self.sources[source].chunks, self.grain(site) / 2);
         // An absent site may come back with its share done, so that is left until last.
         let forsaken = || {
             let left = self.unstarted().shared_with(chunks);
             self.present().fold(left, |left, (_, share)| left.without(&share.chunks()))
         };
-        let block = self.best_fit(&self.pool().shared_with(chunks), wanted);
-        block.or_else(|| self.best_fit(&forsaken(), wanted)).or_else(|| {
-            let (victim, block) = self.steal(view.network, site, source, wanted)?;
-            self.chronicle.note_move(self.elapsed_s(view), victim, site, block.end - block.start);
-            Some(block)
-        })
+        let free = self.first_fit(&self.pool().shared_with(chunks), least, wanted);
+        let free = free.or_else(|| self.first_fit(&forsaken(), least, wanted));
+        let least_gain_s = LEAST_GAIN_S
+            + self.shares[&site].saving_time.as_secs_f64()
+            + free.as_ref().map_or(0.0, |_| FAR_BEHIND * self.plan.finish_s);
+        let Some((victim, block)) = self.steal(view.network, site, source, wanted, least_gain_s)
+        else {
+            return free;
+        };
+        self.chronicle.note_move(self.elapsed_s(view), victim, site, block.end - block.start);
+        Some(block)
     }
 
-    /// An aligned block of `wanted` chunks from the smallest subtree that has room, so that large
-    /// subtrees stay whole; failing that, the largest subtree.
-    pub(super) fn best_fit(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
+    /// An aligned block of up to `wanted` chunks: the first with `least` or more, or else the largest.
+    /// So all the sites move through the survey together, and meet a costly stretch together.
+    pub(super) fn first_fit(
+        &self,
+        among: &ChunkSet,
+        least: u64,
+        wanted: u64,
+    ) -> Option<Range<Chunk>> {
         let spans = self.tree.subtrees(among).into_iter().map(|id| self.tree.span(id));
-        let span = spans.min_by_key(|span| {
-            let size = span.end - span.start;
-            (size < wanted, size.abs_diff(wanted))
-        })?;
+        let span =
+            spans.min_by_key(|span| least.min(wanted).saturating_sub(span.end - span.start))?;
         Some(span.start..span.end.min(span.start + wanted))
     }
 
@@ -119,6 +134,7 @@ impl Run {
         thief: Site,
         source: usize,
         wanted: u64,
+        least_gain_s: f64,
     ) -> Option<(Site, Range<Chunk>)> {
         let room = self.plan.share(thief).saturating_sub(self.shares[&thief].waiting().count());
         let surpluses = self.present().filter_map(|(site, _)| {
@@ -127,8 +143,7 @@ impl Run {
             Some((self.lateness_s(network, site, surplus), site, surplus))
         });
         let (lateness_s, victim, surplus) = surpluses.max_by(|a, b| a.0.total_cmp(&b.0))?;
-        if room == 0 || lateness_s < LEAST_GAIN_S + self.shipping_time(network, thief).as_secs_f64()
-        {
+        if room == 0 || lateness_s < least_gain_s {
             return None;
         }
         let share = &self.shares[&victim];
@@ -143,29 +158,34 @@ impl Run {
         let share = &self.shares[&site];
         let computing_s = self.pace(share).mean.as_secs_f64() / share.report.nodes as f64;
         let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
-        match self.plan.share(site) {
-            0 => f64::INFINITY,
-            _ => surplus as f64 * computing_s.max(fetching_s),
-        }
+        let unready_s = self.readiness_s(network, site, share) + self.tail(share).as_secs_f64()
+            - self.plan.finish_s;
+        unready_s.max(0.0) + surplus as f64 * computing_s.max(fetching_s)
     }
 
-    /// At the very end, chunks that one site is far too slow over go to the idlest other one as well.
-    fn share_out_overdue(&mut self) {
-        let shared_twice = |chunk| {
-            self.shares.values().filter(|s| s.blocks.iter().any(|b| b.contains(&chunk))).count() > 1
-        };
-        let mut late: Vec<(Site, Chunk)> = Vec::new();
+    /// At the very end, a chunk also goes to a site with idle nodes that could save it sooner.
+    fn share_out_lagging(&mut self, network: &Network) {
+        let mut lagging = Vec::new();
         for (site, share) in self.present().filter(|_| !self.has_work_left()) {
-            let chunks = share.report.overdue.shared_with(&share.chunks());
-            late.extend(chunks.ranges().flatten().filter(|&c| !shared_twice(c)).map(|c| (site, c)));
+            lagging.extend(share.report.lagging.iter().map(|&(chunk, left)| (left, site, chunk)));
         }
-        for (slow, chunk) in late {
-            let others =
-                self.present().filter(|(site, s)| *site != slow && s.report.overdue.is_empty());
-            let idle = others
-                .map(|(site, s)| (s.report.idle_nodes.saturating_sub(s.waiting().count()), site));
-            if let Some((1.., site)) = idle.max() {
-                self.shares.entry(site).or_default().add(Some(chunk..chunk + 1));
+        lagging.sort();
+        for (left, slow, chunk) in lagging.into_iter().rev() {
+            let owners =
+                self.present().filter(|(_, s)| s.blocks.iter().any(|b| b.contains(&chunk)));
+            let helpers = self.present().filter(|(_, s)| s.report.idle_nodes > s.waiting().count());
+            let times = helpers.map(|(site, share)| {
+                let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
+                let start_s = self.readiness_s(network, site, share)
+                    + fetching_s * (1 + share.waiting().count()) as f64;
+                (start_s + self.tail(share).as_secs_f64() + LEAST_GAIN_S, site)
+            });
+            if owners.map(|(site, _)| site).eq([slow])
+                && let Some((time_s, helper)) =
+                    times.filter(|(_, site)| *site != slow).min_by(|a, b| a.0.total_cmp(&b.0))
+                && time_s < left.as_secs_f64()
+            {
+                self.shares.entry(helper).or_default().add(Some(chunk..chunk + 1));
             }
         }
     }

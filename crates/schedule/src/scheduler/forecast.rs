@@ -5,7 +5,10 @@ use std::time::Duration;
 use gridspan_model::{Network, Site, Time};
 use gridspan_plan::{Crew, Problem};
 
-use super::run::{Run, Share};
+use super::{
+    keepers::Selection,
+    run::{Run, Share},
+};
 use crate::{View, message::Pace};
 
 /// Until some site has timed a chunk, chunks are taken to be slow, so shares go by numbers of nodes.
@@ -40,25 +43,32 @@ impl Run {
 
     fn crew(&self, now: Time, network: &Network, site: Site, share: &Share, fraction: f64) -> Crew {
         let report = &share.report;
-        let pace = self.pace(share);
-        // Whatever has held a site up for this long is taken to hold it up for as long again.
-        let files =
-            network.inbound(site).time_for(if report.has_files { 0 } else { self.file_bytes });
-        let files = if files == Duration::MAX { Duration::ZERO } else { files };
-        let held_up = report.stalled.max(files.saturating_sub(report.stalled));
         let waiting = share.waiting().shared_with(&report.buffered);
         Crew {
             nodes: report.nodes as f64 * fraction,
             granted: report.granted,
-            chunk_time: pace.mean,
-            ready_in_s: held_up.as_secs_f64() - (now - share.heard).as_secs_f64(),
-            tail: pace.slow.saturating_add(self.shipping_time(network, site) * LAST_PARTIALS),
+            chunk_time: self.pace(share).mean,
+            ready_in_s: self.readiness_s(network, site, share) - (now - share.heard).as_secs_f64(),
+            tail: self.tail(share),
             buffered: self
                 .sources
                 .iter()
                 .map(|s| (s.site, s.chunks.shared_with(&waiting).count()))
                 .collect(),
         }
+    }
+
+    /// Whatever has held a site up for some time is taken to hold it up for as long again.
+    pub(super) fn readiness_s(&self, network: &Network, site: Site, share: &Share) -> f64 {
+        let lacking = if share.report.has_files { 0 } else { self.file_bytes };
+        let files = Some(network.inbound(site).time_for(lacking)).filter(|&t| t < Duration::MAX);
+        let stalled = share.report.stalled;
+        stalled.max(files.unwrap_or_default().saturating_sub(stalled)).as_secs_f64()
+    }
+
+    /// From the start of the site's last chunk until its output is with the keepers.
+    pub(super) fn tail(&self, share: &Share) -> Duration {
+        self.pace(share).slow.saturating_add(share.saving_time.saturating_mul(LAST_PARTIALS))
     }
 
     /// A site that has not timed a chunk yet is taken to be as slow as the slowest that has.
@@ -75,12 +85,12 @@ impl Run {
         self.shares.values().map(|share| share.report.output_bytes).max().unwrap_or(0)
     }
 
-    /// How long the least partial takes to leave the site. Nothing for a site with no links: its
-    /// nodes may as well compute while it waits for one.
-    pub(super) fn shipping_time(&self, network: &Network, site: Site) -> Duration {
-        let links = network.links.iter().filter(|link| link.from == site);
-        links.map(|link| link.round_trip / 2).min().map_or(Duration::ZERO, |delay| {
-            delay + network.outbound(site).time_for(self.output_bytes()).min(UNKNOWN_PACE * 1000)
-        })
+    pub(super) fn note_saving_times(&mut self, view: View, selection: &Selection) {
+        let bytes = self.output_bytes();
+        for (&site, share) in &mut self.shares {
+            let links = view.network.links.iter().filter(|link| link.from == site);
+            let delay = links.map(|link| link.round_trip / 2).min().unwrap_or_default();
+            share.saving_time = delay.saturating_add(selection.saving_time(site, bytes));
+        }
     }
 }

@@ -1,28 +1,77 @@
 //! Which replicas collect the partials, and when a result counts as saved.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use gridspan_model::{ChunkSet, Peer, job::Blob};
+use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, job::Blob};
 
-use crate::{View, keeper::Claim};
+use crate::{View, keeper::Claim, message::Keepers};
+
+/// How often the flows from the sites to the replicas are worked out again.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
+/// A new keeper has everything to copy, so an old one stays unless another is this much better.
+const INCUMBENCY: f64 = 1.5;
+/// Stands in for the rate to a replica that is out of a site's reach: a megabit a second.
+const TRICKLE: Rate = Rate { bytes_per_second: 125e3 };
+
+#[derive(Default)]
+pub struct Selection {
+    pub keepers: Keepers,
+    /// From each site to each site with a replica, over all routes.
+    flows: BTreeMap<(Site, Site), Rate>,
+    next_survey: Time,
+}
 
 fn majority(view: View) -> usize {
     view.voters.len() / 2 + 1
 }
 
-/// A majority and one to spare, so that one death at the end costs nothing; the best connected, so
-/// that copies do not crowd a narrow link. Everyone, when a save is `stuck`.
-pub fn choose(view: View, old: &[Peer], stuck: bool) -> Vec<Peer> {
-    let mut keepers = view.voters.to_vec();
-    keepers.retain(|voter| view.network.reachable.contains(voter));
-    // A new keeper has everything to copy, so an old one stays unless another is twice as good.
-    let merit = |peer: &Peer| {
-        view.network.inbound(peer.site).bytes_per_second
-            * if old.contains(peer) { 2.0 } else { 1.0 }
-    };
-    keepers.sort_by(|a, b| merit(b).total_cmp(&merit(a)));
-    keepers.truncate(if stuck { usize::MAX } else { majority(view) + 1 });
-    keepers
+impl Selection {
+    /// Picks the replicas that the output can reach soonest, given how much `work` each site has.
+    /// When a save is `stuck`, every replica is needed.
+    pub fn revise(&mut self, now: Time, view: View, work: &BTreeMap<Site, u64>, stuck: bool) {
+        let pairs = work.keys().flat_map(|&from| view.voters.iter().map(move |to| (from, to.site)));
+        if now >= self.next_survey || !pairs.clone().all(|pair| self.flows.contains_key(&pair)) {
+            self.next_survey = now + SURVEY_INTERVAL;
+            let flow = |(from, to)| ((from, to), gridspan_plan::max_flow(view.network, from, to));
+            self.flows = pairs.map(flow).collect();
+        }
+        let cost = |keeper: &Peer| {
+            let times =
+                work.iter().map(|(&site, &n)| n as f64 / self.flow(site, keeper).bytes_per_second);
+            let standing =
+                [self.keepers.needed.contains(keeper), self.keepers.reserve == Some(*keeper)];
+            (times.sum::<f64>() + f64::MIN_POSITIVE)
+                / match standing {
+                    [true, _] => INCUMBENCY,
+                    [_, true] => INCUMBENCY.sqrt(),
+                    _ => 1.0,
+                }
+        };
+        let mut needed = view.voters.to_vec();
+        needed.retain(|voter| view.network.reachable.contains(voter));
+        needed.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
+        let reserve = needed.get(majority(view)).copied().filter(|_| !stuck);
+        needed.truncate(if stuck { usize::MAX } else { majority(view) });
+        self.keepers = Keepers { needed, reserve };
+    }
+
+    fn flow(&self, from: Site, keeper: &Peer) -> Rate {
+        self.flows
+            .get(&(from, keeper.site))
+            .copied()
+            .filter(|&rate| rate > TRICKLE)
+            .unwrap_or(TRICKLE)
+    }
+
+    /// How long a site's partial takes to reach the slowest of the keepers.
+    pub fn saving_time(&self, site: Site, bytes: u64) -> Duration {
+        let times =
+            self.keepers.needed.iter().map(|keeper| self.flow(site, keeper).time_for(bytes));
+        times.max().unwrap_or_default()
+    }
 }
 
 /// Promise 1: the result that a majority of replicas, at two sites or more, has synced.

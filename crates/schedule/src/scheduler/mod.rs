@@ -48,7 +48,7 @@ pub struct Scheduler {
     first_own_job: Option<JobId>,
     next_round: Time,
     sites: Sites,
-    keepers: Vec<Peer>,
+    selection: keepers::Selection,
     runs: BTreeMap<JobId, Run>,
     gangs: Conductor,
     effects: VecDeque<Effect>,
@@ -62,7 +62,7 @@ impl Scheduler {
             first_own_job: None,
             next_round: now,
             sites: Sites::new(now),
-            keepers: Vec::new(),
+            selection: keepers::Selection::default(),
             runs: BTreeMap::new(),
             gangs: Conductor::default(),
             effects: VecDeque::new(),
@@ -135,17 +135,34 @@ impl Scheduler {
             .filter(|run| run.has_work_left())
             .filter_map(|run| weights.get(&run.job()))
             .sum();
+        self.choose_keepers(now, view, keeper, &crews);
         let learnt = now - self.began >= LEARNING_TIME;
         for (job, run) in &mut self.runs {
             run.note_saved(now, &keeper.claims(now, view, *job));
             if let Some(&weight) = weights.get(job) {
+                run.note_saving_times(view, &self.selection);
                 run.revise(now, view, &crews, fairness::Portion { weight, total }, learnt);
             }
             run.chronicle(now, view);
         }
+    }
+
+    fn choose_keepers(
+        &mut self,
+        now: Time,
+        view: View,
+        keeper: &Keeper,
+        crews: &BTreeMap<Site, u64>,
+    ) {
+        if self.selection.keepers.needed.is_empty() {
+            self.selection.keepers = keeper.keepers().clone();
+        }
+        let expected = |site| self.runs.values().map(|run| run.expected_of(site)).sum::<u64>();
+        let work = crews.iter().map(|(&site, &nodes)| {
+            (site, if self.runs.is_empty() { nodes } else { expected(site) })
+        });
         let stuck = self.runs.values().any(|run| run.is_stuck_saving(now));
-        let old = if self.keepers.is_empty() { keeper.keepers() } else { &self.keepers };
-        self.keepers = keepers::choose(view, old, stuck);
+        self.selection.revise(now, view, &work.collect(), stuck);
     }
 
     fn direct(&mut self, now: Time, view: View) {
@@ -154,7 +171,7 @@ impl Scheduler {
         for &peer in &view.network.reachable {
             let message = match peer.role {
                 Role::Gateway => Message::Directive(self.directive(now, view, peer, open.clone())),
-                _ => Message::Keepers(self.keepers.clone()),
+                _ => Message::Keepers(self.selection.keepers.clone()),
             };
             self.effects.push_back(Effect::Send(peer, message));
         }
@@ -172,7 +189,7 @@ impl Scheduler {
             orders: orders.collect(),
             gangs: self.gangs.orders(view.catalog, gateway),
             leaders: self.sites.leaders(),
-            keepers: self.keepers.clone(),
+            keepers: self.selection.keepers.clone(),
             next_job: view.catalog.next_job(),
             open,
         }

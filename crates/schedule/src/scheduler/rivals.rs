@@ -39,7 +39,7 @@ impl Run {
                 else {
                     return;
                 };
-                let block = self.best_fit(&chunks, nodes.next_power_of_two());
+                let block = self.first_fit(&chunks, nodes, nodes.next_power_of_two());
                 self.give(site, block.into_iter().collect());
             }
         }

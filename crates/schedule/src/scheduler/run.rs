@@ -23,9 +23,12 @@ use crate::{
 
 /// A site that has not reported for this long is absent. A change of leader takes less.
 const ABSENCE: Duration = Duration::from_secs(3);
+/// Its share is kept for it for this part of the time that the job has left.
+const ABSENCE_PART: f64 = 0.25;
 /// Between two proposals of a job's end.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// With every chunk on some replica, a save that takes longer than this gets help from all of them.
+/// With every chunk on some replica, a save that takes this long and a twentieth of the run gets
+/// help from all of them.
 const SAVE_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Run {
@@ -47,6 +50,7 @@ pub struct Run {
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     learning: bool,
     failure: Option<String>,
+    began: Time,
     all_kept_since: Option<Time>,
     ending_at: Option<Time>,
 }
@@ -62,6 +66,8 @@ pub struct Share {
     pub present: bool,
     /// The chunks credited to the site.
     pub computed: ChunkSet,
+    /// How long the least partial takes from the site to the keepers.
+    pub saving_time: Duration,
 }
 
 impl Share {
@@ -111,6 +117,7 @@ impl Run {
             weight: None,
             learning: inherited,
             failure: None,
+            began: now,
             all_kept_since: None,
             ending_at: None,
         }
@@ -130,6 +137,13 @@ impl Run {
 
     pub fn has_work_left(&self) -> bool {
         !self.unstarted().is_empty()
+    }
+
+    /// All the chunks that the site has computed, or is likely to.
+    pub fn expected_of(&self, site: Site) -> u64 {
+        let so_far =
+            self.shares.get(&site).map_or(0, |share| share.computed.count() + share.report.granted);
+        so_far + self.plan.share(site)
     }
 
     pub fn applicant(&self) -> Applicant {
@@ -198,7 +212,8 @@ impl Run {
     }
 
     pub fn is_stuck_saving(&self, now: Time) -> bool {
-        self.all_kept_since.is_some_and(|since| now - since > SAVE_PATIENCE)
+        self.all_kept_since
+            .is_some_and(|since| now - since > SAVE_PATIENCE + (since - self.began) / 20)
     }
 
     /// `crews` has the number of nodes at each site that is in touch.
@@ -234,6 +249,13 @@ impl Run {
         for (&site, share) in &mut self.shares {
             share.present = crews.contains_key(&site) && now - share.heard < ABSENCE;
             self.chronicle.attend(elapsed_s, site, share.present);
+            // It may come back with its share done. But that share may hold costly chunks, which
+            // must not be left for the very end.
+            if (now - share.heard).saturating_sub(ABSENCE).as_secs_f64()
+                > self.plan.finish_s * ABSENCE_PART
+            {
+                share.blocks.clear();
+            }
         }
     }
 
@@ -246,6 +268,7 @@ impl Run {
             weight: self.weight.unwrap_or(1.0),
             share: share.filter(|_| !self.learning).map(|share| share.blocks.clone()),
             mix: mix.collect(),
+            finish_in: Duration::from_secs_f64(self.plan.finish_s),
             saved: self.saved.clone(),
             computed: share.map(|share| share.computed.clone()).unwrap_or_default(),
         }

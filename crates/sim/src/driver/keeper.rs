@@ -71,7 +71,9 @@ impl World {
 
     pub(super) fn serve_keeper(&mut self, life: Life, effect: Effect) {
         match effect {
-            Effect::Pull { job, partial, from } => self.pull(life, job, partial, from),
+            Effect::Pull { job, partial, from, priority } => {
+                self.pull(life, job, partial, from, priority)
+            }
             Effect::Combine { job, target, parts } => {
                 let (time, made) = self.combine_here(life, job, Some(target), parts);
                 self.later(life, time, move |world| {
@@ -107,7 +109,7 @@ impl World {
         }
     }
 
-    fn pull(&mut self, life: Life, job: JobId, partial: PartialId, from: Peer) {
+    fn pull(&mut self, life: Life, job: JobId, partial: PartialId, from: Peer, priority: Priority) {
         let read = move |world: &mut Self, source: Life| {
             let found = world.read_partial(source, job, partial);
             let is_open = world.replica(source).jobs.contains_key(&job);
@@ -116,17 +118,14 @@ impl World {
             }
             found.map(|(extent, value)| (extent.bytes, value))
         };
-        let stream = self.download(
-            (life, self.members[&from], Priority::Urgent),
-            read,
-            move |world, found| {
+        let stream =
+            self.download((life, self.members[&from], priority), read, move |world, found| {
                 world.replica(life).pulls.remove(&(job, partial));
                 if found.is_none_or(|value| world.take_partial(life, job, partial, value).is_err())
                 {
                     world.tell_keeper(life, Event::PullFailed { job, partial });
                 }
-            },
-        );
+            });
         self.replica(life).pulls.insert((job, partial), stream).map(|old| self.close_stream(old));
     }
 
