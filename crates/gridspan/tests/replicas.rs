@@ -146,3 +146,15 @@ fn an_operator_retires_a_replica_and_admits_it_again() {
     operate("--admit");
     wait_until("it votes again", || consortium.voters("a") == 5);
 }
+
+#[test]
+fn a_result_too_large_for_the_disks_waits_says_why_and_harms_nothing() {
+    let consortium = Consortium::with_a_result();
+    let job =
+        "--input input --split bytes:500000 --reduce sum:f64 --cells 100000000000000 --windows";
+    consortium.lab.run("a", &format!("gridspan submit --id huge {job} -- true"));
+    let status = || consortium.lab.attempt("a", "gridspan status huge --json").stdout;
+    wait_until("it says why", || String::from_utf8_lossy(&status()).contains("no room for"));
+    consortium.expect_result("a");
+    assert!(consortium.lab.crashes().unwrap().is_empty());
+}

@@ -143,6 +143,8 @@ pub struct Holding {
     pub result: Option<Blob>,
     /// Why the partials cannot be combined.
     pub failure: Option<String>,
+    /// Why this replica's disk did not take the result. It keeps trying.
+    pub disk_trouble: Option<String>,
 }
 
 /// How a node introduces itself when it opens a session with a gateway.

@@ -40,7 +40,7 @@ fn result(partials: &Partials, parts: &[PartialId]) -> Result<Vec<u8>, Error> {
 /// Of very different sizes, so that any regrouping changes the sum; and now and then -0.
 fn value(chunk: usize, cell: usize) -> f32 {
     let hash = (chunk as u32 * 7919 + cell as u32).wrapping_mul(2_654_435_761);
-    if hash % 11 == 0 { -0.0 } else { f32::from_bits(hash & 0x83ff_ffff | 0x3c00_0000) }
+    if hash.is_multiple_of(11) { -0.0 } else { f32::from_bits(hash & 0x83ff_ffff | 0x3c00_0000) }
 }
 
 fn reference(mut level: Vec<Vec<Option<f32>>>) -> Vec<u8> {

@@ -43,6 +43,7 @@ pub struct Shelf {
     disk_rests_until: Time,
     result: Option<Blob>,
     failure: Option<String>,
+    disk_trouble: Option<String>,
     changed: bool,
 }
 
@@ -61,6 +62,7 @@ impl Shelf {
             disk_rests_until: Time::default(),
             result: None,
             failure: None,
+            disk_trouble: None,
             changed: true,
         }
     }
@@ -70,7 +72,12 @@ impl Shelf {
     }
 
     pub fn holding(&self) -> Holding {
-        Holding { partials: self.ids(), result: self.result, failure: self.failure.clone() }
+        Holding {
+            partials: self.ids(),
+            result: self.result,
+            failure: self.failure.clone(),
+            disk_trouble: self.disk_trouble.clone(),
+        }
     }
 
     pub fn take_change(&mut self) -> bool {
@@ -125,6 +132,10 @@ impl Shelf {
 
     pub fn finished(&mut self, now: Time, outcome: Result<Blob, CombineFault>) {
         (self.finishing, self.changed) = (false, true);
+        self.disk_trouble = match &outcome {
+            Err(CombineFault::Disk(why)) => Some(why.clone()),
+            _ => None,
+        };
         match outcome {
             Ok(blob) => self.result = Some(blob),
             Err(fault) => self.suffer(now, fault),

@@ -155,7 +155,7 @@ impl Run {
             elapsed_s,
             forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
             bottleneck: timed.then(|| self.plan.bottleneck.to_string()),
-            waiting_for: self.waiting_for(),
+            waiting_for: self.disk_trouble.clone().or_else(|| self.waiting_for()),
             sites: sites.collect(),
         };
         self.chronicle.record(view, progress);

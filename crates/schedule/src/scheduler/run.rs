@@ -51,6 +51,7 @@ pub struct Run {
     learning: bool,
     failure: Option<String>,
     began: Time,
+    pub(super) disk_trouble: Option<String>,
     all_kept_since: Option<Time>,
     ending_at: Option<Time>,
 }
@@ -118,6 +119,7 @@ impl Run {
             learning: inherited,
             failure: None,
             began: now,
+            disk_trouble: None,
             all_kept_since: None,
             ending_at: None,
         }
@@ -281,6 +283,12 @@ impl Run {
         view: View,
         claims: &[(Peer, &Claim)],
     ) -> Option<Command> {
+        self.disk_trouble = claims.iter().find_map(|(replica, claim)| {
+            Some(format!(
+                "{replica} cannot save the result: {}",
+                claim.holding.disk_trouble.as_ref()?
+            ))
+        });
         let failure = self
             .failure
             .as_ref()
