@@ -20,6 +20,8 @@ pub fn prepare(stream: &TcpStream) -> io::Result<()> {
     socket
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE).with_interval(KEEP_ALIVE))?;
     socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    // Heartbeats are then resent without doubling waits. Not every kernel has it.
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
     prefer_congestion_control(&socket, &["cubic", "reno"]);
     Ok(())
 }

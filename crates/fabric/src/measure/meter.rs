@@ -37,8 +37,10 @@ pub struct Reading {
     pub at: Time,
     /// Since the link came up.
     pub delivered_bytes: u64,
-    /// Bytes are waiting that the link cannot take yet.
+    /// Bytes are waiting for their turn.
     pub backlogged: bool,
+    /// Every connection has bytes that the kernel cannot send yet.
+    pub blocked: bool,
     /// How much longer than usual a round trip takes.
     pub queue: Duration,
     /// How late this process has lately been woken. Round trips mean less on a busy machine.
@@ -48,7 +50,7 @@ pub struct Reading {
 pub struct Meter {
     pub round_trip: Duration,
     readings: VecDeque<Reading>,
-    backlogged_since: Option<Time>,
+    saturated_since: Option<Time>,
     slot_start: Reading,
     /// The slowest pace during the slot.
     slot_gain: f64,
@@ -66,7 +68,7 @@ impl Meter {
         Self {
             round_trip,
             readings: [first].into(),
-            backlogged_since: None,
+            saturated_since: None,
             slot_start: first,
             slot_gain: 1.0,
             slots: None,
@@ -82,11 +84,13 @@ impl Meter {
             self.readings.pop_front();
         }
         self.readings.push_back(reading);
-        self.backlogged_since =
-            reading.backlogged.then(|| self.backlogged_since.unwrap_or(reading.at));
+
         let squeeze =
             self.available().map_or(1.0, |rate| self.best.bytes_per_second / rate.bytes_per_second);
         self.pace.update(reading, self.round_trip, squeeze);
+        // Waiting bytes with no queue on the link are the pace's doing, or a starved process's.
+        let saturated = reading.blocked || (reading.backlogged && !self.pace.is_pressing());
+        self.saturated_since = saturated.then(|| self.saturated_since.unwrap_or(reading.at));
         self.slot_gain = self.slot_gain.min(self.pace.gain);
         let length = reading.at - self.slot_start.at;
         if length >= SLOT.max(self.round_trip) {
@@ -160,8 +164,7 @@ impl Meter {
 
     /// Whether all that was acknowledged in this last span was sent with more waiting.
     pub fn saturated_for(&self, span: Duration) -> bool {
-        self.backlogged_since
-            .is_some_and(|since| self.latest().at - since >= span + self.round_trip)
+        self.saturated_since.is_some_and(|since| self.latest().at - since >= span + self.round_trip)
     }
 
     pub fn rate_over(&self, span: Duration) -> Rate {

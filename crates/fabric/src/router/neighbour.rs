@@ -9,7 +9,7 @@ use super::{Timer, outlet::Outlet};
 use crate::{
     frame::Life,
     measure::{Meter, Reading},
-    socket::Gauge,
+    socket::{Counters, Gauge},
 };
 
 /// A neighbour is suspected after this much silence and two round trips: three heartbeats, or a
@@ -73,17 +73,24 @@ impl Neighbour {
         (lanes as usize).clamp(MIN_LANES, MAX_LANES)
     }
 
-    pub fn read_lanes(&self, now: Time, lateness: Duration) -> Reading {
-        let (mut delivered_bytes, mut all_waiting) = (0, !self.lanes.is_empty());
-        let mut round_trip = Duration::MAX;
-        for counters in self.lanes.iter().map(Gauge::counters) {
-            delivered_bytes += counters.delivered_bytes;
-            round_trip = round_trip.min(counters.recent_round_trip);
-            all_waiting &= counters.unsent_bytes > 0;
+    pub fn measure(&mut self, now: Time, lateness: Duration, crowded: bool) {
+        let reading = self.read_lanes(now, lateness);
+        self.meter.record(reading, crowded);
+        let mbit = |rate: Option<Rate>| rate.unwrap_or_default().mbit().round();
+        tracing::trace!(to = %self.peer.site, mbit = mbit(Some(self.meter.strain().rate)), capacity = mbit(self.meter.capacity()), pace = mbit(self.meter.pace()), queue_ms = reading.queue.as_millis(), waiting_kb = self.outlet.bulk_bytes() / 1000, late_ms = lateness.as_millis(), crowded);
+    }
+
+    fn read_lanes(&self, now: Time, lateness: Duration) -> Reading {
+        let lanes: Vec<Counters> = self.lanes.iter().map(Gauge::counters).collect();
+        let round_trip = lanes.iter().map(|lane| lane.recent_round_trip).min().unwrap_or_default();
+        Reading {
+            at: now,
+            delivered_bytes: lanes.iter().map(|lane| lane.delivered_bytes).sum(),
+            backlogged: self.outlet.is_backlogged(),
+            blocked: !lanes.is_empty() && lanes.iter().all(|lane| lane.unsent_bytes > 0),
+            queue: round_trip.saturating_sub(self.meter.round_trip),
+            lateness,
         }
-        let backlogged = !self.suspected && (all_waiting || self.outlet.is_backlogged());
-        let queue = round_trip.saturating_sub(self.meter.round_trip);
-        Reading { at: now, delivered_bytes, backlogged, queue, lateness }
     }
 
     pub fn add_lane(&mut self, lane: Gauge) {

@@ -76,7 +76,7 @@ impl Router {
                 neighbour.meter.raise(inherited);
             }
             let crowded = self.view.is_crowded(sites) || self.survey.prober.fills_all();
-            neighbour.meter.record(neighbour.read_lanes(now, self.lateness), crowded);
+            neighbour.measure(now, self.lateness, crowded);
         }
     }
 
