@@ -38,6 +38,9 @@ pub enum Moment {
 #[derive(Default)]
 pub struct Faults {
     pub injected: BTreeMap<&'static str, u64>,
+    /// Grows whenever a fault finds something to hit. One that misses is not counted as injected.
+    pub landed: u64,
+    pub broke_a_node: bool,
     /// The chance that a kernel crashes or hangs, which happens once at most to each chunk.
     pub kernel_mishaps: f64,
     pub unlucky: BTreeSet<(JobId, Chunk)>,
@@ -79,6 +82,7 @@ impl World {
             Action::Link { .. } | Action::Partition { .. } => self.change_links(action, lasting),
             Action::Slow { site, fraction, factor } => {
                 let nodes = self.victims(Victim::Nodes, Some(site), Some(fraction));
+                self.faults.landed += nodes.len() as u64;
                 nodes.iter().for_each(|&pid| self.processes[pid].machine.slowness = Some(factor));
                 self.in_force(lasting, move |world| {
                     nodes.iter().for_each(|&pid| world.processes[pid].machine.slowness = None);
@@ -90,12 +94,10 @@ impl World {
             }
             Action::Pause { what, site, fraction } => {
                 let victims = self.victims(what, site, fraction);
-                victims.iter().for_each(|&pid| self.pause(pid));
-                self.in_force(lasting, move |world| {
-                    victims.iter().for_each(|&pid| world.resume(pid))
-                })
+                self.pause_all(victims, lasting)
             }
             Action::Add { site, nodes } => {
+                self.faults.landed += 1;
                 self.add(self.site_index(site), Role::Node, nodes);
                 self.in_force(None, |_| {})
             }
@@ -117,6 +119,7 @@ impl World {
         self.history.faults.push(Fault { start_s: self.now.as_secs_f64(), end_s: None, kind });
         let number = self.fresh_number();
         self.faults.on_links.insert(number, action);
+        self.faults.landed += 1;
         self.set_lanes();
         self.in_force(lasting, move |world| {
             world.history.faults[recorded].end_s = Some(world.now.as_secs_f64());
@@ -170,6 +173,12 @@ impl World {
         victims
     }
 
+    pub fn pause_all(&mut self, victims: Vec<Pid>, lasting: Option<Duration>) -> u64 {
+        self.faults.landed += victims.len() as u64;
+        victims.iter().for_each(|&pid| self.pause(pid));
+        self.in_force(lasting, move |world| victims.iter().for_each(|&pid| world.resume(pid)))
+    }
+
     /// `disk` befalls the hosts of the nodes, and one of the replicas if the fault model allows it.
     pub fn kill_all(
         &mut self,
@@ -179,6 +188,7 @@ impl World {
         lasting: Option<Duration>,
     ) -> u64 {
         victims.retain(|&pid| self.may_restart(pid));
+        self.faults.landed += victims.len() as u64;
         victims.iter().for_each(|&pid| self.kill(pid, death));
         for (&pid, disk) in victims.iter().zip(disk.iter().cycle()) {
             match self.processes[pid].peer.role {
@@ -233,6 +243,15 @@ impl World {
         self.log(format_args!("fault: it is {peer}"));
         self.faults.convalescent = Some((pid, how));
         self.after(CONVALESCENCE_CHECK, move |world| world.await_recovery(pid));
+    }
+
+    /// Injects a small fault now and then.
+    pub fn mishap(&mut self, kind: &'static str, probability: f64) -> bool {
+        let happens = self.chance(probability);
+        if happens {
+            self.count_fault(kind);
+        }
+        happens
     }
 
     pub fn count_fault(&mut self, kind: &'static str) {

@@ -3,6 +3,7 @@
 //! Only the daemons' drivers, the fabric and the client are stood in for. One seed gives one trace.
 //! `docs/simulator.md` says what is modelled, and what is not.
 
+mod chaos;
 mod client;
 mod driver;
 mod faults;
@@ -13,6 +14,7 @@ mod process;
 mod tally;
 mod world;
 
+pub use chaos::{Campaign, Verdict};
 pub use night::{Night, SiteNight};
 pub use tally::Thinking;
 pub use world::Trace;

@@ -5,14 +5,29 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::ensure;
 use clap::{Args, Parser};
 use gridspan_model::workload::Workload;
-use gridspan_sim::{Night, Trace};
+use gridspan_sim::{Campaign, Night, Trace, Verdict};
 use rayon::prelude::*;
 
 /// Runs Gridspan's own decisions in virtual time. RAYON_NUM_THREADS bounds the cores that it uses.
 #[derive(Parser)]
 enum Command {
+    /// Run many seeds of random faults, and check the promises
+    Seeds {
+        #[arg(default_value_t = 500)]
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Replay one seed
+    Seed {
+        seed: u64,
+        /// Print every event
+        #[arg(long)]
+        trace: bool,
+    },
     /// Time workloads against their floors
     Night {
         /// Workload files, or numbers of random workloads
@@ -50,6 +65,18 @@ struct Scale {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Seeds { count, first } => {
+            let campaign = Campaign::run(first..first + count, |failure| println!("{failure}"));
+            println!("{campaign}");
+            ensure!(campaign.failures.is_empty(), "some seeds failed");
+            Ok(())
+        }
+        Command::Seed { seed, trace } => {
+            let verdict = Verdict::of_seed(seed, if trace { Trace::Print } else { Trace::Off });
+            ensure!(verdict.passed(), "{verdict}");
+            println!("{verdict}");
+            Ok(())
+        }
         Command::Night { workloads, scale, notes, trace } => {
             let nights: Vec<_> =
                 workloads.par_iter().map(|name| scale.simulate(name, trace)).collect();
@@ -102,7 +129,7 @@ fn random(count: u64, scale: Scale) -> anyhow::Result<()> {
             night.wide_surveys()
         );
     }
-    anyhow::ensure!(count > 0 && nights.len() as u64 == count, "not every workload gave a result");
+    ensure!(count > 0 && nights.len() as u64 == count, "not every workload gave a result");
     let at = |part: f64| nights[((nights.len() - 1) as f64 * part).round() as usize].1.ratio();
     println!("median {:.3}, nine in ten within {:.3}, worst {:.3}", at(0.5), at(0.9), at(1.0));
     Ok(())

@@ -118,8 +118,7 @@ impl World {
 
     pub(super) fn advance_broadcasts(&mut self, gateway: Life) {
         let jobs = self.gateway(gateway).jobs.iter();
-        let busy = jobs
-            .filter(|(_, open)| open.gathering.as_ref().is_some_and(|g| !g.broadcast.released()));
+        let busy = jobs.filter(|(_, open)| open.gathering.is_some());
         for job in busy.map(|(&job, _)| job).collect::<Vec<_>>() {
             self.advance_broadcast(gateway, job);
         }

@@ -125,7 +125,7 @@ impl World {
                 self.run_kernel(task);
             }
             Effect::Abandon { job, chunk } => {
-                drop(self.node(node).open_job(job).tasks.remove(&chunk))
+                self.node(node).open_job(job).tasks.remove(&chunk);
             }
             Effect::Combine { job, target, parts } => {
                 self.combine(Combine {
@@ -213,9 +213,10 @@ impl World {
             && self.faults.unlucky.insert((id, chunk)))
         {
             (took, Ok(()))
-        } else if self.chance(0.5) {
+        } else if self.mishap("kernel: crashes", 0.5) {
             (took / 2, fails("signal 11"))
         } else {
+            self.count_fault("kernel: hangs");
             job.work.kernel.timeout.map_or((HANG, Ok(())), |timeout| (timeout, fails("timed out")))
         }
     }

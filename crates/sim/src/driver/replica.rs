@@ -127,6 +127,7 @@ impl World {
         let (batch, time) = (self.replica(life).writes.len(), self.sync_time(life));
         self.later(life, time, move |world| {
             if world.has_room(life).is_err() && world.may_restart(life.pid) {
+                world.count_fault("disk: a sync of the log fails");
                 world.kill(life.pid, Death::Killed);
                 return world.after(RESTART_DELAY, move |world| world.revive(life.pid));
             }

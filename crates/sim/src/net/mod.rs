@@ -207,9 +207,12 @@ impl World {
         let (sender, to) = (self.processes[from.pid].peer, self.processes[self.members[&to]].life);
         let Some(delay) = self.route(from.pid, to.pid) else { return };
         let Noise { lost, doubled, late } = self.net.noise;
-        let copies = if self.chance(lost) { 0 } else { 1 + usize::from(self.chance(doubled)) };
+        if self.mishap("message: lost", lost) {
+            return;
+        }
+        let copies = 1 + usize::from(self.mishap("message: doubled", doubled));
         for message in std::iter::repeat_n(message, copies) {
-            let lateness = match self.chance(late) {
+            let lateness = match self.mishap("message: late and overtaken", late) {
                 true => self.some_seconds(0.0..1.0).mul_f64(self.random_spread()),
                 false => Duration::ZERO,
             };

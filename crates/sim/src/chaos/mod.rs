@@ -1,0 +1,205 @@
+//! One seed: a small consortium under faults, which is then healed and must finish its jobs.
+
+mod campaign;
+mod menu;
+mod scenario;
+mod users;
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fmt,
+    panic::{self, AssertUnwindSafe, catch_unwind},
+    sync::Once,
+    time::Duration,
+};
+
+pub use campaign::Campaign;
+use gridspan_check::{Ask, Violation};
+use gridspan_model::{
+    Role,
+    status::Outcome,
+    workload::{Action, Victim},
+};
+use gridspan_schedule::request::Request;
+use rand::{SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use self::users::Users;
+use crate::{
+    net::Noise,
+    process::{Death, Program},
+    world::{Trace, World},
+};
+
+/// After healing, for all jobs to end. Undisturbed, they take under 20 s together.
+const ENDING_LIMIT: Duration = Duration::from_secs(120);
+const TIDYING_LIMIT: Duration = Duration::from_secs(10);
+/// Covers a scrub of every result, which finds the copies that have rotted.
+const REPAIR_LIMIT: Duration = Duration::from_secs(120);
+const AUDIT_LIMIT: Duration = Duration::from_secs(40);
+
+pub struct Verdict {
+    pub seed: u64,
+    pub violations: Vec<Violation>,
+    /// A panic, or what never came about after healing.
+    pub breakdown: Option<String>,
+    pub faults: BTreeMap<&'static str, u64>,
+    pub calls: usize,
+    pub saved_jobs: usize,
+    pub simulated: Duration,
+    /// Of the trace, if it was hashed.
+    pub hash: Option<blake3::Hash>,
+}
+
+impl Verdict {
+    pub fn of_seed(seed: u64, trace: Trace) -> Self {
+        let shape = scenario::shape(&mut ChaCha8Rng::seed_from_u64(!seed));
+        let mut world = World::new(seed, shape, trace);
+        name_the_seed_on_panic(seed);
+        let ending = catch_unwind(AssertUnwindSafe(|| play(&mut world)));
+        let endings = world.desks.endings.values();
+        Self {
+            seed,
+            violations: gridspan_check::check(&world.history),
+            breakdown: ending.unwrap_or_else(|_| Err("it panicked".into())).err(),
+            calls: world.history.calls.len(),
+            saved_jobs: endings.filter(|(_, outcome)| matches!(outcome, Outcome::Saved(_))).count(),
+            simulated: world.now,
+            faults: world.faults.injected,
+            hash: match world.trace {
+                Trace::Hash(hasher) => Some(hasher.finalize()),
+                Trace::Off | Trace::Print => None,
+            },
+        }
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.breakdown.is_none()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let seed = self.seed;
+        if self.passed() {
+            return write!(f, "seed {seed} passed");
+        }
+        self.breakdown.iter().try_for_each(|what| writeln!(f, "seed {seed}: {what}"))?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
+        f.write_str(&replay(seed))
+    }
+}
+
+fn replay(seed: u64) -> String {
+    format!("  replay: cargo run --release -p gridspan-sim -- seed {seed} --trace")
+}
+
+/// A release build aborts at a panic, before any verdict.
+fn name_the_seed_on_panic(seed: u64) {
+    thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
+    static HOOKED: Once = Once::new();
+    SEED.set(Some(seed));
+    HOOKED.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            usual(info);
+            SEED.get().into_iter().for_each(|seed| eprintln!("{}", replay(seed)));
+        }));
+    });
+}
+
+fn play(world: &mut World) -> Result<(), String> {
+    let topology = world.topology.clone();
+    world.log(format_args!("{topology:?}"));
+    world.faults.backups.push(world.disks.clone());
+    let (users, storm) = (Users::default(), world.some_seconds(6.0..24.0));
+    users.arrive(world, storm);
+    menu::brew(world, &users, storm);
+    world.run_for(storm);
+
+    users.stop_arriving();
+    (world.net.noise, world.faults.kernel_mishaps) = (Noise::default(), 0.0);
+    world.heal();
+    if world.chance(0.25) {
+        do_without_a_site(world, &users)?;
+    }
+    demand(world, ENDING_LIMIT, "every job ends", |_| users.are_done())?;
+    world.heal();
+    demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
+    demand(world, TIDYING_LIMIT, "all scratch is gone", is_tidy)?;
+    audit(world)
+}
+
+fn demand(
+    world: &mut World,
+    limit: Duration,
+    what: &str,
+    goal: impl Fn(&World) -> bool,
+) -> Result<(), String> {
+    let since_s = world.now.as_secs_f64();
+    let failure = || format!("from {since_s:.1} s it takes over {limit:?} until {what}");
+    world.run_until(limit, goal).then_some(()).ok_or_else(failure)
+}
+
+fn is_whole(world: &World) -> bool {
+    world.faults.convalescent.is_none()
+        && world.disks.keys().all(|&pid| world.has_every_result(pid))
+}
+
+fn is_tidy(world: &World) -> bool {
+    world.processes.iter().all(|process| match &process.program {
+        Program::Gateway(gateway) => gateway.jobs.is_empty(),
+        Program::Node(node) => node.jobs.is_empty(),
+        Program::Replica(_) => world.disks[&process.life.pid].partials.is_empty(),
+        Program::Dead => false,
+    })
+}
+
+/// The jobs must not wait for a site that holds none of their files.
+fn do_without_a_site(world: &mut World, users: &Users) -> Result<(), String> {
+    demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
+    let dispensable = |site: &_| {
+        let others_compute = world.topology.sites.iter().any(|s| s.name != *site && s.nodes > 0);
+        others_compute && !users.need(*site) && scenario::stays_connected(&world.topology, *site)
+    };
+    let sites: Vec<_> = world.topology.sites.iter().map(|s| s.name).filter(dispensable).collect();
+    if let Some(&site) = sites.choose(&mut world.random).filter(|_| !users.are_done()) {
+        world.count_fault("kill: a whole site, until every job has ended");
+        world.apply(
+            Action::Kill { what: Victim::Site, site: Some(site), fraction: None, disk: None },
+            None,
+        );
+    }
+    Ok(())
+}
+
+/// Cuts the power everywhere, or destroys a site, or both, and then asks for every job and result.
+fn audit(world: &mut World) -> Result<(), String> {
+    if world.chance(0.5) {
+        world.count_fault("audit: after a power cut everywhere");
+        let everyone = world.select(|_| true);
+        world.kill_all(everyone, Death::PowerCut, None, Some(Duration::from_millis(100)));
+        demand(world, REPAIR_LIMIT, "the replicas are back from a power cut", is_whole)?;
+    }
+    let names: Vec<_> = world.topology.sites.iter().map(|site| site.name).collect();
+    let lost = *names.choose(&mut world.random).expect("there are sites");
+    if scenario::stays_connected(&world.topology, lost) {
+        world.count_fault("audit: with a site destroyed");
+        let victims = world.victims(Victim::Site, Some(lost), None);
+        world.kill_all(victims, Death::PowerCut, None, None);
+    }
+    let survivors =
+        world.select(|process| process.peer.role == Role::Gateway && process.is_alive());
+    let site = world.processes[*survivors.choose(&mut world.random).expect("sites are left")].site;
+    for job in world.jobs.clone() {
+        match world.desks.endings.get(&job.name) {
+            Some((_, Outcome::Saved(_))) => world.fetch_result(site, &job.name, Ask::Audit),
+            _ => world.enquire(site, &job.name, Request::Status, |_, _| {}),
+        }
+    }
+    let calls = world.history.calls.len() + world.jobs.len();
+    demand(world, AUDIT_LIMIT, "the audit ends", |world| {
+        !world.is_fetching() && world.history.calls.len() >= calls
+    })
+}

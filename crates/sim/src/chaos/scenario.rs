@@ -1,0 +1,119 @@
+//! A seed's consortium and jobs: small, so that seeds are cheap, and of every awkward shape.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use gridspan_model::{
+    Site,
+    workload::{Compute, LinkSpec, SiteSpec, Topology},
+};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use crate::{
+    job::{Job, Outputs, describe},
+    world::{Shape, World},
+};
+
+/// Enough that any regrouping changes the bits of one.
+const FRAGILE_CELLS: usize = 64;
+
+pub fn log_uniform(range: Range<f64>, random: &mut impl Rng) -> f64 {
+    random.random_range(range.start.ln()..range.end.ln()).exp()
+}
+
+pub fn shape(random: &mut impl Rng) -> Shape {
+    let count = *[3, 3, 4, 4, 5].choose(random).expect("not empty");
+    let mut replicas = match (random.random_bool(0.4), count) {
+        (true, _) => vec![1, 1, 1],
+        (false, 3) => vec![2, 2, 1],
+        (false, 4) => vec![2, 1, 1, 1],
+        (false, _) => vec![1; 5],
+    };
+    replicas.resize(count, 0);
+    replicas.shuffle(random);
+    let site = |(index, replicas)| SiteSpec {
+        name: format!("site{index}").parse().expect("a word and a digit"),
+        nodes: random.random_range(if index == 0 { 2 } else { 0 }..=6),
+        speed: random.random_range(0.5..2.0),
+        replicas,
+        uplink_mbit: random.random_bool(0.2).then(|| log_uniform(50.0..500.0, random)),
+    };
+    let sites: Vec<SiteSpec> = replicas.into_iter().enumerate().map(site).collect();
+    Shape {
+        topology: Topology { links: links(&sites, random), sites },
+        nodes_per_host: random.random_range(1..=3),
+        buffer_bytes: log_uniform(1e5..1e8, random) as u64,
+    }
+}
+
+/// A random tree, and most of the other pairs.
+fn links(sites: &[SiteSpec], random: &mut impl Rng) -> Vec<LinkSpec> {
+    let density = *[0.3, 0.7, 1.0].choose(random).expect("not empty");
+    let mut links = Vec::new();
+    for (index, site) in sites.iter().enumerate().skip(1) {
+        let parent = random.random_range(0..index);
+        for other in 0..index {
+            if other == parent || random.random_bool(density) {
+                let (mbit, rtt_ms) =
+                    (log_uniform(50.0..1000.0, random), log_uniform(3.0..150.0, random));
+                let between = [sites[other].name, site.name];
+                links.push(LinkSpec { between, mbit, mbit_back: None, rtt_ms, loss_percent: 0.0 });
+            }
+        }
+    }
+    links
+}
+
+pub fn stays_connected(topology: &Topology, without: Site) -> bool {
+    let rest = topology.sites.iter().map(|site| site.name).filter(|&site| site != without);
+    let mut reached: BTreeSet<Site> = rest.take(1).collect();
+    while let Some(lane) = topology.lanes().find(|lane| {
+        reached.contains(&lane.from) && !reached.contains(&lane.to) && lane.to != without
+    }) {
+        reached.insert(lane.to);
+    }
+    reached.len() + 1 == topology.sites.len()
+}
+
+/// The world's next job, which takes up to about `seconds` on all the nodes.
+pub fn job(world: &mut World, seconds: f64) -> Job {
+    let (index, sites, random) = (world.jobs.len(), &world.topology.sites, &mut world.random);
+    let (name, chunks) = (format!("job{index}"), log_uniform(1.0..40.0 * seconds, random) as u64);
+    let chunk_bytes = log_uniform(1e3..(4e6 * seconds / chunks as f64).min(4e6), random) as u64;
+    let power: f64 = sites.iter().map(|site| f64::from(site.nodes) * site.speed).sum();
+    let chunk_s = (random.random_range(0.05..1.0) * seconds * power / chunks as f64).min(2.0);
+
+    let split = if random.random_bool(0.3) { random.random_range(0..chunks) } else { 0 };
+    let mut anywhere = || sites.choose(random).expect("there are sites").name;
+    let (holdings, origin) = ([(anywhere(), split), (anywhere(), chunks - split)], anywhere());
+    let model = random.random_bool(0.7).then(|| (origin, log_uniform(1e3..1e6, random) as u64));
+    let timeout = random.random_bool(0.5).then(|| Duration::from_secs_f64(2.0 + 25.0 * chunk_s));
+    let holdings = holdings.into_iter().filter(|&(_, chunks)| chunks > 0);
+
+    let doomed =
+        BTreeSet::from_iter(random.random_bool(0.05).then(|| random.random_range(0..chunks)));
+    let mut job = match random.random_bool(0.5) {
+        true => gridspan_check::Job::counting(&name, chunks as usize),
+        false => gridspan_check::Job::fragile(&name, chunks as usize, FRAGILE_CELLS),
+    };
+    job.may_fail = !doomed.is_empty();
+    world.history.jobs.push(job.clone());
+    Job {
+        name,
+        priority: random.random_range(-1..=1),
+        work: describe(index, holdings, chunk_bytes, model, timeout),
+        compute: Compute {
+            node_seconds_per_gb: chunk_s * 1e9 / chunk_bytes as f64,
+            spread: random.random_range(0.0..0.8),
+            hot: Vec::new(),
+        },
+        // No two jobs' results have one size, so that no result is mistaken for a copy of another.
+        outputs: Outputs::Exact {
+            job,
+            cell_bytes: 64 * log_uniform(1.0..150.0, random) as u64 + index as u64,
+        },
+        doomed,
+    }
+}

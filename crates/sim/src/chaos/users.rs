@@ -1,0 +1,118 @@
+//! Users who submit, retry with the same id, give up, wait, cancel and fetch, from any site.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use gridspan_check::{Answer, Ask, State};
+use gridspan_model::{Site, job::Origin};
+use gridspan_schedule::request::Request;
+use rand::Rng;
+
+use super::scenario;
+use crate::{
+    job::Job,
+    world::{SiteIndex, World},
+};
+
+#[derive(Clone, Default)]
+pub struct Users(Rc<RefCell<Crowd>>);
+
+#[derive(Default)]
+struct Crowd {
+    /// The jobs that somebody is still submitting or waiting for.
+    pending: BTreeMap<String, Rc<Job>>,
+    closed: bool,
+}
+
+fn any_site(world: &mut World) -> SiteIndex {
+    world.random.random_range(0..world.topology.sites.len())
+}
+
+impl Users {
+    pub fn arrive(&self, world: &mut World, storm: Duration) {
+        for _ in 0..world.random.random_range(1..=3) {
+            let (users, delay) = (self.clone(), storm.mul_f64(world.random.random_range(0.0..0.6)));
+            world.after(delay, move |world| {
+                let site = any_site(world);
+                users.begin(world, site, 6.0);
+            });
+        }
+    }
+
+    pub fn stop_arriving(&self) {
+        self.0.borrow_mut().closed = true;
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        !self.0.borrow().closed
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.0.borrow().pending.is_empty()
+    }
+
+    /// Whether the site holds a file of a pending job.
+    pub fn need(&self, site: Site) -> bool {
+        self.0.borrow().pending.values().any(|job| {
+            let mut origins = job.work.files.iter().map(|file| &file.origin);
+            job.work.inputs.iter().any(|input| input.file.site == site)
+                || origins
+                    .any(|origin| matches!(origin, Origin::Exported(file) if file.site == site))
+        })
+    }
+
+    /// Submits a new job that takes up to about `seconds`.
+    pub fn begin(&self, world: &mut World, site: SiteIndex, seconds: f64) {
+        if !self.is_stormy() {
+            return;
+        }
+        let job = Rc::new(scenario::job(world, seconds));
+        let work = job.work.clone();
+        world.log(format_args!("client: {} is {work:?}", job.name));
+        world.jobs.push(job.clone());
+        self.0.borrow_mut().pending.insert(job.name.clone(), job.clone());
+        self.clone().submit(world, site, job.clone(), false);
+        for _ in 0..3 {
+            let (users, name, delay) =
+                (self.clone(), job.name.clone(), world.some_seconds(0.0..12.0));
+            world.after(delay, move |world| users.meddle(world, &name));
+        }
+    }
+
+    fn submit(self, world: &mut World, site: SiteIndex, job: Rc<Job>, may_exist: bool) {
+        world.submit(site, job.clone(), move |world, answer| match answer {
+            Answer::Job { .. } => self.wait(world, job),
+            Answer::Refused if !may_exist && world.chance(0.4) => self.leave(&job),
+            _ => {
+                let site = any_site(world);
+                self.submit(world, site, job, may_exist || answer != Answer::Refused);
+            }
+        });
+    }
+
+    fn wait(self, world: &mut World, job: Rc<Job>) {
+        let site = any_site(world);
+        world.enquire(site, &job.name.clone(), Request::Wait, move |world, answer| match answer {
+            Answer::Job { state: Some(State::Done(_)), .. } => {
+                world.fetch_result(site, &job.name, Ask::Fetch);
+                self.leave(&job);
+            }
+            Answer::Job { .. } | Answer::NoSuchJob => self.leave(&job),
+            _ => self.wait(world, job),
+        });
+    }
+
+    fn leave(&self, job: &Job) {
+        self.0.borrow_mut().pending.remove(&job.name);
+    }
+
+    /// A second client of the same user, at the same time as the first.
+    fn meddle(self, world: &mut World, name: &str) {
+        let site = any_site(world);
+        match world.random.random_range(0..20) {
+            _ if !self.is_stormy() => {}
+            0 => world.enquire(site, name, Request::Cancel, |_, _| {}),
+            1..5 => world.fetch_result(site, name, Ask::Fetch),
+            _ => world.enquire(site, name, Request::Status, |_, _| {}),
+        }
+    }
+}
