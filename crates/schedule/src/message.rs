@@ -119,10 +119,22 @@ pub struct JobReport {
     pub pace: Option<Pace>,
     /// The size of one chunk's output.
     pub output_bytes: u64,
+    pub given_up: BTreeMap<Chunk, GivenUp>,
     pub failure: Option<String>,
     pub waiting_for: Option<String>,
     /// New since the last report.
     pub notes: Vec<(NoteKind, String)>,
+}
+
+/// A chunk that has failed on this many nodes fails the job.
+pub const FATAL_NODES: u64 = 3;
+
+/// A chunk has failed again and again on all of a site's nodes, which are too few to blame it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GivenUp {
+    pub nodes: u64,
+    /// Where and why.
+    pub last: String,
 }
 
 /// How long a site's nodes have lately taken over a chunk.

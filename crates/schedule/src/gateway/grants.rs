@@ -8,7 +8,7 @@ use super::{
     job::{Context, Job},
     roster::{Grant, LOADING_TIME, Node, Roster},
 };
-use crate::message::{ChunkFault, Computed, ToNode};
+use crate::message::{ChunkFault, Computed, FATAL_NODES, ToNode};
 
 /// Very short chunks are granted in aligned runs of up to this many, which one node can combine.
 const LONGEST_RUN: u64 = 16;
@@ -60,7 +60,7 @@ impl Job {
         let trying_new = || self.grants.keys().any(|&chunk| !self.retries.has_failed(chunk));
         self.feed.ready_in_order(&self.share).find(|&chunk| {
             self.grants.get(&chunk).is_none_or(|nodes| !nodes.contains(&id))
-                && self.retries.allows(id, chunk, self.usable_nodes, trying_new)
+                && self.retries.allows(id, chunk, trying_new)
         })
     }
 
@@ -131,13 +131,13 @@ impl Job {
         match outcome {
             Ok(computed) => self.succeeded(cx, node, chunk, computed),
             Err(ChunkFault::Kernel(why)) => {
-                let place = format!("{} at {}", hello.address.ip(), cx.site.me.site);
-                if let Some(nodes) = self.retries.fail(node, chunk) {
-                    let text = format!("chunk {chunk} failed {nodes}, last on {place}: {why}");
+                let last = format!("{} at {}: {why}", hello.address.ip(), cx.site.me.site);
+                if self.retries.fail(node, chunk, last.clone()) {
+                    let text =
+                        format!("chunk {chunk} failed on {FATAL_NODES} nodes, last on {last}");
                     self.record.failure.get_or_insert(text);
                 }
-                self.record
-                    .note(NoteKind::Fault, format!("chunk {chunk} failed on {place}: {why}"));
+                self.record.note(NoteKind::Fault, format!("chunk {chunk} failed on {last}"));
             }
             Err(ChunkFault::Input) => self.feed.release(cx, chunk),
             Err(ChunkFault::Unprepared) => self.hosts.spoil(hello.host),

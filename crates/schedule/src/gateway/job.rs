@@ -16,7 +16,7 @@ use super::{
     roster::Roster,
     shipping::Economy,
 };
-use crate::message::{CombineFault, Hello, JobReport, Order, Stock, ToNode};
+use crate::message::{CombineFault, FATAL_NODES, Hello, JobReport, Order, Stock, ToNode};
 
 /// How far ahead of its nodes a site fetches at full priority: several of the longest round trips,
 /// and enough to ride out a change of route.
@@ -145,7 +145,9 @@ impl Job {
         let again = self.stragglers(now, cx.roster);
         self.waiting.extend(again.ranges());
         self.coming = share.with(&started).without(&self.saved);
-        self.retries.retain(|chunk| self.coming.contains(chunk));
+        let usable = cx.roster.nodes().filter(|node| self.is_usable(now, node));
+        let few: Vec<_> = usable.map(|node| node.hello.node).take(FATAL_NODES as usize).collect();
+        self.retries.review(&self.saved, &self.coming, &few);
 
         let expected = |chunk| self.waiting.contains(chunk) || self.grants.contains_key(&chunk);
         self.feed.review(cx, &self.waiting, expected, buffer_bytes / self.chunk_bytes);
@@ -210,6 +212,7 @@ impl Job {
             since_computed: self.record.last_computed.map(|at| now - at),
             pace: self.pace.pace(),
             output_bytes: self.record.output_bytes,
+            given_up: self.retries.given_up(),
             failure: self.record.failure.clone(),
             waiting_for: complaint.map(|(_, text)| text),
             notes: std::mem::take(&mut self.record.notes),

@@ -5,6 +5,7 @@
 
 mod chronicle;
 mod dealing;
+mod failures;
 mod fairness;
 mod forecast;
 mod keepers;

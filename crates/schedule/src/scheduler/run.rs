@@ -46,6 +46,8 @@ pub struct Run {
     pub(super) plan: Plan,
     pub(super) planned_at: Time,
     pub(super) chronicle: Chronicle,
+    /// Since when some chunk has failed on every node that is in touch.
+    pub(super) no_node_left_since: Option<Time>,
     weight: Option<f64>,
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     learning: bool,
@@ -115,6 +117,7 @@ impl Run {
             plan: Plan::default(),
             planned_at: now,
             chronicle: Chronicle::new(work.chunks(), inherited),
+            no_node_left_since: None,
             weight: None,
             learning: inherited,
             failure: None,
@@ -181,6 +184,7 @@ impl Run {
         let all = ChunkSet::from(0..self.tree.chunks());
         report.started = report.started.shared_with(&all);
         report.computed = report.computed.shared_with(&all);
+        report.given_up.retain(|&chunk, _| all.contains(chunk));
         self.chronicle.hear(self.elapsed_s(view), site, &mut report);
         self.failure = self.failure.take().or(report.failure.take());
 
@@ -233,6 +237,7 @@ impl Run {
         if !self.learning {
             self.replan(now, view, portion.fraction());
             self.deal(view);
+            self.failure = self.pass_on_failures(now).or(self.failure.take());
         }
     }
 
