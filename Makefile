@@ -25,6 +25,7 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc $(CARGO_FLAGS) --no-deps
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test $(CARGO_FLAGS) --no-fail-fast
+	cargo test --release --locked -p gridspan-sim --features planted --test planted -- --show-output
 	scripts/test-python
 
 install: build

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridspan_model::{Network, Peer, Role, Time};
+use gridspan_model::{Network, Peer, Role, Time, planted::Bug};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -82,7 +82,7 @@ impl<M: Machine> Consensus<M> {
         let stage = match disk.filter(|durable| durable.log.end().index > 0) {
             Some(durable) => {
                 let recovery = Recovery::new(durable, context.random.random());
-                match trust_disk {
+                match trust_disk || Bug::RolledBackReplicaVotes.is_planted() {
                     true => Stage::running(recovery.durable, &mut context),
                     false => Stage::Recovering(Box::new(recovery)),
                 }

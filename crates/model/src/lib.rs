@@ -7,6 +7,7 @@ pub mod job;
 pub mod mpi;
 mod network;
 mod operator;
+pub mod planted;
 pub mod status;
 mod tree;
 mod units;

@@ -7,7 +7,7 @@ use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkSet};
+use crate::{Chunk, ChunkSet, planted::Bug};
 
 /// The value of chunks `index * 2^level` up to the next multiple, or to the job's last chunk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,6 +122,9 @@ impl Tree {
         parts: impl IntoIterator<Item = (PartialId, T)>,
         mut combine: impl FnMut(T, T) -> T,
     ) -> Option<T> {
+        if Bug::ArrivalOrder.is_planted() || Bug::PartialAddedTwice.is_planted() {
+            return parts.into_iter().map(|(_, value)| value).reduce(combine);
+        }
         let mut stack: Vec<(PartialId, T)> = Vec::new();
         for (mut id, mut value) in parts {
             self.has(id).then_some(())?;

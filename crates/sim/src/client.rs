@@ -63,6 +63,16 @@ struct Exchange {
     heard: Duration,
 }
 
+impl Desks {
+    /// Those that a client has been told are saved.
+    pub fn results(&self) -> impl Iterator<Item = Blob> {
+        self.endings.values().filter_map(|(_, outcome)| match outcome {
+            Outcome::Saved(result) => Some(*result),
+            Outcome::Failed(_) | Outcome::Cancelled => None,
+        })
+    }
+}
+
 fn user(world: &World) -> Peer {
     let name = "alice".parse().expect("a word");
     Peer { site: world.topology.sites[0].name, role: Role::User, name }
@@ -91,10 +101,10 @@ impl World {
                     (user(world), world.wall_clock(world.processes[0].life));
                 let work = Work::Divisible(job.work.clone());
                 let spec = JobSpec {
-                    parent: None,
                     name: job.name.clone(),
                     owner,
                     priority: job.priority,
+                    parent: None,
                     submitted_at,
                     work,
                 };

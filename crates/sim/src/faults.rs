@@ -214,7 +214,8 @@ impl World {
             Program::Replica(driver) => driver.replica.catalog().is_some(),
             _ => *other == pid,
         };
-        let survivable = disk == workload::Disk::Old
+        let era = self.disks[&pid].era;
+        let survivable = (disk == workload::Disk::Old && era == 0)
             || self.disks.len() > 3
             || self.disks.keys().all(has_caught_up);
         self.faults.convalescent.is_none() && survivable
@@ -222,6 +223,7 @@ impl World {
 
     fn spoil(&mut self, pid: Pid, how: workload::Disk) {
         let disk = self.disks.get_mut(&pid).expect("every replica has a disk");
+        let (era, mut how) = (disk.era, how);
         let kind = match how {
             workload::Disk::Empty => {
                 *disk = Disk::default();
@@ -231,6 +233,10 @@ impl World {
                 disk.clone_from(
                     &self.faults.backups.choose(&mut self.random).expect("one is made first")[&pid],
                 );
+                // The identity on it has been replaced since, so it is of no more use than an empty one.
+                if disk.era != era {
+                    how = workload::Disk::Empty;
+                }
                 "disk: a replica's comes back old"
             }
             workload::Disk::Corrupt => {
@@ -238,6 +244,7 @@ impl World {
                 "disk: a replica's comes back corrupt"
             }
         };
+        disk.era = era + u32::from(how != workload::Disk::Old);
         let peer = self.processes[pid].peer;
         self.count_fault(kind);
         self.log(format_args!("fault: it is {peer}"));
@@ -268,7 +275,14 @@ impl World {
                 _ => 0,
             };
             match voting == world.disks.len() && world.lives(life) && world.has_every_result(pid) {
-                true => world.faults.convalescent = None,
+                true => {
+                    let lost = world
+                        .faults
+                        .convalescent
+                        .take()
+                        .is_some_and(|(_, how)| how != workload::Disk::Old);
+                    world.disks.entry(pid).and_modify(|disk| disk.era += u32::from(lost));
+                }
                 false => world.after(CONVALESCENCE_CHECK, move |world| world.await_recovery(pid)),
             }
         });
@@ -277,6 +291,8 @@ impl World {
     pub fn has_every_result(&self, pid: Pid) -> bool {
         let Program::Replica(driver) = &self.processes[pid].program else { return false };
         let sound = |blob| self.disks[&pid].has_sound(blob);
-        driver.replica.catalog().is_some_and(|catalog| catalog.blobs().into_iter().all(sound))
+        driver.replica.catalog().is_some_and(|catalog| {
+            catalog.blobs().into_iter().chain(self.desks.results()).all(sound)
+        })
     }
 }

@@ -7,7 +7,7 @@ mod timers;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use gridspan_model::{Peer, Time};
+use gridspan_model::{Peer, Time, planted::Bug};
 use raft::{RawNode, StateRole, eraftpb::MessageType};
 
 use self::timers::Timers;
@@ -122,6 +122,9 @@ impl<M: Machine> Running<M> {
 
     pub fn confirm(&mut self) -> u64 {
         self.confirmations_asked += 1;
+        if Bug::MinorityAccepts.is_planted() {
+            self.confirmed = self.confirmations_asked;
+        }
         self.raft.read_index(self.confirmations_asked.to_le_bytes().to_vec());
         self.confirmations_asked
     }

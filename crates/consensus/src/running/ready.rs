@@ -1,5 +1,6 @@
 //! Turns what Raft has decided into writes, messages and applied commands.
 
+use gridspan_model::planted::Bug;
 use raft::{
     Ready,
     eraftpb::{self, MessageType},
@@ -31,6 +32,10 @@ impl<M: Machine> Running<M> {
             // A snapshot is applied here before it is synced, which Raft must not be told.
             if self.applied <= self.raft.raft.raft_log.persisted {
                 self.raft.advance_apply_to(self.applied);
+            }
+            if Bug::MinorityAccepts.is_planted() && self.leading().is_some() {
+                let log = &mut self.raft.raft.raft_log;
+                log.commit_to(log.persisted);
             }
             if !self.raft.has_ready() {
                 break;

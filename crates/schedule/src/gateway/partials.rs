@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use gridspan_model::{Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree};
+use gridspan_model::{Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, planted::Bug};
 
 use super::{
     Effect, ShipFault,
@@ -207,7 +207,10 @@ impl Partials {
             let holder = cx.roster.get(held.node).filter(|_| held.node != at);
             Part { partial: held.id, from: holder.map(|node| node.hello.address) }
         });
-        let parts = parts.collect();
+        let mut parts: Vec<Part> = parts.collect();
+        if Bug::ArrivalOrder.is_planted() {
+            parts.sort_by_key(|part| self.held[&part.partial.first_chunk()].since);
+        }
         cx.tell(at, ToNode::Combine { job: cx.job, target, parts });
         true
     }

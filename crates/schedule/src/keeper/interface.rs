@@ -67,6 +67,7 @@ pub enum Effect {
         result: Blob,
         from: Peer,
     },
+    /// Remove a partial, and stop any pull of it.
     Discard {
         job: JobId,
         partial: PartialId,

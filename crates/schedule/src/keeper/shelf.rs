@@ -6,7 +6,8 @@ use std::{
 };
 
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Priority, Site, Time, Tree, job::Blob,
+    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Priority, Site, Time, Tree,
+    job::Blob, planted::Bug,
 };
 
 use super::{Claim, Effect};
@@ -159,8 +160,11 @@ impl Shelf {
         effects: &mut VecDeque<Effect>,
     ) {
         let job = self.job;
-        if !(self.combining || self.finishing) {
-            effects.extend(self.obsolete.drain(..).map(|partial| Effect::Discard { job, partial }));
+        if !(self.combining || self.finishing || Bug::PartialAddedTwice.is_planted()) {
+            for partial in self.obsolete.drain(..) {
+                self.pulls.remove(&partial);
+                effects.push_back(Effect::Discard { job, partial });
+            }
         }
         if self.finishing || self.failure.is_some() || now < self.disk_rests_until {
             return;
@@ -175,7 +179,9 @@ impl Shelf {
             }
         } else if held.count() == self.tree.chunks() {
             self.finishing = true;
-            effects.push_back(Effect::Finish { job, parts: self.ids() });
+            let again = self.obsolete.iter().filter(|_| Bug::PartialAddedTwice.is_planted());
+            let parts = self.ids().into_iter().chain(again.copied()).collect();
+            effects.push_back(Effect::Finish { job, parts });
         } else if keepers.needed.contains(&self.me) || keepers.reserve == Some(self.me) {
             self.pull(now, view, keepers, claims, held.clone(), effects);
             // Parts that another keeper has yet to copy stay as they are.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, job::Blob};
+use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, job::Blob, planted::Bug};
 
 use crate::{View, keeper::Claim, message::Keepers};
 
@@ -78,8 +78,15 @@ impl Selection {
 pub fn saved_result(view: View, claims: &[(Peer, &Claim)]) -> Option<Blob> {
     claims.iter().filter_map(|(_, claim)| claim.holding.result).find(|&result| {
         let holds = |(peer, claim): &&(Peer, &Claim)| {
+            let writing = || claims.iter().all(|(_, other)| other.chunks == claim.chunks);
             view.voters.contains(peer) && claim.holding.result == Some(result)
+                || Bug::DoneBeforeSync.is_planted() && writing()
         };
+        if Bug::SaveWithinOneSite.is_planted() {
+            return claims
+                .chunk_by(|a, b| a.0.site == b.0.site)
+                .any(|site| site.iter().all(|c| holds(&c)));
+        }
         let sites: BTreeSet<_> = claims.iter().filter(holds).map(|(peer, _)| peer.site).collect();
         claims.iter().filter(holds).count() >= majority(view) && sites.len() >= 2
     })

@@ -265,13 +265,12 @@ impl Blow<'_> {
         }
     }
 
-    /// Only of a result that a client has seen saved, and only while every other disk is whole.
+    /// Only while every other disk is whole.
     fn rot_result(&mut self) {
-        let World { disks, random, faults, .. } = &mut *self.world;
-        let copies = disks
-            .iter_mut()
-            .flat_map(|(&pid, disk)| disk.vault.values_mut().map(move |copy| (pid, copy)));
-        if let Some((pid, copy)) = copies.choose(random).filter(|_| faults.convalescent.is_none()) {
+        let World { disks, desks, random, faults, .. } = &mut *self.world;
+        let (&pid, disk) = disks.iter_mut().choose(random).expect("there are replicas");
+        let copy = desks.results().choose(random).and_then(|result| disk.vault.get_mut(&result));
+        if let Some(copy) = copy.filter(|_| faults.convalescent.is_none()) {
             copy.sound = false;
             faults.landed += 1;
             faults.convalescent = Some((pid, Disk::Old));

@@ -58,13 +58,13 @@ impl Verdict {
         let mut world = World::new(seed, shape, trace);
         name_the_seed_on_panic(seed);
         let ending = catch_unwind(AssertUnwindSafe(|| play(&mut world)));
-        let endings = world.desks.endings.values();
+
         Self {
             seed,
             violations: gridspan_check::check(&world.history),
             breakdown: ending.unwrap_or_else(|_| Err("it panicked".into())).err(),
             calls: world.history.calls.len(),
-            saved_jobs: endings.filter(|(_, outcome)| matches!(outcome, Outcome::Saved(_))).count(),
+            saved_jobs: world.desks.results().count(),
             simulated: world.now,
             faults: world.faults.injected,
             hash: match world.trace {
@@ -121,14 +121,17 @@ fn play(world: &mut World) -> Result<(), String> {
     users.stop_arriving();
     (world.net.noise, world.faults.kernel_mishaps) = (Noise::default(), 0.0);
     world.heal();
+    settle(world, &users).and(audit(world))
+}
+
+fn settle(world: &mut World, users: &Users) -> Result<(), String> {
     if world.chance(0.25) {
-        do_without_a_site(world, &users)?;
+        do_without_a_site(world, users)?;
     }
     demand(world, ENDING_LIMIT, "every job ends", |_| users.are_done())?;
     world.heal();
     demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
-    demand(world, TIDYING_LIMIT, "all scratch is gone", is_tidy)?;
-    audit(world)
+    demand(world, TIDYING_LIMIT, "all scratch is gone", is_tidy)
 }
 
 fn demand(

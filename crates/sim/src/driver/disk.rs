@@ -13,6 +13,8 @@ const PARTIALS_SYNCED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct Disk {
+    /// Grows when the replica loses its identity, and again when it has been given another.
+    pub era: u32,
     /// Only what is synced.
     pub log: Option<Durable>,
     /// Likewise.

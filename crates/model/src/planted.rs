@@ -1,0 +1,41 @@
+//! Bugs that a test can plant in the production logic, to show that the checkers find them.
+//!
+//! Only the simulator's `planted` test turns the feature on. Without it nothing can be planted, and
+//! the compiler removes every branch that asks.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A replica that has all the partials counts as having synced the result.
+    DoneBeforeSync,
+    /// A result is saved once all the replicas of one site have it.
+    SaveWithinOneSite,
+    /// A replica adds in a partial again after it has been merged into another.
+    PartialAddedTwice,
+    /// A site combines partials in the order in which they were made.
+    ArrivalOrder,
+    /// A leader takes its own word for the majority's.
+    MinorityAccepts,
+    /// A replica that restarts trusts its disk.
+    RolledBackReplicaVotes,
+}
+
+#[cfg(feature = "planted")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+impl Bug {
+    /// For the rest of this thread's life.
+    #[cfg(feature = "planted")]
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+
+    #[cfg(feature = "planted")]
+    pub fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+
+    #[cfg(not(feature = "planted"))]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}

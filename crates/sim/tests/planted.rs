@@ -1,0 +1,47 @@
+//! The checkers can fail: each bug, planted in the production logic, breaks the promise that it
+//! should, within the seeds that `seeds.rs` runs without it.
+
+use gridspan_check::Promise;
+use gridspan_model::planted::Bug;
+use gridspan_sim::{Trace, Verdict};
+
+#[track_caller]
+fn is_caught(bug: Bug, promise: Promise, words: &str) {
+    bug.plant();
+    let caught = (0..500).find_map(|seed| {
+        let mut violations = Verdict::of_seed(seed, Trace::Off).violations.into_iter();
+        Some((seed, violations.find(|v| v.promise == promise && v.what.contains(words))?))
+    });
+    let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} was never caught"));
+    println!("{bug:?} is caught by seed {seed}: {violation}");
+}
+
+#[test]
+fn done_before_sync() {
+    is_caught(Bug::DoneBeforeSync, Promise::Saved, "done while synced only at");
+}
+
+#[test]
+fn a_save_within_one_site() {
+    is_caught(Bug::SaveWithinOneSite, Promise::Saved, "done while synced only at");
+}
+
+#[test]
+fn a_partial_added_twice() {
+    is_caught(Bug::PartialAddedTwice, Promise::ExactlyOnce, "is 2, not 1");
+}
+
+#[test]
+fn combining_in_arrival_order() {
+    is_caught(Bug::ArrivalOrder, Promise::ExactlyOnce, "cells are wrong");
+}
+
+#[test]
+fn a_minority_accepting_a_job() {
+    is_caught(Bug::MinorityAccepts, Promise::Minority, "on a side with no majority");
+}
+
+#[test]
+fn a_rolled_back_replica_voting() {
+    is_caught(Bug::RolledBackReplicaVotes, Promise::Saved, "NoSuchJob");
+}

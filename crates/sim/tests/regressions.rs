@@ -1,0 +1,25 @@
+//! Seeds that once found a bug. `journal/what-the-simulator-found.md` tells each story.
+
+use gridspan_sim::{Trace, Verdict};
+
+#[track_caller]
+fn pass(seeds: &[u64]) {
+    for verdict in seeds.iter().map(|&seed| Verdict::of_seed(seed, Trace::Off)) {
+        assert!(verdict.passed(), "{verdict}");
+    }
+}
+
+#[test]
+fn a_chunk_that_always_fails_ends_its_job_though_it_moves_between_sites() {
+    pass(&[77, 749]);
+}
+
+#[test]
+fn a_keeper_pulls_again_when_a_discard_has_stopped_its_pull() {
+    pass(&[133, 700]);
+}
+
+#[test]
+fn the_only_node_of_a_site_cannot_fail_a_job() {
+    pass(&[404, 537, 805, 823, 1046, 2713, 2852]);
+}
