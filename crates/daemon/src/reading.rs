@@ -7,7 +7,6 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
-    ops::Range,
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
@@ -21,23 +20,30 @@ use gridspan_schedule::{
     gateway::SourceFault,
 };
 use gridspan_store::exports;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     tasks::blocking,
-    transfer::{self, STEP_BYTES, within},
+    transfer::{STEP_BYTES, within},
 };
 
-/// `OutOfReach` from a single machine means that it does not see the file.
-pub type Verdict = Result<(), SourceFault>;
+pub type Verdict = Result<(), Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Refusal {
+    /// The machine has looked, and has no such file. Another of its site may.
+    Missing,
+    Fault(SourceFault),
+}
 
 /// Reading ahead may wait for a link for minutes, and whoever asked decides when to give up.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
-/// Ends the fault of a machine that has looked, and found no such file.
-pub const MISSING: &str = "there is no such file";
-
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// With its length, a step is one of the fabric's segments.
+const READ_BYTES: u64 = STEP_BYTES - LENGTH_BYTES as u64;
 
 pub struct Opened {
     file: File,
@@ -53,18 +59,24 @@ pub fn fatal(file: &SiteFile, why: impl std::fmt::Display) -> SourceFault {
     SourceFault::Fatal(format!("{}:{}: {why}", file.site, file.path.display()))
 }
 
+impl From<SourceFault> for Refusal {
+    fn from(fault: SourceFault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
 impl Opened {
-    pub async fn open(exports: &[PathBuf], request: &Read) -> Result<Self, SourceFault> {
+    pub async fn open(exports: &[PathBuf], request: &Read) -> Result<Self, Refusal> {
         let (exports, request) = (exports.to_vec(), request.clone());
         blocking(move || Self::open_here(&exports, request)).await
     }
 
-    fn open_here(exports: &[PathBuf], request: Read) -> Result<Self, SourceFault> {
+    fn open_here(exports: &[PathBuf], request: Read) -> Result<Self, Refusal> {
         let named = &request.file;
         let file = exports::open(exports, &named.path).map_err(|error| match error.kind() {
-            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error),
-            ErrorKind::NotFound => out_of_reach(named, MISSING),
-            _ => out_of_reach(named, error),
+            ErrorKind::NotFound => Refusal::Missing,
+            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
+            _ => out_of_reach(named, error).into(),
         })?;
         let headers = match request.header_bytes {
             0 => Ok(Vec::new()),
@@ -75,39 +87,39 @@ impl Opened {
     }
 
     pub async fn serve(self, stream: &mut Stream) -> io::Result<()> {
-        let mut frame = Vec::new();
         within(PATIENCE, wire::write(stream, &Verdict::Ok(()))).await?;
-        for step in self.headers.chunks(STEP_BYTES as usize) {
+        for step in self.headers.chunks(READ_BYTES as usize) {
             let length = (step.len() as u32).to_le_bytes();
             within(PATIENCE, stream.write_all(&[&length, step].concat())).await?;
         }
         let opened = Arc::new(self);
-        for step in transfer::steps(opened.request.range.clone()) {
+        for start in opened.request.range.clone().step_by(READ_BYTES as usize) {
+            // A thousand reads may wait for the links, and each would otherwise hold a step.
+            within(PATIENCE, stream.write(&[])).await?;
             let opened = opened.clone();
-            match blocking(move || opened.read(step, frame)).await {
-                Ok(read) => frame = read,
+            match blocking(move || opened.read(start)).await {
+                Ok(frame) => within(PATIENCE, stream.write_all(&frame)).await?,
                 Err(fault) => {
                     within(PATIENCE, stream.write_u32_le(0)).await?;
                     within(PATIENCE, wire::write(stream, &fault)).await?;
                     break;
                 }
             }
-            within(PATIENCE, stream.write_all(&frame)).await?;
         }
         within(PATIENCE, stream.shutdown()).await
     }
 
-    fn read(&self, step: Range<u64>, mut frame: Vec<u8>) -> Result<Vec<u8>, SourceFault> {
-        let length = (step.end - step.start) as u32;
-        frame.resize(LENGTH_BYTES + length as usize, 0);
+    fn read(&self, start: u64) -> Result<Vec<u8>, SourceFault> {
+        let length = READ_BYTES.min(self.request.range.end - start) as u32;
+        let mut frame = vec![0; LENGTH_BYTES + length as usize];
         frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        let read = self.file.read_exact_at(&mut frame[LENGTH_BYTES..], step.start);
+        let read = self.file.read_exact_at(&mut frame[LENGTH_BYTES..], start);
         require_unchanged(&self.file, &self.request.file)?;
         read.map(|()| frame).map_err(|error| out_of_reach(&self.request.file, error))
     }
 }
 
-fn require_unchanged(file: &File, named: &SiteFile) -> Verdict {
+fn require_unchanged(file: &File, named: &SiteFile) -> Result<(), SourceFault> {
     let metadata = file.metadata().map_err(|error| out_of_reach(named, error))?;
     if (metadata.len(), exports::stamp(&metadata)) != (named.bytes, named.stamp) {
         return Err(fatal(named, "it has changed since the job was submitted"));
@@ -119,12 +131,12 @@ fn require_unchanged(file: &File, named: &SiteFile) -> Verdict {
 pub async fn serve_here(exports: &[PathBuf], request: &Read, mut stream: Stream) -> io::Result<()> {
     match Opened::open(exports, request).await {
         Ok(opened) => opened.serve(&mut stream).await,
-        Err(fault) => refuse(&mut stream, fault).await,
+        Err(refusal) => refuse(&mut stream, refusal).await,
     }
 }
 
-pub async fn refuse(stream: &mut Stream, fault: SourceFault) -> io::Result<()> {
-    within(PATIENCE, wire::write(stream, &Verdict::Err(fault))).await?;
+pub async fn refuse(stream: &mut Stream, refusal: Refusal) -> io::Result<()> {
+    within(PATIENCE, wire::write(stream, &Verdict::Err(refusal))).await?;
     within(PATIENCE, stream.shutdown()).await
 }
 
@@ -147,7 +159,10 @@ impl Answer {
             let mut stream = stream?;
             wire::write(&mut stream, &Call::Read(request)).await?;
             let verdict: Verdict = wire::read(&mut stream).await?;
-            Ok(verdict.map(|()| stream))
+            Ok(verdict.map(|()| stream).map_err(|refusal| match refusal {
+                Refusal::Missing => out_of_reach(&file, "no machine that sees it can be reached"),
+                Refusal::Fault(fault) => fault,
+            }))
         };
         let stream =
             within(stall, exchange).await.map_err(|error| out_of_reach(&file, error))??;
@@ -155,7 +170,7 @@ impl Answer {
     }
 
     /// Appends exactly `count` bytes.
-    pub async fn append(&mut self, bytes: &mut Vec<u8>, count: usize) -> Verdict {
+    pub async fn append(&mut self, bytes: &mut Vec<u8>, count: usize) -> Result<(), SourceFault> {
         let end = bytes.len() + count;
         bytes.reserve_exact(count);
         while bytes.len() < end {
@@ -165,7 +180,11 @@ impl Answer {
         Ok(())
     }
 
-    async fn read_some(&mut self, bytes: &mut Vec<u8>, end: usize) -> io::Result<Verdict> {
+    async fn read_some(
+        &mut self,
+        bytes: &mut Vec<u8>,
+        end: usize,
+    ) -> io::Result<Result<(), SourceFault>> {
         if self.left_in_step == 0 {
             self.left_in_step = self.stream.read_u32_le().await? as usize;
         }

@@ -12,6 +12,7 @@ use gridspan_schedule::{call::Read, gateway::SourceFault};
 use tokio::{
     io::AsyncWriteExt,
     sync::{OwnedSemaphorePermit, Semaphore},
+    task::block_in_place,
 };
 
 use super::{Context, job::Job};
@@ -85,7 +86,7 @@ async fn receive(
     for step in transfer::steps(0..length) {
         bytes.clear();
         answer.append(&mut bytes, (step.end - step.start) as usize).await?;
-        (&*file).write_all(&bytes).map_err(no_room)?;
+        block_in_place(|| (&*file).write_all(&bytes)).map_err(no_room)?;
     }
     Ok(Place::Disk(file))
 }

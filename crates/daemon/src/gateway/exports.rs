@@ -4,7 +4,7 @@ use std::{collections::HashMap, io, net::SocketAddr, path::PathBuf, sync::Mutex}
 
 use futures::{StreamExt, stream};
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_model::{Peer, Priority, Route};
 use gridspan_schedule::{
     call::{Call, Read},
     gateway::SourceFault,
@@ -13,7 +13,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::Context;
 use crate::{
-    reading::{self, Opened, PATIENCE, Verdict, fatal, out_of_reach},
+    reading::{self, Opened, PATIENCE, Refusal, Verdict, fatal, out_of_reach},
     transfer::{self, NEAR_STALL, within},
 };
 
@@ -34,6 +34,11 @@ pub struct Finder {
 #[derive(Clone, Copy, PartialEq)]
 enum Reader {
     Here,
+    Other(Machine),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Machine {
     Gateway(Peer),
     Node(SocketAddr),
 }
@@ -68,8 +73,7 @@ pub async fn serve(
             context.finder.remember(&request, Reader::Here);
             return opened.serve(&mut stream).await;
         }
-        Err(SourceFault::OutOfReach(_)) => elsewhere(context, &request).await,
-        Err(fatal) => Err(fatal),
+        Err(refusal) => elsewhere(context, &request, refusal).await,
     };
     match found {
         Ok(mut source) => {
@@ -77,78 +81,75 @@ pub async fn serve(
             transfer::relay((&mut source, NEAR_STALL), (&mut stream, PATIENCE)).await?;
             within(PATIENCE, stream.shutdown()).await
         }
-        Err(fault) => reading::refuse(&mut stream, fault).await,
+        Err(refusal) => reading::refuse(&mut stream, refusal).await,
     }
 }
 
-async fn elsewhere(context: &Context, request: &Read) -> Result<Stream, SourceFault> {
+/// Hosts may have different files at one path, so this gateway's refusal is not the last word.
+async fn elsewhere(context: &Context, request: &Read, here: Refusal) -> Result<Stream, Refusal> {
     let known = context.finder.recall(request);
-    let answer = match known {
-        Some(reader) => ask(context, reader, request.clone()).await.ok(),
-        None => None,
+    let refusal = match known {
+        None | Some(Reader::Here) => here,
+        Some(Reader::Other(machine)) => match ask(context, machine, request.clone()).await {
+            Ok(stream) => return Ok(stream),
+            Err(refusal) => refusal,
+        },
     };
-    if let Some(answer @ (Ok(_) | Err(SourceFault::Fatal(_)))) = answer {
-        return answer;
-    }
-    let reader = search(context, request, known).await.ok_or_else(|| match answer {
-        Some(Err(SourceFault::OutOfReach(why))) if why.ends_with(reading::MISSING) => {
-            fatal(&request.file, "it has been removed since the job was submitted")
+    match (search(context, request, known).await, refusal) {
+        (Some(machine), _) => ask(context, machine, request.clone()).await,
+        (None, Refusal::Missing) if known.is_some() => {
+            Err(fatal(&request.file, "it has been removed since the job was submitted").into())
         }
-        _ => out_of_reach(&request.file, "no machine that sees it can be reached"),
-    })?;
-    ask(context, reader, request.clone())
-        .await
-        .map_err(|error| out_of_reach(&request.file, error))?
+        (None, refusal) => Err(refusal),
+    }
 }
 
 /// Prefers a machine that sees this version of the file to one that sees another.
-async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Option<Reader> {
+async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Option<Machine> {
     let _alone = context.finder.searching.lock().await;
-    if let Some(found) = context.finder.recall(request).filter(|&found| Some(found) != failed) {
-        return Some(found);
+    if let known @ Some(Reader::Other(machine)) = context.finder.recall(request)
+        && known != failed
+    {
+        return Some(machine);
     }
-    let (me, network) = (context.fabric.peer(), context.fabric.network());
-    let is_partner =
-        |peer: &Peer| (peer.site, peer.role) == (me.site, Role::Gateway) && *peer != me;
-    let partners = network.reachable.iter().copied().filter(is_partner).map(Reader::Gateway);
-    let readers: Vec<_> = partners.chain(context.hosts().into_iter().map(Reader::Node)).collect();
-    let question = |reader| async move {
+    let question = |machine| async move {
         let nothing = Read { header_bytes: 0, range: 0..0, ..request.clone() };
-        (reader, ask(context, reader, nothing).await)
+        (machine, ask(context, machine, nothing).await)
     };
-    let mut answers = stream::iter(readers).map(question).buffer_unordered(CONCURRENT_QUESTIONS);
-    let mut objector = None;
-    while let Some((reader, answer)) = answers.next().await {
+    let answers = stream::iter(other_machines(context)).map(question);
+    let (mut answers, mut objector) = (answers.buffer_unordered(CONCURRENT_QUESTIONS), None);
+    while let Some((machine, answer)) = answers.next().await {
         match answer {
-            Ok(Ok(_)) => {
-                context.finder.remember(request, reader);
-                return Some(reader);
+            Ok(_) => {
+                context.finder.remember(request, Reader::Other(machine));
+                return Some(machine);
             }
-            Ok(Err(SourceFault::Fatal(_))) => objector = Some(reader),
-            _ => {}
+            Err(Refusal::Fault(SourceFault::Fatal(_))) => objector = Some(machine),
+            Err(_) => {}
         }
     }
     objector
 }
 
-async fn ask(
-    context: &Context,
-    reader: Reader,
-    request: Read,
-) -> io::Result<Result<Stream, SourceFault>> {
-    let open = |gateway| context.fabric.open(gateway, Priority::Feed, Route::Any);
-    let mut stream = match reader {
-        Reader::Here => {
-            let again = Opened::open(&context.home.config.exports, &request).await;
-            return again.err().map(Err).ok_or(io::ErrorKind::Interrupted.into());
-        }
-        Reader::Node(address) => context.dial_node(address, &Call::Read(request)).await?,
-        Reader::Gateway(gateway) => {
-            let mut stream = open(gateway)?;
-            within(NEAR_STALL, wire::write(&mut stream, &Call::Read(request))).await?;
-            stream
-        }
+fn other_machines(context: &Context) -> Vec<Machine> {
+    let (me, network) = (context.fabric.peer(), context.fabric.network());
+    let is_partner = |peer: &Peer| (peer.site, peer.role) == (me.site, me.role) && *peer != me;
+    let partners = network.reachable.iter().copied().filter(is_partner).map(Machine::Gateway);
+    partners.chain(context.hosts().into_iter().map(Machine::Node)).collect()
+}
+
+async fn ask(context: &Context, machine: Machine, request: Read) -> Result<Stream, Refusal> {
+    let (file, call) = (request.file.clone(), Call::Read(request));
+    let exchange = async {
+        let mut stream = match machine {
+            Machine::Node(address) => context.dial_node(address, &call).await?,
+            Machine::Gateway(gateway) => {
+                let mut stream = context.fabric.open(gateway, Priority::Feed, Route::Any)?;
+                wire::write(&mut stream, &call).await.map(|()| stream)?
+            }
+        };
+        let verdict: Verdict = wire::read(&mut stream).await?;
+        Ok(verdict.map(|()| stream))
     };
-    let verdict: Verdict = within(NEAR_STALL, wire::read(&mut stream)).await?;
-    Ok(verdict.map(|()| stream))
+    within(NEAR_STALL, exchange).await.map_err(|error| out_of_reach(&file, error))?
 }
