@@ -16,10 +16,13 @@ pub async fn load(
     gateway: Peer,
 ) -> Result<(), ChunkFault> {
     let job = job.map_err(own_fault)?;
+    let mut feed = context.feed.lock().await;
     let mut file = tempfile::tempfile_in(job.folder.path()).map_err(own_fault)?;
     let transfer = async {
         let call = Call::Chunk { job: job.id, chunk };
-        let (mut stream, bytes) = ask(&context, gateway, &call).await.map_err(Broken::Source)?;
+        let kept = feed.take().filter(|&(peer, _)| peer == gateway).map(|(_, stream)| stream);
+        let asked = ask(&context, kept, gateway, &call).await;
+        let (mut stream, bytes) = asked.map_err(Broken::Source)?;
         transfer::receive_bytes(&mut stream, &mut file, bytes, NEAR_STALL).await.map(|()| stream)
     };
     let stream = transfer.await.map_err(|broken| match broken {
@@ -29,15 +32,19 @@ pub async fn load(
             ChunkFault::Input
         }
     })?;
-    *context.feed.lock().unwrap() = Some((gateway, stream));
+    *feed = Some((gateway, stream));
     job.inputs.lock().unwrap().insert(chunk, file);
     Ok(())
 }
 
 /// Returns a stream on which that many bytes of the chunk follow.
-async fn ask(context: &Context, gateway: Peer, call: &Call) -> io::Result<(Stream, u64)> {
-    let kept = context.feed.lock().unwrap().take().filter(|&(peer, _)| peer == gateway);
-    if let Some((_, mut stream)) = kept
+async fn ask(
+    context: &Context,
+    kept: Option<Stream>,
+    gateway: Peer,
+    call: &Call,
+) -> io::Result<(Stream, u64)> {
+    if let Some(mut stream) = kept
         && within(NEAR_STALL, wire::write(&mut stream, call)).await.is_ok()
         && let Ok(bytes) = transfer::receive_length(&mut stream, NEAR_STALL).await
     {

@@ -45,8 +45,8 @@ pub struct Context {
     pub hello: Hello,
     host: Host,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
-    /// The connection that brought the last chunk, which saves the next one a handshake.
-    feed: Mutex<Option<(Peer, Stream)>>,
+    /// Chunks come one after another over one connection: a handshake costs more than a small chunk.
+    feed: tokio::sync::Mutex<Option<(Peer, Stream)>>,
     combines: Semaphore,
 }
 
@@ -66,7 +66,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         hello,
         host,
         jobs: Mutex::default(),
-        feed: Mutex::default(),
+        feed: tokio::sync::Mutex::default(),
         combines: Semaphore::new(CONCURRENT_COMBINES),
     });
     tokio::spawn(serve::accept_all(context.clone(), inbox.streams));

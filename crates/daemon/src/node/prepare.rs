@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{TryStreamExt, stream};
@@ -41,10 +41,11 @@ pub async fn prepare(
 }
 
 async fn fill(context: &Context, job: &Job, from: Upstream) -> io::Result<()> {
-    let copy = resume(job)?;
+    let (copy, began) = (resume(job)?, Instant::now());
     let files = stream::iter((0..copy.files.len()).map(Ok));
     let fetch = |file| fetch(context, Call::Pieces { job: job.id, file }, from, &copy.files[file]);
     files.try_for_each_concurrent(CONCURRENT_FILES, fetch).await?;
+    tracing::info!(job = %job.id, seconds = began.elapsed().as_secs_f64(), "the files have arrived");
     job.on_host.publish(&copy.folder)
 }
 

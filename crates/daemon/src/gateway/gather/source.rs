@@ -1,6 +1,6 @@
 //! At a file's origin, the leader reads it from the site's exports or from the replicas' vault.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, time::Instant};
 
 use gridspan_collective::broadcast::{Piece, Pieces};
 use gridspan_model::{
@@ -34,7 +34,7 @@ pub async fn fill(
     file: &Arriving,
 ) -> Result<(), SourceFault> {
     let origin = &job.work.files[place].origin;
-    let pieces = Pieces::of(origin.bytes());
+    let (pieces, began) = (Pieces::of(origin.bytes()), Instant::now());
     let lacking = pieces.all().filter_map(|piece| Some((piece, pieces.range(piece)?))).collect();
     let mut filling = Filling { context, job, place, file, lacking };
     while let Some((_, Range { start, .. })) = filling.lacking.front() {
@@ -49,6 +49,7 @@ pub async fn fill(
             outcome?;
         }
     }
+    tracing::info!(job = %job.id, file = job.work.files[place].name, seconds = began.elapsed().as_secs_f64(), "a file has been read");
     Ok(())
 }
 
