@@ -37,7 +37,8 @@ pub enum Refusal {
     Fault(SourceFault),
 }
 
-/// Reading ahead may wait for a link for minutes, and whoever asked decides when to give up.
+/// A read may wait behind a model for minutes. The leader drops those through a gateway that has
+/// gone silent, and a gateway those through a frozen node.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -97,7 +98,7 @@ impl Opened {
             // A thousand reads may wait for the links, and each would otherwise hold a step.
             within(PATIENCE, stream.write(&[])).await?;
             let opened = opened.clone();
-            match blocking(move || opened.read(start)).await {
+            match blocking(move || opened.frame(start)).await {
                 Ok(frame) => within(PATIENCE, stream.write_all(&frame)).await?,
                 Err(fault) => {
                     within(PATIENCE, stream.write_u32_le(0)).await?;
@@ -109,13 +110,17 @@ impl Opened {
         within(PATIENCE, stream.shutdown()).await
     }
 
-    fn read(&self, start: u64) -> Result<Vec<u8>, SourceFault> {
+    fn frame(&self, start: u64) -> Result<Vec<u8>, SourceFault> {
         let length = READ_BYTES.min(self.request.range.end - start) as u32;
         let mut frame = vec![0; LENGTH_BYTES + length as usize];
         frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        let read = self.file.read_exact_at(&mut frame[LENGTH_BYTES..], start);
+        self.read_at(&mut frame[LENGTH_BYTES..], start).map(|()| frame)
+    }
+
+    pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
+        let read = self.file.read_exact_at(bytes, start);
         require_unchanged(&self.file, &self.request.file)?;
-        read.map(|()| frame).map_err(|error| out_of_reach(&self.request.file, error))
+        read.map_err(|error| out_of_reach(&self.request.file, error))
     }
 }
 
@@ -144,16 +149,11 @@ pub async fn refuse(stream: &mut Stream, refusal: Refusal) -> io::Result<()> {
 pub struct Answer {
     stream: Stream,
     file: SiteFile,
-    stall: Duration,
     left_in_step: usize,
 }
 
 impl Answer {
-    pub async fn begin(
-        stream: io::Result<Stream>,
-        request: Read,
-        stall: Duration,
-    ) -> Result<Self, SourceFault> {
+    pub async fn begin(stream: io::Result<Stream>, request: Read) -> Result<Self, SourceFault> {
         let file = request.file.clone();
         let exchange = async {
             let mut stream = stream?;
@@ -165,8 +165,8 @@ impl Answer {
             }))
         };
         let stream =
-            within(stall, exchange).await.map_err(|error| out_of_reach(&file, error))??;
-        Ok(Self { stream, file, stall, left_in_step: 0 })
+            within(PATIENCE, exchange).await.map_err(|error| out_of_reach(&file, error))??;
+        Ok(Self { stream, file, left_in_step: 0 })
     }
 
     /// Appends exactly `count` bytes.
@@ -174,7 +174,7 @@ impl Answer {
         let end = bytes.len() + count;
         bytes.reserve_exact(count);
         while bytes.len() < end {
-            let read = within(self.stall, self.read_some(bytes, end)).await;
+            let read = within(PATIENCE, self.read_some(bytes, end)).await;
             read.map_err(|error| out_of_reach(&self.file, error))??;
         }
         Ok(())

@@ -134,15 +134,15 @@ pub async fn receive_bytes(
 pub async fn relay(
     (from, from_stall): (&mut Stream, Duration),
     (to, to_stall): (&mut Stream, Duration),
-) -> Result<u64, Broken> {
+) -> io::Result<u64> {
     let (mut buffer, mut bytes) = (Vec::with_capacity(STEP_BYTES as usize), 0);
     loop {
         buffer.clear();
-        match within(from_stall, from.read_buf(&mut buffer)).await.map_err(Broken::Source)? {
+        match within(from_stall, from.read_buf(&mut buffer)).await? {
             0 => return Ok(bytes),
             read => bytes += read as u64,
         }
-        within(to_stall, to.write_all(&buffer)).await.map_err(Broken::Sink)?;
+        within(to_stall, to.write_all(&buffer)).await?;
     }
 }
 

@@ -17,9 +17,9 @@ use tokio::{
 
 use super::{Context, job::Job};
 use crate::{
-    reading::{Answer, PATIENCE, out_of_reach},
+    reading::{Answer, out_of_reach},
     tasks::Bulky,
-    transfer::{self, FAR_STALL, NEAR_STALL, STEP_BYTES, within},
+    transfer::{self, NEAR_STALL, STEP_BYTES, within},
 };
 
 /// The memory that chunks may take. Those that do not fit go to disk.
@@ -56,9 +56,8 @@ pub fn fetch(
     job.chunks.lock().unwrap().insert(chunk, kept.clone());
     // Opened here, so that streams are in the order in which the leader wants the chunks.
     let stream = context.fabric.open(from, priority, Route::Any);
-    let stall = if priority == Priority::Spare { PATIENCE } else { FAR_STALL };
     async move {
-        let answer = Answer::begin(stream, request.clone(), stall).await?;
+        let answer = Answer::begin(stream, request.clone()).await?;
         let place = receive(&context, &request, answer).await?;
         kept.get_or_init(|| place);
         Ok(())

@@ -42,7 +42,9 @@ async fn carry(
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(FAR_STALL, begin).await.map_err(Broken::Sink)?;
-    if transfer::relay((&mut node, NEAR_STALL), (&mut replica, FAR_STALL)).await? != bytes {
+    // The node may give up while the wide area is slow. Only a new attempt shows that it is at fault.
+    let relayed = transfer::relay((&mut node, NEAR_STALL), (&mut replica, FAR_STALL)).await;
+    if relayed.map_err(Broken::Sink)? != bytes {
         return Err(Broken::Source(io::ErrorKind::UnexpectedEof.into()));
     }
     within(FAR_STALL, wire::read(&mut replica)).await.map_err(Broken::Sink)

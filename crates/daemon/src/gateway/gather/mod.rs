@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_schedule::gateway::SourceFault;
 use tempfile::NamedTempFile;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 use self::swarm::Swarm;
 use super::{Context, driver::News, job::Job};
@@ -70,10 +70,14 @@ pub async fn run(context: Arc<Context>, job: Arc<Job>, place: usize) -> SourceFa
     let (sender, happenings) = mpsc::channel(QUEUED_HAPPENINGS);
     let door = Door { reader: file.reader(), file: Arc::downgrade(&file), happenings: sender };
     job.files.send_modify(|files| drop(files.insert(place, door)));
-    let is_origin = origin(&job.work, place) == context.fabric.peer().site;
+    let (swarm, mut filling) = (Swarm::new(&context, &job, place, file.reader()), JoinSet::new());
+    if origin(&job.work, place) == context.fabric.peer().site {
+        let (context, job, file) = (context.clone(), job.clone(), file.clone());
+        filling.spawn(async move { source::fill(&context, &job, place, &file).await });
+    }
     tokio::select! {
-        Err(fault) = source::fill(&context, &job, place, &file), if is_origin => fault,
-        never = Swarm::new(&context, &job, place, file.reader()).run(happenings) => never,
+        Some(Ok(Err(fault))) = filling.join_next() => fault,
+        never = swarm.run(happenings) => never,
     }
 }
 

@@ -1,6 +1,10 @@
 //! At a file's origin, the leader reads it from the site's exports or from the replicas' vault.
 
-use std::{collections::VecDeque, ops::Range, time::Instant};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use gridspan_collective::broadcast::{Piece, Pieces};
 use gridspan_model::{
@@ -8,15 +12,22 @@ use gridspan_model::{
     job::{Blob, Origin, SiteFile},
 };
 use gridspan_schedule::{call::Read, gateway::SourceFault};
-use tokio::{io::AsyncReadExt, time::sleep};
+use tokio::{
+    io::AsyncReadExt,
+    task::{block_in_place, yield_now},
+    time::sleep,
+};
 
 use super::{Context, Job, RETRY, complain, no_room};
 use crate::{
     arriving::Arriving,
-    reading::Answer,
+    reading::{Answer, Opened},
     transfer::{FAR_STALL, within},
     vault,
 };
+
+/// A copy blocks its thread for this long at a time, and then sees whether the job has ended.
+const SPELL: Duration = Duration::from_millis(50);
 
 struct Filling<'a> {
     context: &'a Context,
@@ -55,15 +66,35 @@ pub async fn fill(
 
 impl Filling<'_> {
     async fn read_export(&mut self, file: &SiteFile, start: u64) -> Result<(), SourceFault> {
+        let request = Read { file: file.clone(), header_bytes: 0, range: start..file.bytes };
+        if let Ok(opened) = Opened::open(&self.context.home.config.exports, &request).await {
+            return self.copy(&opened).await;
+        }
         let fabric = &self.context.fabric;
         let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
-        let request = Read { file: file.clone(), header_bytes: 0, range: start..file.bytes };
-        let (mut answer, mut bytes) =
-            (Answer::begin(stream, request, FAR_STALL).await?, Vec::new());
+        let (mut answer, mut bytes) = (Answer::begin(stream, request).await?, Vec::new());
         while let Some(length) = self.next_length() {
             bytes.clear();
             answer.append(&mut bytes, length).await?;
-            self.store(&bytes).await?;
+            self.store(&bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Every site waits for this, so a file that this gateway sees does not go through a stream.
+    async fn copy(&mut self, opened: &Opened) -> Result<(), SourceFault> {
+        let mut bytes = Vec::new();
+        while !self.lacking.is_empty() {
+            block_in_place(|| {
+                let began = Instant::now();
+                while let Some(length) = self.next_length().filter(|_| began.elapsed() < SPELL) {
+                    bytes.resize(length, 0);
+                    opened.read_at(&mut bytes, self.lacking[0].1.start)?;
+                    self.store(&bytes)?;
+                }
+                Ok(())
+            })?;
+            yield_now().await;
         }
         Ok(())
     }
@@ -78,7 +109,7 @@ impl Filling<'_> {
                 let name = &self.job.work.files[self.place].name;
                 SourceFault::OutOfReach(format!("`{name}`, on the replicas: {error}"))
             })?;
-            self.store(&bytes).await?;
+            self.store(&bytes)?;
         }
         Ok(())
     }
@@ -87,12 +118,10 @@ impl Filling<'_> {
         self.lacking.front().map(|(_, range)| (range.end - range.start) as usize)
     }
 
-    async fn store(&mut self, bytes: &[u8]) -> Result<(), SourceFault> {
+    fn store(&mut self, bytes: &[u8]) -> Result<(), SourceFault> {
         let stored = self.file.store(self.lacking[0].0, bytes);
         stored.map_err(|error| no_room(self.context, self.job, self.place, error))?;
         self.lacking.pop_front();
-        // The swarm shares this task, and must not wait for many pieces.
-        tokio::task::yield_now().await;
         Ok(())
     }
 }

@@ -1,0 +1,88 @@
+//! A job's files, on their way to every host.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use gridspan_lab::testing::wait_until;
+use gridspan_model::Role;
+
+use crate::{World, noise};
+
+/// Two nodes a host, and links on which the model takes a few seconds.
+const SLOW_LINKS: &str = r#"
+site = [
+  { name = "north", nodes = 4, replicas = 1 },
+  { name = "east",  nodes = 4, replicas = 1 },
+  { name = "west",  nodes = 4, replicas = 1 },
+]
+link = [
+  { between = ["north", "east"], mbit = 30, rtt_ms = 4 },
+  { between = ["north", "west"], mbit = 10, rtt_ms = 20 },
+  { between = ["east", "west"],  mbit = 30, rtt_ms = 10 },
+]
+"#;
+
+const MODEL_BYTES: u64 = 20_000_000;
+
+/// Each kernel checks its model, says where it found it, and goes on until all six hosts have.
+fn submit(world: &World) {
+    fs::write(world.exported("model"), noise(MODEL_BYTES as usize)).unwrap();
+    fs::write(world.exported("survey"), [0; 600]).unwrap();
+    let kernel = "cksum < {m}; cd $OUTSIDE; echo {m} >> $(uname -n); \
+                  [ $(ls | wc -l) = 6 ] || sleep 2";
+    world.submit("job", "-i survey --split bytes:1 -b m=model --reduce concat", kernel);
+}
+
+fn require_every_host_to_have_had_the_model(world: &World) {
+    let expected = world.lab.run("north", "cksum < model").repeat(600);
+    assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
+    assert_eq!(fs::read_dir(world.outside.path()).unwrap().count(), 6);
+}
+
+fn bytes_into(world: &World, site: &str) -> u64 {
+    let others = ["north", "east", "west"].into_iter().filter(|&other| other != site);
+    others.map(|other| world.lab.bytes_between(other, site)).sum()
+}
+
+fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).unwrap().next().is_none()
+}
+
+#[test]
+fn the_model_enters_each_site_once_lies_once_on_each_host_and_goes_with_the_job() {
+    let world = World::new(SLOW_LINKS);
+    let before = ["east", "west"].map(|site| (site, bytes_into(&world, site)));
+    submit(&world);
+    require_every_host_to_have_had_the_model(&world);
+    for (site, before) in before {
+        let copies = (bytes_into(&world, site) - before) as f64 / MODEL_BYTES as f64;
+        assert!((1.0..1.5).contains(&copies), "{copies} copies entered {site}");
+    }
+    for host in fs::read_dir(world.outside.path()).unwrap() {
+        let paths = fs::read_to_string(host.unwrap().path()).unwrap();
+        assert_eq!(BTreeSet::from_iter(paths.lines()).len(), 1, "{paths}");
+    }
+    let folder = world.lab.folder();
+    let members = world.lab.processes().unwrap().into_iter().map(|process| process.member);
+    for node in members.filter(|member| member.peer.role == Role::Node) {
+        let places =
+            [folder.data(&node).join("scratch"), folder.host_data(&node.host).join("jobs")];
+        wait_until("the job has left nothing", || places.iter().all(|place| is_empty(place)));
+    }
+}
+
+#[test]
+fn the_broadcast_outlasts_dead_and_frozen_leaders_and_a_cut_link() {
+    let world = World::new(SLOW_LINKS);
+    let before = bytes_into(&world, "east");
+    submit(&world);
+    let arrived = || bytes_into(&world, "east") - before;
+    wait_until("the model is on its way", || arrived() > MODEL_BYTES / 10);
+    // Slowed, so that the faults find the broadcast under way however busy the machine is.
+    world.lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 1 }"#);
+    world.lab.event(r#"{ do = "link", between = ["north", "west"], mbit = 0 }"#);
+    world.lab.event(r#"{ do = "pause", what = "leader", site = "east" }"#);
+    world.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
+    assert!(arrived() < MODEL_BYTES, "the faults came too late");
+    world.lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 30 }"#);
+    require_every_host_to_have_had_the_model(&world);
+}

@@ -1,0 +1,75 @@
+//! How gateways read inputs, and what they refuse.
+
+use std::{fs, os::unix::fs::symlink, path::Path};
+
+use gridspan_lab::testing::wait_until;
+use gridspan_model::Role;
+
+use crate::{ONE_BUSY_SITE, World, noise};
+
+#[test]
+fn files_that_only_one_host_sees_are_read_through_it() {
+    let world = World::new(ONE_BUSY_SITE);
+    let (survey, model) = (noise(3_000_001), noise(700_001));
+    let folder = world.lab.folder().host_export(&world.host("host1"));
+    fs::write(folder.join("survey"), &survey).unwrap();
+    fs::write(folder.join("model"), &model).unwrap();
+    let expected = survey.chunks(1_000_000).flat_map(|chunk| [chunk, &model]).collect::<Vec<_>>();
+    let folder = folder.display();
+    let options = format!(
+        "-i {folder}/survey -b m=north:{folder}/model --split bytes:1000000 --reduce concat"
+    );
+    world.submit("job", &options, "cat - {m}");
+    assert!(world.result("job") == expected.concat());
+}
+
+/// Changes the input once the job has started. It is far longer than any site reads ahead.
+fn failure_after(world: &World, id: &str, change: impl FnOnce(&Path)) -> String {
+    let survey = world.exported(id);
+    fs::File::create(&survey).unwrap().set_len(100 << 30).unwrap();
+    let kernel = format!("cd $OUTSIDE; touch {id}; until [ -e {id}.go ]; do sleep 0.02; done");
+    world.submit(id, &format!("-i {id} --split bytes:10000 --reduce concat"), &kernel);
+    world.wait_for_word(id);
+    change(&survey);
+    fs::write(world.outside(&format!("{id}.go")), "").unwrap();
+    world.failure(id)
+}
+
+#[test]
+fn an_input_that_is_removed_cut_short_or_turned_into_a_link_fails_the_job() {
+    let world = World::new(ONE_BUSY_SITE);
+    let message = failure_after(&world, "first", |path| fs::remove_file(path).unwrap());
+    assert!(message.contains("first: it has been removed"), "{message}");
+    let message = failure_after(&world, "second", |path| fs::write(path, "short").unwrap());
+    assert!(message.contains("second: it has changed"), "{message}");
+    let message = failure_after(&world, "third", |path| {
+        symlink(world.outside("third"), world.exported("link")).unwrap();
+        fs::rename(world.exported("link"), path).unwrap();
+    });
+    // A read that had the old file open sees only that it has changed.
+    let reasons = ["third: it is not under a folder", "third: it has changed"];
+    assert!(reasons.iter().any(|reason| message.contains(reason)), "{message}");
+}
+
+#[test]
+fn chunks_larger_than_a_gateways_memory_pass_through_its_disk() {
+    const MEMORY_BYTES: u64 = 96 << 20;
+    let world = World::new(ONE_BUSY_SITE);
+    for gateway in ["gateway0", "gateway1"] {
+        let path = world.lab.folder().home(&world.host(gateway)).join("gridspan.toml");
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("memory_mib = {}\n{config}", MEMORY_BYTES >> 20)).unwrap();
+    }
+    world.lab.event(r#"{ do = "kill", what = "site", site = "north", for_s = 0.1 }"#);
+    wait_until("the site is back", || {
+        world.lab.attempt("north", "gridspan status").status.success()
+    });
+    fs::write(world.exported("survey"), noise(1_000_003).repeat(210)).unwrap();
+    world.submit("job", "-i survey --split bytes:105000000 --reduce concat", "cksum");
+    let expected = world.lab.run("north", "split -b 105000000 --filter cksum survey");
+    assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
+    let processes = world.lab.processes().unwrap();
+    for gateway in processes.iter().filter(|process| process.member.peer.role == Role::Gateway) {
+        assert!(gateway.usage.peak_memory_bytes < MEMORY_BYTES, "{}", gateway.member.peer);
+    }
+}

@@ -1,0 +1,102 @@
+//! What a kernel can do to a job, and to its node.
+
+use std::{collections::BTreeSet, fs};
+
+use gridspan_lab::testing::{site, wait_until};
+
+use crate::{ONE_BUSY_SITE, World};
+
+const FOUR_CHUNKS: &str = "-i letters --split bytes:4 --reduce sum:u32 --cells 1";
+
+/// The folder of the kernel's node, which lies three above its own.
+const NODE: &str = "$(cd ../../..; pwd)";
+
+fn sum_of_letters() -> Vec<u8> {
+    let words = b"abcdefghijklmnop".as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
+    words.fold(0, u32::wrapping_add).to_le_bytes().into()
+}
+
+fn lines(world: &World, name: &str) -> Vec<String> {
+    fs::read_to_string(world.outside(name)).unwrap().lines().map(String::from).collect()
+}
+
+#[test]
+fn a_chunk_that_crashes_hangs_or_is_malformed_once_is_computed_on_another_node() {
+    let world = World::new(ONE_BUSY_SITE);
+    let misdeeds = [("crash", "cat; kill -SEGV $$"), ("hang", "sleep 600"), ("junk", "echo junk")];
+    for (id, misdeed) in misdeeds {
+        let kernel = format!(
+            "if [ $GRIDSPAN_CHUNK = 2 ]; then echo {NODE} >> $OUTSIDE/{id}; \
+             if mkdir $OUTSIDE/{id}.once; then {misdeed}; fi; fi; cat"
+        );
+        world.submit(id, &format!("{FOUR_CHUNKS} --chunk-timeout 10"), &kernel);
+        assert_eq!(world.result(id), sum_of_letters(), "{id}");
+        let nodes = lines(&world, id);
+        assert!(nodes.len() >= 2 && !nodes[1..].contains(&nodes[0]), "{id}: {nodes:?}");
+    }
+}
+
+#[test]
+fn a_chunk_fails_its_job_only_after_three_different_nodes() {
+    let world = World::new(ONE_BUSY_SITE);
+    let kernel = format!(
+        "if [ $GRIDSPAN_CHUNK = 2 ]; then echo {NODE} >> $OUTSIDE/nodes; echo bad trace >&2; \
+         exit 3; fi; cat"
+    );
+    world.submit("job", FOUR_CHUNKS, &kernel);
+    let message = world.failure("job");
+    assert!(["chunk 2", "code 3", "bad trace"].iter().all(|it| message.contains(it)), "{message}");
+    assert!(BTreeSet::from_iter(lines(&world, "nodes")).len() >= 3);
+}
+
+#[test]
+fn a_host_on_which_every_chunk_fails_does_not_fail_the_job() {
+    let world = World::new(ONE_BUSY_SITE);
+    let kernel = "case $(uname -n) in *host0) touch $OUTSIDE/failed; exit 1;; esac; \
+                  until [ -e $OUTSIDE/failed ]; do sleep 0.02; done; cat";
+    world.submit("job", "-i letters --split bytes:1 --reduce concat", kernel);
+    assert_eq!(world.result("job"), b"abcdefghijklmnop");
+}
+
+#[test]
+fn a_kernel_sees_neither_its_nodes_key_nor_its_environment() {
+    let world = World::new(ONE_BUSY_SITE);
+    let keys =
+        ["host0", "host1"].map(|host| world.lab.folder().home(&world.host(host)).join("key.pem"));
+    let keys = keys.map(|key| key.display().to_string()).join(" ");
+    let kernel = format!("env; ls {keys}; cat {keys} /proc/$PPID/environ /dev/stdin; true");
+    world.submit("job", "-i letters --split file --reduce concat", &kernel);
+    let seen = String::from_utf8(world.result("job")).unwrap();
+    assert!(["GRIDSPAN_SITE=north", "key.pem", "abcdefgh"].iter().all(|it| seen.contains(it)));
+    assert!(!seen.lines().any(|line| line.starts_with("OPERATORS_SECRET")), "{seen}");
+    for secret in ["PRIVATE KEY", "OPERATORS_SECRET"] {
+        assert_eq!(seen.contains(secret), !gridspan_runner::can_isolate(), "{secret}");
+    }
+}
+
+#[test]
+fn nothing_that_a_kernel_started_outlives_its_node() {
+    let world = World::new(ONE_BUSY_SITE);
+    for signal in ["KILL", "TERM"] {
+        // Only the first attempt stays, and a second one waits until the test has looked.
+        let kernel = format!(
+            "cd $OUTSIDE; if mkdir {signal}.once; then setsid sleep 600 & \
+             read _ _ _ node _ < /proc/$PPID/stat; echo $(uname -n) $node $$ $! > draft; \
+             mv draft {signal}; wait; fi; until [ -e {signal}.gone ]; do sleep 0.02; done; cat"
+        );
+        world.submit(signal, "-i letters --split file --reduce concat", &kernel);
+        world.wait_for_word(signal);
+        let report = lines(&world, signal).remove(0);
+        let [host, node, kernel, daemon] = Vec::from_iter(report.split(' '))[..] else { panic!() };
+        let host = host.strip_prefix("north-").unwrap().parse().unwrap();
+        let succeeds = |script: String| {
+            let mut shell = world.lab.exec_on(site("north"), host, "sh");
+            shell.args(["-c", &script]).status().unwrap().success()
+        };
+        let any_alive = || succeeds(format!("[ -e /proc/{kernel} -o -e /proc/{daemon} ]"));
+        assert!(any_alive() && succeeds(format!("kill -{signal} {node}")));
+        wait_until("the kernel and its daemon are gone", || !any_alive());
+        fs::write(world.outside(&format!("{signal}.gone")), "").unwrap();
+        assert_eq!(world.result(signal), b"abcdefghijklmnop");
+    }
+}

@@ -1,0 +1,89 @@
+//! Gateways and nodes on a lab: kernels that misbehave, files that move, and the broadcast.
+
+mod broadcast;
+mod exports;
+mod kernels;
+
+use std::{fs, path::PathBuf};
+
+use gridspan_lab::{
+    Host,
+    testing::{TestLab, site, wait_until},
+};
+use rand::RngCore;
+use tempfile::TempDir;
+
+/// Only `north` computes, on two hosts.
+const ONE_BUSY_SITE: &str = r#"
+site = [
+  { name = "north", nodes = 4, replicas = 1 },
+  { name = "east",  nodes = 0, replicas = 1 },
+  { name = "west",  nodes = 0, replicas = 1 },
+]
+link = [
+  { between = ["north", "east"], mbit = 200, rtt_ms = 4 },
+  { between = ["north", "west"], mbit = 200, rtt_ms = 4 },
+  { between = ["east", "west"],  mbit = 200, rtt_ms = 4 },
+]
+"#;
+
+struct World {
+    lab: TestLab,
+    /// Every host sees it, and none exports it. Kernels and tests leave word for each other here.
+    outside: TempDir,
+}
+
+impl World {
+    fn new(topology: &str) -> Self {
+        let lab = TestLab::up_with(env!("CARGO_BIN_EXE_gridspan"), topology, |options| {
+            options.environment.push(("OPERATORS_SECRET".into(), "1".into()));
+        });
+        let world = Self { lab, outside: TempDir::new().unwrap() };
+        fs::write(world.exported("letters"), "abcdefghijklmnop").unwrap();
+        world
+    }
+
+    fn exported(&self, name: &str) -> PathBuf {
+        self.lab.dir(site("north")).join(name)
+    }
+
+    fn outside(&self, name: &str) -> PathBuf {
+        self.outside.path().join(name)
+    }
+
+    fn host(&self, name: &str) -> Host {
+        self.lab.options().host(site("north"), Some(name.parse().unwrap())).unwrap()
+    }
+
+    /// Submits a job whose kernel is a shell script, which knows the outside folder as `$OUTSIDE`.
+    fn submit(&self, id: &str, options: &str, kernel: &str) {
+        let outside = self.outside.path().display();
+        let job = format!("--id {id} -x OUTSIDE={outside} {options} -- sh -c '{kernel}'");
+        self.lab.run("north", &format!("gridspan submit {job}"));
+    }
+
+    #[track_caller]
+    fn result(&self, id: &str) -> Vec<u8> {
+        let script = format!("timeout 120 gridspan wait {id} && gridspan fetch {id} -o {id}.out");
+        self.lab.run("north", &script);
+        fs::read(self.exported(&format!("{id}.out"))).unwrap()
+    }
+
+    #[track_caller]
+    fn failure(&self, id: &str) -> String {
+        let output = self.lab.attempt("north", &format!("timeout 120 gridspan wait {id}"));
+        let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert_eq!(output.status.code(), Some(1), "{stderr}");
+        stderr
+    }
+
+    fn wait_for_word(&self, name: &str) {
+        wait_until(&format!("a kernel leaves `{name}`"), || self.outside(name).exists());
+    }
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    rand::rng().fill_bytes(&mut noise);
+    noise
+}
