@@ -14,8 +14,8 @@ use crate::{Night, Part, data::Noise};
 
 /// One block for each level of the tree fits in a core's cache.
 const BLOCK_CELLS: usize = 4096;
-/// Half of the least that a chunk adds to a cell, and far above any rounding.
-const TOLERANCE: f64 = 1.0 / 16.0;
+/// A sixteenth is half of the least that a chunk adds to a cell, and far above any rounding.
+const TOLERANCES_IN_ONE: u8 = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standard {
@@ -211,7 +211,7 @@ macro_rules! sum {
     )*};
 }
 
-sum!(f32, f64: |a, b| a + b, f64::from(a - b).abs() < TOLERANCE);
+sum!(f32, f64: |a, b| a + b, (a - b).abs() * Self::from(TOLERANCES_IN_ONE) < 1.0);
 sum!(i32, i64: |a, b| a.wrapping_add(b), a == b);
 
 #[cfg(test)]

@@ -182,7 +182,7 @@ impl Lab {
         let (sender, answers) = mpsc::channel();
         for site in self.options.sites() {
             let (sender, client) = (sender.clone(), self.gridspan(site));
-            thread::spawn(move || sender.send(read_status(client)));
+            thread::spawn(move || drop(sender.send(read_status(client))));
         }
         drop(sender);
         let mut last = Err(anyhow!("no site answers"));

@@ -100,9 +100,10 @@ fn on_another_thread<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result
 
 fn set_if_present(setting: &str, value: &str) -> Result<()> {
     let path = Path::new("/proc/sys/net").join(setting);
-    Ok(if path.exists() {
-        fs::write(path, value)?
-    })
+    if path.exists() {
+        fs::write(path, value)?;
+    }
+    Ok(())
 }
 
 fn batch(tool: &str, script: &str) -> Result<()> {

@@ -1,5 +1,4 @@
-//! A TUN device that leaves checksums undone, as a network card would, but takes no packet larger
-//! than the MTU: shaping and loss stay at the level of real packets.
+//! A TUN device. It takes no packet larger than the MTU, so shaping and loss act on real packets.
 
 use std::{
     fs::{File, OpenOptions},
@@ -20,21 +19,19 @@ use nix::{
 
 pub(crate) struct Tun(File);
 
-/// One IP packet behind its `virtio_net_hdr`, which says where the checksum is missing.
+/// Room for one IP packet.
 pub(super) struct Frame {
     buffer: Box<[u8]>,
     length: usize,
 }
 
-const VIRTIO_HEADER_BYTES: usize = 10;
-
 impl Frame {
     pub(super) fn new(mtu: u16) -> Self {
-        Self { buffer: vec![0; VIRTIO_HEADER_BYTES + usize::from(mtu)].into(), length: 0 }
+        Self { buffer: vec![0; usize::from(mtu)].into(), length: 0 }
     }
 
     fn packet(&self) -> &[u8] {
-        self.buffer.get(VIRTIO_HEADER_BYTES..self.length).unwrap_or_default()
+        &self.buffer[..self.length]
     }
 
     pub(super) fn packet_bytes(&self) -> u64 {
@@ -60,15 +57,12 @@ impl Tun {
             "the lab needs to read and write /dev/net/tun: as root, run `modprobe tun` and \
              `chmod 666 /dev/net/tun` (in a container, pass `--device /dev/net/tun`)",
         )?;
-        // SAFETY: `ifreq` is plain data, and each request is given the argument that it expects.
+        // SAFETY: `ifreq` is plain data, and it is the argument that this request expects.
         unsafe {
             let mut request: libc::ifreq = std::mem::zeroed();
             request.ifr_name.iter_mut().zip(Self::NAME.bytes()).for_each(|(to, c)| *to = c as _);
-            request.ifr_ifru.ifru_flags =
-                (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
+            request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI) as _;
             Errno::result(libc::ioctl(device.as_raw_fd(), libc::TUNSETIFF, &request))?;
-            let offloads = libc::c_ulong::from(libc::TUN_F_CSUM);
-            Errno::result(libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, offloads))?;
         }
         Ok(Self(device))
     }
@@ -80,7 +74,7 @@ impl Tun {
     }
 
     pub(super) fn deliver(&self, frame: &Frame) -> io::Result<()> {
-        (&self.0).write_all(&frame.buffer[..frame.length])
+        (&self.0).write_all(frame.packet())
     }
 
     pub(super) fn wait_for_packet(&self, at_most: Option<Duration>) {
