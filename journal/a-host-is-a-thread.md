@@ -14,7 +14,8 @@ kernel removes the networks and mounts. `down` is one SIGKILL, a wait on a lock 
 or a benchmark holds a pipe to it, and the lab deletes itself when that closes.
 
 Hiding folders with mounts is not enough: `/proc/PID/root` of any other host's process would show its
-disk. So each host has its own process table too, and a test looks for files that way.
+disk. So each host has its own process table too, and a test looks for files that way. Each table starts at a
+random id, as a precaution: hosts share `/tmp`, where programs name files after their ids.
 
 Measured on a shared 32-core machine at a load of 45: the bare network comes up in 0.5-1.2 s; 3,000 nodes
 are ready in 8.1 s, and 300 in 8.4 s, so the time is the election's and the link probes', not the

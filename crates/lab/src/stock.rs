@@ -71,6 +71,10 @@ impl Lab {
         command.args(["--allow-run-as-root", "--wdir", "/", "--host", &hosts]).args(mpirun_options);
         command.args(["sh", "-c", &format!(r#"cd "${FOLDER_VARIABLE}" && exec "$@""#), "sh"]);
         command.arg(program).env("OMPI_MCA_plm_rsh_agent", "gridspan lab shell");
+        // Each host has a memory file system of its own there, which goes when the lab does.
+        for name in ["OMPI_MCA_orte_tmpdir_base", "OMPI_MCA_btl_vader_backing_directory"] {
+            command.env(name, self.folder().world());
+        }
         for (name, value) in PARAMETERS.map(|(name, value)| (format!("OMPI_MCA_{name}"), value)) {
             if std::env::var_os(&name).is_none() {
                 command.env(name, value);

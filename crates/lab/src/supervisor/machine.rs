@@ -112,7 +112,21 @@ fn start_init() -> Result<Pid> {
             Ok(mount_fresh("proc", "/proc")?)
         })
     };
-    Ok(Pid::from_raw(init.spawn()?.id() as i32))
+    let init = Pid::from_raw(init.spawn()?.id() as i32);
+    scatter_process_ids()?;
+    Ok(init)
+}
+
+/// Hosts share `/tmp` and `/dev/shm`, where programs name files after their process ids, so each host
+/// starts counting at a place of its own. A kernel that does not allow it leaves them at 2.
+fn scatter_process_ids() -> Result<()> {
+    let script = "cd /proc/sys/kernel && echo $(($0 % $(cat pid_max))) >ns_last_pid";
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", script, &rand::random::<u32>().to_string()])
+        .stderr(Stdio::null())
+        .status()?;
+    Ok(())
 }
 
 /// `$PATH`, with the folder of `program` in front.

@@ -185,10 +185,6 @@ impl Job {
             + (nodes as f64 * rounds).min(1e6).ceil() as u64
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.grants.is_empty()
-    }
-
     fn started(&self) -> ChunkSet {
         let granted = self.grants.keys().map(|&chunk| chunk..chunk + 1);
         granted.chain(self.partials.spans()).collect()

@@ -91,10 +91,6 @@ impl Leader {
         }
     }
 
-    pub fn has_run_dry(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(Job::is_idle)
-    }
-
     /// Reserves nodes for a gang, if there are enough.
     pub fn seat(
         &mut self,

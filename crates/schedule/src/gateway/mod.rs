@@ -27,7 +27,7 @@ use leader::Leader;
 
 use crate::{
     gang::{self, Usher},
-    message::{Directive, FromNode, Hello, Keepers, Message, Report, Serial},
+    message::{Directive, Hello, Keepers, Message, Report, Serial},
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -134,15 +134,7 @@ impl Gateway {
             _ => {}
         }
         if let Some(leader) = &mut self.leader {
-            let computed = match event {
-                Event::NodeSaid(_, FromNode::Computed { job, .. }) => Some(job),
-                _ => None,
-            };
             leader.handle(&mut self.site, event);
-            // The job may end before the next report, and its account would lack the last chunks.
-            if computed.is_some_and(|job| leader.has_run_dry(job)) {
-                self.next_report = now;
-            }
         }
         if std::mem::take(&mut self.site.has_news) || now >= self.next_report {
             self.report();
