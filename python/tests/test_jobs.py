@@ -93,3 +93,15 @@ def test_a_job_outlives_its_program(survey):
 gridspan.submit(lambda c: [c.number], input="survey.bin", split="{SPLIT}", dtype="u8", shape=1, id="orphan")"""
     subprocess.run([sys.executable, "-c", program], check=True)
     assert gridspan.attach("orphan", dtype="u8").result().tolist() == [sum(range(37))]
+
+
+def test_a_script_is_a_long_lived_kernel_of_the_command_line(survey):
+    Path("sizes.py").write_text(
+        "import gridspan\n"
+        "for chunk in gridspan.chunks():\n"
+        "    chunk.write_window(chunk.number, [len(chunk.data)], 'u4')\n"
+    )
+    job = f"-i survey.bin --split {SPLIT} --reduce max:u32 --cells 37 --windows --long-lived"
+    kernel = ["-b", "script=sizes.py", "--", "env", sys.executable, "{script}"]
+    subprocess.run(["gridspan", "run", "-o", "sizes.bin", *job.split(), *kernel], check=True)
+    assert numpy.fromfile("sizes.bin", "u4").tolist() == [4 * CHUNK_CELLS] * 37

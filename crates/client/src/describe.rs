@@ -34,18 +34,19 @@ impl Client {
 
     /// The job's input files and their chunks.
     pub async fn inputs(&self, job: &Job) -> Result<Vec<Input>, Error> {
-        let each: Vec<_> = job.inputs.iter().map(|it| self.inspect(it, &job.split)).collect();
+        let each: Vec<_> =
+            job.inputs.iter().map(|it| self.inspect(it, &job.split, false)).collect();
         stream::iter(each).buffered(INSPECTIONS_AT_ONCE).try_concat().await
     }
 
     /// Makes one file available to every node: in place if its site exports it, and else by upload.
     pub async fn place(&self, location: &Location) -> Result<Origin, Error> {
         if location.site.is_some() {
-            return self.exported(location).await.map(Origin::Exported);
+            return self.exported(location, false).await.map(Origin::Exported);
         }
         let here = Shelf::unrestricted(self.site).describe(location.path.clone());
         // The same path may lead to another file on this machine, and then the user means this one.
-        match (self.exported(location).await, here) {
+        match (self.exported(location, here.is_ok()).await, here) {
             (Ok(there), Ok(here)) if there == here => Ok(Origin::Exported(there)),
             (Ok(there), Err(_)) => Ok(Origin::Exported(there)),
             (Ok(_) | Err(Error::Invalid(_)), Ok(here)) => {
@@ -56,14 +57,20 @@ impl Client {
         }
     }
 
-    async fn exported(&self, location: &Location) -> Result<SiteFile, Error> {
-        Ok(only(self.inspect(location, &Split::File).await?, location)?.file)
+    async fn exported(&self, location: &Location, is_optional: bool) -> Result<SiteFile, Error> {
+        Ok(only(self.inspect(location, &Split::File, is_optional).await?, location)?.file)
     }
 
-    async fn inspect(&self, location: &Location, split: &Split) -> Result<Vec<Input>, Error> {
+    async fn inspect(
+        &self,
+        location: &Location,
+        split: &Split,
+        skips_silent_hosts: bool,
+    ) -> Result<Vec<Input>, Error> {
         let site = location.site.unwrap_or(self.site);
         let pattern = location.path.clone();
-        let ask = Ask::Inspect(Inspection { site, pattern, split: split.clone() });
+        let ask =
+            Ask::Inspect(Inspection { site, pattern, split: split.clone(), skips_silent_hosts });
         self.persist(|| self.gateways.ask(&ask)).await
     }
 

@@ -14,19 +14,14 @@ pub async fn serve(
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     match question {
-        Look::Find(pattern) => heartbeat::answer(stream, find_if_covered(shelf, pattern)).await,
+        Look::Find(pattern) => heartbeat::answer(stream, find(shelf, pattern)).await,
         Look::Divide(file, split) => heartbeat::answer(stream, divide(shelf, file, split)).await,
     }?;
     stream.shutdown().await
 }
 
-pub async fn find(shelf: Shelf, pattern: PathBuf) -> Result<Vec<SiteFile>, Trouble> {
-    blocking(move || shelf.find(&pattern)).await
-}
-
-/// A link that leads into an export on one machine need not exist on another.
-async fn find_if_covered(shelf: Shelf, pattern: PathBuf) -> Result<Vec<SiteFile>, Trouble> {
-    blocking(move || if shelf.covers(&pattern) { shelf.find(&pattern) } else { Ok(vec![]) }).await
+pub async fn find(shelf: Shelf, pattern: PathBuf) -> Result<Option<Vec<SiteFile>>, Trouble> {
+    blocking(move || shelf.covers(&pattern).then(|| shelf.find(&pattern)).transpose()).await
 }
 
 pub async fn divide(shelf: Shelf, file: SiteFile, split: Split) -> Result<Input, Trouble> {

@@ -40,12 +40,14 @@ pub struct Inspection {
     /// If relative, then to each of the site's exports.
     pub pattern: PathBuf,
     pub split: Split,
+    /// Whether to pass over a host that does not answer, though it may have some of the files.
+    pub skips_silent_hosts: bool,
 }
 
 /// A gateway's question to one host of its site.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Look {
-    /// Answered with a `Vec<SiteFile>`.
+    /// Answered with a `Vec<SiteFile>`, or `None` if the host exports no such place.
     Find(PathBuf),
     /// Answered with an `Input`.
     Divide(SiteFile, Split),

@@ -97,7 +97,7 @@ impl Shelf {
         Ok((opened, SiteFile { site: self.site, path, bytes, stamp }))
     }
 
-    fn not_exported(&self, path: &Path) -> String {
+    pub fn not_exported(&self, path: &Path) -> String {
         let folders: Vec<_> = self.exports.iter().map(|it| it.display().to_string()).collect();
         let folders = if folders.is_empty() { "none".into() } else { folders.join(", ") };
         format!("{}: not under a folder that {} exports ({folders})", path.display(), self.site)

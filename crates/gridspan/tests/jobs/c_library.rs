@@ -1,6 +1,12 @@
 //! The C library, installed as `make install` does it, and the examples that are built on it.
 
-use std::{path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command},
+};
+
+use gridspan_lab::testing::wait_until;
 
 use crate::{BINARY, Desk};
 
@@ -41,4 +47,65 @@ fn a_c_program_submits_waits_fetches_and_cancels() {
     let desk = Desk::new();
     build(&desk, "cc", "crates/gridspan/tests/jobs/calls.c", "calls");
     desk.run("./calls");
+}
+
+/// Six ranks on all six nodes. The model is all twos, and the survey counts up from zero.
+fn night(desk: &Desk, compiler: &str) -> Child {
+    build(desk, compiler, "examples/night-mpi/night.c", "night");
+    let floats = |values: &[f32]| values.iter().flat_map(|it| it.to_le_bytes()).collect::<Vec<_>>();
+    let (model, image) = (desk.outside("model"), desk.outside("image"));
+    fs::write(&model, floats(&[&[5.0, 2.0, 1.0][..], &[2.0; 10]].concat())).unwrap();
+    desk.write("survey", floats(&(0..80).map(|cell| cell as f32).collect::<Vec<_>>()));
+    let job = format!("--id inner -i north:survey --split bytes:40 {}", desk.gated());
+    let script =
+        format!("gridspan mpirun -n 6 ./night {} {} {job}", model.display(), image.display());
+    desk.lab.shell("north", &script).spawn().unwrap()
+}
+
+fn assert_night_ends_well(desk: &Desk, mut program: Child) {
+    desk.open_gate();
+    assert!(program.wait().unwrap().success());
+    let sums = (0..10).map(|cell| (0..8).map(|chunk| 10 * chunk + cell).sum::<i32>());
+    let expected: Vec<_> = sums.flat_map(|sum| (2.0 * sum as f32).to_le_bytes()).collect();
+    assert_eq!(fs::read(desk.outside("image")).unwrap(), expected);
+}
+
+#[test]
+fn ranks_that_hold_every_node_get_their_job_done() {
+    let desk = Desk::new();
+    assert_night_ends_well(&desk, night(&desk, "mpicc.mpich"));
+}
+
+#[test]
+fn a_program_whose_rank_is_killed_restarts_and_attaches_to_its_job() {
+    let desk = Desk::new();
+    let program = night(&desk, "mpicc.openmpi");
+    desk.wait_until_computed("inner", 7);
+    let submitted = || desk.json("gridspan status inner --json")["submitted_at"].clone();
+    let first = submitted();
+    let ranks = || processes_with_argument(&desk.outside("image"));
+    let doomed = ranks();
+    assert_eq!(doomed.len(), 6);
+    assert!(
+        Command::new("sh")
+            .args(["-c", &format!("kill -9 {}", doomed[0])])
+            .status()
+            .unwrap()
+            .success()
+    );
+    wait_until("the program has restarted", || {
+        ranks().iter().filter(|it| !doomed.contains(it)).count() == 6
+    });
+    assert_night_ends_well(&desk, program);
+    assert_eq!(submitted(), first);
+}
+
+/// The ranks of this test's `night`: its second argument is this test's own path.
+fn processes_with_argument(image: &Path) -> Vec<u32> {
+    let matches = |pid: &u32| {
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        line.split('\0').nth(2) == image.to_str()
+    };
+    let names = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
+    names.filter_map(|name| name.to_str()?.parse().ok()).filter(matches).collect()
 }

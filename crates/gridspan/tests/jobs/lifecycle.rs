@@ -1,5 +1,10 @@
 //! `submit`, `status`, `wait`, `fetch`, `logs`, `cancel` and `remove`.
 
+use std::time::Duration;
+
+use gridspan_fabric::{Authority, Home};
+use gridspan_lab::testing::site;
+
 use crate::{BINARY, Desk, EIGHT, failure};
 
 #[test]
@@ -67,6 +72,24 @@ fn only_its_owner_can_see_or_cancel_a_job() {
     desk.fails("gridspan wait long", 1, &["cancelled"]);
     desk.fails("gridspan fetch long -o out", 1, &["cancelled"]);
     assert_eq!(desk.json("gridspan cancel short --json")["state"], "done");
+}
+
+#[test]
+fn a_node_s_or_a_stranger_s_certificate_is_refused() {
+    let desk = Desk::new();
+    let stranger = desk.outside("stranger");
+    let mut home = Home::load(desk.run("printf $GRIDSPAN_HOME").as_ref()).unwrap();
+    let authority = Authority::create().unwrap();
+    home.credentials = authority.issue(home.credentials.peer(), Duration::from_secs(3600)).unwrap();
+    home.save(&stranger).unwrap();
+    for command in [format!("submit {EIGHT} -- cat"), "wait job".into()] {
+        let script = format!("GRIDSPAN_HOME={} gridspan {command}", stranger.display());
+        desk.fails(&script, 3, &["certificate"]);
+    }
+    let host = desk.lab.options().host(site("north"), "host0".parse().ok()).unwrap();
+    let mut node = desk.lab.exec_on(host.site, host.name, BINARY);
+    node.arg("status").env("GRIDSPAN_HOME", desk.lab.folder().home(&host));
+    failure("a node's status", &node.output().unwrap(), 3, &["not a user"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use gridspan_lab::testing::site;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::{Desk, EIGHT};
+use crate::{Desk, EIGHT, traces::Kind};
 
 /// Neither a power of two nor even, so that entries move up without a partner.
 const CHUNKS: usize = 13;
@@ -138,4 +138,26 @@ fn a_job_file_is_relative_to_its_folder_and_yields_to_the_command_line() {
     desk.expect("job/night.toml", b"abcd+.efgh+.");
     desk.expect("job/night.toml --split bytes:6 -x END=!", b"abcdef+!gh+!");
     desk.expect("job/night.toml -- true", b"");
+}
+
+#[test]
+fn files_that_only_one_host_can_see_are_found_and_read_there() {
+    let desk = Desk::new();
+    let export = |host: &str| {
+        let host = desk.lab.options().host(site("east"), host.parse().ok()).unwrap();
+        desk.lab.folder().host_export(&host)
+    };
+    let survey = Kind::Su.survey();
+    fs::write(export("host0").join("b.su"), &survey).unwrap();
+    fs::write(export("host1").join("a.su"), &survey[..survey.len() / 5]).unwrap();
+    let inputs = format!("-i 'east:*.su' -i east:{}/b.su", export("host0").display());
+    desk.run(&format!("gridspan run {inputs} --split su:fldr --reduce concat -o out -- cat"));
+    assert!(desk.read("out") == [&survey[..survey.len() / 5], &survey, &survey].concat());
+
+    // A frozen host may have matches of its own, but it cannot hold up a glob over a shared folder.
+    fs::write(desk.lab.dir(site("east")).join("shared"), "+").unwrap();
+    desk.lab.event(r#"{ do = "pause", what = "nodes", site = "east", fraction = 0.5 }"#);
+    let job = "--split file --reduce concat -o out -- cat";
+    desk.fails(&format!("gridspan run -i 'east:*.su' {job}"), 3, &["does not say which inputs"]);
+    assert_eq!(desk.run(&format!("gridspan run --id plus -i 'east:sh*' {job}; cat out")), "+");
 }

@@ -146,8 +146,6 @@ impl Job {
                 self.record.note(NoteKind::Fault, format!("node {}: {why}", hello.address));
             }
         }
-        // These may be the job's last chunks, and its story ends with whatever has been reported.
-        cx.site.has_news |= self.grants.is_empty() && self.waiting.is_empty();
     }
 
     fn succeeded(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk, computed: Computed) {

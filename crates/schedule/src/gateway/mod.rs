@@ -53,8 +53,6 @@ struct Surroundings {
     leaders: BTreeMap<Site, Peer>,
     keepers: Keepers,
     effects: VecDeque<Effect>,
-    /// The scheduler should hear of something without waiting for the next report.
-    has_news: bool,
 }
 
 impl Surroundings {
@@ -86,7 +84,6 @@ impl Gateway {
             leaders: BTreeMap::new(),
             keepers: Keepers::default(),
             effects: VecDeque::new(),
-            has_news: false,
         };
         Self {
             site,
@@ -136,7 +133,7 @@ impl Gateway {
         if let Some(leader) = &mut self.leader {
             leader.handle(&mut self.site, event);
         }
-        if std::mem::take(&mut self.site.has_news) || now >= self.next_report {
+        if now >= self.next_report {
             self.report();
         }
     }

@@ -1,6 +1,11 @@
 //! Finds a job's files and divides them, at whichever site and host can see them.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_fabric::{heartbeat, wire};
@@ -30,7 +35,7 @@ const HOSTS_A_FILE: usize = 8;
 type Host = Option<SocketAddr>;
 
 /// Files in the order of their paths, and who sees each.
-type Sightings = BTreeMap<std::path::PathBuf, (SiteFile, Vec<Host>)>;
+type Sightings = BTreeMap<PathBuf, (SiteFile, Vec<Host>)>;
 
 pub async fn anywhere(context: &Context, what: Inspection) -> Result<Vec<Input>, Trouble> {
     let site = what.site;
@@ -63,10 +68,7 @@ fn gateway_of(context: &Context, site: Site) -> Option<Peer> {
 }
 
 pub async fn here(context: &Context, what: Inspection) -> Result<Vec<Input>, Trouble> {
-    let found = find(context, &what.pattern).await?;
-    if found.is_empty() {
-        return Err(Trouble::Invalid(input::no_match(&what.pattern)));
-    }
+    let found = find(context, &what).await?;
     let divisions = found.into_values().enumerate().map(|(turn, (file, mut hosts))| {
         let first = turn % hosts.len();
         hosts.rotate_left(first);
@@ -76,27 +78,40 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Vec<Input>, Tro
 }
 
 /// A glob is put to every host, since each may have files of its own. A plain path is not.
-async fn find(context: &Context, pattern: &Path) -> Result<Sightings, Trouble> {
-    let mut found = Sightings::new();
-    let own = look::find(shelf(context), pattern.to_owned()).await?;
-    note(&mut found, None, own);
-    let question = Look::Find(pattern.to_owned());
+async fn find(context: &Context, what: &Inspection) -> Result<Sightings, Trouble> {
+    let pattern = &what.pattern;
+    let (mut found, mut is_exported, mut silent) = (Sightings::new(), false, None);
+    let mut counts = BTreeSet::new();
+    let own = (None, look::find(shelf(context), pattern.clone()).await);
     let questions = context.hosts().into_iter().map(|host| {
-        let question = question.clone();
-        async move { (host, ask(context, host, question).await) }
+        let question = Look::Find(pattern.clone());
+        async move { (Some(host), ask(context, host, question).await) }
     });
-    let mut answers = stream::iter(questions.collect::<Vec<_>>()).buffer_unordered(HOSTS_AT_ONCE);
-    let mut silent = None;
-    while found.is_empty() || input::is_glob(pattern) {
-        match answers.next().await {
-            Some((host, Ok(files))) => note(&mut found, Some(host), files),
-            Some((_, Err(Trouble::Invalid(why)))) => return Err(Trouble::Invalid(why)),
-            Some((_, Err(trouble))) => silent = Some(trouble),
-            // A silent host may hold part of the survey. It is soon dropped, or else answers again.
-            None => return silent.map_or(Ok(found), Err),
+    let others = stream::iter(questions.collect::<Vec<_>>()).buffer_unordered(HOSTS_AT_ONCE);
+    let mut answers = stream::iter([own]).chain(others);
+    while let Some((host, answer)) = answers.next().await {
+        match answer {
+            Ok(files) => {
+                is_exported |= files.is_some();
+                let files = files.unwrap_or_default();
+                counts.insert(files.len());
+                note(&mut found, host, files);
+            }
+            Err(Trouble::Invalid(why)) => return Err(Trouble::Invalid(why)),
+            Err(trouble) => silent = Some(trouble).filter(|_| !what.skips_silent_hosts),
+        }
+        if !found.is_empty() && !input::is_glob(pattern) {
+            return Ok(found);
         }
     }
-    Ok(found)
+    // A silent host may hold part of the survey, unless the others show that the folder is shared.
+    let is_shared = !found.is_empty() && counts == [found.len()].into();
+    match silent.filter(|_| !is_shared) {
+        Some(trouble) => Err(trouble),
+        None if !found.is_empty() => Ok(found),
+        None if is_exported => Err(Trouble::Invalid(input::no_match(pattern))),
+        None => Err(Trouble::Invalid(shelf(context).not_exported(pattern))),
+    }
 }
 
 fn note(found: &mut Sightings, host: Host, files: Vec<SiteFile>) {
