@@ -58,10 +58,12 @@ async fn no_refusal_follows_a_proposal_that_may_have_left() {
 
 async fn submit(script: Script) -> (Error, usize) {
     let authority = Authority::create().unwrap();
-    let (fabric, mut inbox) =
-        Fabric::start(&home(&authority, Role::Gateway, "127.0.0.1:0")).await.unwrap();
+    let address =
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (_fabric, mut inbox) =
+        Fabric::start(&home(&authority, Role::Gateway, &address)).await.unwrap();
     let folder = tempfile::tempdir().unwrap();
-    home(&authority, Role::User, &fabric.local_address()).save(folder.path()).unwrap();
+    home(&authority, Role::User, &address).save(folder.path()).unwrap();
     let submissions = Arc::new(Mutex::new(0));
     let count = submissions.clone();
     tokio::spawn(async move {
@@ -102,6 +104,6 @@ fn home(authority: &Authority, role: Role, gateway: &str) -> Home {
     let peer = Peer { site: "north".parse().unwrap(), role, name: "one".parse().unwrap() };
     let gateways = vec![GatewayConfig { name: peer.name, inside: gateway.into(), outside: None }];
     let sites = vec![SiteConfig { name: peer.site, gateways, replicas: Vec::new() }];
-    let config = Config { listen: Some("127.0.0.1:0".into()), sites, ..Config::default() };
+    let config = Config { listen: Some(gateway.into()), sites, ..Config::default() };
     Home { config, credentials: authority.issue(peer, Duration::from_secs(3600)).unwrap() }
 }

@@ -201,8 +201,12 @@ pub enum ToNode {
         partial: PartialId,
     },
     Forget(JobId),
-    /// Join this gateway's gang, in place of any other. Its ranks wait for the chunks in hand.
-    Seat(GangId),
+    /// Join this gateway's gang, in place of any other. Its ranks wait for the chunks in hand, except
+    /// those of its `children`: the jobs that it submitted before a restart, which run beside it.
+    Seat {
+        gang: GangId,
+        children: Vec<JobId>,
+    },
 }
 
 /// An ingredient of a combine. A combine lists them in ascending order of chunks.

@@ -88,7 +88,7 @@ fn a_node_s_or_a_stranger_s_certificate_is_refused() {
     }
     let host = desk.lab.options().host(site("north"), "host0".parse().ok()).unwrap();
     let mut node = desk.lab.exec_on(host.site, host.name, BINARY);
-    node.arg("status").env("GRIDSPAN_HOME", desk.lab.folder().home(&host));
+    node.args(["status", "--home"]).arg(desk.lab.folder().home(&host));
     failure("a node's status", &node.output().unwrap(), 3, &["not a user"]);
 }
 

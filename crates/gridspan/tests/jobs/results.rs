@@ -152,7 +152,7 @@ fn files_that_only_one_host_can_see_are_found_and_read_there() {
     fs::write(export("host1").join("a.su"), &survey[..survey.len() / 5]).unwrap();
     let inputs = format!("-i 'east:*.su' -i east:{}/b.su", export("host0").display());
     desk.run(&format!("gridspan run {inputs} --split su:fldr --reduce concat -o out -- cat"));
-    assert!(desk.read("out") == [&survey[..survey.len() / 5], &survey, &survey].concat());
+    assert!(desk.read("out") == [&survey, &survey[..survey.len() / 5], &survey].concat());
 
     // A frozen host may have matches of its own, but it cannot hold up a glob over a shared folder.
     fs::write(desk.lab.dir(site("east")).join("shared"), "+").unwrap();

@@ -99,9 +99,11 @@ impl Leader {
         count: u32,
     ) -> Option<Vec<NodeId>> {
         let nodes = self.roster.choose_seats(gang, count as usize)?;
+        let children = self.jobs.iter().filter(|(_, job)| job.parent == Some(gang.job));
+        let children: Vec<_> = children.map(|(&id, _)| id).collect();
         for &node in &nodes {
             self.roster.set_seat(node, |_| Some(gang));
-            site.emit(Effect::Tell(node, ToNode::Seat(gang)));
+            site.emit(Effect::Tell(node, ToNode::Seat { gang, children: children.clone() }));
         }
         Some(nodes)
     }

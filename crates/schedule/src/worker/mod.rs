@@ -25,7 +25,8 @@ pub struct Worker {
     /// In the order of granting.
     queue: Vec<Task>,
     seat: Option<GangId>,
-    is_draining: bool,
+    /// While a gang waits for the chunks in hand: the jobs whose chunks it need not wait for.
+    draining_except: Option<Vec<JobId>>,
     effects: VecDeque<Effect>,
 }
 
@@ -81,7 +82,8 @@ impl Worker {
             }
         }
         self.run_next();
-        if self.queue.is_empty() && std::mem::take(&mut self.is_draining) {
+        let is_drained = |jobs: &mut Vec<_>| self.queue.iter().all(|task| jobs.contains(&task.job));
+        if self.draining_except.take_if(is_drained).is_some() {
             self.effects.push_back(Effect::Drained);
         }
     }
@@ -145,8 +147,8 @@ impl Worker {
             {
                 self.effects.push_back(Effect::Discard { job, partial });
             }
-            ToNode::Seat(gang) => {
-                (self.seat, self.is_draining) = (Some(gang), true);
+            ToNode::Seat { gang, children } => {
+                (self.seat, self.draining_except) = (Some(gang), Some(children));
                 self.effects.push_back(Effect::Seat(gang, leader));
             }
             ToNode::Forget(job) if self.jobs.contains_key(&job) => {
