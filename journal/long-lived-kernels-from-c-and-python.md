@@ -12,8 +12,6 @@ machine was shared (load about 130 on 32 cores).
 | started for each chunk | 5.98-7.29 s | 3.0-3.6 ms |
 | `--long-lived` | 0.46-0.50 s | 0.23-0.25 ms |
 
-CLUSTER
-
 **The C interface takes the command line's words** rather than a structure. A structure would need a
 new version for each option, and a second copy of the checks and their messages. Python builds the
 same words. The price is that a mistake is found when the program runs and not when it compiles.

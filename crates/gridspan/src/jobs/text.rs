@@ -112,6 +112,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
 }
 
 pub fn time(seconds: f64) -> String {
+    let seconds = seconds.max(0.0);
     match seconds as u64 {
         0..60 => format!("{seconds:.1} s"),
         whole @ 60..3600 => format!("{} min {:02} s", whole / 60, whole % 60),
