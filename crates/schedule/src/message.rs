@@ -3,7 +3,7 @@
 //! Between sites a message may be lost, late or doubled, so each states a whole situation and is
 //! repeated. Between a gateway and a node, messages arrive in order for as long as the session lasts.
 
-use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Chunk, ChunkSet, Epoch, Extent, HostId, JobId, NodeId, PartialId, Peer, Site,
@@ -72,9 +72,9 @@ pub struct Order {
     pub spec: Option<Arc<JobSpec>>,
     /// The job's claim on nodes, against the other jobs'.
     pub weight: f64,
-    /// What the site must get onto the replicas, in the order in which to compute it. `None` from
+    /// What the site must get onto the replicas, lowest first. `None` from
     /// a new scheduler that has yet to learn the shares: carry on.
-    pub share: Option<Vec<Range<Chunk>>>,
+    pub share: Option<ChunkSet>,
     /// How many more chunks the site should take from each site's files, to draw on them evenly.
     pub mix: BTreeMap<Site, u64>,
     /// How long the plan gives the whole job.
@@ -96,7 +96,7 @@ pub struct Report {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobReport {
-    pub share: Vec<Range<Chunk>>,
+    pub share: ChunkSet,
     /// Granted to a node, or computed and not yet saved.
     pub started: ChunkSet,
     /// Not started, and already at the site.

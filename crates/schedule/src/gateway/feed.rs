@@ -90,8 +90,8 @@ impl Feed {
         }
     }
 
-    pub fn ready_in_order(&self, share: &[Range<Chunk>]) -> impl Iterator<Item = Chunk> {
-        self.taps.iter().flat_map(|tap| tap.in_order(share, &self.ready)).flatten()
+    pub fn ready_in_order(&self) -> impl Iterator<Item = Chunk> {
+        self.taps.iter().flat_map(|tap| tap.among(&self.ready)).flatten()
     }
 
     /// Counts a granted chunk against its source.
@@ -164,13 +164,7 @@ impl Feed {
         self.ready = self.kept.shared_with(waiting);
     }
 
-    pub fn fetch(
-        &mut self,
-        cx: &mut Context,
-        share: &[Range<Chunk>],
-        waiting: &ChunkSet,
-        demand: Demand,
-    ) {
+    pub fn fetch(&mut self, cx: &mut Context, waiting: &ChunkSet, demand: Demand) {
         let in_reach = self.taps.iter().filter(|tap| tap.gateway.is_some());
         let total: u64 = in_reach.map(|tap| tap.weight).sum();
         let window = (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
@@ -181,7 +175,7 @@ impl Feed {
             let Some(from) = tap.gateway.filter(is_open) else { continue };
             let part = |chunks: u64| (chunks * tap.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, room) = (part(demand.soon.min(self.room)), part(self.room));
-            let line: Vec<_> = tap.in_order(share, waiting).collect();
+            let line: Vec<_> = tap.among(waiting).collect();
             let needed = tap.needed_next(now, &line, &self.kept, soon);
             tap.start_fetches(cx, from, needed, Priority::Feed);
             if from != cx.site.me {
@@ -195,14 +189,9 @@ impl Feed {
 }
 
 impl Tap {
-    /// Its chunks among `set`, in the share's order.
-    fn in_order(
-        &self,
-        share: &[Range<Chunk>],
-        set: &ChunkSet,
-    ) -> impl Iterator<Item = Range<Chunk>> {
-        let own = share.iter().flat_map(|block| self.source.chunks.within(block.clone()));
-        own.flat_map(|range| set.within(range))
+    /// Its chunks among `set`, ascending.
+    fn among(&self, set: &ChunkSet) -> impl Iterator<Item = Range<Chunk>> {
+        self.source.chunks.ranges().flat_map(|range| set.within(range))
     }
 
     /// Those of `chunks` that are neither here nor on their way at full priority.

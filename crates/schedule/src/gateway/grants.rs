@@ -58,7 +58,7 @@ impl Job {
             return None;
         }
         let trying_new = || self.grants.keys().any(|&chunk| !self.retries.has_failed(chunk));
-        self.feed.ready_in_order(&self.share).find(|&chunk| {
+        self.feed.ready_in_order().find(|&chunk| {
             self.grants.get(&chunk).is_none_or(|nodes| !nodes.contains(&id))
                 && self.retries.allows(id, chunk, trying_new)
         })

@@ -1,6 +1,6 @@
 //! A site's part in one divisible job. Granting chunks is in `grants`.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree, job::Divisible, status::NoteKind,
@@ -47,7 +47,7 @@ pub struct Job {
     pub(super) parent: Option<JobId>,
     chunk_bytes: u64,
     pub(super) weight: f64,
-    pub(super) share: Vec<Range<Chunk>>,
+    share: ChunkSet,
     pub(super) saved: ChunkSet,
     /// How long the plan gives the whole job.
     pub(super) finish_in: Duration,
@@ -102,7 +102,7 @@ impl Job {
             parent,
             chunk_bytes: work.mean_chunk_bytes(),
             weight: 1.0,
-            share: Vec::new(),
+            share: ChunkSet::default(),
             saved: ChunkSet::default(),
             finish_in: Duration::MAX,
             waiting: ChunkSet::default(),
@@ -140,7 +140,7 @@ impl Job {
         self.usable_nodes = usable.count() as u64;
         self.pace.settle(self.usable_nodes, self.running_times(now, cx.roster));
 
-        let (share, started) = (ChunkSet::from_iter(self.share.clone()), self.started());
+        let (share, started) = (self.share.clone(), self.started());
         self.waiting = share.clone().without(&self.saved).without(&started);
         let again = self.stragglers(now, cx.roster);
         self.waiting.extend(again.ranges());
@@ -174,7 +174,7 @@ impl Job {
             chunk_bytes: self.chunk_bytes,
             has_files: self.hosts.any_ready(),
         };
-        self.feed.fetch(cx, &self.share, &self.waiting, demand);
+        self.feed.fetch(cx, &self.waiting, demand);
     }
 
     /// The chunks that the nodes will ask for before a fetch could bring them.

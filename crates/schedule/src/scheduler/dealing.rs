@@ -44,7 +44,7 @@ impl Run {
                 {
                     let chunks = ChunkSet::from(chunks);
                     self.shares.values_mut().for_each(|share| share.remove(&chunks));
-                    self.shares.entry(site).or_default().add(chunks.ranges());
+                    self.shares.entry(site).or_default().chunks.extend(chunks.ranges());
                 }
             }
         }
@@ -94,14 +94,14 @@ impl Run {
     }
 
     fn find(&mut self, view: View, site: Site, source: usize, wanted: u64) -> Option<Range<Chunk>> {
-        let (chunks, least) = (&self.sources[source].chunks, self.grain(site) / 2);
+        let chunks = &self.sources[source].chunks;
         // An absent site may come back with its share done, so that is left until last.
         let forsaken = || {
             let left = self.unstarted().shared_with(chunks);
-            self.present().fold(left, |left, (_, share)| left.without(&share.chunks()))
+            self.present().fold(left, |left, (_, share)| left.without(&share.chunks))
         };
-        let free = self.first_fit(&self.pool().shared_with(chunks), least, wanted);
-        let free = free.or_else(|| self.first_fit(&forsaken(), least, wanted));
+        let free = self.first_block(&self.pool().shared_with(chunks), wanted);
+        let free = free.or_else(|| self.first_block(&forsaken(), wanted));
         let least_gain_s = LEAST_GAIN_S
             + self.shares[&site].saving_time.as_secs_f64()
             + free.as_ref().map_or(0.0, |_| FAR_BEHIND * self.plan.finish_s);
@@ -113,17 +113,11 @@ impl Run {
         Some(block)
     }
 
-    /// An aligned block of up to `wanted` chunks: the first with `least` or more, or else the largest.
-    /// So all the sites move through the survey together, and meet a costly stretch together.
-    pub(super) fn first_fit(
-        &self,
-        among: &ChunkSet,
-        least: u64,
-        wanted: u64,
-    ) -> Option<Range<Chunk>> {
-        let spans = self.tree.subtrees(among).into_iter().map(|id| self.tree.span(id));
-        let span =
-            spans.min_by_key(|span| least.min(wanted).saturating_sub(span.end - span.start))?;
+    /// The first aligned block, of up to `wanted` chunks. All the sites move through the survey
+    /// together and leave no holes, so no part of a costly stretch is left for the end.
+    pub(super) fn first_block(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
+        let first = self.tree.subtrees(&among.ranges().next()?.into()).into_iter().next()?;
+        let span = self.tree.span(first);
         Some(span.start..span.end.min(span.start + wanted))
     }
 
@@ -148,7 +142,7 @@ impl Run {
         }
         let share = &self.shares[&victim];
         let waiting = share.waiting().shared_with(&self.sources[source].chunks).without(&self.kept);
-        let last = share.blocks.iter().rev().find_map(|b| waiting.within(b.clone()).next_back())?;
+        let last = waiting.ranges().next_back()?;
         let size = 1 << wanted.min(surplus).min(room).ilog2();
         Some((victim, last.start.max((last.end - 1) / size * size)..last.end))
     }
@@ -171,8 +165,7 @@ impl Run {
         }
         lagging.sort();
         for (left, slow, chunk) in lagging.into_iter().rev() {
-            let owners =
-                self.present().filter(|(_, s)| s.blocks.iter().any(|b| b.contains(&chunk)));
+            let owners = self.present().filter(|(_, s)| s.chunks.contains(chunk));
             let helpers = self.present().filter(|(_, s)| s.report.idle_nodes > s.waiting().count());
             let times = helpers.map(|(site, share)| {
                 let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
@@ -185,7 +178,7 @@ impl Run {
                     times.filter(|(_, site)| *site != slow).min_by(|a, b| a.0.total_cmp(&b.0))
                 && time_s < left.as_secs_f64()
             {
-                self.shares.entry(helper).or_default().add(Some(chunk..chunk + 1));
+                self.shares.entry(helper).or_default().chunks.insert(chunk..chunk + 1);
             }
         }
     }

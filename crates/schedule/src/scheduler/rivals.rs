@@ -18,12 +18,12 @@ impl Run {
     }
 
     fn unowned(&self) -> ChunkSet {
-        self.present().fold(self.unstarted(), |left, (_, share)| left.without(&share.chunks()))
+        self.present().fold(self.unstarted(), |left, (_, share)| left.without(&share.chunks))
     }
 
     fn give(&mut self, site: Site, chunks: ChunkSet) {
         self.shares.values_mut().for_each(|share| share.remove(&chunks));
-        self.shares.entry(site).or_default().add(chunks.ranges());
+        self.shares.entry(site).or_default().chunks.extend(chunks.ranges());
     }
 
     /// Plain pulling: a site with less than two rounds in hand gets another, its own files first.
@@ -39,7 +39,7 @@ impl Run {
                 else {
                     return;
                 };
-                let block = self.first_fit(&chunks, nodes, nodes.next_power_of_two());
+                let block = self.first_block(&chunks, nodes.next_power_of_two());
                 self.give(site, block.into_iter().collect());
             }
         }

@@ -1,9 +1,9 @@
 //! One divisible job at the scheduler: who has which chunks, and when it is over.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, ChunkSet, JobId, Peer, Site, Time, Tree,
+    ChunkSet, JobId, Peer, Site, Time, Tree,
     job::{Divisible, JobSpec, Source},
     status::{Outcome, Story},
 };
@@ -60,8 +60,7 @@ pub struct Run {
 
 #[derive(Default)]
 pub struct Share {
-    /// In the order in which to compute them.
-    pub blocks: Vec<Range<Chunk>>,
+    pub chunks: ChunkSet,
     /// The site's last word; until its first, a guess.
     pub report: JobReport,
     pub heard: Time,
@@ -74,25 +73,12 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn chunks(&self) -> ChunkSet {
-        self.blocks.iter().cloned().collect()
-    }
-
     pub fn waiting(&self) -> ChunkSet {
-        self.chunks().without(&self.report.started)
-    }
-
-    pub fn add(&mut self, chunks: impl IntoIterator<Item = Range<Chunk>>) {
-        for range in chunks {
-            match self.blocks.last_mut() {
-                Some(last) if last.end == range.start => last.end = range.end,
-                _ => self.blocks.push(range),
-            }
-        }
+        self.chunks.clone().without(&self.report.started)
     }
 
     pub fn remove(&mut self, chunks: &ChunkSet) {
-        self.blocks = self.blocks.iter().flat_map(|block| chunks.gaps(block.clone())).collect();
+        self.chunks = std::mem::take(&mut self.chunks).without(chunks);
     }
 }
 
@@ -177,7 +163,7 @@ impl Run {
 
     /// What is in nobody's share.
     pub(super) fn pool(&self) -> ChunkSet {
-        self.shares.values().fold(self.unstarted(), |left, share| left.without(&share.chunks()))
+        self.shares.values().fold(self.unstarted(), |left, share| left.without(&share.chunks))
     }
 
     pub fn hear(&mut self, now: Time, view: View, site: Site, mut report: JobReport) {
@@ -191,18 +177,17 @@ impl Run {
         let unclaimed = self.learning.then(|| self.pool());
         let mut share = self.shares.remove(&site).unwrap_or_default();
         if let Some(unclaimed) = unclaimed.filter(|_| !share.has_reported) {
-            let blocks = report.share.iter().filter(|block| !block.is_empty());
-            share.add(blocks.flat_map(|block| unclaimed.within(block.clone())));
+            share.chunks.extend(unclaimed.shared_with(&report.share).ranges());
         }
         // Whoever starts a chunk first keeps it, even if it was being moved or given up for lost.
-        let mut taken = report.started.clone().without(&self.saved).without(&share.chunks());
+        let mut taken = report.started.clone().without(&self.saved).without(&share.chunks);
         taken = self.present().fold(taken, |left, (_, other)| left.without(&other.report.started));
         let newly_computed = report.computed.clone().without(&share.report.computed);
         for other in self.shares.values_mut() {
             other.remove(&taken);
             other.computed = std::mem::take(&mut other.computed).without(&newly_computed);
         }
-        share.add(taken.ranges());
+        share.chunks.extend(taken.ranges());
         share.computed.extend(newly_computed.ranges());
         (share.report, share.heard, share.has_reported, share.present) = (report, now, true, true);
         self.shares.insert(site, share);
@@ -261,7 +246,7 @@ impl Run {
             if (now - share.heard).saturating_sub(ABSENCE).as_secs_f64()
                 > self.plan.finish_s * ABSENCE_PART
             {
-                share.blocks.clear();
+                share.chunks = ChunkSet::default();
             }
         }
     }
@@ -273,7 +258,7 @@ impl Run {
             job: self.job,
             spec: with_spec.then(|| self.spec.clone()),
             weight: self.weight.unwrap_or(1.0),
-            share: share.filter(|_| !self.learning).map(|share| share.blocks.clone()),
+            share: share.filter(|_| !self.learning).map(|share| share.chunks.clone()),
             mix: mix.collect(),
             finish_in: Duration::from_secs_f64(self.plan.finish_s),
             saved: self.saved.clone(),
