@@ -13,10 +13,10 @@ use super::run::Run;
 use crate::View;
 
 /// Each block ends as at least one partial, so it should hold this many times that partial's bytes.
-const INPUT_PER_OUTPUT: u64 = 16;
-/// A site is topped up only by this part of what it has left, or more. Smaller errors can wait, and
+const INPUT_PER_OUTPUT: u64 = 32;
+/// A site is topped up only by what it has left divided by this, or more. Smaller errors can wait, and
 /// most of them cancel out.
-const LEAST_TOP_UP: f64 = 0.25;
+const TOP_UPS: u64 = 4;
 /// A move must gain more than it costs to tell both sites and to fetch the chunks again.
 const LEAST_GAIN_S: f64 = 0.05;
 
@@ -74,23 +74,24 @@ impl Run {
         let Balance { planned, waiting } = self.balance(site, source);
         let lacking = planned.checked_sub(waiting).filter(|&lacking| lacking > 0)?;
         let part = planned as f64 / self.plan.share(site) as f64;
-        if waiting as f64 >= self.low_water(site) as f64 * part
-            || (lacking as f64) < waiting as f64 * LEAST_TOP_UP
-        {
+        // A scrap costs a whole partial, so it waits until the site has nearly run dry.
+        let least = (waiting / TOP_UPS).max((self.chunks_per_output() / 4).min(2 * waiting));
+        if waiting as f64 >= self.low_water(site) as f64 * part || lacking < least {
             return None;
         }
         let report = &self.shares[&site].report;
         let size = match report.pace {
             None => lacking.min(report.nodes.saturating_mul(4)),
-            Some(_) => lacking.min((lacking / 4).max(self.grain(site).saturating_mul(2))),
+            Some(_) => lacking.min(
+                (lacking / 4).max(self.chunks_per_output().max(report.nodes).saturating_mul(2)),
+            ),
         };
         Some(1 << size.max(1).ilog2())
     }
 
-    /// The least that is worth a block of its own, until the end is near.
-    fn grain(&self, site: Site) -> u64 {
-        let for_output = INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes;
-        for_output.max(self.shares[&site].report.nodes)
+    /// The fewest chunks that are worth a partial of their own.
+    fn chunks_per_output(&self) -> u64 {
+        INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes
     }
 
     fn find(&mut self, view: View, site: Site, source: usize, wanted: u64) -> Option<Range<Chunk>> {
