@@ -44,6 +44,6 @@ impl Run {
     fn pass_on(&mut self, chunk: Chunk, site: Site) {
         let only = ChunkSet::from(chunk..chunk + 1);
         self.shares.values_mut().for_each(|share| share.remove(&only));
-        self.shares.entry(site).or_default().blocks.splice(..0, only.ranges());
+        self.shares.entry(site).or_default().chunks.extend(only.ranges());
     }
 }
