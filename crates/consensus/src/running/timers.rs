@@ -120,8 +120,9 @@ impl<M: Machine> Running<M> {
         }
         self.raft.raft.leader_id = raft::INVALID_ID;
         let turn = timers.timing.turn();
-        let my_turn = lease_end + turn * timers.timing.rank(context.me, timers.leader.0);
-        if now >= my_turn.max(timers.no_campaign_before)
+        // Turns are taken after a split vote too, or those who voted together all stand together.
+        let first_turn = lease_end.max(timers.no_campaign_before);
+        if now >= first_turn + turn * timers.timing.rank(context.me, timers.leader.0)
             && self.raft.raft.promotable()
             && context.outbox.unsynced_since().is_none()
         {
