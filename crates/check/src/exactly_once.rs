@@ -4,7 +4,7 @@ use crate::{Answer, Ask, Call, Cell, History, Job, State, digest};
 
 pub fn check(_: &History, job: &Job, calls: &[&Call]) -> Result<(), String> {
     let reference = job.reference();
-    for call in calls {
+    for call in calls.iter().filter(|_| job.is_repeatable) {
         if let Answer::Fetched(bytes) = &call.answer {
             compare(job, bytes, &reference)?;
         }
@@ -15,7 +15,9 @@ pub fn check(_: &History, job: &Job, calls: &[&Call]) -> Result<(), String> {
     };
     for call in calls {
         let wrong = match call.state() {
-            Some(State::Done(hash)) if *hash != digest(&reference) => "that is not the reference",
+            Some(State::Done(hash)) if job.is_repeatable && *hash != digest(&reference) => {
+                "that is not the reference"
+            }
             Some(State::Failed(_)) if !job.may_fail => "nothing is wrong with the job",
             Some(State::Cancelled) if !cancelled_by(call.end_s) => "nobody cancelled it",
             _ => continue,

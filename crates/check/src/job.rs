@@ -13,6 +13,8 @@ pub struct Job {
     pub outputs: Vec<Window>,
     /// Its kernel or its input is at fault, so that it may end as failed.
     pub may_fail: bool,
+    /// A kernel that gives other bits each time has no reference, but the job still has one result.
+    pub is_repeatable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,14 @@ impl Job {
     /// Chunk `i` adds 1 to cell `i`, so the result names each chunk that is missing or doubled.
     pub fn counting(id: &str, chunks: usize) -> Self {
         let outputs = (0..chunks).map(|first| Window { first, bits: vec![1] }).collect();
-        Self { id: id.into(), cell: Cell::I64, cells: chunks, outputs, may_fail: false }
+        Self {
+            id: id.into(),
+            cell: Cell::I64,
+            cells: chunks,
+            outputs,
+            may_fail: false,
+            is_repeatable: true,
+        }
     }
 
     /// Every chunk adds to every cell a number of either sign whose last bits are random. One
@@ -47,7 +56,14 @@ impl Job {
         };
         let window = |_| Window { first: 0, bits: (0..cells).map(|_| value()).collect() };
         let outputs = (0..chunks).map(window).collect();
-        Self { id: id.into(), cell: Cell::F64, cells, outputs, may_fail: false }
+        Self {
+            id: id.into(),
+            cell: Cell::F64,
+            cells,
+            outputs,
+            may_fail: false,
+            is_repeatable: true,
+        }
     }
 
     /// A file that makes this job when it is cut into chunks of `8 * cells` bytes and run by `cat`.

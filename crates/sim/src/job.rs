@@ -89,13 +89,15 @@ impl Job {
         self.compute.seconds(chunk, self.work.chunks(), self.work.mean_chunk_bytes(), draw)
     }
 
-    pub fn leaf(&self, chunk: Chunk) -> Partial {
+    /// `run` differs each time that a chunk is computed.
+    pub fn leaf(&self, chunk: Chunk, run: u64) -> Partial {
         let (cells, values) = match &self.outputs {
             Outputs::Sized(image) => (image.window(chunk, self.work.chunks()), Rc::default()),
             Outputs::Exact { job, .. } => {
                 let window = &job.outputs[chunk as usize];
                 let cells = window.first as u64..(window.first + window.bits.len()) as u64;
-                (cells, window.bits.iter().flat_map(|bits| bits.to_le_bytes()).collect())
+                let wobble = if job.is_repeatable { 0 } else { run };
+                (cells, window.bits.iter().flat_map(|bits| (bits ^ wobble).to_le_bytes()).collect())
             }
         };
         Partial { cells, values, sound: true }

@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeSet, fmt, rc::Rc, time::Duration};
 use anyhow::{bail, ensure};
 use gridspan_check::{Answer, State};
 use gridspan_model::{
-    Priority, Role, Site,
+    ChunkSet, Priority, Role, Site, Tree,
     status::{Note, Outcome},
     workload::{Event, Phase, Workload},
 };
@@ -25,6 +25,8 @@ const MOST_FLOORS: f64 = 10.0;
 /// Half of a gateway's default memory.
 const BUFFER_BYTES: u64 = 512 << 20;
 const NODES_PER_HOST: u32 = 32;
+/// How often in a floor the unsaved work is counted.
+const SAMPLES: f64 = 500.0;
 
 /// Times are in seconds since the job was submitted.
 pub struct Night {
@@ -38,6 +40,8 @@ pub struct Night {
     /// The real time that the busiest gateway's and replica's state machines took.
     pub gateway: Thinking,
     pub replica: Thinking,
+    /// From a site leader's death or freeze until another gateway leads.
+    pub longest_takeover_s: Option<f64>,
     pub notes: Vec<Note>,
 }
 
@@ -50,6 +54,8 @@ pub struct SiteNight {
     pub first_s: f64,
     pub last_s: f64,
     pub utilisation: f64,
+    /// The most work that losing the site would ever have cost, as time at its mean rate.
+    pub most_unsaved_s: f64,
 }
 
 impl Night {
@@ -63,6 +69,7 @@ impl Night {
         let (job, site) = (Rc::new(job(workload, seed)), world.site_index(workload.model.at));
         world.jobs.push(job.clone());
         see_through(&mut world, site, job.clone());
+        watch_unsaved(&mut world, job.tree(), Duration::from_secs_f64(floor.seconds / SAMPLES));
         let unfired = Rc::new(Cell::new(workload.events.len()));
         workload
             .events
@@ -92,7 +99,8 @@ impl Night {
     ) -> Self {
         let since_submit = |time: Duration| time.saturating_sub(WARM_UP).as_secs_f64();
         let sites = world.topology.sites.iter().zip(&world.tally.sites).map(|(spec, tally)| {
-            let SiteTally { chunks, repeated, busy, first_start, last_end } = *tally;
+            let SiteTally { chunks, repeated, busy, first_start, last_end, most_unsaved, .. } =
+                *tally;
             let share = floor.shares.get(&spec.name).copied().unwrap_or(0.0);
             SiteNight {
                 site: spec.name,
@@ -101,6 +109,7 @@ impl Night {
                 ideal_chunks: (share * workload.survey.chunks() as f64).round() as u64,
                 first_s: since_submit(first_start.unwrap_or_default()),
                 last_s: since_submit(last_end),
+                most_unsaved_s: makespan_s * most_unsaved as f64 / chunks.max(1) as f64,
                 utilisation: busy.as_secs_f64() / (makespan_s * f64::from(spec.nodes.max(1))),
             }
         });
@@ -127,6 +136,7 @@ impl Night {
             lanes,
             gateway: busiest(Role::Gateway),
             replica: busiest(Role::Replica),
+            longest_takeover_s: world.tally.longest_takeover.map(|time| time.as_secs_f64()),
             notes: world.desks.story.notes.clone(),
         }
     }
@@ -170,6 +180,17 @@ fn see_through(world: &mut World, site: SiteIndex, job: Rc<Job>) {
     });
 }
 
+fn watch_unsaved(world: &mut World, tree: Tree, period: Duration) {
+    for (index, site) in world.tally.sites.iter_mut().enumerate() {
+        let elsewhere = world.disks.iter().filter(|(pid, _)| world.processes[**pid].site != index);
+        let partials = elsewhere.flat_map(|(_, disk)| disk.partials.keys());
+        let saved: ChunkSet = partials.map(|&(_, partial)| tree.span(partial)).collect();
+        site.computed = std::mem::take(&mut site.computed).without(&saved);
+        site.most_unsaved = site.most_unsaved.max(site.computed.count());
+    }
+    world.after(period, move |world| watch_unsaved(world, tree, period));
+}
+
 fn schedule(world: &mut World, event: Event, unfired: Rc<Cell<usize>>) {
     let Event { at_s, when, action, for_s } = event;
     let fire = move |world: &mut World| {
@@ -189,12 +210,10 @@ impl fmt::Display for Night {
         const LANES_SHOWN: usize = 8;
         let Self { makespan_s, floor_s, .. } = self;
         writeln!(f, "makespan {makespan_s:.2} s, floor {floor_s:.2} s, ratio {:.3}", self.ratio())?;
-        writeln!(f, "site           chunks    ideal repeated  first_s   last_s  busy")?;
-        for SiteNight { site, chunks, ideal_chunks, repeated, first_s, last_s, utilisation } in
-            &self.sites
-        {
-            let counts = format!("{chunks:9}{ideal_chunks:9}{repeated:9}");
-            writeln!(f, "{site:12}{counts}{first_s:9.2}{last_s:9.2}{:5.0}%", 100.0 * utilisation)?;
+        writeln!(f, "site           chunks    ideal repeated  first_s   last_s  busy unsaved_s")?;
+        self.sites.iter().try_for_each(|site| writeln!(f, "{site}"))?;
+        if let Some(seconds) = self.longest_takeover_s {
+            writeln!(f, "a site was without a leader for {seconds:.2} s at most")?;
         }
         writeln!(f, "from the last chunk to saved: {:.2} s", makespan_s - self.last_chunk_s())?;
         write!(f, "wide area: {:.3} surveys", self.wide_surveys())?;
@@ -215,5 +234,13 @@ impl fmt::Display for Night {
             )?;
         }
         Ok(())
+    }
+}
+
+impl fmt::Display for SiteNight {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { site, chunks, ideal_chunks, repeated, first_s, last_s, .. } = self;
+        write!(f, "{site:12}{chunks:9}{ideal_chunks:9}{repeated:9}{first_s:9.2}{last_s:9.2}")?;
+        write!(f, "{:5.0}%{:10.2}", 100.0 * self.utilisation, self.most_unsaved_s)
     }
 }

@@ -165,7 +165,17 @@ impl World {
         self.later(life, period, move |world| world.every(life, period, step));
     }
 
+    fn note_if_it_leads(&mut self, pid: Pid) {
+        let process = &self.processes[pid];
+        if process.is_running()
+            && matches!(&process.program, Program::Gateway(gateway) if gateway.leads)
+        {
+            self.tally.sites[process.site].leaderless_since = Some(self.now);
+        }
+    }
+
     pub fn kill(&mut self, pid: Pid, death: Death) {
+        self.note_if_it_leads(pid);
         let process = &mut self.processes[pid];
         process.kills += 1;
         process.held.clear();
@@ -200,6 +210,7 @@ impl World {
     }
 
     pub fn pause(&mut self, pid: Pid) {
+        self.note_if_it_leads(pid);
         self.processes[pid].pauses += 1;
         self.member_changed(pid, true);
     }

@@ -15,12 +15,18 @@ pub struct Tally {
     pub computed: BTreeMap<JobId, (ChunkSet, u64)>,
     /// Once for each link that they crossed.
     pub wide_bytes: BTreeMap<Priority, f64>,
+    pub longest_takeover: Option<Duration>,
     /// Real time, for gateways and replicas. Nothing simulated depends on it.
     pub thinking: BTreeMap<Pid, Thinking>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct SiteTally {
+    /// Those not yet seen on another site's replica. Only a run with one job can use it.
+    pub computed: ChunkSet,
+
+    pub most_unsaved: u64,
+    pub leaderless_since: Option<Duration>,
     pub chunks: u64,
     /// Those that had been computed before, here or elsewhere.
     pub repeated: u64,
@@ -41,6 +47,7 @@ impl Tally {
             sites: vec![SiteTally::default(); sites],
             computed: BTreeMap::new(),
             wide_bytes: BTreeMap::new(),
+            longest_takeover: None,
             thinking: BTreeMap::new(),
         }
     }

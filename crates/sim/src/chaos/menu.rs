@@ -20,15 +20,15 @@ use crate::{
 };
 
 /// One fault about to be injected.
-struct Blow<'a> {
-    world: &'a mut World,
-    users: &'a Users,
-    site: Site,
+pub struct Blow<'a> {
+    pub world: &'a mut World,
+    pub users: &'a Users,
+    pub site: Site,
     /// `None` is until all is healed.
     lasting: Option<Duration>,
 }
 
-type Recipe = (&'static str, fn(&mut Blow));
+pub type Recipe = (&'static str, fn(&mut Blow));
 
 const MENU: &[Recipe] = &[
     ("kill: nodes", |blow| blow.kill(Victim::Nodes)),
@@ -67,7 +67,7 @@ const MENU: &[Recipe] = &[
     ("clock: jumps", |blow| blow.jump_clock()),
 ];
 
-const MOMENTS: [Moment; 7] = {
+pub const MOMENTS: [Moment; 7] = {
     use Moment::*;
     [Accepted, Broadcast, Midway, Reduce, Save, Finishing, Done]
 };
@@ -84,7 +84,7 @@ pub fn brew(world: &mut World, users: &Users, storm: Duration) {
     for _ in 0..world.random.random_range(2..=14) {
         let (users, recipe) = (users.clone(), *menu.choose(&mut world.random).expect("not empty"));
         let (delay, lag) = (storm.mul_f64(world.random.random()), world.some_seconds(0.0..0.2));
-        let strike = move |world: &mut World| strike(world, &users, recipe);
+        let strike = move |world: &mut World| strike(world, &users, recipe, a_while);
         match MOMENTS.choose(&mut world.random).copied().filter(|_| world.chance(0.5)) {
             Some(moment) => world.upon(moment, move |world| world.after(lag, strike)),
             None => world.after(delay, strike),
@@ -96,22 +96,28 @@ pub fn brew(world: &mut World, users: &Users, storm: Duration) {
     }
 }
 
-fn strike(world: &mut World, users: &Users, (kind, recipe): Recipe) {
+fn a_while(world: &mut World) -> Option<Duration> {
+    let lasting = Duration::from_secs_f64(log_uniform(0.05..15.0, &mut world.random));
+    Some(lasting).filter(|_| world.chance(0.9))
+}
+
+pub fn strike(
+    world: &mut World,
+    users: &Users,
+    (kind, recipe): Recipe,
+    lasting: fn(&mut World) -> Option<Duration>,
+) {
     if users.is_stormy() {
         let site = world.topology.sites.choose(&mut world.random).expect("there are sites").name;
-        let lasting = Duration::from_secs_f64(log_uniform(0.05..15.0, &mut world.random));
-        let lasting = Some(lasting).filter(|_| world.chance(0.9));
-        world.log(format_args!("fault: next is `{kind}`"));
-        let mut blow = Blow { world, users, site, lasting };
-        let before = blow.world.faults.landed;
-        recipe(&mut blow);
+        let (lasting, before) = (lasting(world), world.faults.landed);
+        recipe(&mut Blow { world, users, site, lasting });
         if world.faults.landed > before {
             world.count_fault(kind);
         }
     }
 }
 
-fn fill_disk(machine: &mut Machine, in_force: bool) {
+pub fn fill_disk(machine: &mut Machine, in_force: bool) {
     machine.disk_is_full = in_force;
 }
 
@@ -120,7 +126,7 @@ fn slow_disk(machine: &mut Machine, in_force: bool) {
 }
 
 impl Blow<'_> {
-    fn apply(&mut self, action: Action) {
+    pub fn apply(&mut self, action: Action) {
         self.world.apply(action, self.lasting);
     }
 
@@ -139,7 +145,7 @@ impl Blow<'_> {
         ((what != Victim::Scheduler).then_some(self.site), fraction)
     }
 
-    fn kill(&mut self, what: Victim) {
+    pub fn kill(&mut self, what: Victim) {
         let (site, fraction) = self.aim(what);
         let victims = self.world.victims(what, site, fraction);
         let death = if self.world.chance(0.3) { Death::PowerCut } else { Death::Killed };
@@ -152,7 +158,7 @@ impl Blow<'_> {
         self.world.kill_all(victims, death, disk, self.lasting);
     }
 
-    fn kill_all_leaders(&mut self) {
+    pub fn kill_all_leaders(&mut self) {
         let leaders =
             [Victim::Leader, Victim::Scheduler].map(|what| self.world.victims(what, None, None));
         self.slay(leaders.concat(), Death::Killed);
@@ -163,7 +169,7 @@ impl Blow<'_> {
         self.slay(everyone, Death::PowerCut);
     }
 
-    fn pause(&mut self, what: Victim) {
+    pub fn pause(&mut self, what: Victim) {
         let (site, fraction) = self.aim(what);
         self.apply(Action::Pause { what, site, fraction });
     }
@@ -183,14 +189,18 @@ impl Blow<'_> {
     }
 
     /// Once a seed: three bad nodes may rightly fail a job.
-    fn break_a_node(&mut self) {
+    pub fn break_a_node(&mut self) {
         if !std::mem::replace(&mut self.world.faults.broke_a_node, true) {
             self.impair(Role::Node, |machine, in_force| machine.kernels_fail = in_force);
         }
     }
 
-    fn impair(&mut self, role: Role, set: fn(&mut Machine, bool)) {
+    pub fn impair(&mut self, role: Role, set: fn(&mut Machine, bool)) {
         let pid = *self.world.with_role(role).choose(&mut self.world.random).expect("there is one");
+        self.impair_machine(pid, set);
+    }
+
+    pub fn impair_machine(&mut self, pid: Pid, set: fn(&mut Machine, bool)) {
         let peer = self.world.processes[pid].peer;
         self.world.log(format_args!("fault: it is {peer}, for {:?}", self.lasting));
         self.world.faults.landed += 1;

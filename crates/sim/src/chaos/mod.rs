@@ -1,6 +1,7 @@
 //! One seed: a small consortium under faults, which is then healed and must finish its jobs.
 
 mod campaign;
+mod lasting;
 mod menu;
 mod scenario;
 mod users;
@@ -16,11 +17,7 @@ use std::{
 
 pub use campaign::Campaign;
 use gridspan_check::{Ask, Violation};
-use gridspan_model::{
-    Role,
-    status::Outcome,
-    workload::{Action, Victim},
-};
+use gridspan_model::{Role, status::Outcome, workload::Victim};
 use gridspan_schedule::request::Request;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -121,14 +118,18 @@ fn play(world: &mut World) -> Result<(), String> {
     users.stop_arriving();
     (world.net.noise, world.faults.kernel_mishaps) = (Noise::default(), 0.0);
     world.heal();
-    settle(world, &users).and(audit(world))
+    let mut course = settle(world, &users);
+    if course.is_ok() && world.chance(0.5) {
+        let users = Users::default();
+        lasting::begin(world, &users);
+        course = settle(world, &users);
+    }
+    course.and(audit(world))
 }
 
 fn settle(world: &mut World, users: &Users) -> Result<(), String> {
-    if world.chance(0.25) {
-        do_without_a_site(world, users)?;
-    }
     demand(world, ENDING_LIMIT, "every job ends", |_| users.are_done())?;
+    users.stop_arriving();
     world.heal();
     demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
     demand(world, TIDYING_LIMIT, "all scratch is gone", is_tidy)
@@ -157,24 +158,6 @@ fn is_tidy(world: &World) -> bool {
         Program::Replica(_) => world.disks[&process.life.pid].partials.is_empty(),
         Program::Dead => false,
     })
-}
-
-/// The jobs must not wait for a site that holds none of their files.
-fn do_without_a_site(world: &mut World, users: &Users) -> Result<(), String> {
-    demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
-    let dispensable = |site: &_| {
-        let others_compute = world.topology.sites.iter().any(|s| s.name != *site && s.nodes > 0);
-        others_compute && !users.need(*site) && scenario::stays_connected(&world.topology, *site)
-    };
-    let sites: Vec<_> = world.topology.sites.iter().map(|s| s.name).filter(dispensable).collect();
-    if let Some(&site) = sites.choose(&mut world.random).filter(|_| !users.are_done()) {
-        world.count_fault("kill: a whole site, until every job has ended");
-        world.apply(
-            Action::Kill { what: Victim::Site, site: Some(site), fraction: None, disk: None },
-            None,
-        );
-    }
-    Ok(())
 }
 
 /// Cuts the power everywhere, or destroys a site, or both, and then asks for every job and result.

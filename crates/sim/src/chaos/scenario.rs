@@ -79,8 +79,24 @@ pub fn stays_connected(topology: &Topology, without: Site) -> bool {
 
 /// The world's next job, which takes up to about `seconds` on all the nodes.
 pub fn job(world: &mut World, seconds: f64) -> Job {
+    job_within(world, seconds, 40.0 * seconds)
+}
+
+/// It may also have a great many short chunks, or a kernel that never gives the same bits twice.
+pub fn unusual_job(world: &mut World, seconds: f64) -> Job {
+    let most_chunks = if world.chance(0.2) { 1500.0 } else { 40.0 * seconds };
+    let mut job = job_within(world, seconds, most_chunks);
+    if let Outputs::Exact { job, .. } = &mut job.outputs {
+        job.is_repeatable = world.chance(0.7);
+        world.history.jobs.last_mut().expect("it was just described").is_repeatable =
+            job.is_repeatable;
+    }
+    job
+}
+
+fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> Job {
     let (index, sites, random) = (world.jobs.len(), &world.topology.sites, &mut world.random);
-    let (name, chunks) = (format!("job{index}"), log_uniform(1.0..40.0 * seconds, random) as u64);
+    let (name, chunks) = (format!("job{index}"), log_uniform(1.0..most_chunks, random) as u64);
     let chunk_bytes = log_uniform(1e3..(4e6 * seconds / chunks as f64).min(4e6), random) as u64;
     let power: f64 = sites.iter().map(|site| f64::from(site.nodes) * site.speed).sum();
     let chunk_s = (random.random_range(0.05..1.0) * seconds * power / chunks as f64).min(2.0);

@@ -62,10 +62,14 @@ impl Users {
 
     /// Submits a new job that takes up to about `seconds`.
     pub fn begin(&self, world: &mut World, site: SiteIndex, seconds: f64) {
-        if !self.is_stormy() {
-            return;
+        if self.is_stormy() {
+            let job = scenario::job(world, seconds);
+            self.follow(world, site, job);
         }
-        let job = Rc::new(scenario::job(world, seconds));
+    }
+
+    pub fn follow(&self, world: &mut World, site: SiteIndex, job: Job) {
+        let job = Rc::new(job);
         let work = job.work.clone();
         world.log(format_args!("client: {} is {work:?}", job.name));
         world.jobs.push(job.clone());

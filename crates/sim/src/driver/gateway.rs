@@ -111,7 +111,14 @@ impl World {
             Effect::Gang(..) => unreachable!("the simulator submits no MPI jobs"),
             Effect::Send(to, message) => self.send(life, to, message, Self::deliver),
             Effect::Tell(node, message) => self.order(life, node, message),
-            Effect::Reign(epoch) => self.gateway(life).leads = epoch.is_some(),
+            Effect::Reign(epoch) => {
+                self.gateway(life).leads = epoch.is_some();
+                let since = self.tally.sites[self.processes[life.pid].site]
+                    .leaderless_since
+                    .take_if(|_| epoch.is_some());
+                self.tally.longest_takeover =
+                    self.tally.longest_takeover.max(since.map(|since| self.now - since));
+            }
             Effect::Open { job, work } => {
                 let (chunks, gathering, fetches, shipments) = Default::default();
                 let open =

@@ -221,15 +221,16 @@ impl World {
         }
     }
 
-    fn write_leaf(&mut self, Task { node, job, chunk, .. }: Task, took: Duration) -> Computed {
+    fn write_leaf(&mut self, Task { node, job, chunk, number }: Task, took: Duration) -> Computed {
         let open = self.node(node).open_job(job);
-        let (leaf, chunks) = (open.job.leaf(chunk), open.job.work.chunks());
+        let (leaf, chunks) = (open.job.leaf(chunk, number), open.job.work.chunks());
         let extent = open.job.extent(&leaf);
         open.partials.insert(PartialId::leaf(chunk), leaf);
 
         let (computed, count) = self.tally.computed.entry(job).or_default();
         let site = &mut self.tally.sites[self.processes[node.pid].site];
         (site.chunks, site.busy, site.last_end) = (site.chunks + 1, site.busy + took, self.now);
+        site.computed.insert(chunk..chunk + 1);
         site.repeated += u64::from(computed.contains(chunk));
         *count += u64::from(!computed.contains(chunk));
         computed.insert(chunk..chunk + 1);
