@@ -117,6 +117,8 @@ pub struct JobReport {
     pub computed: ChunkSet,
     pub since_computed: Option<Duration>,
     pub pace: Option<Pace>,
+    /// Half of the nodes have been at their present chunk for this long.
+    pub running_for: Duration,
     /// The size of one chunk's output.
     pub output_bytes: u64,
     pub given_up: BTreeMap<Chunk, GivenUp>,

@@ -23,3 +23,13 @@ fn a_keeper_pulls_again_when_a_discard_has_stopped_its_pull() {
 fn the_only_node_of_a_site_cannot_fail_a_job() {
     pass(&[404, 537, 805, 823, 1046, 2713, 2852]);
 }
+
+#[test]
+fn a_split_vote_is_not_repeated() {
+    pass(&[5009]);
+}
+
+#[test]
+fn a_site_whose_nodes_hang_in_their_first_chunks_is_not_waited_for() {
+    pass(&[121, 596, 756, 1867, 1933]);
+}

@@ -207,6 +207,7 @@ impl Job {
             computed: self.record.computed.clone(),
             since_computed: self.record.last_computed.map(|at| now - at),
             pace: self.pace.pace(),
+            running_for: self.pace.median_running(),
             output_bytes: self.record.output_bytes,
             given_up: self.retries.given_up(),
             failure: self.record.failure.clone(),

@@ -61,6 +61,10 @@ impl PaceMeter {
         self.finished.map(|pace| Pace { mean: pace.mean.max(least), slow: pace.slow.max(least) })
     }
 
+    pub fn median_running(&self) -> Duration {
+        self.median_running
+    }
+
     pub fn median(&self) -> Option<Duration> {
         self.median
     }
@@ -71,7 +75,8 @@ impl PaceMeter {
 
     /// How much longer a chunk that the node has been at for `age` is likely to take.
     pub fn time_left(&self, node: NodeId, age: Duration) -> Option<Duration> {
-        let expected = self.expected_of(node)?;
+        // With nothing to go by, as long again: a site's nodes may all hang in their first chunks.
+        let Some(expected) = self.expected_of(node) else { return Some(age) };
         let overrun = age.saturating_sub(expected.max(self.median?.mul_f64(1.25)));
         Some(expected.saturating_sub(age).max(OVERRUN * overrun))
     }
