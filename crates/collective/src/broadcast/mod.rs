@@ -1,6 +1,6 @@
 //! A large broadcast: one site's part.
 //!
-//! Cost: each piece enters each site once (a thirty-second more at most, unless pieces are lost).
+//! Cost: each piece enters each site once (2% more at most, unless a link or a site fails).
 //! A site is done in about its size over that site's own max-flow from the origin, plus one and a
 //! half round trips for each relay. No site needs a plan, or the same measurements as another.
 //!

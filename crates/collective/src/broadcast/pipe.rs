@@ -7,7 +7,9 @@ use gridspan_model::{Link, Rate, Time};
 use super::Piece;
 
 /// Queued beyond one round trip, so that neither a busy host nor a low estimate idles the link.
-const WINDOW_SLACK: Duration = Duration::from_millis(40);
+const WINDOW_SLACK: Duration = Duration::from_millis(80);
+/// A busy host delays all links alike by this much, and asking twice would only add to its work.
+const OVERDUE_SLACK: Duration = Duration::from_millis(250);
 /// With no progress for this long, beyond the link's own delays, a piece is taken for lost.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Assumed of a link that has not been measured, and the least that is believed of one that has.
@@ -57,7 +59,7 @@ impl Pipe {
     }
 
     pub fn has_room(&self) -> bool {
-        let span = self.round_trip.mul_f64(1.25) + WINDOW_SLACK;
+        let span = self.round_trip.mul_f64(1.5) + WINDOW_SLACK;
         let window = if self.suspect { 1 } else { self.pieces_in(span) + 2 };
         self.flights.len() < window
     }
@@ -76,7 +78,7 @@ impl Pipe {
     }
 
     pub fn start(&mut self, now: Time, piece: Piece, number: u64) {
-        let overdue = now + self.wait() * 2 + WINDOW_SLACK;
+        let overdue = now + self.wait() * 2 + OVERDUE_SLACK;
         self.flights.push_back(Flight { piece, number, overdue, progressed: now });
     }
 

@@ -11,7 +11,9 @@ use crate::graph;
 /// With no piece for this long, members that have no direct link are asked too.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// One piece in this many may be asked for twice, to get round a link that has slowed.
-const PIECES_PER_DUPLICATE: usize = 32;
+const PIECES_PER_DUPLICATE: usize = 50;
+/// Any piece may, once it is this long overdue: a link that has collapsed holds a whole window.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 impl Broadcast {
     pub(super) fn choose_sources(&mut self, now: Time, network: &Network) {
@@ -79,13 +81,12 @@ impl Broadcast {
 
     /// The piece that is furthest back among those that are overdue on another link.
     fn duplicate(&self, now: Time, at: usize) -> Option<Piece> {
-        if self.duplicates >= self.held.len() / PIECES_PER_DUPLICATE {
-            return None;
-        }
+        let spent = self.duplicates >= self.held.len() / PIECES_PER_DUPLICATE;
+        let grace = if spent { STUCK_AFTER } else { Duration::ZERO };
         let flights = || self.neighbours.iter().flat_map(|neighbour| neighbour.inbound.flights());
         let others = (self.neighbours.iter().enumerate()).filter(|&(other, _)| other != at);
         (others.flat_map(|(_, neighbour)| neighbour.inbound.flights()))
-            .filter(|flight| flight.overdue <= now && !self.has(flight.piece))
+            .filter(|flight| flight.overdue + grace <= now && !self.has(flight.piece))
             .filter(|flight| self.neighbours[at].held[flight.piece.index()])
             .filter(|flight| flights().filter(|other| other.piece == flight.piece).count() == 1)
             .max_by_key(|flight| flight.overdue)
