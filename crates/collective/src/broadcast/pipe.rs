@@ -58,10 +58,12 @@ impl Pipe {
         self.flights.iter()
     }
 
-    pub fn has_room(&self) -> bool {
+    /// A link that is late with most of its pieces gets no more, whatever its measured rate.
+    pub fn has_room(&self, now: Time) -> bool {
         let span = self.round_trip.mul_f64(1.5) + WINDOW_SLACK;
         let window = if self.suspect { 1 } else { self.pieces_in(span) + 2 };
-        self.flights.len() < window
+        let late = self.flights.iter().filter(|flight| flight.overdue <= now).count();
+        self.flights.len() < window && late <= self.flights.len().div_ceil(2)
     }
 
     /// How long one more piece would take to arrive.

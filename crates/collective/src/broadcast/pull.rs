@@ -39,7 +39,7 @@ impl Broadcast {
         let mut open: Vec<usize> =
             (0..self.neighbours.len()).filter(|&at| self.neighbours[at].source).collect();
         while let Some(&at) = open.iter().min_by_key(|&&at| self.neighbours[at].inbound.wait()) {
-            let room = self.neighbours[at].inbound.has_room();
+            let room = self.neighbours[at].inbound.has_room(now);
             let next = || self.rarest(at, &unasked).or_else(|| self.duplicate(now, at));
             let Some(piece) = room.then(next).flatten() else {
                 open.retain(|&other| other != at);

@@ -21,7 +21,7 @@ impl Broadcast {
             self.unseeded.clear();
         }
         while let Some(&at) = (linked.iter())
-            .filter(|&&at| self.neighbours[at].gifts.has_room())
+            .filter(|&&at| self.neighbours[at].gifts.has_room(now))
             .min_by_key(|&&at| self.neighbours[at].gifts.wait())
             && let Some(piece) = self.unseeded.pop_front()
         {

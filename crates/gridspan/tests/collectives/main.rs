@@ -1,0 +1,167 @@
+//! The replaced collectives, under `gridspan mpirun` on a lab. The programs are in this folder.
+
+use std::{collections::BTreeSet, fs, path::Path, process::Command};
+
+use gridspan_lab::testing::{TestLab, site};
+
+/// Teams of different sizes, and two sites with no link between them.
+const TOPOLOGY: &str = r#"
+site = [
+  { name = "north", nodes = 3, replicas = 1 },
+  { name = "east",  nodes = 1, replicas = 1 },
+  { name = "west",  nodes = 2, replicas = 1 },
+  { name = "south", nodes = 3 },
+]
+link = [
+  { between = ["north", "east"], mbit = 400, rtt_ms = 2 },
+  { between = ["north", "west"], mbit = 200, rtt_ms = 4 },
+  { between = ["east", "west"],  mbit = 400, rtt_ms = 2 },
+  { between = ["east", "south"], mbit = 200, rtt_ms = 2 },
+  { between = ["west", "south"], mbit = 300, rtt_ms = 4 },
+]
+"#;
+const RANKS: usize = 9;
+const MPIS: [&str; 2] = ["openmpi", "mpich"];
+
+fn lab() -> TestLab {
+    TestLab::up(env!("CARGO_BIN_EXE_gridspan"), TOPOLOGY)
+}
+
+fn sources() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/collectives"))
+}
+
+/// Leaves `./program` in north's folder.
+fn compile(lab: &TestLab, compiler: &str, arguments: &str) {
+    let mut command = Command::new(compiler);
+    command.current_dir(sources()).arg("-O2").args(arguments.split(' '));
+    let built = command.arg("-o").arg(lab.dir(site("north")).join("program")).status().unwrap();
+    assert!(built.success(), "{compiler} {arguments}");
+}
+
+fn mpirun(arguments: &str) -> String {
+    format!("timeout 300 gridspan mpirun -n {RANKS} {arguments}")
+}
+
+fn random_calls_match_the_vendor_and_the_documented_order(mpi: &str) {
+    let lab = lab();
+    compile(&lab, &format!("mpicc.{mpi}"), "-pthread trials.c movements.c reductions.c");
+    for (arguments, trials) in [
+        ("./program 1 120 1", 120),
+        ("--map-by round-robin ./program 2 120 1", 120),
+        ("--map-by round-robin --reproducible ./program 3 60 1 reproducible", 60),
+        ("./program 4 20 3", 60),
+    ] {
+        assert_eq!(lab.run("north", &mpirun(arguments)), format!("{trials} trials passed\n"));
+    }
+}
+
+#[test]
+fn open_mpi_s_random_calls_match_the_vendor_and_the_documented_order() {
+    random_calls_match_the_vendor_and_the_documented_order("openmpi");
+}
+
+#[test]
+fn mpich_s_random_calls_match_the_vendor_and_the_documented_order() {
+    random_calls_match_the_vendor_and_the_documented_order("mpich");
+}
+
+#[test]
+fn a_sum_s_bits_depend_on_neither_links_nor_root_and_if_reproducible_not_on_sites() {
+    let lab = lab();
+    compile(&lab, "mpicc.openmpi", "sums.c");
+    let hashes = |options: &str| -> BTreeSet<String> {
+        let output = lab.run("north", &mpirun(&format!("{options} ./program 1000000")));
+        assert_eq!(output.lines().count(), 3);
+        output.lines().map(str::to_owned).collect()
+    };
+    let (plain, reproducible) = (hashes(""), hashes("--reproducible"));
+    assert_eq!((plain.len(), reproducible.len()), (1, 1));
+    assert_ne!(plain, reproducible, "these values must show their order");
+    assert_eq!(hashes("--reproducible --map-by round-robin"), reproducible);
+    lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 20 }"#);
+    lab.event(r#"{ do = "link", between = ["west", "south"], mbit = 40 }"#);
+    assert_eq!(hashes(""), plain);
+    lab.event(r#"{ do = "link", between = ["east", "west"], mbit = 0 }"#);
+    assert_eq!(hashes(""), plain);
+}
+
+#[test]
+fn a_large_broadcast_enters_each_site_once() {
+    const BYTES: u64 = 100_000_000;
+    let lab = lab();
+    compile(&lab, "mpicc.openmpi", "../../../../examples/collectives/timed.c");
+    let entered = |name: &str| -> u64 {
+        let links = lab.bytes().unwrap();
+        links.iter().filter(|link| link.to == site(name)).map(|link| link.bytes).sum()
+    };
+    let before = ["east", "west", "south"].map(|name| (name, entered(name)));
+    lab.run("north", &mpirun(&format!("--map-by round-robin ./program Bcast {BYTES} 1")));
+    for (name, before) in before {
+        let copies = (entered(name) - before) as f64 / BYTES as f64;
+        assert!((1.0..=1.05).contains(&copies), "{copies} copies entered {name}");
+    }
+}
+
+#[test]
+fn ranks_that_disagree_stop_the_job_and_are_named() {
+    let lab = lab();
+    compile(&lab, "mpicc.openmpi", "disagree.c");
+    // Rank 3 is alone at its site; the others here have a parent within theirs.
+    for (how, complaint) in [
+        ("kind 3", "rank 3 called MPI_Reduce of 4 bytes"),
+        ("kind 7", "rank 7 called MPI_Reduce of 4 bytes"),
+        ("root 3", "rank 3 called MPI_Bcast of 4 bytes with root 3"),
+        ("size 3", "rank 3 called MPI_Allreduce of 8 bytes"),
+        ("block 5", "rank 5 sent 8 bytes, but rank 0 expected 4"),
+        ("skip 8", "rank 8 called MPI_Finalize"),
+    ] {
+        let output = lab.attempt("north", &mpirun(&format!("./program {how}")));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{how}: {said}");
+        assert!(said.contains("call 1 on MPI_COMM_WORLD") && said.contains(complaint), "{said}");
+    }
+}
+
+#[test]
+fn every_binding_reaches_the_replaced_collectives() {
+    let lab = lab();
+    let run_and_read_the_log = |program: &str| {
+        let log = tempfile::tempdir().unwrap();
+        let variable = format!("GRIDSPAN_COLLECTIVE_LOG={}", log.path().display());
+        lab.run("north", &mpirun(&format!("-x {variable} {program}")));
+        let logs = (0..RANKS).map(|rank| log.path().join(format!("0-{rank}.jsonl")));
+        let calls: BTreeSet<_> = logs.map(|path| kinds_and_hashes(&path)).collect();
+        assert_eq!(calls.len(), 1, "{program}: {calls:?}");
+        let kinds = Vec::from_iter(calls.iter().flatten().map(|(kind, _)| kind));
+        assert_eq!(kinds, ["Bcast", "Allreduce", "Barrier"], "{program}");
+    };
+    for mpi in MPIS {
+        for binding in [77, 90, 2008] {
+            compile(&lab, &format!("mpif90.{mpi}"), &format!("-DBINDING={binding} binding.F90"));
+            run_and_read_the_log("./program");
+        }
+        compile(&lab, &format!("mpicxx.{mpi}"), "binding.cpp");
+        run_and_read_the_log("./program");
+    }
+    run_and_read_the_log(&format!("/usr/bin/python3 {}", sources().join("binding.py").display()));
+}
+
+fn kinds_and_hashes(log: &Path) -> Vec<(String, u64)> {
+    let call = |line: &str| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        (line["kind"].as_str().unwrap().to_owned(), line["received"].as_u64().unwrap())
+    };
+    fs::read_to_string(log).unwrap().lines().map(call).collect()
+}
+
+#[test]
+#[ignore = "needs 16 GB of memory and minutes"]
+fn buffers_may_exceed_two_gibibytes() {
+    let lab = lab();
+    for mpi in MPIS {
+        compile(&lab, &format!("mpicc.{mpi}"), "huge.c");
+        let script = "gridspan mpirun -n 5 --map-by round-robin ./program";
+        assert_eq!(lab.run("north", script), "passed\n");
+    }
+}
