@@ -17,6 +17,8 @@ use crate::{Call, Gateway, give, take};
 pub enum Order {
     /// Waits for the first measurement, and prints the links.
     Links,
+    /// Prints the wall-clock time at which the set of reachable members next changes.
+    Watch,
     /// Round trips of a new Interactive stream each.
     Ping { to: Site, count: u32 },
     /// One Urgent stream, timed until its last byte has arrived.
@@ -32,6 +34,7 @@ impl Gateway {
     pub async fn obey(&self, order: Order) -> Result<String> {
         let outcome = match order {
             Order::Links => self.links().await,
+            Order::Watch => self.watch().await?,
             Order::Ping { to, count } => self.ping(to, count).await?,
             Order::Push { to, megabytes } => self.push(to, (megabytes * 1e6) as usize).await?,
             Order::Pull { from, mbit, chunk_megabytes, seconds } => {
@@ -57,6 +60,14 @@ impl Gateway {
             }
         }
         text
+    }
+
+    async fn watch(&self) -> Result<String> {
+        let before = self.fabric.network().reachable.clone();
+        while self.fabric.network().reachable == before {
+            sleep(Duration::from_millis(2)).await;
+        }
+        Ok(format!("changed at {} ms", std::time::UNIX_EPOCH.elapsed()?.as_millis()))
     }
 
     async fn ping(&self, to: Site, count: u32) -> Result<String> {

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures the fabric alone on a bare lab of the six sites. From the repository's root:
 #   cargo build --release -p gridspan -p gridspan-fabric --bins --examples
-#   crates/fabric/examples/traffic/run.sh workloads/halvard.toml [ping push scatter night drop]
+#   crates/fabric/examples/traffic/run.sh workloads/halvard.toml [ping push scatter night drop faults]
 set -eu
 export GRIDSPAN_LAB=${GRIDSPAN_LAB:-$(mktemp -d)}
 release=$PWD/target/release
@@ -11,7 +11,8 @@ others="oslo aberdeen delft halifax luanda"
 lab() { "$release/gridspan" lab "$@"; }
 order() { lab exec bergen -- "$release/examples/traffic" order "$@"; }
 wide_area_mb() { lab bytes | grep -o '"bytes":[0-9]*' | awk -F: '{ n += $2 } END { printf "%d", n / 1e6 }'; }
-cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$(pgrep -f "traffic serve $(home bergen gateway0)" | tail -1)/stat"; }
+cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$(process bergen gateway0)/stat"; }
+process() { pgrep -f "^$release/examples/traffic serve $(home "$1" "$2")"; }
 home() { echo "$GRIDSPAN_LAB/world/sites/$1/hosts/$2/home"; }
 
 ping() { for site in oslo luanda; do order bergen ping $site 10; done; }
@@ -40,6 +41,20 @@ night() {
 drop() {
   (sleep 1.5; lab event '{ do = "link", between = ["bergen", "oslo"], mbit = 100, for_s = 23 }') >/dev/null &
   night; order bergen links; sleep 8; order bergen links
+}
+
+# How long bergen takes to miss a gateway of the farthest site.
+noticed() {
+  (sleep 0.5; eval "$2" >/dev/null; date +%s%3N >"$GRIDSPAN_LAB/fault") &
+  local changed; changed=$(order bergen watch | grep -o '[0-9]*'); wait $!
+  echo "$1: noticed after $((changed - $(cat "$GRIDSPAN_LAB/fault"))) ms"
+}
+
+faults() {
+  local victim; victim=$(process luanda gateway1)
+  noticed pause "kill -STOP $victim"; kill -CONT "$victim"; sleep 4
+  noticed "one-way cut" "lab event '{ do = \"partition\", sites = [\"luanda\"], one_way = \"in\", for_s = 3 }'"
+  sleep 8; noticed kill "kill -KILL $victim"
 }
 
 lab up "$1" --bare --mtu "${MTU:-9000}"; shift

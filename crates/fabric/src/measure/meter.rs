@@ -23,6 +23,9 @@ const RISE: f64 = 1.08;
 /// A link may deliver this much of its pace by chance alone.
 const PACING_ERROR: f64 = 0.985;
 
+/// A queue this long, or half a round trip, is no noise.
+const CLEAR_QUEUE: Duration = Duration::from_millis(10);
+
 /// Covers the longest window that anybody asks for.
 const HISTORY: Duration = Duration::from_secs(2);
 
@@ -63,13 +66,12 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(now: Time, round_trip: Duration) -> Self {
-        let first = Reading { at: now, ..Reading::default() };
+    pub fn new(round_trip: Duration) -> Self {
         Self {
             round_trip,
-            readings: [first].into(),
+            readings: VecDeque::new(),
             saturated_since: None,
-            slot_start: first,
+            slot_start: Reading::default(),
             slot_gain: 1.0,
             slots: None,
             best: Rate::default(),
@@ -80,9 +82,10 @@ impl Meter {
 
     /// While `crowded`, an uplink at one end of the link is full.
     pub fn record(&mut self, reading: Reading, crowded: bool) {
-        while self.readings.len() > 1 && reading.at - self.readings[1].at > HISTORY {
-            self.readings.pop_front();
+        if self.readings.is_empty() {
+            self.slot_start = reading;
         }
+        while self.readings.pop_front_if(|old| reading.at - old.at > HISTORY).is_some() {}
         self.readings.push_back(reading);
 
         let squeeze =
@@ -105,10 +108,16 @@ impl Meter {
 
     fn end_slot(&mut self, rate: Rate, saturated: bool, crowded: bool) {
         let (Some(capacity), Some(available)) = (self.capacity(), self.available()) else { return };
+        if rate < SLOWEST {
+            return;
+        }
         // While it grows back from a share, the link is held back by its pace and nothing else.
         let sharing = crowded || (self.share.is_some() && self.pace.is_pressing());
-        if rate > scaled(capacity, RISE) {
-            self.raise(rate);
+        // Behind a queue, a burst of late acknowledgements is likelier than a faster link.
+        let sustained =
+            if self.has_queue() { slower(rate, self.rate_over(SLOT * 3)) } else { rate };
+        if sustained > scaled(capacity, RISE) {
+            self.raise(sustained);
         }
         if sharing {
             if saturated || rate > available {
@@ -119,7 +128,7 @@ impl Meter {
             let paced = rate >= scaled(capacity, self.slot_gain * PACING_ERROR);
             let slots = self.slots.get_or_insert_default();
             slots.rotate_left(1);
-            slots[SLOTS_KEPT - 1] = faster(rate, if paced { capacity } else { SLOWEST });
+            slots[SLOTS_KEPT - 1] = if paced { faster(rate, capacity) } else { rate };
         }
     }
 
@@ -130,8 +139,8 @@ impl Meter {
     }
 
     /// For when another gateway measures the link, and this estimate would go stale.
-    pub fn forget_capacity(&mut self) {
-        (self.slots, self.share) = (None, None);
+    pub fn rest(&mut self) {
+        *self = Self::new(self.round_trip);
     }
 
     /// None until it is first raised.
@@ -149,6 +158,10 @@ impl Meter {
     /// The rate at which to feed the link.
     pub fn pace(&self) -> Option<Rate> {
         Some(scaled(self.available()?, self.pace.gain))
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.latest().queue >= CLEAR_QUEUE.min(self.round_trip / 2)
     }
 
     pub fn best(&self) -> Rate {
@@ -170,11 +183,11 @@ impl Meter {
     pub fn rate_over(&self, span: Duration) -> Rate {
         let latest = self.latest();
         let start = self.readings.iter().rev().find(|reading| latest.at - reading.at >= span);
-        rate_between(*start.unwrap_or(&self.readings[0]), latest)
+        rate_between(start.or(self.readings.front()).copied().unwrap_or(latest), latest)
     }
 
     fn latest(&self) -> Reading {
-        self.readings[self.readings.len() - 1]
+        self.readings.back().copied().unwrap_or_default()
     }
 }
 

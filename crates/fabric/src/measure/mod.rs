@@ -3,6 +3,8 @@
 mod meter;
 mod pace;
 mod probe;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use gridspan_model::Rate;

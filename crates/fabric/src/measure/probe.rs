@@ -169,9 +169,10 @@ impl Record {
     }
 }
 
-/// The link's rate, once it has stopped growing.
+/// The link's rate, once it has stopped growing. Without a queue on the link to explain that, a
+/// socket's buffer or a busy machine may be the cause, and the rate must hold for twice as long.
 fn plateau(meter: &Meter, elapsed: Duration) -> Option<Rate> {
-    let window = meter.round_trip.max(SHORTEST_WINDOW);
+    let window = meter.round_trip.max(SHORTEST_WINDOW) * if meter.has_queue() { 1 } else { 2 };
     let (last, last_two) = (meter.rate_over(window), meter.rate_over(window * 2));
     let level = elapsed >= meter.round_trip + window * 2
         && last > scaled(last_two, 1.0 / PLATEAU)

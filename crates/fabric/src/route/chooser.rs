@@ -65,6 +65,7 @@ impl Load {
 }
 
 /// What waits to go to one member.
+#[derive(Clone, Copy)]
 pub struct Demand {
     pub member: usize,
     pub may_detour: bool,

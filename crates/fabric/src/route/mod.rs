@@ -2,6 +2,8 @@
 
 mod chooser;
 mod forecast;
+#[cfg(test)]
+mod tests;
 mod topology;
 mod tree;
 

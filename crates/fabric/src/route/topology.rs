@@ -1,13 +1,8 @@
 //! The overlay's graph, as the adverts describe it.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use foldhash::HashMap;
 use gridspan_model::{Peer, Site};
 
 use super::tree::Tree;

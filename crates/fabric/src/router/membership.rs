@@ -66,8 +66,9 @@ impl Router {
             session,
             dialled_here,
             outlet,
-            meter: Meter::new(now, control.counters().least_round_trip),
+            meter: Meter::new(control.counters().least_round_trip),
             heard_at: now,
+            delivered: (0, now),
             suspected: false,
             generation: self.generation,
             stop,
@@ -115,11 +116,10 @@ impl Router {
         self.draft.precedence = precedence;
     }
 
-    /// `absent` is how long this process itself did not run, which is no fault of the neighbours.
     pub(super) fn watch_neighbours(&mut self, now: Time, absent: Duration) {
-        for neighbour in self.neighbours.values_mut() {
-            neighbour.heard_at = now.min(neighbour.heard_at + absent);
-            let suspected = now - neighbour.heard_at > neighbour.suspect_after();
+        self.neighbours.retain(|_, neighbour| {
+            let silence = neighbour.silence(now, absent);
+            let suspected = silence > neighbour.suspect_after();
             if suspected && !neighbour.suspected {
                 tracing::info!(peer = %neighbour.peer, "a neighbour has gone silent");
                 self.generation += 1;
@@ -127,8 +127,8 @@ impl Router {
                 neighbour.outlet.clear_bulk();
             }
             neighbour.suspected = suspected;
-        }
-        self.neighbours.retain(|_, neighbour| now - neighbour.heard_at < neighbour.close_after());
+            silence < neighbour.close_after()
+        });
     }
 
     pub(super) fn send_heartbeats(&mut self) {

@@ -8,13 +8,10 @@ mod outlet;
 mod survey;
 mod view;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 pub use forward::Channel;
 use gridspan_model::{Peer, Time, config::Config};
 pub use neighbour::Session;
@@ -109,7 +106,7 @@ impl Router {
             survey: Survey::default(),
             view: View::default(),
             streams: Streams::new(config.memory_bytes() / MEMORY_PARTS),
-            express_free_at: HashMap::new(),
+            express_free_at: HashMap::default(),
             arrivals: Vec::new(),
             lateness: Duration::ZERO,
             tick: Timer::default(),

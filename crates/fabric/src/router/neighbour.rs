@@ -49,6 +49,8 @@ pub struct Neighbour {
     pub outlet: Outlet,
     pub meter: Meter,
     pub heard_at: Time,
+    /// What the control connection has delivered, and when that last grew.
+    pub delivered: (u64, Time),
     pub suspected: bool,
     pub generation: u64,
     /// Ends the session's tasks.
@@ -60,6 +62,18 @@ pub struct Neighbour {
 }
 
 impl Neighbour {
+    /// How long either direction has been dead. `absent` is how long this process itself did not run,
+    /// which is no fault of the neighbour's.
+    pub fn silence(&mut self, now: Time, absent: Duration) -> Duration {
+        self.heard_at = now.min(self.heard_at + absent);
+        let delivered_bytes = self.control.counters().delivered_bytes;
+        let bulk_flows = self.meter.strain().rate > Rate::default();
+        // Zero means that the kernel does not tell.
+        let stuck = delivered_bytes == self.delivered.0 && delivered_bytes > 0 && !bulk_flows;
+        self.delivered = (delivered_bytes, if stuck { self.delivered.1 + absent } else { now });
+        now - self.heard_at.min(self.delivered.1)
+    }
+
     pub fn suspect_after(&self) -> Duration {
         SUSPECT_AFTER + self.meter.round_trip * 2
     }

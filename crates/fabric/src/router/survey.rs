@@ -67,7 +67,7 @@ impl Router {
             let sites = (self.me.site, neighbour.peer.site);
             neighbour.tune_lanes(now, self.view.capacity(sites));
             if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
-                neighbour.meter.forget_capacity();
+                neighbour.meter.rest();
                 continue;
             }
             if let (None, Some(inherited)) =

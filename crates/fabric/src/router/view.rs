@@ -1,11 +1,12 @@
 //! What the members' reports say about the links, this member's own included.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
+use foldhash::HashMap;
 use gridspan_model::{Link, Network, Priority, Rate, Site, Time, Uplink, config::Config};
 
 use super::Router;

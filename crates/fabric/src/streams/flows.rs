@@ -3,7 +3,7 @@
 //! A flow is the streams of one priority to one peer. Within it the oldest goes first, so that
 //! chunks finish one after another. Flows of one priority get equal bytes where they compete.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Route, Time};
@@ -14,9 +14,6 @@ use crate::frame::{Path, Segment};
 /// A flow that was idle or held back may catch up by this much, and no more.
 const MAX_LAG_BYTES: u64 = 4 << 20;
 
-/// A flow's demand is summed over this many streams at most, since it is asked for each segment.
-const STREAMS_COUNTED: usize = 64;
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowKey {
     pub priority: Priority,
@@ -26,7 +23,9 @@ pub struct FlowKey {
 
 #[derive(Default)]
 pub(super) struct Flow {
-    ready: BTreeSet<Handle>,
+    /// The streams that can send, and how much.
+    ready: BTreeMap<Handle, u64>,
+    waiting_bytes: u64,
     served_bytes: u64,
     waiting_since: Time,
 }
@@ -37,6 +36,18 @@ pub struct Backlog {
     pub waiting_bytes: u64,
     pub served_bytes: u64,
     pub stalled: Duration,
+}
+
+impl Flow {
+    fn join(&mut self, handle: Handle, bytes: u64) {
+        self.ready.insert(handle, bytes);
+        self.waiting_bytes += bytes;
+    }
+
+    /// Returns whether the stream was here.
+    fn leave(&mut self, handle: Handle) -> bool {
+        self.ready.remove(&handle).inspect(|bytes| self.waiting_bytes -= bytes).is_some()
+    }
 }
 
 impl Entry {
@@ -53,14 +64,20 @@ impl Streams {
     }
 
     pub(super) fn file_in_flow(&mut self, handle: Handle) {
-        let waiting = self.waiting_bytes(handle).is_some();
+        let waiting = self.waiting_bytes(handle);
         let flow = self.flows.entry(self.entries[&handle].flow()).or_default();
-        if !waiting {
-            flow.ready.remove(&handle);
-            self.fresh.remove(&handle);
-        } else if !flow.ready.contains(&handle) {
-            self.fresh.insert(handle);
+        match (flow.leave(handle), waiting) {
+            (true, Some(bytes)) => flow.join(handle, bytes),
+            (false, Some(_)) => _ = self.fresh.insert(handle),
+            (_, None) => _ = self.fresh.remove(&handle),
         }
+    }
+
+    /// A smaller window may leave streams with less to send than their flows believe.
+    pub(super) fn refile_waiting(&mut self, peer: Peer) {
+        let flows = self.flows.iter().filter(|(key, _)| key.peer == peer);
+        let waiting: Vec<Handle> = flows.flat_map(|(_, flow)| flow.ready.keys().copied()).collect();
+        waiting.into_iter().for_each(|handle| self.file_in_flow(handle));
     }
 
     pub fn has_fresh(&self) -> bool {
@@ -80,21 +97,17 @@ impl Streams {
         if flow.ready.is_empty() {
             flow.waiting_since = now;
         }
-        flow.ready.insert(handle);
+        flow.join(handle, bytes);
         Some((handle, key, bytes))
     }
 
     pub fn backlogs(&self, now: Time, priority: Priority) -> impl Iterator<Item = Backlog> {
         let flows = self.flows.iter().filter(move |(key, _)| key.priority == priority);
         flows.filter_map(move |(&key, flow)| {
-            // A window that has shrunk leaves streams here that cannot send after all.
-            let waiting = |&handle: &Handle| Some((handle, self.waiting_bytes(handle)?));
-            let mut streams = flow.ready.iter().filter_map(waiting).take(STREAMS_COUNTED);
-            let (oldest, first_bytes) = streams.next()?;
             Some(Backlog {
                 key,
-                oldest,
-                waiting_bytes: first_bytes + streams.map(|(_, bytes)| bytes).sum::<u64>(),
+                oldest: *flow.ready.keys().next()?,
+                waiting_bytes: flow.waiting_bytes,
                 served_bytes: flow.served_bytes,
                 stalled: now - flow.waiting_since,
             })

@@ -11,13 +11,14 @@ mod remote;
 mod sending;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     io,
     task::Waker,
     time::Duration,
 };
 
 pub use flows::FlowKey;
+use foldhash::HashMap;
 use gridspan_model::{Peer, Time};
 use rangemap::RangeSet;
 
@@ -97,7 +98,7 @@ impl Default for Conversation {
         Self {
             life: None,
             dead: false,
-            handles: HashMap::new(),
+            handles: HashMap::default(),
             next_number: 0,
             seen: RangeSet::new(),
             window_bytes: MAX_WINDOW_BYTES,

@@ -63,7 +63,10 @@ impl Streams {
 
     pub fn hear(&mut self, now: Time, peer: Peer, feedback: Feedback) {
         let window_bytes = feedback.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        self.conversation(peer).window_bytes = window_bytes;
+        if window_bytes < std::mem::replace(&mut self.conversation(peer).window_bytes, window_bytes)
+        {
+            self.refile_waiting(peer);
+        }
         feedback.acks.into_iter().for_each(|ack| self.hear_ack(now, peer, ack));
         for id in feedback.resets.into_iter().map(StreamId::flipped) {
             if self.is_unseen(peer, id) {

@@ -1,0 +1,159 @@
+//! The chooser on small graphs, with links that drain in virtual time.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridspan_model::{Peer, Priority, Rate, Role, Time};
+
+use super::{Chooser, Demand, Forecast, Load, Topology};
+use crate::frame::{Adjacency, Advert, Life};
+
+const STEP: Duration = Duration::from_millis(2);
+
+/// Two gateways, a rate in Mb/s and a round trip in milliseconds. A gateway is named by its
+/// site's letter and a digit, and the graph is seen from `a0`.
+type Wire = (&'static str, &'static str, f64, u64);
+
+fn gateway(name: &str) -> Peer {
+    Peer { site: name[..1].parse().unwrap(), role: Role::Gateway, name: name.parse().unwrap() }
+}
+
+fn life(name: &str) -> Life {
+    Life(u64::from_str_radix(name, 16).unwrap())
+}
+
+fn adverts(wires: &[Wire]) -> BTreeMap<Peer, Advert> {
+    let mut adverts = BTreeMap::new();
+    for &(a, b, _, milliseconds) in wires {
+        for (from, to) in [(a, b), (b, a)] {
+            let (peer, round_trip) = (gateway(from), Duration::from_millis(milliseconds));
+            let blank = Advert {
+                peer,
+                life: life(from),
+                version: 0,
+                precedence: 0,
+                neighbours: vec![],
+                dead: vec![],
+            };
+            let adjacency = Adjacency { life: life(to), round_trip, generation: 0 };
+            adverts.entry(peer).or_insert(blank).neighbours.push(adjacency);
+        }
+    }
+    adverts
+}
+
+fn topology(adverts: BTreeMap<Peer, Advert>) -> Topology {
+    Topology::new(
+        gateway("a0"),
+        &adverts.into_iter().map(|(peer, a)| (peer, Arc::new(a))).collect(),
+    )
+}
+
+/// For ten seconds, gives each destination bytes at its rate in Mb/s. Returns the rate that each
+/// got, and what all links carried together.
+fn deliver(wires: &[Wire], appetites: &[(&str, f64)]) -> (Vec<f64>, f64) {
+    let (topology, span) = (topology(adverts(wires)), Duration::from_secs(10));
+    let load = |(from, to)| {
+        let joins = |wire: &&Wire| [(from, to), (to, from)].contains(&(life(wire.0), life(wire.1)));
+        let capacity = Rate::from_mbit(wires.iter().find(joins).unwrap().2);
+        Load { capacity, ahead_bytes: 0, unwelcome: false }
+    };
+    let mut loads: Vec<Load> = topology.edges.iter().map(|edge| load(edge.lives)).collect();
+    let demand = |&(name, _): &(&str, f64)| Demand {
+        member: topology.index_of(gateway(name)).unwrap(),
+        may_detour: true,
+        waiting_bytes: 0,
+        stalled: Duration::ZERO,
+        served_bytes: 0,
+    };
+    let (mut demands, mut carried_bytes) = (appetites.iter().map(demand).collect::<Vec<_>>(), 0);
+    for _ in 0..span.div_duration_f64(STEP) as u32 {
+        for (demand, (_, mbit)) in demands.iter_mut().zip(appetites) {
+            demand.waiting_bytes += Rate::from_mbit(*mbit).bytes_in(STEP);
+        }
+        carried_bytes += send_all(&topology, &mut loads, &mut demands);
+        for load in &mut loads {
+            load.ahead_bytes = load.ahead_bytes.saturating_sub(load.capacity.bytes_in(STEP));
+        }
+    }
+    let mbit = |bytes| Rate::of(bytes, span).mbit();
+    (demands.iter().map(|demand| mbit(demand.served_bytes)).collect(), mbit(carried_bytes))
+}
+
+fn send_all(topology: &Topology, loads: &mut [Load], demands: &mut [Demand]) -> u64 {
+    let mut carried_bytes = 0;
+    loop {
+        let places: Vec<usize> =
+            (0..demands.len()).filter(|&d| demands[d].waiting_bytes > 0).collect();
+        let waiting: Vec<Demand> = places.iter().map(|&place| demands[place]).collect();
+        let chooser =
+            Chooser { topology, priority: Priority::Feed, loads, lateness: Duration::ZERO };
+        let Some(choice) = chooser.choose(&waiting) else { return carried_bytes };
+        let demand = &mut demands[places[choice.demand]];
+        let bytes = choice.segment_bytes.min(demand.waiting_bytes);
+        demand.waiting_bytes -= bytes;
+        demand.served_bytes += bytes;
+        choice.edges.iter().for_each(|&edge| loads[edge].ahead_bytes += bytes);
+        carried_bytes += bytes * choice.edges.len() as u64;
+    }
+}
+
+const DIAMOND: [Wire; 5] = [
+    ("a0", "b0", 1000.0, 5),
+    ("a0", "c0", 1000.0, 20),
+    ("a0", "d0", 50.0, 150),
+    ("b0", "d0", 50.0, 150),
+    ("c0", "d0", 100.0, 120),
+];
+
+#[test]
+fn traffic_that_fits_the_direct_link_takes_no_relay() {
+    let (rates, carried) = deliver(&DIAMOND, &[("d0", 45.0)]);
+    assert!(rates[0] > 44.0 && carried == rates[0], "{rates:?} {carried}");
+}
+
+#[test]
+fn a_slow_site_gets_its_whole_cut_beside_greedy_neighbours() {
+    let (rates, _) = deliver(&DIAMOND, &[("b0", 2000.0), ("c0", 2000.0), ("d0", 400.0)]);
+    assert!(rates[2] > 0.97 * 200.0, "{rates:?}");
+    assert!(rates.iter().sum::<f64>() > 0.97 * 2050.0, "{rates:?}");
+}
+
+#[test]
+fn a_site_behind_a_relay_is_not_starved_by_the_relays_own_traffic() {
+    let chain = [("a0", "b0", 100.0, 10), ("b0", "c0", 100.0, 10)];
+    let (rates, _) = deliver(&chain, &[("b0", 200.0), ("c0", 200.0)]);
+    assert!(rates.iter().all(|rate| *rate > 45.0), "{rates:?}");
+}
+
+#[test]
+fn bulk_goes_through_the_gateway_of_highest_precedence_and_control_goes_straight() {
+    let mut adverts =
+        adverts(&[("a0", "a1", 1e4, 0), ("a0", "b0", 100.0, 50), ("a1", "b0", 100.0, 50)]);
+    adverts.get_mut(&gateway("a1")).unwrap().precedence = 1;
+    let topology = topology(adverts);
+    let far = &topology.members[topology.index_of(gateway("b0")).unwrap()];
+    assert_eq!(*topology.path(far.straightest.as_ref().unwrap()), ["a0", "a1", "b0"].map(life));
+    assert_eq!(*far.quickest.clone().unwrap(), ["a0", "b0"].map(life));
+}
+
+#[test]
+fn a_link_that_only_one_end_hears_is_no_link() {
+    let mut adverts = adverts(&[("a0", "b0", 100.0, 10)]);
+    let whole = topology(adverts.clone());
+    adverts.get_mut(&gateway("b0")).unwrap().neighbours.clear();
+    let cut = topology(adverts);
+    assert_eq!(cut.reachable().count(), 1);
+    assert!(cut.broken_since(&whole).contains(&(life("a0"), life("b0"))));
+}
+
+#[test]
+fn a_report_does_not_erase_segments_that_it_cannot_have_seen() {
+    let (at, way) = (|ms| Time(Duration::from_millis(ms)), Duration::from_millis(50));
+    let (capacity, mut forecast) = (Rate { bytes_per_second: 1e6 }, Forecast::default());
+    forecast.sent(at(1000), way, Priority::Feed, 500_000, capacity);
+    forecast.reported(at(1080), way, [0; 4], capacity);
+    assert_eq!(forecast.ahead_bytes(at(1125), Priority::Feed, capacity), 375_000);
+    assert_eq!(forecast.ahead_bytes(at(1125), Priority::Urgent, capacity), 0);
+    forecast.reported(at(1130), way, [0; 4], capacity);
+    assert_eq!(forecast.ahead_bytes(at(1130), Priority::Feed, capacity), 0);
+}
