@@ -11,6 +11,7 @@ use std::{
 };
 
 use landlock::{AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope, path_beneath_rules};
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 /// Whether this system can keep kernels from what is hidden.
 pub fn can_isolate() -> bool {
@@ -53,6 +54,10 @@ fn ruleset(readable: Vec<PathBuf>) -> Option<OwnedFd> {
 
 /// Only makes system calls, so that it can run between fork and exec.
 pub fn enter(ruleset: RawFd) -> io::Result<()> {
+    // A node may run as root, whose other capabilities reach round Landlock into other processes.
+    let over_files = CapabilitySet::DAC_OVERRIDE | CapabilitySet::CHOWN | CapabilitySet::FOWNER;
+    let (kept, inheritable) = (capabilities(None)?.effective & over_files, CapabilitySet::empty());
+    set_capabilities(None, CapabilitySets { effective: kept, permitted: kept, inheritable })?;
     // SAFETY: neither call touches memory.
     let entered = unsafe {
         libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0
