@@ -8,9 +8,10 @@ use std::{
     cell::Cell,
     ffi::c_int,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
-use crate::spinning::may_spin;
+use crate::{Word, spinning::may_spin};
 
 /// An MPI runs its slower chores on every eighth turn of its loop; two rounds let them all run.
 const EAGER_POLLS: c_int = 16;
@@ -21,11 +22,19 @@ const LONGEST_SLEEP_MS: c_int = 100;
 /// A sleeper may hold the MPI's lock, which the program's other threads need.
 const LONGEST_THREADED_SLEEP_MS: c_int = 1;
 
+/// About a millisecond, which outlasts setting up a connection within a site.
+const EAGER_TURNS: c_int = 2000;
+
+/// A nap cannot be cut short, so each is only this much longer than the last: 2 ms after 100 ms.
+const NAP_STEP: Duration = Duration::from_micros(20);
+
 static THREADS_IN_MPI: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The empty polls in a row, or `None` where the thread must not sleep.
     static EMPTY_POLLS: Cell<Option<c_int>> = const { Cell::new(None) };
+    /// The turns of the MPI's loop in a row that have neither done anything nor slept.
+    static RESTLESS_TURNS: Cell<c_int> = const { Cell::new(0) };
     static COUNTED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -43,6 +52,7 @@ fn with_patience<T>(polls: Option<c_int>, call: impl FnOnce() -> T) -> T {
     if !COUNTED.replace(true) {
         THREADS_IN_MPI.fetch_add(1, Relaxed);
     }
+    RESTLESS_TURNS.set(0);
     let outer = EMPTY_POLLS.replace(polls);
     let result = call();
     EMPTY_POLLS.set(outer);
@@ -52,14 +62,33 @@ fn with_patience<T>(polls: Option<c_int>, call: impl FnOnce() -> T) -> T {
 /// Runs `poll` with a timeout in milliseconds that grows by one with each empty poll.
 fn patiently(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
     let (Some(empty), 0) = (EMPTY_POLLS.get(), timeout_ms) else { return poll(timeout_ms) };
-    let threaded = THREADS_IN_MPI.load(Relaxed) > 1;
-    let longest = if threaded { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS };
     // The count stands still for as long as the thread may spin.
     let spins = matches!(empty - EAGER_POLLS, 0 | 1) && may_spin(empty == EAGER_POLLS);
-    let ready = poll(if spins { 0 } else { (empty - EAGER_POLLS).clamp(0, longest) });
+    let ready = poll(if spins { 0 } else { (empty - EAGER_POLLS).clamp(0, longest_sleep_ms()) });
     let next = if spins { EAGER_POLLS + 1 } else { empty.saturating_add(1) };
     EMPTY_POLLS.set(Some(if ready == 0 { next } else { 0 }));
+    if ready == 0 {
+        RESTLESS_TURNS.set(0);
+    }
     ready
+}
+
+fn longest_sleep_ms() -> c_int {
+    if THREADS_IN_MPI.load(Relaxed) > 1 { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS }
+}
+
+/// UCX also spins without an empty poll: while it has no connection at all, and while a peer has yet
+/// to answer a new one. There is then nothing to sleep on, so it naps.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ucp_worker_progress(worker: Word) -> u32 {
+    let done = unsafe { next!("ucp_worker_progress", unsafe extern "C" fn(Word) -> u32)(worker) };
+    let is_restless = done == 0 && EMPTY_POLLS.get().is_some();
+    RESTLESS_TURNS.set(if is_restless { RESTLESS_TURNS.get().saturating_add(1) } else { 0 });
+    if let excess @ 1.. = RESTLESS_TURNS.get() - EAGER_TURNS {
+        let longest = Duration::from_millis(longest_sleep_ms() as u64);
+        std::thread::sleep((NAP_STEP * excess as u32).min(longest));
+    }
+    done
 }
 
 #[unsafe(no_mangle)]

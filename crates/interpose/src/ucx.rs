@@ -12,7 +12,7 @@ use std::{
 
 use gridspan_model::mpi::Abi;
 
-use crate::{Word, abi, fail};
+use crate::{Word, abi, fail, patience::ucp_worker_progress};
 
 /// Marks a handle as a pointer to a [`Lazy`]. UCX's own are aligned.
 const LAZY: Word = 1;
@@ -138,8 +138,7 @@ unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, bytes: usize) 
         let mut launcher = libc::pollfd { fd: descriptor, events: libc::POLLIN, revents: 0 };
         // Both steps sleep, for longer each time, since `MPI_Finalize` is a waiting call.
         while WORKER.load(Relaxed) != 0 && unsafe { libc::poll(&mut launcher, 1, 0) } == 0 {
-            type Progress = unsafe extern "C" fn(Word) -> u32;
-            unsafe { next!("ucp_worker_progress", Progress)(WORKER.load(Relaxed)) };
+            unsafe { ucp_worker_progress(WORKER.load(Relaxed)) };
         }
     }
     unsafe { next!("read", Read)(descriptor, buffer, bytes) }

@@ -89,6 +89,10 @@ impl Launcher {
             ("OMPI_MCA_btl", "tcp,self"),
             ("OMPI_MCA_osc", "sm,pt2pt"),
             ("UCX_TLS", "tcp,self"),
+            // Otherwise a rank with no connection yet spins for 10 ms between its polls.
+            ("OMPI_MCA_mpi_event_tick_rate", "1"),
+            // The other kinds are tried in /dev/shm, where they leave files behind if they fail.
+            ("OMPI_MCA_shmem", "mmap"),
             ("PMIX_MCA_gds", "hash"),
         ];
         let mut settings: Vec<_> = fixed.map(|(name, value)| (name, value.to_owned())).into();
