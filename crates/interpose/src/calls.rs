@@ -9,6 +9,7 @@ use crate::{
     HOOKS, Word, abi,
     patience::{hurrying, waiting},
     ucx,
+    windows::on_window,
 };
 
 macro_rules! forward {
@@ -45,6 +46,9 @@ forward! { waiting;
     Intercomm_create(a b c d e f) Intercomm_merge(a b c)
     Cart_create(a b c d e f) Cart_sub(a b c) Graph_create(a b c d e f)
     Dist_graph_create(a b c d e f g h i) Dist_graph_create_adjacent(a b c d e f g h i j)
+}
+
+forward! { on_window;
     Win_create(a b c d e f) Win_allocate(a b c d e f) Win_create_dynamic(a b c) Win_free(a)
     Win_fence(a b) Win_start(a b c) Win_complete(a) Win_wait(a)
     Win_lock(a b c d) Win_unlock(a b) Win_lock_all(a b) Win_unlock_all(a)

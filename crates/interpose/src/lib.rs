@@ -21,6 +21,7 @@ mod sockets;
 mod spinning;
 mod ucx;
 mod unsupported;
+mod windows;
 
 use std::{
     ffi::{c_char, c_int, c_void},

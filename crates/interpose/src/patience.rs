@@ -73,8 +73,12 @@ fn patiently(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
     ready
 }
 
+pub fn is_threaded() -> bool {
+    THREADS_IN_MPI.load(Relaxed) > 1
+}
+
 fn longest_sleep_ms() -> c_int {
-    if THREADS_IN_MPI.load(Relaxed) > 1 { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS }
+    if is_threaded() { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS }
 }
 
 /// UCX also spins without an empty poll: while it has no connection at all, and while a peer has yet

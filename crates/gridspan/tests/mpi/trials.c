@@ -107,7 +107,7 @@ static void misbehave(const char *how) {
     none.rlim_cur = 200;
     setrlimit(RLIMIT_NOFILE, &none);
     while (dup(0) >= 0) continue;
-    MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    for (int to = 0; to < rank; to++) MPI_Ssend(NULL, 0, MPI_INT, to, 0, MPI_COMM_WORLD);
   }
 }
 

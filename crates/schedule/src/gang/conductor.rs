@@ -227,7 +227,14 @@ impl Conductor {
         let sites = if work.sites.is_empty() { &reachable } else { &work.sites };
         let sites = sites.iter().filter(|site| reachable.contains(site));
         let seatings: Vec<_> = sites.map(|&site| self.seating(now, view, site)).collect();
-        let is_complete = seatings.iter().all(Option::is_some);
+        // The nodes of a job that has just ended are about to be free.
+        let is_settled = |seating: &Seating| {
+            seating
+                .held
+                .keys()
+                .all(|&job| view.catalog.job(job).is_some_and(|entry| entry.ending.is_none()))
+        };
+        let is_complete = seatings.iter().all(|it| it.is_some_and(|(_, it)| is_settled(it)));
         (seatings.into_iter().flatten().collect(), is_complete)
     }
 

@@ -1,0 +1,73 @@
+//! What cannot work says why, and never hangs.
+
+use crate::{MPIS, User};
+
+#[test]
+fn a_ranks_own_failure_ends_the_job_with_its_code_and_is_not_retried() {
+    let user = User::at("north");
+    for mpi in MPIS {
+        user.compile("mpicc", mpi, "trials.c", "trials");
+        for (how, code, words) in [
+            ("abort", 42, "rank 5 at west called MPI_Abort with code 42"),
+            ("exit", 7, "rank 5 at west exited with code 7"),
+            ("crash", 139, "SIGSEGV"),
+            ("leave", 1, "without calling MPI_Finalize"),
+            ("spawn", 1, "MPI_Comm_spawn is not supported"),
+            ("file", 1, "MPI_File_open of `f` is not supported across sites"),
+            ("descriptors", 1, "run out of file descriptors"),
+        ] {
+            user.fails(
+                &format!("--id {mpi}-{how} -n 6 --map-by round-robin ./trials {how}"),
+                code,
+                words,
+            );
+            assert!(user.run(&format!("gridspan status {mpi}-{how}")).contains("0 restarts"));
+        }
+        let shirker = "-n 4 --send trials sh -c '[ $GRIDSPAN_RANK = 2 ] || ./trials hello'";
+        user.fails(shirker, 1, "rank 2 exited without calling MPI_Init");
+    }
+}
+
+#[test]
+fn a_job_that_cannot_start_says_why() {
+    let user = User::at("north");
+    user.fails("-n 2 ./missing", 2, "the program `./missing` was not found");
+    user.fails("-n 2 missing", 1, "the program `missing` was not found");
+    user.fails("-n 7 true", 1, "too many ranks: 7 were asked for, and there are 6 nodes");
+    user.fails("-n 0 true", 2, "-n must be");
+    user.fails("-n 1 --sites south true", 2, "there is no site south");
+
+    user.run(
+        "echo 'int MPI_Init(void) { return 0; }' > other.c
+         echo 'int MPI_Init(void); int main(void) { return MPI_Init(); }' > main.c
+         cc -shared -fPIC -o libother.so other.c && cc -o other main.c -L. -lother -Wl,-rpath,$PWD
+         cc -static -o static main.c other.c && cc -o inside main.c other.c",
+    );
+    user.fails("-n 2 ./other", 1, "uses an unknown MPI, libother.so");
+    user.fails("-n 2 --sites east ./other", 1, "libother.so: cannot open shared object file");
+    user.fails("-n 2 ./static", 2, "statically linked");
+    user.fails("-n 2 ./inside", 2, "statically linked");
+
+    // Only this site can see the folder with the other build.
+    user.compile("mpicc", "openmpi", "trials.c", "trials");
+    user.run(
+        "mkdir lib; objcopy --remove-section .note.gnu.build-id \
+         $(ldd trials | awk '/libmpi.so/ { print $3 }') lib/libmpi.so.40",
+    );
+    user.fails("-n 3 -x LD_LIBRARY_PATH=$PWD/lib ./trials hello", 1, "different builds of MPI");
+}
+
+#[test]
+fn a_node_that_runs_out_of_descriptors_fails_the_job() {
+    let user = User::at("north");
+    let hoard = "import os, resource, socket, time
+resource.prlimit(os.getppid(), resource.RLIMIT_NOFILE, (100, 100))
+held = [socket.socket(socket.AF_UNIX) for _ in range(100)]
+for each in held: each.connect(chr(0) + os.environ['GRIDSPAN_RANK_SOCKET'])
+time.sleep(600)";
+    user.fails(
+        &format!("-n 1 /usr/bin/python3 -c \"{hoard}\""),
+        1,
+        "the node has run out of file descriptors",
+    );
+}

@@ -1,0 +1,146 @@
+//! Where ranks run, what they are given, and how they reach each other.
+
+use gridspan_lab::testing::{site, wait_until};
+
+use crate::{MPIS, SOURCES, User, signal};
+
+fn hellos(sites: [&str; 4]) -> Vec<String> {
+    sites.iter().enumerate().map(|(rank, site)| format!("rank {rank} of 4 at {site}")).collect()
+}
+
+#[test]
+fn both_mpis_make_one_world_of_three_sites() {
+    let user = User::at("north");
+    for mpi in MPIS {
+        user.compile("mpicc", mpi, "trials.c", "trials");
+        assert_eq!(user.mpirun("-n 4 ./trials hello"), hellos(["north", "north", "east", "east"]));
+        // Behind a shell, which MPI it needs cannot be known beforehand.
+        let wrapped =
+            user.mpirun("-np 4 --map-by round-robin --send trials sh -c './trials hello'");
+        assert_eq!(wrapped, hellos(["north", "east", "west", "north"]));
+
+        let crossed = || ["north", "west"].map(|from| user.lab.bytes_between(from, "east"));
+        let before: u64 = crossed().iter().sum();
+        user.mpirun("-n 6 --map-by round-robin ./trials talk");
+        let bytes = crossed().iter().sum::<u64>() - before;
+        assert!(bytes > 8 << 20, "{mpi}: two ranks took 4 MiB each, over only {bytes} bytes");
+
+        for used in user.mpirun("-n 4 --map-by round-robin ./trials idle") {
+            assert!(used.parse::<u32>().unwrap() < 150, "{mpi}: {used} ms of a core spent waiting");
+        }
+    }
+}
+
+#[test]
+fn cpp_fortran_and_python_run_unchanged() {
+    let user = User::at("east");
+    for mpi in MPIS {
+        for (compiler, source) in [("mpicxx", "ring.cpp"), ("mpif90", "ring.f90")] {
+            user.compile(compiler, mpi, source, "ring");
+            assert_eq!(user.mpirun("-n 6 ./ring"), ["5 15"], "{source} with {mpi}");
+        }
+    }
+    user.run(&format!("cp {SOURCES}/ring.py ."));
+    assert_eq!(user.mpirun("-n 6 --map-by round-robin /usr/bin/python3 ring.py"), ["5 15"]);
+}
+
+#[test]
+fn ranks_get_input_variables_and_the_working_directory_where_it_is_visible() {
+    let user = User::at("east");
+    let counts =
+        user.run("seq 400000 | gridspan mpirun -n 3 sh -c 'echo $GRIDSPAN_RANK $(wc -l)' | sort");
+    assert_eq!(counts, "0 400000\n1 0\n2 0\n");
+    let script =
+        "A=1 B=2 gridspan mpirun -n 1 -x A -x C=3 sh -c 'echo $A$B$C; echo oops >&2' 2>errors";
+    assert_eq!((user.run(script), user.read("errors")), ("13\n".into(), "oops\n".into()));
+
+    user.run("mkdir job; echo here > job/unsent");
+    let script = "cd job; gridspan mpirun -n 3 sh -c 'echo $GRIDSPAN_SITE $(cat unsent)' | sort";
+    assert_eq!(user.run(script), "east here\nnorth\nnorth\n");
+
+    let lines = user.mpirun("-n 6 sh -c 'seq -f $GRIDSPAN_RANK-%g 20000'");
+    let expected = (0..6).flat_map(|rank| (1..=20000).map(move |line| format!("{rank}-{line}")));
+    let mut expected: Vec<_> = expected.collect();
+    expected.sort();
+    assert!(lines == expected, "lines were lost or cut");
+}
+
+#[test]
+fn ctrl_c_ends_every_rank_at_every_site() {
+    let user = User::at("north");
+    let mut job = user.start("long", "-n 6 sh -c 'echo up; sleep 600 & sleep 600'");
+    job.wait_for_lines(6);
+    assert!(job.processes("GRIDSPAN_RESTARTS=0").len() >= 6);
+    signal(job.command.id() as i32, libc::SIGINT);
+    job.expect_exit(130);
+    wait_until("no rank is left", || job.processes("GRIDSPAN_RESTARTS=0").is_empty());
+    assert_eq!(job.status()["state"], "cancelled");
+}
+
+#[test]
+fn jobs_of_both_kinds_wait_for_nodes_that_ranks_hold_unless_those_ranks_submitted_them() {
+    let user = User::at("north");
+    let divisible =
+        format!("--input north:{} --split bytes:1 --reduce concat", user.path("in").display());
+    user.run("printf abcdefgh > in");
+    let inner = format!("[ $GRIDSPAN_RANK = 5 ] && gridspan run --id inner {divisible} -- cat");
+    let wait = format!("echo up; until [ -e {} ]; do sleep .05; done", user.gate());
+    let mut holder = user.start("holder", &format!("-n 6 sh -c '{inner}; {wait}'"));
+    holder.wait_for_lines(6);
+    assert_eq!(user.run("gridspan fetch inner -o inner.bin; cat inner.bin"), "abcdefgh");
+
+    let mut next = user.start("next", "-n 1 true");
+    user.run(&format!("gridspan submit --id outer {divisible} -- cat"));
+    wait_until("the next job waits", || next.status()["elapsed_s"].as_f64() > Some(3.0));
+    assert_eq!(next.status()["waiting_for"], "1 free nodes; there are 0");
+    assert!(user.run("gridspan status outer").contains("running, 0 of 8 chunks"));
+    user.open_gate();
+    holder.expect_exit(0);
+    next.expect_exit(0);
+    user.run("gridspan wait outer");
+}
+
+#[test]
+fn ranks_start_only_once_their_nodes_have_finished_their_chunks() {
+    let user = User::at("north");
+    let busy = user.shared.path().join("busy").display().to_string();
+    let kernel = format!(
+        "touch {busy}; until [ -e {} ]; do sleep .05; done; rm -f {busy}; cat",
+        user.gate()
+    );
+    user.run(&format!("printf a > in; gridspan submit --input in --split bytes:1 --reduce concat -- sh -c '{kernel}'"));
+    wait_until("the chunk is running", || std::path::Path::new(&busy).exists());
+    let mut job = user.start("all", &format!("-n 6 sh -c '! [ -e {busy} ]'"));
+    wait_until("the job has waited", || job.status()["elapsed_s"].as_f64() > Some(2.0));
+    assert_eq!(job.status()["waiting_for"], "nodes are finishing their chunks");
+    user.open_gate();
+    job.expect_exit(0);
+}
+
+#[test]
+fn the_tunnel_joins_only_the_ranks_of_one_job() {
+    let user = User::at("north");
+    let knock = format!("-n 2 --map-by round-robin /usr/bin/python3 {SOURCES}/knock.py");
+    let mut first = user.start("first", &format!("{knock} {}", user.gate()));
+    first.wait_for_lines(1);
+    let output = first.output();
+    let ["welcome", door, socket] = output.split_whitespace().collect::<Vec<_>>()[..] else {
+        panic!("a rank could not reach another of its job: {output}");
+    };
+    let second = user.mpirun(&format!("{knock} / {door}"));
+    assert!(second[0].starts_with("refused welcome"), "{second:?}");
+
+    // On the rank's own host, a process that is not the rank asks its node for the world.
+    let ask = format!(
+        "import socket; s = socket.socket(socket.AF_UNIX); s.connect('\\0{socket}'); print('found')\n\
+         s.sendall(bytes([1, 0, 0, 0, 0])); s.recv(1) and print('answered')"
+    );
+    let hosts = ["host0", "host1"].map(|host| {
+        let mut stranger =
+            user.lab.exec_on(site("north"), host.parse().unwrap(), "/usr/bin/python3");
+        String::from_utf8(stranger.args(["-c", &ask]).output().unwrap().stdout).unwrap()
+    });
+    assert_eq!(hosts.concat(), "found\n");
+    user.open_gate();
+    first.expect_exit(0);
+}

@@ -1,0 +1,139 @@
+//! MPI jobs as their users see them: through `gridspan mpirun`, on three sites of two nodes.
+
+mod errors;
+mod launching;
+mod programs;
+mod restarts;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Child, Stdio},
+};
+
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use serde_json::Value;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridspan");
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/mpi");
+const MPIS: [&str; 2] = ["openmpi", "mpich"];
+
+/// A user at one site, in the folder that it exports and that no other site can see.
+struct User {
+    lab: TestLab,
+    at: &'static str,
+    /// Every site can see this one.
+    shared: tempfile::TempDir,
+}
+
+/// `gridspan mpirun` in the background.
+struct Running<'a> {
+    user: &'a User,
+    id: &'static str,
+    command: Child,
+}
+
+impl User {
+    fn at(at: &'static str) -> Self {
+        Self::on(THREE_SITES, at)
+    }
+
+    fn on(topology: &str, at: &'static str) -> Self {
+        Self { lab: TestLab::up(BINARY, topology), at, shared: tempfile::tempdir().unwrap() }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.lab.dir(site(self.at)).join(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap_or_default()
+    }
+
+    #[track_caller]
+    fn run(&self, script: &str) -> String {
+        self.lab.run(self.at, script)
+    }
+
+    /// The lines that the ranks print, sorted.
+    #[track_caller]
+    fn mpirun(&self, arguments: &str) -> Vec<String> {
+        let output = self.run(&format!("timeout 300 gridspan mpirun {arguments}"));
+        let mut lines: Vec<_> = output.lines().map(String::from).collect();
+        lines.sort();
+        lines
+    }
+
+    #[track_caller]
+    fn fails(&self, arguments: &str, code: i32, words: &str) {
+        let output = self.lab.attempt(self.at, &format!("timeout 120 gridspan mpirun {arguments}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(code), "`{arguments}` said: {stderr}");
+        assert!(stderr.contains(words), "`{arguments}` did not say `{words}`: {stderr}");
+    }
+
+    /// Its output goes to `ID.out` and `ID.err`.
+    fn start(&self, id: &'static str, arguments: &str) -> Running<'_> {
+        let mark = self.shared.path().join(id);
+        let options = format!("--id {id} -x MARK={}", mark.display());
+        let script = format!("exec gridspan mpirun {options} {arguments} >{id}.out 2>{id}.err");
+        let command = self.lab.shell(self.at, &script).stdin(Stdio::null()).spawn().unwrap();
+        Running { user: self, id, command }
+    }
+
+    fn compile(&self, compiler: &str, mpi: &str, source: &str, program: &str) {
+        self.run(&format!("{compiler}.{mpi} -o {program} {SOURCES}/{source}"));
+    }
+
+    /// A file for which programs wait.
+    fn gate(&self) -> String {
+        self.shared.path().join("gate").display().to_string()
+    }
+
+    fn open_gate(&self) {
+        fs::write(self.gate(), "").unwrap();
+    }
+}
+
+impl Running<'_> {
+    fn status(&self) -> Value {
+        let status =
+            self.user.lab.attempt(self.user.at, &format!("gridspan status {} --json", self.id));
+        serde_json::from_slice(&status.stdout).unwrap_or_default()
+    }
+
+    fn output(&self) -> String {
+        self.user.read(&format!("{}.out", self.id))
+    }
+
+    #[track_caller]
+    fn wait_for_lines(&self, count: usize) {
+        wait_until("the ranks have printed", || self.output().lines().count() >= count);
+    }
+
+    /// The processes of the ranks that have this in their environment, by the machine's own ids.
+    fn processes(&self, variable: &str) -> Vec<i32> {
+        let mark = format!("MARK={}", self.user.shared.path().join(self.id).display());
+        let is_rank = |folder: &Path| {
+            let environment = fs::read_to_string(folder.join("environ")).unwrap_or_default();
+            [&mark, variable]
+                .iter()
+                .all(|wanted| environment.split('\0').any(|entry| entry == *wanted))
+        };
+        let folders =
+            fs::read_dir("/proc").unwrap().flatten().filter(|entry| is_rank(&entry.path()));
+        folders.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+    }
+
+    #[track_caller]
+    fn expect_exit(&mut self, code: i32) {
+        wait_until("mpirun has ended", || self.command.try_wait().unwrap().is_some());
+        let said = self.user.read(&format!("{}.err", self.id));
+        assert_eq!(self.command.wait().unwrap().code(), Some(code), "{}{said}", self.output());
+    }
+}
+
+fn signal(process: i32, signal: i32) {
+    // SAFETY: touches no memory.
+    assert_eq!(unsafe { libc::kill(process, signal) }, 0);
+}

@@ -1,0 +1,79 @@
+//! Debian's own MPI programs, as they are installed, across three sites.
+
+use gridspan_lab::testing::wait_until;
+
+use crate::{MPIS, User};
+
+const MELT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/lammps/melt.in");
+
+/// Every round trip of these programs' many small messages counts, so the links are short.
+const NEAR_SITES: &str = r#"
+site = [
+  { name = "north", nodes = 2, replicas = 1 },
+  { name = "east",  nodes = 1, replicas = 1 },
+  { name = "west",  nodes = 1, replicas = 1 },
+]
+link = [
+  { between = ["north", "east"], mbit = 400, rtt_ms = 0.2 },
+  { between = ["north", "west"], mbit = 400, rtt_ms = 0.2 },
+  { between = ["east", "west"],  mbit = 400, rtt_ms = 0.2 },
+]
+"#;
+
+#[test]
+fn hpcc_passes() {
+    let user = User::on(NEAR_SITES, "north");
+    user.run(
+        "sed 's/^1000 /200 /; s/^80 /50 /' /usr/share/doc/hpcc/examples/_hpccinf.txt > hpccinf.txt",
+    );
+    user.mpirun("-n 4 --send hpccinf.txt hpcc");
+    let report = user.read("hpccoutf.txt");
+    assert!(report.contains("CommWorldProcs=4") && report.contains("Success=1"), "{report}");
+}
+
+#[test]
+fn scalapacks_own_tests_pass() {
+    let user = User::on(NEAR_SITES, "north");
+    for mpi in MPIS {
+        let tests = format!("/usr/lib/*/scalapack/{mpi}-tests");
+        for (program, data) in [("xdlu", "LU.dat"), ("xdinv", "INV.dat")] {
+            // The first two sizes of each list of problems, on every grid.
+            user.run(&format!(
+                "sed -E 's/^[0-9]+(\\s+number of (prob|NB|NRHS))/2\\1/I' {tests}/{data} > {data}"
+            ));
+            let report = user.mpirun(&format!("-n 4 {tests}/{program}")).join("\n");
+            let count = |what: &str| {
+                let line = report.lines().find(|line| line.contains(what)).expect(&report);
+                line.split_whitespace().next().unwrap().parse::<u32>().unwrap()
+            };
+            let counts = [
+                count("completed and passed"),
+                count("completed and failed"),
+                count("tests skipped"),
+            ];
+            assert!(counts[0] > 0 && counts[1..] == [0, 0], "{program} with {mpi}: {report}");
+        }
+    }
+}
+
+#[test]
+fn lammps_loses_the_site_that_wrote_its_checkpoint_and_finishes_from_that_checkpoint() {
+    let user = User::at("east");
+    user.run(&format!(
+        "cp {MELT} . && mkdir out && GRIDSPAN_CHECKPOINT=out lmp -in melt.in && mv out alone"
+    ));
+    let options = "-n 6 --checkpoint-on melt.restart --output-dir out";
+    let mut job = user.start("melt", &format!("{options} lmp -in melt.in -log none"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"].as_u64() > Some(0));
+    user.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
+    job.expect_exit(0);
+
+    let lives = &job.status()["mpi"]["incarnations"];
+    let step = 25 * lives[1]["from_checkpoint"].as_u64().unwrap();
+    assert!(step > 0 && job.output().contains(&format!("Starting from step {step}\n")), "{lives}");
+    let [alone, across] = ["alone", "out"].map(|folder| {
+        let energy = user.read(&format!("{folder}/energy"));
+        energy.trim().strip_prefix("400 ").expect(&energy).parse::<f64>().unwrap()
+    });
+    assert!((alone - across).abs() < 0.01, "the energy is {across}, and {alone} on one machine");
+}

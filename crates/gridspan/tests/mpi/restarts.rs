@@ -1,0 +1,152 @@
+//! Losses halt a job, and it restarts from its last checkpoint. The result is the same.
+
+use std::{fs, path::Path, thread, time::Duration};
+
+use gridspan_lab::testing::wait_until;
+use gridspan_model::Role;
+
+use crate::{Running, User, signal};
+
+const RANKS: u64 = 6;
+const STEPS: u64 = 20;
+
+/// Starts `steps.c`, and returns once it waits half way with that checkpoint saved.
+fn half_way<'a>(user: &'a User, mpi: &str, way: &str, options: &str) -> Running<'a> {
+    user.compile("mpicc", mpi, "steps.c", "steps");
+    let program = format!("./steps {way} {STEPS} {}", user.gate());
+    let job = user.start("steps", &format!("-n {RANKS} --output-dir out {options} {program}"));
+    wait_until("half is saved", || job.status()["mpi"]["checkpoint"] == STEPS / 2);
+    job.wait_for_lines(RANKS as usize);
+    job
+}
+
+/// Waits until all ranks have started again from half way, and demands that reason for it.
+#[track_caller]
+fn expect_restart(job: &Running, number: usize, reason: &str) {
+    let started = |line: &&str| line.starts_with(&format!("start {number} "));
+    wait_until("the job restarts", || {
+        job.output().lines().filter(started).count() == RANKS as usize
+    });
+    let output = job.output();
+    assert!(output.lines().filter(started).all(|line| line.ends_with("step 10")), "{output}");
+    let status = job.status();
+    let halted = status["mpi"]["incarnations"][number - 1]["halted"].as_str().unwrap();
+    assert!(halted.contains(reason), "{halted}");
+}
+
+#[track_caller]
+fn finish(mut job: Running, restarts: u32) {
+    job.user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(job.status()["mpi"]["restarts"], restarts, "{}", job.status());
+    let mix = |sum: u64, step| {
+        (0..RANKS).fold(0, |all: u64, rank| {
+            all.wrapping_add(sum.wrapping_mul(rank + 3)).wrapping_add(step)
+        })
+    };
+    let expected = format!("{}\n", (1..=STEPS).fold(1, mix));
+    job.user.run("gridspan fetch steps --output fetched");
+    for name in (0..RANKS).flat_map(|rank| ["out", "fetched"].map(|it| format!("{it}/rank{rank}")))
+    {
+        assert_eq!(job.user.read(&name), expected, "{name}");
+    }
+}
+
+#[test]
+fn a_killed_rank_node_or_gateway_costs_a_restart_each() {
+    let user = User::at("north");
+    let job = half_way(&user, "openmpi", "call", "--outage-limit 600");
+    signal(job.processes("GRIDSPAN_RANK=3")[0], libc::SIGKILL);
+    expect_restart(&job, 1, "rank 3 at east was killed");
+    user.lab.event(r#"{ do = "kill", what = "nodes", site = "west", fraction = 0.5 }"#);
+    expect_restart(&job, 2, "at west died");
+    user.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
+    expect_restart(&job, 3, "north/gateway");
+    finish(job, 3);
+}
+
+#[test]
+fn a_job_within_one_site_notices_its_gateways_death_and_restarts_only_so_often() {
+    let user = User::at("north");
+    let options = "-n 2 --sites east --outage-limit 600 --max-restarts 1";
+    let mut job = user.start("brief", &format!("{options} sh -c 'echo up; exec sleep 600'"));
+    job.wait_for_lines(2);
+    user.lab.event(r#"{ do = "kill", what = "leader", site = "east" }"#);
+    job.wait_for_lines(4);
+    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.expect_exit(1);
+    assert!(user.read("brief.err").contains("--max-restarts 1 allows no more"));
+}
+
+#[test]
+fn ranks_that_are_cut_off_stop_by_themselves_and_the_rest_share_nodes() {
+    let user = User::at("east");
+    let job = half_way(&user, "mpich", "each", "--checkpoint-each 'state*' --outage-limit 3");
+    user.lab.event(r#"{ do = "partition", sites = ["north"] }"#);
+    expect_restart(&job, 1, "north was out of reach");
+    wait_until("the old ranks are gone", || job.processes("GRIDSPAN_RESTARTS=0").is_empty());
+    finish(job, 1);
+}
+
+#[test]
+fn a_paused_rank_or_node_is_given_up_and_cannot_come_back() {
+    let user = User::at("north");
+    let job = half_way(&user, "openmpi", "on", "--checkpoint-on 'state*' --outage-limit 3");
+    signal(job.processes("GRIDSPAN_RANK=4")[0], libc::SIGSTOP);
+    expect_restart(&job, 1, "rank 4 at west was paused");
+    user.lab.event(r#"{ do = "pause", what = "nodes", site = "north", fraction = 1.0 }"#);
+    expect_restart(&job, 2, "at north was silent");
+    user.lab.event(r#"{ do = "heal" }"#);
+    wait_until("the old ranks are gone", || job.processes("GRIDSPAN_RESTARTS=1").is_empty());
+    finish(job, 2);
+}
+
+#[test]
+fn a_cut_link_a_new_scheduler_and_a_short_outage_cost_only_time() {
+    let user = User::at("north");
+    let job = half_way(&user, "mpich", "call", "");
+    user.lab.event(r#"{ do = "kill", what = "scheduler" }"#);
+    user.lab.event(r#"{ do = "heal" }"#);
+    user.lab.wait_until_whole().unwrap();
+    user.lab.event(r#"{ do = "partition", sites = ["west"] }"#);
+    user.open_gate();
+    thread::sleep(Duration::from_secs(8));
+    user.lab.event(r#"{ do = "heal" }"#);
+    user.lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 0 }"#);
+    finish(job, 0);
+}
+
+fn large_files_under(folder: &Path) -> usize {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let count = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => large_files_under(&entry.path()),
+        found => usize::from(found.is_ok_and(|file| file.len() >= 2 << 20)),
+    };
+    entries.map(count).sum()
+}
+
+#[test]
+fn unchanged_files_are_sent_once_and_removed_in_the_end() {
+    let user = User::at("north");
+    let sent = || user.lab.bytes().unwrap().iter().map(|link| link.bytes).sum::<u64>();
+    let in_vaults = || {
+        let processes = user.lab.processes().unwrap();
+        let replicas = processes.iter().filter(|it| it.member.peer.role == Role::Replica);
+        replicas.map(|it| large_files_under(&user.lab.folder().data(&it.member))).sum::<usize>()
+    };
+    user.compile("mpicc", "openmpi", "steps.c", "steps");
+    let end = user.shared.path().join("end");
+    let program = format!("./steps call {STEPS} {} {}", user.gate(), end.display());
+    let mut job = user.start("steps", &format!("-n {RANKS} --output-dir out -x TABLE=1 {program}"));
+    wait_until("every replica has every table", || in_vaults() == 3 * RANKS as usize);
+    wait_until("half is saved", || job.status()["mpi"]["checkpoint"] == STEPS / 2);
+
+    let before = sent();
+    user.open_gate();
+    wait_until("all is saved", || job.status()["mpi"]["checkpoint"] == STEPS);
+    let (bytes, tables) = (sent() - before, RANKS * (2 << 20));
+    assert!(bytes < tables, "the second half sent {bytes} bytes");
+    fs::write(end, "").unwrap();
+    job.expect_exit(0);
+    wait_until("the checkpoints are removed", || in_vaults() == 0);
+}
