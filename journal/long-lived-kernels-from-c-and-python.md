@@ -12,6 +12,10 @@ machine was shared (load about 130 on 32 cores).
 | started for each chunk | 5.98-7.29 s | 3.0-3.6 ms |
 | `--long-lived` | 0.46-0.50 s | 0.23-0.25 ms |
 
+`--local` flattered it. On a lab with one node, 10,000 such chunks first took 33.7-35.0 s from submit to
+saved: 3.4 ms each. After a node began to load its chunks over one connection (a0ebe93, though other
+changes came with it) they took 3.9, 4.1 and 5.4 s: **0.39-0.54 ms each**, at a load of about 150.
+
 **The C interface takes the command line's words** rather than a structure. A structure would need a
 new version for each option, and a second copy of the checks and their messages. Python builds the
 same words. The price is that a mistake is found when the program runs and not when it compiles.
