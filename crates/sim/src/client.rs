@@ -130,6 +130,17 @@ impl World {
         });
     }
 
+    /// Submits and waits, again and again until the job has ended.
+    pub fn see_through(&mut self, site: SiteIndex, job: Rc<Job>) {
+        self.submit(site, job.clone(), move |world, _| {
+            world.enquire(site, &job.name.clone(), Request::Wait, move |world, _| {
+                if !world.desks.endings.contains_key(&job.name) {
+                    world.see_through(site, job);
+                }
+            });
+        });
+    }
+
     pub fn fetch_result(&mut self, site: SiteIndex, name: &str, ask: Ask) {
         let (number, call) = (self.fresh_number(), (site, name.to_owned(), ask, self.now));
         self.desks.fetches.insert(number, Box::new(|world, answer| world.note(call, answer)));

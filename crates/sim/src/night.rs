@@ -3,7 +3,6 @@
 use std::{cell::Cell, collections::BTreeSet, fmt, rc::Rc, time::Duration};
 
 use anyhow::{bail, ensure};
-use gridspan_check::{Answer, State};
 use gridspan_model::{
     ChunkSet, Priority, Role, Site, Tree,
     status::{Note, Outcome},
@@ -15,7 +14,7 @@ use crate::{
     faults::Moment,
     job::{Job, Outputs, describe},
     tally::{SiteTally, Thinking},
-    world::{Shape, SiteIndex, Trace, World},
+    world::{Shape, Trace, World},
 };
 
 /// For the leaders to be elected and the nodes to join.
@@ -68,7 +67,7 @@ impl Night {
         world.faults.backups.push(world.disks.clone());
         let (job, site) = (Rc::new(job(workload, seed)), world.site_index(workload.model.at));
         world.jobs.push(job.clone());
-        see_through(&mut world, site, job.clone());
+        world.see_through(site, job.clone());
         watch_unsaved(&mut world, job.tree(), Duration::from_secs_f64(floor.seconds / SAMPLES));
         let unfired = Rc::new(Cell::new(workload.events.len()));
         workload
@@ -166,18 +165,6 @@ fn job(workload: &Workload, seed: u64) -> Job {
         outputs: Outputs::Sized(workload.image),
         doomed: BTreeSet::new(),
     }
-}
-
-/// Submits and waits, again and again until the job has ended.
-fn see_through(world: &mut World, site: SiteIndex, job: Rc<Job>) {
-    world.submit(site, job.clone(), move |world, _| {
-        world.enquire(site, &job.name.clone(), Request::Wait, move |world, answer| {
-            if !matches!(answer, Answer::Job { state: Some(State::Done(_) | State::Failed(_)), .. })
-            {
-                see_through(world, site, job);
-            }
-        });
-    });
 }
 
 fn watch_unsaved(world: &mut World, tree: Tree, period: Duration) {

@@ -25,6 +25,11 @@ fn the_only_node_of_a_site_cannot_fail_a_job() {
 }
 
 #[test]
+fn chunks_that_wait_for_a_second_node_are_still_offered_to_other_sites() {
+    pass(&[5213]);
+}
+
+#[test]
 fn a_split_vote_is_not_repeated() {
     pass(&[5009]);
 }

@@ -172,7 +172,10 @@ impl Job {
 
     /// Once little else waits: the running chunks, those that should take longest yet first.
     pub(super) fn lagging(&self, now: Time, roster: &Roster) -> Vec<(Chunk, Duration)> {
-        let ending = self.waiting.count() <= self.usable_nodes / 4;
+        // Stragglers wait too, for a second node, and must not hide themselves from the scheduler.
+        let mut unstarted =
+            self.waiting.ranges().flatten().filter(|c| !self.grants.contains_key(c));
+        let ending = unstarted.nth(self.usable_nodes as usize / 4).is_none();
         let running = self.grants.iter().filter(|_| ending).filter_map(|(&chunk, nodes)| {
             let left = |&node: &NodeId| self.pace.time_left(node, roster.get(node)?.busy_for(now));
             Some((chunk, nodes.iter().filter_map(left).min()?.saturating_sub(JITTER)))

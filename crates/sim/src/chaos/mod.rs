@@ -4,6 +4,8 @@ mod campaign;
 mod lasting;
 mod menu;
 mod scenario;
+#[cfg(test)]
+mod tests;
 mod users;
 
 use std::{

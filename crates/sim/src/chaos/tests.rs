@@ -1,0 +1,95 @@
+//! Bugs that seeds found, as scripts: a seed's course shifts with every change of policy.
+
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
+
+use gridspan_model::{
+    Role,
+    status::Outcome,
+    workload::{Action, Compute, Topology},
+};
+
+use super::ENDING_LIMIT;
+use crate::{
+    faults::Moment,
+    job::{Job, Outputs, describe},
+    world::{Shape, Trace, World},
+};
+
+const CHUNKS: u64 = 40;
+
+/// Three sites with so many nodes, of which the first holds the survey.
+fn consortium([first, second, third]: [u32; 3]) -> World {
+    let text = format!(
+        r#"site = [
+            {{ name = "a", nodes = {first}, replicas = 1 }},
+            {{ name = "b", nodes = {second}, replicas = 1 }},
+            {{ name = "c", nodes = {third}, replicas = 1 }},
+        ]
+        link = [
+            {{ between = ["a", "b"], mbit = 200, rtt_ms = 100 }},
+            {{ between = ["a", "c"], mbit = 200, rtt_ms = 100 }},
+            {{ between = ["b", "c"], mbit = 200, rtt_ms = 20 }},
+        ]"#
+    );
+    let topology = Topology::parse("the test", &text).unwrap();
+    let mut world =
+        World::new(0, Shape { topology, nodes_per_host: 1, buffer_bytes: 1 << 20 }, Trace::Off);
+    world.run_for(Duration::from_secs(3));
+    world
+}
+
+fn outcome(mut world: World, doomed: &[u64]) -> Outcome {
+    let job = Job {
+        name: "job".into(),
+        priority: 0,
+        work: describe(0, [(world.topology.sites[0].name, CHUNKS)], 1000, None, None),
+        compute: Compute { node_seconds_per_gb: 2e5, spread: 0.0, hot: Vec::new() },
+        outputs: Outputs::Exact {
+            job: gridspan_check::Job::counting("job", CHUNKS as usize),
+            cell_bytes: 8,
+        },
+        doomed: BTreeSet::from_iter(doomed.iter().copied()),
+    };
+    let job = Rc::new(job);
+    world.jobs.push(job.clone());
+    world.see_through(0, job);
+    assert!(
+        world.run_until(ENDING_LIMIT, |world| !world.desks.endings.is_empty()),
+        "it never ended"
+    );
+    world.desks.endings["job"].1.clone()
+}
+
+#[test]
+fn a_sites_only_node_cannot_fail_a_job() {
+    let mut world = consortium([1, 2, 0]);
+    let node = world.at(0, Role::Node)[0];
+    world.processes[node].machine.kernels_fail = true;
+    assert!(matches!(outcome(world, &[]), Outcome::Saved(_)));
+}
+
+#[test]
+fn a_bad_chunk_fails_the_job_on_three_nodes_wherever_they_are_or_on_all_there_are() {
+    let cases = [([1, 1, 1], "3 nodes"), ([4, 4, 4], "3 nodes"), ([1, 1, 0], "every node")];
+    for (nodes, words) in cases {
+        let outcome = outcome(consortium(nodes), &[CHUNKS - 1]);
+        let expected = format!("chunk 39 failed on {words}, last on ");
+        assert!(
+            matches!(&outcome, Outcome::Failed(why) if why.starts_with(&expected)),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn a_site_whose_nodes_all_hang_is_not_waited_for() {
+    for moment in [Moment::Accepted, Moment::Midway] {
+        let mut world = consortium([2, 3, 3]);
+        let hang = Action::Slow { site: world.topology.sites[0].name, fraction: 1.0, factor: 1e6 };
+        match moment {
+            Moment::Accepted => _ = world.apply(hang, None),
+            later => world.upon(later, |world| _ = world.apply(hang, None)),
+        }
+        assert!(matches!(outcome(world, &[]), Outcome::Saved(_)));
+    }
+}
