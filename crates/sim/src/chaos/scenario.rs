@@ -54,11 +54,11 @@ fn links(sites: &[SiteSpec], random: &mut impl Rng) -> Vec<LinkSpec> {
     let mut links = Vec::new();
     for (index, site) in sites.iter().enumerate().skip(1) {
         let parent = random.random_range(0..index);
-        for other in 0..index {
-            if other == parent || random.random_bool(density) {
+        for (place, other) in sites[..index].iter().enumerate() {
+            if place == parent || random.random_bool(density) {
                 let (mbit, rtt_ms) =
                     (log_uniform(50.0..1000.0, random), log_uniform(3.0..150.0, random));
-                let between = [sites[other].name, site.name];
+                let between = [other.name, site.name];
                 links.push(LinkSpec { between, mbit, mbit_back: None, rtt_ms, loss_percent: 0.0 });
             }
         }

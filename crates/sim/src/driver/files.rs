@@ -111,6 +111,10 @@ impl World {
                 .and_modify(|open| open.gathering = Some(gathering));
         }
         self.advance_broadcast_soon(gateway, job);
+        self.pass_files_on(gateway, job);
+    }
+
+    fn pass_files_on(&mut self, gateway: Life, job: JobId) {
         if self.serves_files(gateway.pid, job) {
             self.wake_downstream(gateway.pid, job);
         }
@@ -161,8 +165,9 @@ impl World {
     ) {
         self.gather_files(gateway, job);
         let now = self.clock(gateway);
-        self.gathering(gateway, job)
-            .map(|gathering| gathering.broadcast.hear(now, from.site, message));
+        if let Some(gathering) = self.gathering(gateway, job) {
+            gathering.broadcast.hear(now, from.site, message);
+        }
     }
 
     fn send_piece(&mut self, from: Life, to: Peer, job: JobId, pieces: Pieces, piece: Piece) {
@@ -182,8 +187,10 @@ impl World {
     fn piece_arrived(&mut self, gateway: Life, from: Site, job: JobId, piece: Piece) {
         self.gather_files(gateway, job);
         let now = self.clock(gateway);
-        self.gathering(gateway, job).map(|gathering| gathering.broadcast.arrived(now, from, piece));
-        self.gather_files(gateway, job);
+        if let Some(gathering) = self.gathering(gateway, job) {
+            gathering.broadcast.arrived(now, from, piece);
+        }
+        self.pass_files_on(gateway, job);
     }
 
     fn serves_files(&self, pid: Pid, job: JobId) -> bool {
