@@ -33,7 +33,9 @@ static void point_to_point(void) {
 }
 
 static void one_sided(void) {
-  int cells[2] = {-1, 0}, one = 1, ticket, sum;
+  /* MPICH 4.0 misplaces a window that is less aligned, with or without Gridspan. */
+  _Alignas(16) int cells[2] = {-1, 0};
+  int one = 1, ticket, sum;
   MPI_Win window;
   MPI_Win_create(cells, sizeof cells, sizeof(int), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   MPI_Win_fence(0, window);
