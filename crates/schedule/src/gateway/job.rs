@@ -72,7 +72,7 @@ pub struct Record {
     pub last_computed: Option<Time>,
     pub output_bytes: u64,
     pub failure: Option<String>,
-    /// Kept when the share is taken away, or the site would look fit for the same chunks again.
+    /// Fades only slowly when the share is taken away, or the site would get the same chunks back.
     stalled: Duration,
     reviewed: Time,
     complaint: Option<(Time, String)>,
@@ -157,7 +157,7 @@ impl Job {
         self.record.stalled = match (self.grants.is_empty(), self.waiting.is_empty()) {
             (false, _) => Duration::ZERO,
             (true, false) => self.record.stalled + elapsed,
-            (true, true) => self.record.stalled,
+            (true, true) => self.record.stalled.saturating_sub(elapsed / 2),
         };
     }
 
@@ -257,7 +257,12 @@ impl Job {
     pub fn prepared(&mut self, cx: &mut Context, node: NodeId, outcome: Result<(), String>) {
         let Some(hello) = cx.roster.get(node).map(|node| node.hello) else { return };
         match outcome {
-            Ok(()) => self.hosts.ready(hello),
+            Ok(()) => {
+                if !self.hosts.any_ready() {
+                    self.record.stalled = Duration::ZERO;
+                }
+                self.hosts.ready(hello);
+            }
             Err(why) => {
                 self.hosts.rest(cx.site.now, hello.host);
                 let text = format!("{} cannot take the job's files: {why}", hello.address.ip());

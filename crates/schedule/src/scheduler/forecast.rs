@@ -60,12 +60,12 @@ impl Run {
         }
     }
 
-    /// Whatever has held a site up for some time is taken to hold it up for as long again.
+    /// The time that its files should still take. Whatever has held a site up beyond that is taken
+    /// to hold it up for as long again.
     pub(super) fn readiness_s(&self, network: &Network, site: Site, share: &Share) -> f64 {
         let lacking = if share.report.has_files { 0 } else { self.file_bytes };
         let files = Some(network.inbound(site).time_for(lacking)).filter(|&t| t < Duration::MAX);
-        let stalled = share.report.stalled;
-        stalled.max(files.unwrap_or_default().saturating_sub(stalled)).as_secs_f64()
+        share.report.stalled.abs_diff(files.unwrap_or_default()).as_secs_f64()
     }
 
     /// From the start of the site's last chunk until its output is with the keepers.
