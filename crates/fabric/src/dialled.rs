@@ -16,7 +16,6 @@ use tokio::{
 
 use crate::{
     Credentials, Stream,
-    identity::Holder,
     tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
     wire,
 };
@@ -43,11 +42,20 @@ pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer,
     attempt.await.map_err(|error| explain(address, error))
 }
 
-pub async fn welcome(me: Peer, caller: Holder, mut tls: Tls) -> io::Result<Stream> {
-    let verdict = caller.in_good_standing().and_then(|caller| admit(me, caller));
-    wire::write(&mut tls, &verdict).await?;
-    verdict.map_err(tls::refusal)?;
-    Ok(Dialled::stream(tls))
+/// Connects to a gateway without a certificate, to redeem an invitation.
+pub async fn knock(authority: &crate::Pin, address: &str) -> io::Result<Stream> {
+    match tls::connect_as_applicant(authority, address).await {
+        Ok((peer, tls)) if peer.role == Role::Gateway => Ok(Dialled::stream(tls)),
+        Ok((peer, _)) => Err(tls::refusal(format!("{peer} answered at {address}, not a gateway"))),
+        Err(error) => Err(explain(address, error)),
+    }
+}
+
+pub async fn welcome(credentials: &Credentials, mut tls: Tls) -> io::Result<(Peer, Stream)> {
+    let caller = tls::vet(credentials, &mut tls)?;
+    let caller = caller.and_then(|caller| admit(credentials.peer(), caller).map(|()| caller));
+    wire::write(&mut tls, &caller.as_ref().map(drop)).await?;
+    Ok((caller.map_err(tls::refusal)?, Dialled::stream(tls)))
 }
 
 fn admit(me: Peer, other: Peer) -> Verdict {
@@ -70,7 +78,7 @@ pub struct Dialled {
 }
 
 impl Dialled {
-    fn stream(tls: Tls) -> Stream {
+    pub fn stream(tls: Tls) -> Stream {
         Stream::new(Self { tls: Some(Box::new(tls)), shut_down: false })
     }
 

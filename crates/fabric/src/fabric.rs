@@ -19,6 +19,9 @@ const INBOX_MESSAGES: usize = 16_384;
 /// Streams beyond this are reset. Every rank of a large site may connect at once.
 const INBOX_STREAMS: usize = 16_384;
 
+/// Applicants beyond this are turned away, and try again. Anybody can be one.
+const INBOX_APPLICANTS: usize = 256;
+
 /// This process's place on the network. It stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Fabric(Arc<Running>);
@@ -35,6 +38,8 @@ pub struct Inbox {
     pub messages: mpsc::Receiver<(Peer, Bytes)>,
     /// Both those dialled inside the site and those opened across the overlay.
     pub streams: mpsc::Receiver<(Peer, Stream)>,
+    /// Callers who have shown no certificate, and say that they have an invitation.
+    pub applicants: mpsc::Receiver<Stream>,
 }
 
 impl Fabric {
@@ -43,6 +48,7 @@ impl Fabric {
         let (listener, local_address) = listener::bind(home).await?;
         let (message_sender, messages) = mpsc::channel(INBOX_MESSAGES);
         let (stream_sender, streams) = mpsc::channel(INBOX_STREAMS);
+        let (applicant_sender, applicants) = mpsc::channel(INBOX_APPLICANTS);
         let stop = CancellationToken::new();
         let overlay = matches!(credentials.peer().role, Role::Gateway | Role::Replica).then(|| {
             let (messages, streams) = (message_sender.clone(), stream_sender.clone());
@@ -51,6 +57,7 @@ impl Fabric {
         let reception = Reception {
             credentials: credentials.clone(),
             streams: stream_sender,
+            applicants: applicant_sender,
             overlay: overlay.clone(),
         };
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -59,11 +66,15 @@ impl Fabric {
             reception.serve(listener).await;
         }));
         let running = Running { credentials, local_address, overlay, _stop: stop.drop_guard() };
-        Ok((Self(Arc::new(running)), Inbox { messages, streams }))
+        Ok((Self(Arc::new(running)), Inbox { messages, streams, applicants }))
     }
 
     pub fn peer(&self) -> Peer {
         self.0.credentials.peer()
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.0.credentials
     }
 
     /// Where the site's other processes reach this one.

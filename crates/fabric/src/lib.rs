@@ -29,7 +29,9 @@ mod streams;
 mod tls;
 pub mod wire;
 
-pub use dialled::dial;
+pub use dialled::{dial, knock};
 pub use fabric::{Fabric, Inbox};
-pub use identity::{Authority, Credentials, Home, IdentityError};
+pub use identity::{
+    Authority, Credentials, Holder, Home, IdentityError, Key, Pin, PublicKey, SignedCharter,
+};
 pub use stream::Stream;

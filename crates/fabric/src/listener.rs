@@ -14,7 +14,8 @@ use tokio::{
 };
 
 use crate::{
-    Credentials, Home, Stream, dialled,
+    Credentials, Home, Stream,
+    dialled::{self, Dialled},
     overlay::Overlay,
     tls::{self, Protocol},
 };
@@ -87,6 +88,7 @@ async fn address_facing(gateway: SocketAddr) -> io::Result<IpAddr> {
 pub struct Reception {
     pub credentials: Credentials,
     pub streams: mpsc::Sender<(Peer, Stream)>,
+    pub applicants: mpsc::Sender<Stream>,
     pub overlay: Option<Arc<Overlay>>,
 }
 
@@ -113,15 +115,19 @@ impl Reception {
     }
 
     async fn receive(&self, stream: TcpStream) -> io::Result<()> {
-        let (caller, tls) = tls::accept(&self.credentials, stream).await?;
+        let mut tls = tls::accept(&self.credentials, stream).await?;
         match (Protocol::of(&tls), &self.overlay) {
             (Some(Protocol::Dialled), _) => {
-                let stream = dialled::welcome(self.credentials.peer(), caller, tls).await?;
-                let sent = self.streams.send((caller.peer, stream)).await;
+                let sent = self.streams.send(dialled::welcome(&self.credentials, tls).await?).await;
                 sent.map_err(|_| io::Error::other("nobody reads the inbox"))
             }
             (Some(Protocol::Overlay), Some(overlay)) => {
-                overlay.welcome(caller.in_good_standing().map_err(tls::refusal)?, tls).await
+                let caller = tls::vet(&self.credentials, &mut tls)?.map_err(tls::refusal)?;
+                overlay.welcome(caller, tls).await
+            }
+            (Some(Protocol::Joining), _) => {
+                let sent = self.applicants.try_send(Dialled::stream(tls));
+                sent.map_err(|_| tls::refusal("no invitation can be redeemed here now"))
             }
             _ => Err(tls::refusal("that protocol is not served here")),
         }

@@ -7,13 +7,13 @@ use std::{
 };
 
 use gridspan_model::Peer;
-use rustls::pki_types::ServerName;
+use rustls::{pki_types::ServerName, server::Acceptor};
 use tokio::{io::BufReader, net::TcpStream, time::timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     Credentials,
-    identity::{DOMAIN, Holder},
+    identity::{DOMAIN, Holder, Pin, Socket, applicant_settings},
     socket,
 };
 
@@ -26,13 +26,15 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without a buffer beneath it, rustls makes a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-pub type Tls = TlsStream<BufReader<TcpStream>>;
+pub type Tls = TlsStream<BufReader<Socket>>;
 
 /// What a connection speaks. The names carry the version, so a mismatch fails the handshake.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Protocol {
     Dialled,
     Overlay,
+    /// Redeeming an invitation: the only thing that a caller without a certificate can do.
+    Joining,
 }
 
 impl Protocol {
@@ -40,12 +42,15 @@ impl Protocol {
         match self {
             Self::Dialled => b"gridspan/1".into(),
             Self::Overlay => b"gridspan-overlay/1".into(),
+            Self::Joining => b"gridspan-join/1".into(),
         }
     }
 
     pub fn of(tls: &Tls) -> Option<Self> {
         let name = tls.get_ref().1.alpn_protocol()?;
-        [Self::Dialled, Self::Overlay].into_iter().find(|protocol| protocol.name() == name)
+        [Self::Dialled, Self::Overlay, Self::Joining]
+            .into_iter()
+            .find(|protocol| protocol.name() == name)
     }
 }
 
@@ -58,29 +63,51 @@ pub async fn connect(
     address: &str,
     protocol: Protocol,
 ) -> io::Result<(Peer, Tls)> {
-    let stream = buffered(reach(address).await?)?;
-    let connector = TlsConnector::from(credentials.client(protocol));
-    let handshake = connector.connect(server_name(address), stream);
-    let (holder, tls) = identify(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())?;
-    Ok((holder.in_good_standing().map_err(refusal)?, tls))
+    let mut tls = shake_hands(credentials.client(protocol).into(), address).await?;
+    Ok((vet(credentials, &mut tls)?.map_err(refusal)?, tls))
 }
 
-pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<(Holder, Tls)> {
-    let handshake = TlsAcceptor::from(credentials.server()).accept(buffered(stream)?);
-    identify(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+/// Connects without a certificate, to somebody who has one from the pinned authority.
+pub async fn connect_as_applicant(authority: &Pin, address: &str) -> io::Result<(Peer, Tls)> {
+    let settings = applicant_settings(authority).map_err(io::Error::other)?;
+    let tls = shake_hands(settings.into(), address).await?;
+    Ok((holder(&tls)?.peer, tls))
+}
+
+async fn shake_hands(connector: TlsConnector, address: &str) -> io::Result<Tls> {
+    let handshake = connector.connect(server_name(address), buffered(reach(address).await?)?);
+    Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+}
+
+pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<Tls> {
+    let handshake = async {
+        let begun = LazyConfigAcceptor::new(Acceptor::default(), buffered(stream)?).await?;
+        let first = begun.client_hello().alpn().and_then(|mut offered| offered.next());
+        let joining = first.is_some_and(|name| name == Protocol::Joining.name());
+        begun.into_stream(credentials.server(joining)).await
+    };
+    Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+}
+
+/// Says who is at the other end, or why they are not welcome. It is asked on every connection,
+/// since a resumed session skips the checks of a full handshake. From here on, the connection ends
+/// when their certificate does.
+pub fn vet(credentials: &Credentials, tls: &mut Tls) -> io::Result<Result<Peer, String>> {
+    let holder = holder(tls)?;
+    Ok(credentials.watch_over(tls.get_mut().0.get_mut(), holder))
 }
 
 pub fn tcp(tls: &Tls) -> &TcpStream {
-    tls.get_ref().0.get_ref()
+    tls.get_ref().0.get_ref().tcp()
 }
 
 pub fn refusal(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason.into())
 }
 
-fn buffered(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn buffered(stream: TcpStream) -> io::Result<BufReader<Socket>> {
     socket::prepare(&stream)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, Socket::new(stream)))
 }
 
 /// Sessions are resumed by server name, so each address gets a name of its own.
@@ -90,8 +117,7 @@ fn server_name(address: &str) -> ServerName<'static> {
     format!("h{:x}.{DOMAIN}", hasher.finish()).try_into().expect("hex digits make a host name")
 }
 
-fn identify(tls: Tls) -> io::Result<(Holder, Tls)> {
+fn holder(tls: &Tls) -> io::Result<Holder> {
     let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let holder = certificate.and_then(Holder::of);
-    Ok((holder.ok_or_else(|| refusal("the certificate names nobody"))?, tls))
+    certificate.and_then(Holder::of).ok_or_else(|| refusal("the certificate names nobody"))
 }

@@ -5,6 +5,7 @@ mod bench_collectives;
 mod daemons;
 mod jobs;
 mod lab;
+mod operator;
 
 use std::process::ExitCode;
 
@@ -17,6 +18,8 @@ enum Command {
     Job(Box<jobs::Command>),
     /// Run an unchanged MPI program across the sites
     Mpirun(Box<jobs::mpirun::Command>),
+    #[command(flatten)]
+    Operator(operator::Command),
     #[command(flatten)]
     Daemon(daemons::Command),
     /// Emulates a consortium on this machine, in the folder $GRIDSPAN_LAB
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
             Ok(ExitCode::SUCCESS)
         }
         Command::Daemon(command) => command.run().map(|()| ExitCode::SUCCESS),
+        Command::Operator(command) => command.run(),
         Command::Lab(command) => command.run(),
         Command::Bench(command) => command.run(),
     };

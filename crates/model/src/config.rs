@@ -20,10 +20,11 @@ pub struct Config {
     /// What a gateway may keep in memory; the rest goes to its disk.
     pub memory_mib: Option<u64>,
     /// Limits on what this site sends over its links.
-    #[serde(default, rename = "cap")]
+    #[serde(default, rename = "cap", skip_serializing_if = "Vec::is_empty")]
     pub caps: Vec<Cap>,
-    /// The consortium's sites, in the order in which `mpirun` fills them.
-    #[serde(rename = "site")]
+    /// The consortium's sites, in the order in which `mpirun` fills them. They come from the
+    /// charter, in a home that has one.
+    #[serde(default, rename = "site", skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<SiteConfig>,
 }
 
@@ -53,15 +54,24 @@ pub struct GatewayConfig {
     pub outside: Option<String>,
 }
 
+impl SiteConfig {
+    pub fn replica_peers(&self) -> impl Iterator<Item = Peer> {
+        self.replicas.iter().map(|&name| Peer { site: self.name, role: Role::Replica, name })
+    }
+
+    pub fn gateway_peers(&self) -> impl Iterator<Item = (Peer, &GatewayConfig)> {
+        let peer = |name| Peer { site: self.name, role: Role::Gateway, name };
+        self.gateways.iter().map(move |entry| (peer(entry.name), entry))
+    }
+}
+
 impl Config {
     pub fn site(&self, site: Site) -> Option<&SiteConfig> {
         self.sites.iter().find(|entry| entry.name == site)
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = Peer> {
-        self.sites.iter().flat_map(|site| {
-            site.replicas.iter().map(|&name| Peer { site: site.name, role: Role::Replica, name })
-        })
+        self.sites.iter().flat_map(SiteConfig::replica_peers)
     }
 
     pub fn memory_bytes(&self) -> u64 {

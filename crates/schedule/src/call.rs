@@ -49,6 +49,10 @@ pub enum Call {
     Gang(GangId, GangCall),
     /// Relays a user's request to a replica. `Response`s follow, up to the stream's end.
     Ask { user: Peer, request: crate::request::Request },
+    /// Asks a gateway for the charter, now and whenever it changes.
+    Charter,
+    /// A petition to the registrar follows, which a gateway answers or passes on.
+    Registry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +83,8 @@ impl Call {
             (Self::Parcel { .. }, Gateway | Replica, Replica) => true,
             (Self::Ask { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
+            (Self::Charter | Self::Registry, Gateway | Replica, Gateway) => true,
+            (Self::Charter | Self::Registry, Node | User, Gateway) => near,
             _ => false,
         }
     }

@@ -19,6 +19,7 @@ use std::{
 };
 
 use gridspan_fabric::{Fabric, Home, Stream};
+use gridspan_membership::Office;
 use gridspan_model::{JobId, NodeId, Peer, Site};
 use gridspan_schedule::{
     call::Call,
@@ -45,6 +46,7 @@ pub struct Context {
     /// For files that need not outlive the process. It is emptied at each start.
     pub data: PathBuf,
     pub(crate) hubs: Hubs,
+    office: Arc<Office>,
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     nodes: Mutex<HashMap<NodeId, Hello>>,
@@ -57,11 +59,13 @@ pub struct Context {
 pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let data = scratch::wipe(&data)?;
     let (fabric, inbox) = Fabric::start(&home).await?;
+    gridspan_membership::keep_up(&fabric);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
     let buffer_bytes = (home.config.memory_bytes() as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
     let gateway = Gateway::new(fabric.peer(), buffer_bytes);
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
     let context = Arc::new(Context {
+        office: Office::open(fabric.clone(), inbox.applicants)?,
         fabric,
         home,
         data,

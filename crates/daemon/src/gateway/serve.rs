@@ -42,6 +42,8 @@ async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::
         Call::SwarmTalk { job, file } => door(job, file).await?.hear(caller.site, stream).await,
         Call::SwarmPieces { job, file } => door(job, file).await?.take(caller.site, stream).await,
         Call::Gang(gang, call) => context.hubs.serve(caller, gang, call, stream).await,
+        Call::Charter => context.office.serve_charter(stream).await,
+        Call::Registry => context.office.serve_petition(caller, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }

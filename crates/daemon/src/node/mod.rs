@@ -55,6 +55,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let host = Host::open(&options.host_data)
         .with_context(|| format!("cannot prepare {}", options.host_data.display()))?;
     let (fabric, inbox) = Fabric::start(&home).await?;
+    gridspan_membership::keep_up(&fabric);
     let address = fabric.local_address().parse()?;
     let hello = Hello { node: NodeId(rand::random()), host: host.id, address };
     tracing::info!(node = %hello.node, host = %hello.host, %address, "started");

@@ -4,6 +4,7 @@ use std::{io, path::Path, sync::mpsc as blocking_mpsc, thread};
 
 use anyhow::{Context, bail};
 use gridspan_fabric::Home;
+use gridspan_model::charter::majority_site;
 use gridspan_schedule::replica::{Durable, Event, Write, WriteNumber};
 use gridspan_store::log::{Found, LogFile};
 use tokio::sync::{mpsc, oneshot};
@@ -16,14 +17,17 @@ pub type Writes = blocking_mpsc::Sender<(WriteNumber, Write)>;
 /// Prepares the empty data folder of one of a new consortium's replicas.
 pub fn found(home: &Home, data: &Path) -> anyhow::Result<()> {
     let me = home.credentials.peer();
-    let founders: Vec<_> = home.config.replicas().collect();
-    let beside = |site| founders.iter().filter(|peer| peer.site == site).count();
-    let crowded = founders.iter().find(|peer| 2 * beside(peer.site) > founders.len());
-    if let Some(peer) = crowded.filter(|_| home.config.sites.len() > 1) {
-        bail!("gridspan.toml gives {} a majority of the replicas", peer.site);
+    let founders: Vec<_> = match home.credentials.charter() {
+        Some(charter) => charter.founders.clone(),
+        None => home.config.replicas().collect(),
+    };
+    if let Some(site) = majority_site(&founders).filter(|_| home.config.sites.len() > 1) {
+        bail!("{site} would hold a majority of the replicas");
     }
     let durable = Durable::found(me, founders);
-    let durable = durable.with_context(|| format!("gridspan.toml does not list {me}"))?;
+    let durable = durable.with_context(|| {
+        format!("{me} is not one of the first replicas: start it without --found")
+    })?;
     let (mut log, found) = LogFile::open(data).with_context(|| data.display().to_string())?;
     if found != Found::Empty {
         bail!("{}: this replica has a log already", data.display());

@@ -82,6 +82,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let vault = Vault::open(&data.join("vault")).with_context(|| data.display().to_string())?;
     let blobs = vault.list()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
+    gridspan_membership::keep_up(&fabric);
     let (me, listed) = (fabric.peer(), home.config.replicas().collect());
     let start = Start { me, listed, disk, trust_disk, seed: rand::random() };
     let (inputs, mut received) = mpsc::channel(QUEUED_INPUTS);

@@ -5,20 +5,24 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use gridspan_model::Peer;
+use gridspan_model::{
+    Peer,
+    charter::{Charter, Version},
+};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, SanType,
+    KeyUsagePurpose, SanType, SigningKey,
 };
 
 use super::{
-    AUTHORITY_FILE, Credentials, DOMAIN, IdentityError, Readers, URI_SCHEME, read_file, write_file,
+    AUTHORITY_FILE, Credentials, DOMAIN, IdentityError, Key, PublicKey, Readers, SignedCharter,
+    URI_SCHEME, certificate, read_file, write_file,
 };
 
 const KEY_FILE: &str = "authority-key.pem";
 
 /// A new certificate is valid this far back, for members whose clocks are behind.
-const BACKDATING: Duration = Duration::from_secs(24 * 3600);
+pub(super) const BACKDATING: Duration = Duration::from_secs(24 * 3600);
 
 /// Keeps every expiry within the years that a certificate can express.
 const LONGEST_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -45,11 +49,42 @@ impl Authority {
         Ok(Self { certificate_pem: read_file(folder, AUTHORITY_FILE)?, key })
     }
 
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(KEY_FILE).exists()
+    }
+
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// For a member on this very host.
     pub fn issue(&self, peer: Peer, lifetime: Duration) -> Result<Credentials, IdentityError> {
-        let key = KeyPair::generate()?;
-        let issuer = Issuer::new(own_parameters(), &self.key);
-        let certificate = member_parameters(peer, lifetime)?.signed_by(&key, &issuer)?;
-        Credentials::from_pem(self.certificate_pem.clone(), certificate.pem(), key.serialize_pem())
+        let key = Key::generate()?;
+        let certificate = self.certify(peer, &key.public(), lifetime, Version::default())?;
+        Credentials::from_pem(self.certificate_pem.clone(), certificate, key.to_pem())
+    }
+
+    /// Returns the certificate as PEM.
+    pub fn certify(
+        &self,
+        peer: Peer,
+        key: &PublicKey,
+        lifetime: Duration,
+        under: Version,
+    ) -> Result<String, IdentityError> {
+        let mut parameters = member_parameters(peer, lifetime)?;
+        parameters.serial_number = Some(certificate::serial_number(under).into());
+        Ok(parameters.signed_by(key, &Issuer::new(own_parameters(), &self.key))?.pem())
+    }
+
+    pub fn sign(&self, charter: Charter) -> Result<SignedCharter, IdentityError> {
+        SignedCharter::sign(charter, |message| self.key.sign(message))
+    }
+
+    /// A secret that only the holder of the authority's key can work out from `label`.
+    pub fn secret_for(&self, label: &[u8]) -> [u8; 32] {
+        let key = blake3::derive_key("gridspan invitations 1", self.key.serialized_der());
+        blake3::keyed_hash(&key, label).into()
     }
 }
 

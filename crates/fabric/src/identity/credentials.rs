@@ -1,22 +1,21 @@
-//! A member's key and certificate, and the TLS settings made from them.
+//! A member's key, certificate and charter. The last two change while it runs, in all clones.
 
 use std::{
     fmt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
-use gridspan_model::{Peer, Role};
-use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
-    crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::WebPkiClientVerifier,
-};
-use x509_parser::{extensions::GeneralName, parse_x509_certificate};
+use gridspan_model::Peer;
+use parking_lot::{Mutex, RwLock};
+use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
+use tokio::sync::watch;
 
-use super::{AUTHORITY_FILE, IdentityError, Readers, URI_SCHEME, read_file, write_file};
+use super::{
+    AUTHORITY_FILE, Connections, Holder, IdentityError, Pin, PublicKey, Readers, SignedCharter,
+    Socket, charter::CHARTER_FILE, parse_pem, read_file, settings::Settings, write_file,
+};
 use crate::tls::Protocol;
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -24,20 +23,26 @@ const KEY_FILE: &str = "key.pem";
 
 #[derive(Clone)]
 pub struct Credentials {
-    holder: Holder,
-    authority_pem: String,
-    certificate_pem: String,
-    key_pem: String,
-    client: Arc<ClientConfig>,
-    overlay_client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    peer: Peer,
+    /// Where they were loaded from, and where changes are kept.
+    home: Option<Arc<PathBuf>>,
+    shared: Arc<Shared>,
 }
 
-/// What a certificate says.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Holder {
-    pub peer: Peer,
-    pub expires: SystemTime,
+struct Shared {
+    authority_pem: String,
+    key_pem: String,
+    certified: RwLock<Certified>,
+    charter: watch::Sender<Option<Arc<SignedCharter>>>,
+    /// Keeps an older charter from being written over a newer one.
+    adopting: Mutex<()>,
+    connections: Connections,
+}
+
+struct Certified {
+    holder: Holder,
+    pem: String,
+    settings: Settings,
 }
 
 impl Credentials {
@@ -46,122 +51,155 @@ impl Credentials {
         certificate_pem: String,
         key_pem: String,
     ) -> Result<Self, IdentityError> {
-        let authority = parse_pem(AUTHORITY_FILE, &authority_pem)?;
-        let certificate: CertificateDer = parse_pem(CERTIFICATE_FILE, &certificate_pem)?;
-        let key = parse_pem(KEY_FILE, &key_pem)?;
-        let holder = Holder::of(&certificate)
-            .ok_or_else(|| IdentityError::invalid(CERTIFICATE_FILE, "it names no member"))?;
-        let (client, mut server) = tls_settings(authority, certificate, key).map_err(|error| {
-            IdentityError::invalid("the key and certificates do not fit", error)
-        })?;
-        server.alpn_protocols = vec![Protocol::Dialled.name(), Protocol::Overlay.name()];
-        let speaking = |protocol: Protocol| {
-            let mut client = client.clone();
-            client.alpn_protocols = vec![protocol.name()];
-            Arc::new(client)
-        };
-        Ok(Self {
-            holder,
-            authority_pem,
-            certificate_pem,
-            key_pem,
-            client: speaking(Protocol::Dialled),
-            overlay_client: speaking(Protocol::Overlay),
-            server: Arc::new(server),
-        })
+        let certified = Certified::new(&authority_pem, certificate_pem, &key_pem)?;
+        let (peer, certified) = (certified.holder.peer, RwLock::new(certified));
+        let (charter, adopting, connections) = Default::default();
+        let shared = Shared { authority_pem, key_pem, certified, charter, adopting, connections };
+        Ok(Self { peer, home: None, shared: Arc::new(shared) })
+    }
+
+    pub fn is_in(home: &Path) -> bool {
+        home.join(CERTIFICATE_FILE).exists()
     }
 
     pub fn load(home: &Path) -> Result<Self, IdentityError> {
-        let authority = read_file(home, AUTHORITY_FILE)?;
-        Self::from_pem(authority, read_file(home, CERTIFICATE_FILE)?, read_file(home, KEY_FILE)?)
-            .map_err(|error| IdentityError::at(home, error))
+        let (authority, key) = (read_file(home, AUTHORITY_FILE)?, read_file(home, KEY_FILE)?);
+        let at_home = |error| IdentityError::at(home, error);
+        let loaded =
+            Self::from_pem(authority, read_file(home, CERTIFICATE_FILE)?, key).map_err(at_home)?;
+        if home.join(CHARTER_FILE).exists() {
+            loaded.adopt_charter(&read_file(home, CHARTER_FILE)?).map_err(at_home)?;
+        }
+        Ok(Self { home: Some(Arc::new(home.to_owned())), ..loaded })
     }
 
     pub fn save(&self, home: &Path) -> Result<(), IdentityError> {
-        write_file(home, AUTHORITY_FILE, &self.authority_pem, Readers::Anyone)?;
-        write_file(home, KEY_FILE, &self.key_pem, Readers::Owner)?;
-        write_file(home, CERTIFICATE_FILE, &self.certificate_pem, Readers::Anyone)
+        write_file(home, AUTHORITY_FILE, &self.shared.authority_pem, Readers::Anyone)?;
+        if let Some(charter) = self.charter() {
+            write_file(home, CHARTER_FILE, charter.text(), Readers::Anyone)?;
+        }
+        write_file(home, KEY_FILE, &self.shared.key_pem, Readers::Owner)?;
+        write_file(home, CERTIFICATE_FILE, &self.certificate_pem(), Readers::Anyone)
     }
 
     pub fn peer(&self) -> Peer {
-        self.holder.peer
+        self.peer
+    }
+
+    pub fn home(&self) -> Option<&Path> {
+        self.home.as_deref().map(PathBuf::as_path)
+    }
+
+    pub fn holder(&self) -> Holder {
+        self.shared.certified.read().holder
     }
 
     pub fn expires(&self) -> SystemTime {
-        self.holder.expires
+        self.holder().expires
+    }
+
+    pub fn authority_pem(&self) -> &str {
+        &self.shared.authority_pem
+    }
+
+    pub fn certificate_pem(&self) -> String {
+        self.shared.certified.read().pem.clone()
+    }
+
+    /// Uses a later certificate for the same key from now on.
+    pub fn adopt_certificate(&self, pem: String) -> Result<(), IdentityError> {
+        let holder = PublicKey::of(self.authority_pem())?.vouches_for(&pem);
+        if holder.is_none_or(|holder| holder.peer != self.peer) {
+            return Err(IdentityError::invalid("the new certificate", "it is not this member's"));
+        }
+        let certified = Certified::new(self.authority_pem(), pem.clone(), &self.shared.key_pem)?;
+        *self.shared.certified.write() = certified;
+        self.keep(CERTIFICATE_FILE, &pem)
+    }
+
+    /// Takes up a certificate that another process has renewed in the same home.
+    pub fn reload_certificate(&self) -> Result<(), IdentityError> {
+        let Some(home) = self.home() else { return Ok(()) };
+        let pem = read_file(home, CERTIFICATE_FILE)?;
+        if pem == self.certificate_pem() { Ok(()) } else { self.adopt_certificate(pem) }
+    }
+
+    pub fn charter(&self) -> Option<Arc<SignedCharter>> {
+        self.shared.charter.borrow().clone()
+    }
+
+    pub fn charters(&self) -> watch::Receiver<Option<Arc<SignedCharter>>> {
+        self.shared.charter.subscribe()
+    }
+
+    /// Obeys the charter if it is newer, even when it cannot be written down, which is an error.
+    pub fn adopt_charter(&self, text: &str) -> Result<(), IdentityError> {
+        let charter = SignedCharter::verify(text, &PublicKey::of(self.authority_pem())?)?;
+        let _alone = self.shared.adopting.lock();
+        if self.charter().is_some_and(|known| known.version >= charter.version) {
+            return Ok(());
+        }
+        let kept = self.keep(CHARTER_FILE, text);
+        self.shared.charter.send_replace(Some(Arc::new(charter)));
+        self.end_lapsed_connections();
+        kept
+    }
+
+    /// Whether the holder's certificate has neither expired nor, as far as is known, been revoked.
+    pub fn judge(&self, holder: Holder) -> Result<Peer, String> {
+        holder.in_good_standing(self.charter().as_deref().map(|signed| &**signed))
+    }
+
+    pub fn end_lapsed_connections(&self) {
+        self.shared.connections.end_those(|holder| self.judge(holder).err());
+    }
+
+    /// Lists the socket only if the holder is welcome, so that a refusal can still be sent. The
+    /// second look catches a revocation that came in between.
+    pub(crate) fn watch_over(&self, socket: &mut Socket, holder: Holder) -> Result<Peer, String> {
+        self.judge(holder)?;
+        self.shared.connections.list(socket, holder);
+        self.judge(holder)
     }
 
     pub(crate) fn client(&self, protocol: Protocol) -> Arc<ClientConfig> {
-        match protocol {
-            Protocol::Dialled => self.client.clone(),
-            Protocol::Overlay => self.overlay_client.clone(),
-        }
+        let settings = &self.shared.certified.read().settings;
+        let overlay = protocol == Protocol::Overlay;
+        if overlay { settings.overlay_dialler.clone() } else { settings.dialler.clone() }
     }
 
-    pub(crate) fn server(&self) -> Arc<ServerConfig> {
-        self.server.clone()
+    pub(crate) fn server(&self, joining: bool) -> Arc<ServerConfig> {
+        let settings = &self.shared.certified.read().settings;
+        if joining { settings.for_applicants.clone() } else { settings.for_members.clone() }
+    }
+
+    /// Hundreds of nodes may share the home, and one write is enough.
+    fn keep(&self, file: &str, text: &str) -> Result<(), IdentityError> {
+        match self.home() {
+            Some(home) if !read_file(home, file).is_ok_and(|kept| kept == text) => {
+                write_file(home, file, text, Readers::Anyone)
+            }
+            _ => Ok(()),
+        }
     }
 }
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.holder.fmt(f)
+        self.holder().fmt(f)
     }
 }
 
-impl Holder {
-    /// Asked on every connection, since a resumed session skips the checks of a full handshake.
-    pub fn in_good_standing(self) -> Result<Peer, String> {
-        if self.expires < SystemTime::now() {
-            return Err(format!("the certificate of {} has expired", self.peer));
-        }
-        Ok(self.peer)
+impl Certified {
+    fn new(authority_pem: &str, pem: String, key_pem: &str) -> Result<Self, IdentityError> {
+        let certificate: CertificateDer = parse_pem(CERTIFICATE_FILE, &pem)?;
+        let holder = Holder::of(&certificate)
+            .ok_or_else(|| IdentityError::invalid(CERTIFICATE_FILE, "it names no member"))?;
+        let key = parse_pem(KEY_FILE, key_pem)?;
+        let settings =
+            Settings::new(&Pin::of(authority_pem)?, certificate, key).map_err(|error| {
+                IdentityError::invalid("the key and certificates do not fit", error)
+            })?;
+        Ok(Self { holder, pem, settings })
     }
-
-    pub fn of(certificate: &CertificateDer) -> Option<Self> {
-        let (_, parsed) = parse_x509_certificate(certificate).ok()?;
-        let names = &parsed.subject_alternative_name().ok()??.value.general_names;
-        let peer = names.iter().find_map(|name| match name {
-            GeneralName::URI(uri) => parse_uri(uri),
-            _ => None,
-        })?;
-        let seconds = u64::try_from(parsed.validity().not_after.timestamp()).ok()?;
-        Some(Self { peer, expires: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds) })
-    }
-}
-
-fn parse_uri(uri: &str) -> Option<Peer> {
-    let (site, rest) = uri.strip_prefix(URI_SCHEME)?.split_once('/')?;
-    let (role, name) = rest.split_once('/')?;
-    let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
-    Some(Peer { site: site.parse().ok()?, role, name: name.parse().ok()? })
-}
-
-fn parse_pem<T: PemObject>(file: &str, text: &str) -> Result<T, IdentityError> {
-    T::from_pem_slice(text.as_bytes()).map_err(|error| IdentityError::invalid(file, error))
-}
-
-fn tls_settings(
-    authority: CertificateDer<'static>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
-    let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        ..ring::default_provider()
-    });
-    let mut roots = RootCertStore::empty();
-    roots.add(authority)?;
-    let roots = Arc::new(roots);
-    let client = ClientConfig::builder_with_provider(provider.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots.clone())
-        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-    let server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate], key)?;
-    Ok((client, server))
 }

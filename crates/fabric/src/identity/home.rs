@@ -15,9 +15,12 @@ pub struct Home {
 impl Home {
     pub fn load(folder: &Path) -> Result<Self, IdentityError> {
         let path = folder.join(config::FILE_NAME);
-        let config: Config = toml::from_str(&read_file(folder, config::FILE_NAME)?)
+        let mut config: Config = toml::from_str(&read_file(folder, config::FILE_NAME)?)
             .map_err(|error| IdentityError::at(&path, error))?;
         let credentials = Credentials::load(folder)?;
+        if let Some(charter) = credentials.charter() {
+            config.sites = charter.sites.clone();
+        }
         let peer = credentials.peer();
         if config.site(peer.site).is_none() {
             let reason = format!("the certificate names {peer}, but that site is not listed");
@@ -27,7 +30,11 @@ impl Home {
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), IdentityError> {
-        let text = toml::to_string(&self.config)
+        let mut own = self.config.clone();
+        if self.credentials.charter().is_some() {
+            own.sites.clear();
+        }
+        let text = toml::to_string(&own)
             .map_err(|error| IdentityError::invalid(config::FILE_NAME, error))?;
         write_file(folder, config::FILE_NAME, &text, Readers::Anyone)?;
         self.credentials.save(folder)

@@ -1,8 +1,12 @@
 //! Who a process is: the consortium's authority, the certificates it issues, and home folders.
 
 mod authority;
+mod certificate;
+mod charter;
+mod connections;
 mod credentials;
 mod home;
+mod settings;
 
 use std::{
     fs,
@@ -11,10 +15,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustls::pki_types::pem::PemObject;
+
 pub use authority::Authority;
+pub use certificate::{Holder, Key, Pin, PublicKey};
+pub use charter::SignedCharter;
+pub(crate) use connections::{Connections, Socket};
 pub use credentials::Credentials;
-pub(crate) use credentials::Holder;
 pub use home::Home;
+pub(crate) use settings::applicant_settings;
 
 const AUTHORITY_FILE: &str = "authority.pem";
 
@@ -51,19 +60,25 @@ enum Readers {
     Anyone = 0o644,
 }
 
+fn parse_pem<T: PemObject>(what: &str, text: &str) -> Result<T, IdentityError> {
+    T::from_pem_slice(text.as_bytes()).map_err(|error| IdentityError::invalid(what, error))
+}
+
 fn read_file(folder: &Path, name: &str) -> Result<String, IdentityError> {
     let path = folder.join(name);
     fs::read_to_string(&path).map_err(|error| IdentityError::at(&path, error))
 }
 
-/// Replaces the file in one step, so that a crash never leaves half a key.
+/// Replaces the file in one step, so that neither a crash nor the other nodes that share a home
+/// leave half of it.
 fn write_file(
     folder: &Path,
     name: &str,
     text: &str,
     readers: Readers,
 ) -> Result<(), IdentityError> {
-    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.new")));
+    let draft = folder.join(format!(".{name}.{:x}", rand::random::<u64>()));
+    let path = folder.join(name);
     let write = || -> io::Result<()> {
         fs::create_dir_all(folder)?;
         let mut options = fs::OpenOptions::new();
@@ -71,7 +86,8 @@ fn write_file(
         let mut file = options.open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&draft, &path)
+        fs::rename(&draft, &path)?;
+        fs::File::open(folder)?.sync_all()
     };
-    write().map_err(|error| IdentityError::at(&path, error))
+    write().inspect_err(|_| drop(fs::remove_file(&draft))).map_err(|e| IdentityError::at(&path, e))
 }

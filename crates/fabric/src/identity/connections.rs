@@ -1,0 +1,102 @@
+//! The live connections and who is on each, so that one can be ended when a certificate does.
+
+use std::{
+    collections::HashMap,
+    io::{self, IoSlice},
+    os::fd::{AsRawFd, RawFd},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+use super::Holder;
+
+#[derive(Clone, Default)]
+pub struct Connections(Arc<Mutex<HashMap<RawFd, Holder>>>);
+
+/// A TCP stream that leaves the list before it closes.
+pub struct Socket {
+    tcp: TcpStream,
+    listed_in: Option<Connections>,
+}
+
+impl Connections {
+    pub fn list(&self, socket: &mut Socket, holder: Holder) {
+        self.0.lock().insert(socket.tcp.as_raw_fd(), holder);
+        socket.listed_in = Some(self.clone());
+    }
+
+    pub fn end_those(&self, objection: impl Fn(Holder) -> Option<String>) {
+        self.0.lock().retain(|&socket, &mut holder| {
+            let Some(reason) = objection(holder) else { return true };
+            tracing::warn!("ending a connection: {reason}");
+            // SAFETY: a listed socket is open, and cannot close while the list is locked.
+            unsafe { libc::shutdown(socket, libc::SHUT_RDWR) };
+            false
+        });
+    }
+}
+
+impl Socket {
+    pub fn new(tcp: TcpStream) -> Self {
+        Self { tcp, listed_in: None }
+    }
+
+    pub fn tcp(&self) -> &TcpStream {
+        &self.tcp
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if let Some(connections) = &self.listed_in {
+            connections.0.lock().remove(&self.tcp.as_raw_fd());
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,95 @@
+//! The commands of those who run a consortium's sites.
+
+mod enrol;
+mod orders;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use gridspan_fabric::Home;
+
+/// Long enough for gateways that were started a moment ago to find each other.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Found a consortium: make its authority, and the home of its first gateway
+    #[command(after_help = enrol::INIT_EXAMPLE)]
+    Init(enrol::Init),
+    /// Print an invitation for a gateway, a replica, a site's nodes or a user
+    #[command(after_help = orders::INVITE_EXAMPLES)]
+    Invite(orders::Invite),
+    /// Make a key on this host, have it certified, and write a home
+    #[command(after_help = "Example:\n  gridspan join --home ~/.gridspan gridspan1-...")]
+    Join(enrol::Join),
+    /// Get a new certificate, and the latest charter. Daemons do this by themselves
+    Renew(AtHome),
+    /// Void certificates at every site, and end their connections
+    #[command(
+        after_help = "Examples:\n  gridspan revoke oslo/user/alice\n  gridspan revoke oslo/node"
+    )]
+    Revoke(orders::Revoke),
+    /// Let a site finish what it has started, and give it no more
+    Drain(orders::Drain),
+    /// Take a site, a gateway or a replica out of the consortium
+    #[command(
+        after_help = "Examples:\n  gridspan dismiss oslo/replica/r0\n  gridspan dismiss oslo"
+    )]
+    Dismiss(orders::Dismiss),
+}
+
+#[derive(clap::Args)]
+pub struct AtHome {
+    /// The folder with gridspan.toml and this member's key and certificates
+    #[arg(long, env = "GRIDSPAN_HOME", value_name = "DIR")]
+    home: PathBuf,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            match self {
+                Self::Init(command) => command.run()?,
+                Self::Invite(command) => command.run().await?,
+                Self::Join(command) => command.run().await?,
+                Self::Renew(at) => enrol::renew(&at.load()?).await?,
+                Self::Revoke(command) => command.run().await?,
+                Self::Drain(command) => command.run().await?,
+                Self::Dismiss(command) => command.run().await?,
+            }
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+}
+
+impl AtHome {
+    fn load(&self) -> anyhow::Result<Home> {
+        Ok(Home::load(&self.home)?)
+    }
+}
+
+/// `SITE/ROLE/NAME`, and for a gateway perhaps `=INSIDE[,OUTSIDE]`.
+#[derive(Clone)]
+struct Listing {
+    whom: gridspan_model::charter::Whom,
+    addresses: Option<(String, Option<String>)>,
+}
+
+impl std::str::FromStr for Listing {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let Some((whom, addresses)) = text.split_once('=') else {
+            return Ok(Self { whom: text.parse()?, addresses: None });
+        };
+        let address = |text: &str| match text.rsplit_once(':') {
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+                Ok(text.into())
+            }
+            _ => Err(format!("`{text}` is not HOST:PORT")),
+        };
+        let (inside, outside) = addresses.split_once(',').unwrap_or((addresses, addresses));
+        let outside = (outside != "dial-out").then(|| address(outside)).transpose()?;
+        Ok(Self { whom: whom.parse()?, addresses: Some((address(inside)?, outside)) })
+    }
+}

@@ -1,0 +1,101 @@
+//! The commands that an operator gives from a running gateway's home.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use gridspan_membership::{self as membership, Invitee, Order};
+use gridspan_model::{Role, Site, charter::Whom};
+
+use super::{AtHome, Listing, PATIENCE};
+
+pub const INVITE_EXAMPLES: &str = "\
+An invitation is a secret. One for nodes serves any number of hosts, and the others serve once.
+
+Examples:
+  gridspan invite oslo/gateway/g0                          # listed by init
+  gridspan invite lima/gateway/g0=gw.lima.example:7400     # a new gateway, or a new site
+  gridspan invite oslo/replica/r0
+  gridspan invite oslo/node --expires 7days
+  gridspan invite oslo/user/alice";
+
+#[derive(clap::Args)]
+pub struct Invite {
+    #[command(flatten)]
+    at: AtHome,
+    /// SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME
+    whom: Listing,
+    /// How long it can be used
+    #[arg(long, default_value = "1day", value_parser = humantime::parse_duration)]
+    expires: Duration,
+    /// The user has had this name before, here or at another site, and gets its jobs
+    #[arg(long)]
+    existing: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    #[command(flatten)]
+    at: AtHome,
+    /// SITE/ROLE/NAME, or all of SITE/ROLE
+    whom: Whom,
+}
+
+#[derive(clap::Args)]
+pub struct Drain {
+    #[command(flatten)]
+    at: AtHome,
+    site: Site,
+    /// Give the site work again
+    #[arg(long)]
+    undo: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Dismiss {
+    #[command(flatten)]
+    at: AtHome,
+    /// SITE, SITE/gateway/NAME or SITE/replica/NAME
+    whom: Whom,
+}
+
+impl Invite {
+    pub async fn run(self) -> Result<()> {
+        let Listing { whom, addresses } = self.whom;
+        let invitee = match (whom.role, whom.name, addresses) {
+            (Some(Role::Gateway), Some(name), addresses) => Invitee::Gateway { name, addresses },
+            (Some(Role::Replica), Some(name), None) => Invitee::Replica(name),
+            (Some(Role::Node), None, None) => Invitee::Nodes,
+            (Some(Role::User), Some(name), None) => Invitee::User { name, existing: self.existing },
+            _ => bail!("write SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME"),
+        };
+        let order = Order::Invite { site: whom.site, invitee, valid_for: self.expires };
+        let invitation = membership::order(&self.at.load()?, order, PATIENCE).await?;
+        println!("{}", invitation.context("the registrar sent no invitation")?);
+        Ok(())
+    }
+}
+
+impl Revoke {
+    pub async fn run(self) -> Result<()> {
+        membership::order(&self.at.load()?, Order::Revoke(self.whom), PATIENCE).await?;
+        println!("Revoked the certificates and invitations of {}.", self.whom);
+        Ok(())
+    }
+}
+
+impl Drain {
+    pub async fn run(self) -> Result<()> {
+        let Self { at, site, undo } = self;
+        membership::order(&at.load()?, Order::Drain { site, draining: !undo }, PATIENCE).await?;
+        println!("{site} {}.", if undo { "gets work again" } else { "gets no more work" });
+        Ok(())
+    }
+}
+
+impl Dismiss {
+    pub async fn run(self) -> Result<()> {
+        membership::order(&self.at.load()?, Order::Dismiss(self.whom), PATIENCE).await?;
+        println!("Dismissed {}.", self.whom);
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! What a member does for itself: found a consortium, join one, renew, and give orders.
+
+use std::{
+    fs, io,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::select_ok;
+use gridspan_fabric::{Authority, Credentials, Home, Key, Pin, Stream, wire};
+use gridspan_model::{
+    Name, Peer, Role,
+    charter::{Charter, Member, Version},
+    config::{Config, SiteConfig},
+};
+use gridspan_schedule::call::Call;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Invitation, Order, amend,
+    office::PATIENCE,
+    petition::{Answer, Denial, Grant, Petition},
+    registrar::NO_CHARTER,
+};
+
+/// A gateway that has not shaken hands by now is raced against the next.
+const HEAD_START: Duration = Duration::from_millis(500);
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub fn first_charter(registrar: Peer, sites: Vec<SiteConfig>, life: Duration) -> Charter {
+    let version = Version::default();
+    Charter {
+        version,
+        certificate_life_s: life.as_secs(),
+        draining: Default::default(),
+        users: Default::default(),
+        registrar,
+        founders: sites.iter().flat_map(SiteConfig::replica_peers).collect(),
+        sites,
+        members: vec![Member { peer: registrar, joined: version }],
+        revocations: Vec::new(),
+    }
+}
+
+/// Makes a new authority, and the home of the gateway that holds it.
+pub fn found(folder: &Path, charter: Charter, config: Config) -> Result<()> {
+    ensure!(!Credentials::is_in(folder), "{} is a member's home already", folder.display());
+    amend::check_placement(&charter)?;
+    let authority = Authority::create()?;
+    let life = Duration::from_secs(charter.certificate_life_s);
+    let credentials = authority.issue(charter.registrar, life)?;
+    credentials.adopt_charter(authority.sign(charter)?.text())?;
+    authority.save(folder)?;
+    Ok(Home { config, credentials }.save(folder)?)
+}
+
+/// Makes a key, has it certified, and writes the home. Keeps trying for `patience`.
+pub async fn join(
+    folder: &Path,
+    invitation: &Invitation,
+    host: Name,
+    config: Config,
+    patience: Duration,
+) -> Result<Peer> {
+    let doors = &invitation.doors;
+    ensure!(!doors.is_empty(), "the invitation names no gateway that could be asked");
+    // Finding out afterwards would waste the invitation.
+    let trial = folder.join(format!(".trial-{:x}", rand::random::<u64>()));
+    let writable = fs::create_dir_all(&trial).and_then(|()| fs::remove_dir(&trial));
+    writable.with_context(|| format!("cannot write in {}", folder.display()))?;
+    let key = Key::generate()?;
+    let application = invitation.apply(host, key.public());
+    let grant = persist(patience, || async {
+        let knock = |door| gridspan_fabric::knock(&invitation.authority, door);
+        exchange(race(doors, knock).await?, &application).await
+    });
+    let Grant::Certified { authority, certificate, charter } = grant.await? else {
+        bail!("the registrar sent no certificate");
+    };
+    ensure!(Pin::of(&authority)? == invitation.authority, "another authority answered");
+    let credentials = Credentials::from_pem(authority, certificate, key.to_pem())?;
+    credentials.adopt_charter(&charter)?;
+    let peer = credentials.peer();
+    Home { config, credentials }.save(folder)?;
+    Ok(peer)
+}
+
+/// Gets a new certificate for the same key, and the latest charter.
+pub async fn renew(credentials: &Credentials, patience: Duration) -> Result<()> {
+    let petition = Petition::Renew { certificate: credentials.certificate_pem() };
+    let grant = persist(patience, || async {
+        exchange(call_gateway(credentials, &Call::Registry).await?, &petition).await
+    });
+    let Grant::Certified { certificate, charter, .. } = grant.await? else {
+        bail!("the registrar sent no certificate");
+    };
+    credentials.adopt_certificate(certificate)?;
+    Ok(credentials.adopt_charter(&charter)?)
+}
+
+/// Gives an order through the running gateway whose credentials these are.
+pub async fn order(home: &Home, order: Order, patience: Duration) -> Result<Option<Invitation>> {
+    let (credentials, me) = (&home.credentials, home.credentials.peer());
+    let mut gateways = home.config.sites.iter().flat_map(SiteConfig::gateway_peers);
+    let Some((_, entry)) = gateways.find(|(peer, _)| *peer == me) else {
+        bail!("this is the home of {me}, and orders are given from a gateway's");
+    };
+    let petition = Petition::Order(order);
+    let grant = persist(patience, || async {
+        exchange(call(credentials, &entry.inside, &Call::Registry).await?, &petition).await
+    });
+    match grant.await? {
+        Grant::Invited(invitation) => Ok(Some(invitation)),
+        Grant::Amended { charter } => Ok(credentials.adopt_charter(&charter).map(|()| None)?),
+        Grant::Certified { .. } => bail!("the registrar sent a certificate unasked"),
+    }
+}
+
+/// For commands, which do not run long enough to follow the charter.
+pub async fn refresh_charter(credentials: &Credentials) -> Result<()> {
+    let mut stream = call_gateway(credentials, &Call::Charter).await?;
+    let text: Option<String> = timeout(PATIENCE, wire::read(&mut stream)).await??;
+    Ok(credentials.adopt_charter(&text.context(NO_CHARTER)?)?)
+}
+
+/// Makes the call on one of this site's gateways: any, but a gateway's own first.
+pub async fn call_gateway(credentials: &Credentials, what: &Call) -> io::Result<Stream> {
+    let (me, charter) = (credentials.peer(), credentials.charter());
+    let site = charter.as_ref().and_then(|charter| charter.site(me.site));
+    let mut gateways: Vec<_> = site.into_iter().flat_map(SiteConfig::gateway_peers).collect();
+    gateways.sort_by_cached_key(|(peer, _)| (*peer != me, rand::random::<u32>()));
+    let addresses: Vec<_> = gateways.into_iter().map(|(_, entry)| entry.inside.clone()).collect();
+    race(&addresses, |address| call(credentials, address, what)).await
+}
+
+async fn call(credentials: &Credentials, address: &str, what: &Call) -> io::Result<Stream> {
+    let (peer, mut stream) = gridspan_fabric::dial(credentials, address).await?;
+    if peer.role != Role::Gateway {
+        return Err(io::Error::other(format!("{peer} answered at {address}, not a gateway")));
+    }
+    wire::write(&mut stream, what).await?;
+    Ok(stream)
+}
+
+/// The first connection that succeeds. Of the errors, a refusal says most.
+async fn race<'a, F: Future<Output = io::Result<Stream>>>(
+    addresses: &'a [String],
+    connect: impl Fn(&'a str) -> F,
+) -> io::Result<Stream> {
+    if addresses.is_empty() {
+        return Err(io::Error::other("the charter lists no gateway for this site"));
+    }
+    let refusal = std::sync::OnceLock::new();
+    let attempts = addresses.iter().zip(0..).map(|(address, turn)| {
+        let (attempt, refusal) = (connect(address), &refusal);
+        Box::pin(async move {
+            sleep(HEAD_START * turn).await;
+            attempt.await.inspect_err(|error| {
+                if error.kind() == io::ErrorKind::PermissionDenied {
+                    refusal.get_or_init(|| error.to_string());
+                }
+            })
+        })
+    });
+    let attempts: Vec<_> = attempts.collect();
+    select_ok(attempts).await.map(|(stream, _)| stream).map_err(|last| match refusal.get() {
+        Some(why) => io::Error::new(io::ErrorKind::PermissionDenied, why.clone()),
+        None => last,
+    })
+}
+
+async fn exchange(mut stream: Stream, question: &impl serde::Serialize) -> io::Result<Answer> {
+    wire::write(&mut stream, question).await?;
+    timeout(2 * PATIENCE, wire::read(&mut stream)).await?
+}
+
+/// Gateways that have only just been started take a moment to listen, and to find each other.
+async fn persist<F: Future<Output = io::Result<Answer>>>(
+    patience: Duration,
+    attempt: impl Fn() -> F,
+) -> Result<Grant> {
+    let began = Instant::now();
+    loop {
+        let trouble = match attempt().await {
+            Ok(Ok(grant)) => return Ok(grant),
+            Ok(Err(Denial::Refused(why))) => bail!(why),
+            Ok(Err(Denial::Unavailable(why))) => why,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!(error),
+            Err(error) => format!("no gateway answers; is one running? {error}"),
+        };
+        ensure!(began.elapsed() < patience, trouble);
+        sleep(RETRY_AFTER).await;
+    }
+}

@@ -1,0 +1,69 @@
+//! What the registrar is asked, and what it answers.
+
+use std::time::Duration;
+
+use gridspan_model::{Name, Site, charter::Whom};
+use serde::{Deserialize, Serialize};
+
+use crate::{Invitation, invitation::Application};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Petition {
+    Join(Application),
+    /// The new certificate is for the same key, so it is of use only to the old one's holder.
+    Renew {
+        certificate: String,
+    },
+    Order(Order),
+}
+
+/// What an operator asks, through the gateway whose key they hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Invite {
+        site: Site,
+        invitee: Invitee,
+        valid_for: Duration,
+    },
+    /// Voids certificates. A gateway or a replica stays listed, and can be invited again.
+    Revoke(Whom),
+    Drain {
+        site: Site,
+        draining: bool,
+    },
+    /// Revokes a site, a gateway or a replica, and takes it off the list.
+    Dismiss(Whom),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Invitee {
+    /// Without addresses, a gateway that is listed already.
+    Gateway {
+        name: Name,
+        addresses: Option<(String, Option<String>)>,
+    },
+    Replica(Name),
+    /// Any number of hosts, each of which says its own name.
+    Nodes,
+    /// `existing` vouches that whoever has had the name so far is the same person.
+    User {
+        name: Name,
+        existing: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Grant {
+    Certified { authority: String, certificate: String, charter: String },
+    Invited(Invitation),
+    Amended { charter: String },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Denial {
+    Refused(String),
+    /// Nothing was decided, or the answer was lost. Asking again may help.
+    Unavailable(String),
+}
+
+pub type Answer = Result<Grant, Denial>;

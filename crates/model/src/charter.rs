@@ -1,0 +1,131 @@
+//! The charter: who belongs to the consortium. The authority signs each version, and every member
+//! keeps the latest that it has seen.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, Peer, Role, Site, config::SiteConfig};
+
+/// Rises with every change. Certificates and invitations bear the version under which they were
+/// made, so no clock decides whether one came before a revocation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub version: Version,
+    /// How long a new certificate lasts.
+    pub certificate_life_s: u64,
+    /// Sites that get no new work.
+    pub draining: BTreeSet<Site>,
+    /// Every name that a user has ever had. Jobs belong to names, so none is given out twice.
+    pub users: BTreeSet<Name>,
+    /// The gateway that holds the authority's key.
+    pub registrar: Peer,
+    /// The first replicas, which alone may found the log.
+    pub founders: Vec<Peer>,
+    #[serde(rename = "site")]
+    pub sites: Vec<SiteConfig>,
+    /// The gateways, replicas and users that have joined and not been revoked.
+    #[serde(rename = "member")]
+    pub members: Vec<Member>,
+    #[serde(rename = "revocation")]
+    pub revocations: Vec<Revocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub peer: Peer,
+    pub joined: Version,
+}
+
+/// Voids the certificates and invitations that `whom` got before this version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub whom: Whom,
+    pub before: Version,
+}
+
+/// A site, all who have one role at a site, or one member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Whom {
+    pub site: Site,
+    pub role: Option<Role>,
+    pub name: Option<Name>,
+}
+
+impl Charter {
+    pub fn revokes(&self, peer: Peer, issued: Version) -> bool {
+        self.revocations.iter().any(|it| issued < it.before && it.whom.covers(peer))
+    }
+
+    pub fn member(&self, peer: Peer) -> Option<&Member> {
+        self.members.iter().find(|member| member.peer == peer)
+    }
+
+    pub fn site(&self, site: Site) -> Option<&SiteConfig> {
+        self.sites.iter().find(|entry| entry.name == site)
+    }
+
+    pub fn replicas(&self) -> Vec<Peer> {
+        self.sites.iter().flat_map(SiteConfig::replica_peers).collect()
+    }
+}
+
+impl Whom {
+    pub fn covers(&self, peer: Peer) -> bool {
+        self.site == peer.site
+            && self.role.is_none_or(|role| role == peer.role)
+            && self.name.is_none_or(|name| name == peer.name)
+    }
+
+    pub fn peer(&self) -> Option<Peer> {
+        Some(Peer { site: self.site, role: self.role?, name: self.name? })
+    }
+}
+
+impl From<Peer> for Whom {
+    fn from(peer: Peer) -> Self {
+        Self { site: peer.site, role: Some(peer.role), name: Some(peer.name) }
+    }
+}
+
+impl std::str::FromStr for Whom {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut parts = text.splitn(3, '/');
+        let name = |text: &str| text.parse::<Name>().map_err(|error| error.to_string());
+        let role = |text: &str| {
+            let known = Role::ALL.into_iter().find(|role| role.as_str() == text);
+            known.ok_or(format!("`{text}` is not a role: use gateway, replica, node or user"))
+        };
+        Ok(Self {
+            site: Site(name(parts.next().unwrap_or_default())?),
+            role: parts.next().map(role).transpose()?,
+            name: parts.next().map(name).transpose()?,
+        })
+    }
+}
+
+impl std::fmt::Display for Whom {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{}", self.site)?;
+        self.role.iter().try_for_each(|role| write!(f, "/{role}"))?;
+        self.name.iter().try_for_each(|name| write!(f, "/{name}"))
+    }
+}
+
+/// A site with half of the replicas or more: without it the rest are no majority.
+pub fn crowded_site(replicas: &[Peer]) -> Option<Site> {
+    let beside = |site| replicas.iter().filter(|peer| peer.site == site).count();
+    replicas.iter().map(|peer| peer.site).find(|&site| 2 * beside(site) >= replicas.len())
+}
+
+/// A site that could commit alone, and so take saved results with it.
+pub fn majority_site(replicas: &[Peer]) -> Option<Site> {
+    let beside = |site| replicas.iter().filter(|peer| peer.site == site).count();
+    replicas.iter().map(|peer| peer.site).find(|&site| 2 * beside(site) > replicas.len())
+}
