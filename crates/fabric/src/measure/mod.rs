@@ -10,9 +10,9 @@ mod uplink;
 use gridspan_model::Rate;
 pub use meter::{Meter, Reading};
 pub use probe::{Prober, Subject};
-pub use uplink::{Strain, UplinkFinder, is_full};
+pub use uplink::{Strain, UplinkFinder};
 
-fn scaled(rate: Rate, factor: f64) -> Rate {
+pub fn scaled(rate: Rate, factor: f64) -> Rate {
     Rate { bytes_per_second: rate.bytes_per_second * factor }
 }
 

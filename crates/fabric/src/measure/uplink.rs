@@ -97,7 +97,3 @@ impl Direction {
 fn smoothed(mean: Rate, rate: Rate) -> Rate {
     total([scaled(mean, 1.0 - SMOOTHING), scaled(rate, SMOOTHING)].into_iter())
 }
-
-pub fn is_full(used: Rate, cap: Option<Rate>) -> bool {
-    cap.is_some_and(|cap| used >= scaled(cap, MARGIN))
-}

@@ -62,7 +62,7 @@ impl Router {
     }
 
     fn read_meters(&mut self, now: Time, links: &[Edge]) {
-        self.view.find_full_uplinks(&self.topology);
+        self.view.find_fullness(&self.topology);
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
             neighbour.tune_lanes(now, self.view.capacity(sites));

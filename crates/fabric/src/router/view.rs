@@ -12,7 +12,7 @@ use gridspan_model::{Link, Network, Priority, Rate, Site, Time, Uplink, config::
 use super::Router;
 use crate::{
     frame::{Life, Report},
-    measure::{self, Strain, is_full},
+    measure::{self, Strain, scaled},
     route::{Edge, Forecast, Topology},
 };
 
@@ -25,6 +25,12 @@ const INSIDE_SITE: Rate = Rate { bytes_per_second: 1.25e9 };
 /// Reported rates are kept within these, so that arithmetic on them is safe.
 const SLOWEST_BYTES_PER_SECOND: f64 = 1e3;
 const FASTEST_BYTES_PER_SECOND: f64 = 1e12;
+
+/// An uplink is full from this part of its estimate, which is never exact.
+const FULL: f64 = 0.85;
+
+/// From this part on, it may be what slows a link, so the link's own estimate is left alone.
+const CROWDED: f64 = 0.65;
 
 /// The first measurement is not over until no link has appeared for this long,
 const SETTLING: Duration = Duration::from_millis(700);
@@ -40,10 +46,11 @@ struct Known {
     strain: Strain,
 }
 
+/// The part of a site's uplink that is in use.
 #[derive(Clone, Copy, Default)]
 struct Fullness {
-    inbound: bool,
-    outbound: bool,
+    inbound: f64,
+    outbound: f64,
 }
 
 #[derive(Default)]
@@ -140,38 +147,42 @@ impl View {
         edges.filter_map(|edge| Some(self.links.get(&edge.sites)?.strain)).collect()
     }
 
-    pub fn find_full_uplinks(&mut self, topology: &Topology) {
-        let rate = |strains: Vec<Strain>| measure::total(strains.iter().map(|strain| strain.rate));
+    pub fn find_fullness(&mut self, topology: &Topology) {
+        let part = |strains: Vec<Strain>, cap: Option<Rate>| {
+            let rate = measure::total(strains.iter().map(|strain| strain.rate));
+            cap.map_or(0.0, |cap| rate.bytes_per_second / cap.bytes_per_second)
+        };
         let fullness = |(&site, uplink): (&Site, &Uplink)| {
-            let inbound =
-                is_full(rate(self.strains(topology, |(_, to)| to == site)), uplink.inbound);
-            let outbound =
-                is_full(rate(self.strains(topology, |(from, _)| from == site)), uplink.outbound);
+            let inbound = part(self.strains(topology, |(_, to)| to == site), uplink.inbound);
+            let outbound = part(self.strains(topology, |(from, _)| from == site), uplink.outbound);
             (site, Fullness { inbound, outbound })
         };
         self.fullness = self.uplinks.iter().map(fullness).collect();
     }
 
-    fn fullness(&self, site: Site) -> Fullness {
-        self.fullness.get(&site).copied().unwrap_or_default()
+    /// Of the fuller of the two uplinks that bytes pass between these sites.
+    fn fullness(&self, (from, to): (Site, Site)) -> f64 {
+        let of = |site| self.fullness.get(&site).copied().unwrap_or_default();
+        of(from).outbound.max(of(to).inbound)
     }
 
-    /// Whether an uplink at either end of the link is full.
-    pub fn is_crowded(&self, (from, to): (Site, Site)) -> bool {
-        self.fullness(from).outbound || self.fullness(to).inbound
+    pub fn is_crowded(&self, sites: (Site, Site)) -> bool {
+        self.fullness(sites) >= CROWDED
     }
 
     /// Relaying would cost such a site some of its own traffic.
     pub fn has_full_uplink(&self, site: Site) -> bool {
-        self.fullness(site).inbound || self.fullness(site).outbound
+        self.fullness((site, site)) >= FULL
     }
 
     /// They cannot where an uplink, and not the direct link itself, is what holds the bytes back.
     pub fn detours_help(&self, sites: (Site, Site)) -> bool {
         let capacity = self.capacity(sites);
-        let caps = [self.uplink(sites.0).outbound, self.uplink(sites.1).inbound];
-        let squeezed = self.is_crowded(sites) && !is_full(self.available(sites), Some(capacity));
-        !squeezed && !caps.into_iter().any(|cap| is_full(capacity, cap))
+        let squeezed =
+            self.fullness(sites) >= FULL && self.available(sites) < scaled(capacity, FULL);
+        let mut caps =
+            self.uplink(sites.0).outbound.into_iter().chain(self.uplink(sites.1).inbound);
+        !squeezed && caps.all(|cap| capacity < scaled(cap, FULL))
     }
 
     pub fn forecast(&mut self, edge: &Edge) -> &mut Forecast {

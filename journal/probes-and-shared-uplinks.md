@@ -1,0 +1,37 @@
+# Probing links, and finding shared uplinks
+
+Figures are single runs of `crates/fabric/examples/traffic/run.sh` on a shared 32-core machine.
+
+**Counting.** Rates come from the sender's `TCP_INFO`, selectively acknowledged packets included. A
+receiver's count would need a message, and stalls for a round trip at every loss. With 1% loss, 28 of the 30
+first estimates on `halvard.toml` were within 5%.
+
+**The first probe** fills one link at a time until its rate stops growing, then all of a site's links at
+once. On `halvard.toml` that takes 5 to 7 s and about 1 GB, against an aim of 4 s. Luanda sets the time: five
+links in turn, each about six round trips of 150 ms. Sites do not take turns with each other, which would
+take longer still. So under shared uplinks their probes collide and some links start at a third of their
+capacity or less; traffic corrects the ones that it uses. A result well below the opposite direction's gets a
+second look. Before that rule one link of 600 Mb/s was read as 132 on a busy machine.
+
+**Shared uplinks broke the first pacer** (060fb57, `halvard-uplinks.toml`). Five links, each paced at its own
+capacity, poured into luanda's 50 Mb/s. Round trips rose to 1-2 s, estimates fell to zero, luanda got 28 Mb/s,
+and three sites got nothing for three seconds.
+
+- *A token bucket for the site* was not built: it handles only the sending side, and needs an exact cap.
+- *Chosen:* while an uplink at either end is nearly full, a link is paced at what it last delivered, and its
+  own capacity is left alone. Links that are squeezed more accept a longer queue, which evens them out, as in
+  FAST TCP. Detours are not taken when an uplink is what holds the bytes back, nor through a full site.
+
+| `halvard-uplinks.toml` | before | after |
+| --- | ---: | ---: |
+| 25 MB from bergen to luanda (50 Mb/s) | 32 Mb/s | 48 Mb/s |
+| wide-area bytes for that, its reverse and 200 MB to oslo | 543 MB | 254 MB |
+| round trip to luanda under load | 1.0 s | 169 ms |
+| all that bergen sends (1,000 Mb/s) | 991 Mb/s | 983 Mb/s |
+
+A full uplink is shared in proportion to the links' capacities, and not equally between destinations.
+
+**False uplinks.** A busy machine looks like one: at a load of 140, bergen was given a cap of 1,901 Mb/s on
+`halvard.toml`, and kept it while sending more. Now the links must miss a third of what they carry, and a cap
+is forgotten when 3% more passes steadily. A cap that binds less than that goes unnamed, and shows as lower
+capacities.
