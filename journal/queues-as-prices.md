@@ -51,5 +51,9 @@ The wide area carried about 1.44 times the bytes delivered. The aim had been 1.3
 1,993 Mb/s must take a relay and 150 a second one, which is 1.39. The whole night counts bergen's own share
 too, and there it came to 1.28-1.34 times the survey, with the model and the partials.
 
-One thing had to be undone. A flow's demand was summed over its streams for every segment. With 0.2 MB chunks
+At first the far queue always drained at full capacity in the model. But Spare bytes behind a standing Feed
+queue do not drain at all, and 6 to 11 MB of them piled up at one gateway during a night. Now they are
+taken to stand until a report says otherwise.
+
+One more thing had to be undone. A flow's demand was summed over its streams for every segment. With 0.2 MB chunks
 that cost 13.9 s of CPU in a 23 s run; as a running total, and with a faster hasher, 11.4 s.

@@ -13,8 +13,15 @@ use crate::frame::PRIORITIES;
 /// Bounds the record of sent segments while no report comes.
 const MEMORY: Duration = Duration::from_secs(2);
 
+/// Higher priorities with this much queued are taken to fill the link, so that nothing behind them
+/// drains, until the next report or for this long.
+const STANDING_QUEUE: Duration = Duration::from_millis(10);
+const STANDING_FOR: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub struct Forecast {
+    /// The last report, and when it came.
+    reported: ([u64; PRIORITIES.len()], Time),
     /// As of `at`, for each priority.
     ahead_bytes: [u64; PRIORITIES.len()],
     at: Time,
@@ -31,6 +38,14 @@ struct Sent {
 
 impl Forecast {
     pub fn ahead_bytes(&self, now: Time, priority: Priority, capacity: Rate) -> u64 {
+        let (reported, at) = self.reported;
+        let higher_bytes = reported[..priority as usize].last().copied().unwrap_or(0);
+        let starved = now - at < STANDING_FOR && higher_bytes > capacity.bytes_in(STANDING_QUEUE);
+        let standing_bytes = if starved { reported[priority as usize] } else { 0 };
+        self.drained(now, priority, capacity).max(standing_bytes)
+    }
+
+    fn drained(&self, now: Time, priority: Priority, capacity: Rate) -> u64 {
         self.ahead_bytes[priority as usize].saturating_sub(capacity.bytes_in(now - self.at))
     }
 
@@ -57,6 +72,7 @@ impl Forecast {
         ahead_bytes: [u64; PRIORITIES.len()],
         capacity: Rate,
     ) {
+        self.reported = (ahead_bytes, now);
         let written = Time(now.0.saturating_sub(age));
         let travel = self.unreported.back().map_or(age, |sent| sent.arrives - sent.at);
         self.unreported.retain(|sent| sent.arrives > written);
@@ -69,7 +85,7 @@ impl Forecast {
     fn add(&mut self, sent: Sent, capacity: Rate) {
         self.ahead_bytes = PRIORITIES.map(|priority| {
             let added = if sent.priority <= priority { sent.bytes } else { 0 };
-            self.ahead_bytes(sent.at, priority, capacity).saturating_add(added)
+            self.drained(sent.at, priority, capacity).saturating_add(added)
         });
         self.at = self.at.max(sent.at);
     }

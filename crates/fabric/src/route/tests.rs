@@ -157,3 +157,12 @@ fn a_report_does_not_erase_segments_that_it_cannot_have_seen() {
     forecast.reported(at(1130), way, [0; 4], capacity);
     assert_eq!(forecast.ahead_bytes(at(1130), Priority::Feed, capacity), 0);
 }
+
+#[test]
+fn a_link_that_higher_priorities_fill_stays_closed_between_reports() {
+    let (at, way) = (|ms| Time(Duration::from_millis(ms)), Duration::from_millis(50));
+    let (capacity, mut forecast) = (Rate { bytes_per_second: 1e6 }, Forecast::default());
+    forecast.reported(at(1000), way, [0, 0, 30_000, 30_000], capacity);
+    assert_eq!(forecast.ahead_bytes(at(1200), Priority::Spare, capacity), 30_000);
+    assert_eq!(forecast.ahead_bytes(at(1200), Priority::Feed, capacity), 0);
+}
