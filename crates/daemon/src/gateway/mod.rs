@@ -28,6 +28,7 @@ use gridspan_schedule::{
     message::Hello,
 };
 use rand::seq::SliceRandom;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{mpsc, watch};
 
 use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job};
@@ -58,6 +59,9 @@ pub struct Context {
 
 pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let data = scratch::wipe(&data)?;
+    // Each node keeps two connections here, and the usual limit is 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_membership::keep_up(&fabric);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
