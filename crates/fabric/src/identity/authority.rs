@@ -34,7 +34,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn create() -> Result<Self, IdentityError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         Ok(Self { certificate_pem: own_parameters().self_signed(&key)?.pem(), key })
     }
 

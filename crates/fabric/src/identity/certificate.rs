@@ -42,7 +42,7 @@ pub struct Holder {
 
 impl Key {
     pub fn generate() -> Result<Self, IdentityError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?))
     }
 
     pub fn public(&self) -> PublicKey {
