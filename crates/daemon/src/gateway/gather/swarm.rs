@@ -1,8 +1,12 @@
 //! Drives this site's part in the broadcast of one file.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
-use gridspan_collective::broadcast::{Broadcast, Effect, Plan, Strategy, TICK};
+use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan, Strategy, TICK};
 use gridspan_model::{Site, Time};
 use gridspan_schedule::gateway::SourceFault;
 use tokio::{
@@ -26,6 +30,8 @@ pub struct Swarm<'a> {
     job: &'a Job,
     place: usize,
     broadcast: Broadcast,
+    pieces: Pieces,
+    bytes_from: BTreeMap<Site, u64>,
     outlets: HashMap<Site, Outlet>,
     started: Instant,
     last_happening: Instant,
@@ -47,6 +53,8 @@ impl<'a> Swarm<'a> {
             job,
             place,
             broadcast: Broadcast::new(Time::default(), me, &plan),
+            pieces: Pieces::of(plan.bytes),
+            bytes_from: BTreeMap::new(),
             outlets: plan.members.iter().filter(|&&site| site != me).map(outlet).collect(),
             started: now,
             last_happening: now,
@@ -72,10 +80,12 @@ impl<'a> Swarm<'a> {
             Happening::Arrived(from, piece) => {
                 let was_complete = self.broadcast.complete();
                 self.broadcast.arrived(self.now(), from, piece);
+                let range = self.pieces.range(piece).unwrap_or_default();
+                *self.bytes_from.entry(from).or_default() += range.end - range.start;
                 self.next_complaint = self.last_happening + STARVED;
                 if self.broadcast.complete() && !was_complete {
                     let (job, seconds) = (self.job.id, self.started.elapsed().as_secs_f64());
-                    tracing::info!(%job, file = self.name(), seconds, "a file has arrived");
+                    tracing::info!(%job, file = self.name(), seconds, bytes_from = ?self.bytes_from, "a file has arrived");
                 }
             }
             Happening::NoRoom(error) => {
