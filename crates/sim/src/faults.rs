@@ -152,8 +152,8 @@ impl World {
         let mut victims = self.select(|process| {
             let chosen = match (&process.program, what) {
                 (_, Victim::Site | Victim::All) => true,
-                (Program::Gateway(gateway), Victim::Leader) => gateway.leads,
-                (Program::Gateway(gateway), Victim::Gateway) => !gateway.leads,
+                (Program::Gateway(_), Victim::Leader) => self.leads(process.life.pid),
+                (Program::Gateway(_), Victim::Gateway) => !self.leads(process.life.pid),
                 (Program::Replica(driver), Victim::Scheduler) => {
                     driver.replica.leader() == Some(process.peer)
                 }

@@ -165,11 +165,20 @@ impl World {
         self.later(life, period, move |world| world.every(life, period, step));
     }
 
+    /// A deposed leader that has yet to hear of it does not.
+    pub fn leads(&self, pid: Pid) -> bool {
+        let epoch = |pid: Pid| match &self.processes[pid].program {
+            Program::Gateway(gateway) => gateway.epoch,
+            _ => None,
+        };
+        let latest =
+            || self.at(self.processes[pid].site, Role::Gateway).into_iter().filter_map(epoch).max();
+        epoch(pid).is_some() && epoch(pid) == latest()
+    }
+
     fn note_if_it_leads(&mut self, pid: Pid) {
         let process = &self.processes[pid];
-        if process.is_running()
-            && matches!(&process.program, Program::Gateway(gateway) if gateway.leads)
-        {
+        if process.is_running() && self.leads(pid) {
             self.tally.sites[process.site].leaderless_since = Some(self.now);
         }
     }

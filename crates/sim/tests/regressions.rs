@@ -38,3 +38,18 @@ fn a_split_vote_is_not_repeated() {
 fn a_site_whose_nodes_hang_in_their_first_chunks_is_not_waited_for() {
     pass(&[121, 596, 756, 1867, 1933]);
 }
+
+#[test]
+fn shipments_that_failed_do_not_lengthen_the_wait_for_one_that_is_lost() {
+    pass(&[22113, 58688, 82180, 89703]);
+}
+
+#[test]
+fn an_order_for_the_files_outlives_a_broken_session() {
+    pass(&[52728]);
+}
+
+#[test]
+fn a_chunk_that_was_passed_on_can_still_be_helped_with() {
+    pass(&[58838, 78084]);
+}

@@ -51,6 +51,12 @@ impl Hosts {
         self.settled = false;
     }
 
+    /// Its order may have been lost with its session, so it is given again if the node returns.
+    pub fn lose(&mut self, lost: NodeId) {
+        self.hosts.retain(|_, host| !matches!(host, Host::Fetching { node, .. } if *node == lost));
+        self.unsettle();
+    }
+
     pub fn ready(&mut self, hello: Hello) {
         self.hosts.insert(hello.host, Host::Ready { node: hello.node });
     }

@@ -234,7 +234,7 @@ impl Job {
         self.partials.lose(node);
         self.retries.lose(node);
         self.pace.lose(node);
-        self.hosts.unsettle();
+        self.hosts.lose(node);
     }
 
     pub fn take_stock(&mut self, cx: &mut Context, hello: Hello, stock: Stock) {

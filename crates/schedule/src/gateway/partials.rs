@@ -34,6 +34,8 @@ struct Held {
     bytes: u64,
     since: Time,
     shipments: u32,
+    /// Those of them that a keeper took. Only these lengthen the wait before the next.
+    deliveries: u32,
     state: State,
 }
 
@@ -76,8 +78,10 @@ impl Partials {
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
         descendants.into_iter().for_each(|at| self.discard(cx, at));
         let (since, bytes) = (cx.site.now, extent.bytes);
-        self.held
-            .insert(span.start, Held { id, node, bytes, since, shipments: 0, state: State::Idle });
+        self.held.insert(
+            span.start,
+            Held { id, node, bytes, since, shipments: 0, deliveries: 0, state: State::Idle },
+        );
         self.changed.push(span.start);
     }
 
@@ -139,7 +143,10 @@ impl Partials {
         let Some(held) = self.held.values_mut().find(|held| held.id == id) else { return };
         let State::Shipping { to } = held.state else { return };
         let wait = match outcome {
-            Ok(()) => SAVE_PATIENCE.saturating_mul(held.shipments),
+            Ok(()) => {
+                held.deliveries += 1;
+                SAVE_PATIENCE.saturating_mul(held.deliveries)
+            }
             Err(ShipFault::Undelivered) => RETRY_DELAY,
             Err(ShipFault::Unreadable) => return self.discard(cx, id.first_chunk()),
         };

@@ -5,6 +5,8 @@
 
 mod interface;
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -167,7 +167,9 @@ impl Run {
         lagging.sort();
         for (left, slow, chunk) in lagging.into_iter().rev() {
             let owners = self.present().filter(|(_, s)| s.chunks.contains(chunk));
-            let helpers = self.present().filter(|(_, s)| s.report.idle_nodes > s.waiting().count());
+            let helpers = self.present().filter(|(_, s)| {
+                s.report.idle_nodes > s.waiting().count() && !s.report.given_up.contains_key(&chunk)
+            });
             let times = helpers.map(|(site, share)| {
                 let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
                 let start_s = self.readiness_s(network, site, share)

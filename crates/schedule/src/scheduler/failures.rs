@@ -43,7 +43,13 @@ impl Run {
 
     fn pass_on(&mut self, chunk: Chunk, site: Site) {
         let only = ChunkSet::from(chunk..chunk + 1);
-        self.shares.values_mut().for_each(|share| share.remove(&only));
+        // One that has started it keeps it, and so does any that helps that one.
+        let is_running = self.shares[&site].report.started.contains(chunk);
+        let others = self
+            .shares
+            .values_mut()
+            .filter(|s| !is_running || s.report.given_up.contains_key(&chunk));
+        others.for_each(|share| share.remove(&only));
         self.shares.entry(site).or_default().chunks.extend(only.ranges());
     }
 }

@@ -5,13 +5,17 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 use gridspan_model::{
     Role,
     status::Outcome,
-    workload::{Action, Compute, Topology},
+    workload::{Action, Compute, Topology, Victim},
 };
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::ENDING_LIMIT;
 use crate::{
     faults::Moment,
     job::{Job, Outputs, describe},
+    process::Death,
     world::{Shape, Trace, World},
 };
 
@@ -31,9 +35,13 @@ fn consortium([first, second, third]: [u32; 3]) -> World {
             {{ between = ["b", "c"], mbit = 200, rtt_ms = 20 }},
         ]"#
     );
-    let topology = Topology::parse("the test", &text).unwrap();
+    warmed_up(&text, 0)
+}
+
+fn warmed_up(topology: &str, seed: u64) -> World {
+    let topology = Topology::parse("the test", topology).unwrap();
     let mut world =
-        World::new(0, Shape { topology, nodes_per_host: 1, buffer_bytes: 1 << 20 }, Trace::Off);
+        World::new(seed, Shape { topology, nodes_per_host: 1, buffer_bytes: 1 << 20 }, Trace::Off);
     world.run_for(Duration::from_secs(3));
     world
 }
@@ -90,6 +98,41 @@ fn a_site_whose_nodes_all_hang_is_not_waited_for() {
             Moment::Accepted => _ = world.apply(hang, None),
             later => world.upon(later, |world| _ = world.apply(hang, None)),
         }
+        assert!(matches!(outcome(world, &[]), Outcome::Saved(_)));
+    }
+}
+
+#[test]
+fn the_replicas_have_a_new_leader_within_three_seconds() {
+    let text = r#"site = [
+        { name = "a", nodes = 1, replicas = 1 },
+        { name = "hub", nodes = 0, replicas = 1 },
+        { name = "c", nodes = 0, replicas = 1 },
+        { name = "d", nodes = 0, replicas = 2 },
+    ]
+    link = [
+        { between = ["a", "c"], mbit = 200, rtt_ms = 4 },
+        { between = ["hub", "c"], mbit = 200, rtt_ms = 6 },
+        { between = ["a", "d"], mbit = 200, rtt_ms = 43 },
+        { between = ["hub", "d"], mbit = 200, rtt_ms = 22 },
+    ]"#;
+    for seed in 0..200 {
+        let mut world = warmed_up(text, seed);
+        let leader = world.victims(Victim::Scheduler, None, None)[0];
+        let site = world.victims(Victim::Site, Some(world.processes[leader].peer.site), None);
+        world.kill_all(site, Death::PowerCut, None, None);
+        world.run_for(Duration::from_secs(3));
+        assert_eq!(world.victims(Victim::Scheduler, None, None).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_order_for_the_files_that_is_lost_with_its_session_is_given_again() {
+    for seed in 0..100 {
+        let mut world = consortium([2, 0, 0]);
+        let node = world.processes[world.at(0, Role::Node)[0]].life;
+        world.after(Duration::from_millis(5 * seed), move |world| world.reset_sessions(node));
+        world.random = ChaCha8Rng::seed_from_u64(seed);
         assert!(matches!(outcome(world, &[]), Outcome::Saved(_)));
     }
 }

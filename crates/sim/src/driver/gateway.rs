@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer, Priority, Role};
+use gridspan_model::{Chunk, Epoch, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_schedule::{
     gateway::{Effect, Event, Gateway, ShipFault, SourceFault, TICK},
     message::Message,
@@ -25,7 +25,7 @@ use crate::{
 
 pub struct GatewayDriver {
     pub gateway: Gateway,
-    pub leads: bool,
+    pub epoch: Option<Epoch>,
     pub jobs: BTreeMap<JobId, OpenJob>,
     pub(super) sessions: BTreeMap<NodeId, Session>,
 }
@@ -63,7 +63,7 @@ impl World {
         let process = &mut self.processes[life.pid];
         process.program = Program::Gateway(Box::new(GatewayDriver {
             gateway: Gateway::new(process.peer, self.buffer_bytes),
-            leads: false,
+            epoch: None,
             jobs: BTreeMap::new(),
             sessions: BTreeMap::new(),
         }));
@@ -112,7 +112,7 @@ impl World {
             Effect::Send(to, message) => self.send(life, to, message, Self::deliver),
             Effect::Tell(node, message) => self.order(life, node, message),
             Effect::Reign(epoch) => {
-                self.gateway(life).leads = epoch.is_some();
+                self.gateway(life).epoch = epoch;
                 let since = self.tally.sites[self.processes[life.pid].site]
                     .leaderless_since
                     .take_if(|_| epoch.is_some());

@@ -1,0 +1,36 @@
+use std::collections::VecDeque;
+
+use gridspan_model::{JobId, Network, PartialId, Peer, Role, Time, Tree};
+
+use super::{Claim, Effect, shelf::Shelf};
+use crate::{
+    View,
+    catalog::Catalog,
+    message::{Holding, Keepers},
+};
+
+fn replica(site: &str) -> Peer {
+    Peer { site: site.parse().unwrap(), role: Role::Replica, name: "replica".parse().unwrap() }
+}
+
+/// Two readers may each report the damage, and a discard stops the pull that the first one caused.
+#[test]
+fn a_pull_that_a_discard_has_stopped_is_made_again() {
+    let (me, other, tree, partial) = (replica("a"), replica("b"), Tree::new(2), PartialId::leaf(0));
+    let (catalog, network) = (Catalog::default(), Network::default());
+    let view =
+        View { catalog: &catalog, network: &network, voters: &[], wall_clock: Default::default() };
+    let keepers = Keepers { needed: vec![me, other], reserve: None };
+    let claim = Claim::new(tree, Holding { partials: vec![partial], ..Holding::default() });
+    let mut shelf = Shelf::new(me, JobId(1), tree);
+    for _ in 0..2 {
+        let mut effects = VecDeque::new();
+        shelf.damaged(partial);
+        shelf.advance(Time::default(), view, &keepers, &[(other, &claim)], &mut effects);
+        let effects = Vec::from(effects);
+        assert!(
+            matches!(effects[..], [Effect::Discard { .. }, Effect::Pull { .. }]),
+            "{effects:?}"
+        );
+    }
+}
