@@ -5,7 +5,7 @@ mod common;
 use std::{collections::BTreeMap, time::Duration};
 
 use common::{halvard, link, site};
-use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan, Strategy};
+use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan};
 use gridspan_model::{Network, Rate, Site, Time};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,9 +31,9 @@ struct World {
 }
 
 impl World {
-    fn new(network: Network, origin: &str, bytes: u64, strategy: Strategy) -> Self {
+    fn new(network: Network, origin: &str, bytes: u64) -> Self {
         let members = network.links.iter().map(|link| link.to).collect();
-        let plan = Plan { origin: site(origin), bytes, members, strategy };
+        let plan = Plan { origin: site(origin), bytes, members };
         let start = |&me| (me, Broadcast::new(Time::default(), me, &plan));
         Self {
             now: Time::default(),
@@ -53,7 +53,7 @@ impl World {
     }
 
     fn halvard(bytes: u64) -> Self {
-        Self::new(halvard(), "bergen", bytes, Strategy::ManyTrees)
+        Self::new(halvard(), "bergen", bytes)
     }
 
     fn step(&mut self) {
@@ -131,17 +131,10 @@ fn every_site_gets_close_to_its_own_max_flow() {
 }
 
 #[test]
-fn one_widest_tree_gets_only_its_narrowest_link() {
-    let (seconds, _) = World::new(halvard(), "bergen", 100 * MB, Strategy::WidestTree).finish();
-    assert!((8.0..8.5).contains(&seconds));
-}
-
-#[test]
 fn any_size_from_any_origin_enters_each_site_once() {
     for origin in ["bergen", "halifax", "luanda"] {
         for bytes in [0, 1, 100_000, 8 * MB, 200 * MB] {
-            let (seconds, copies) =
-                World::new(halvard(), origin, bytes, Strategy::ManyTrees).finish();
+            let (seconds, copies) = World::new(halvard(), origin, bytes).finish();
             assert!(copies < 1.05 && seconds < bytes as f64 / 37.5e6 * 1.05 + 0.5);
         }
     }
@@ -194,7 +187,7 @@ fn the_only_relay_never_joins() {
     let [a, b, c] = ["a", "b", "c"].map(site);
     let links = [(a, b), (b, a), (b, c), (c, b)].map(|(from, to)| link(from, to, 100.0, 20.0));
     let chain = Network { links: links.into(), ..Network::default() };
-    let mut world = World::new(chain, "a", 10 * MB, Strategy::ManyTrees);
+    let mut world = World::new(chain, "a", 10 * MB);
     world.sites.remove(&b);
     world.finish();
 }
@@ -213,7 +206,7 @@ fn random_sparse_graphs_with_wrong_measurements_end() {
                 }
             }
         }
-        let mut world = World::new(network, "s3", 30 * MB, Strategy::ManyTrees);
+        let mut world = World::new(network, "s3", 30 * MB);
         for link in &mut world.believed.links {
             link.capacity.bytes_per_second *= random.random_range(0.5..2.0);
         }

@@ -41,16 +41,6 @@ pub struct Plan {
     pub origin: Site,
     pub bytes: u64,
     pub members: BTreeSet<Site>,
-    pub strategy: Strategy,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Strategy {
-    /// Pull from every neighbour.
-    #[default]
-    ManyTrees,
-    /// Pull only from the parent in the tree of widest paths.
-    WidestTree,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +54,6 @@ pub enum Effect {
 pub struct Broadcast {
     me: Site,
     origin: Site,
-    strategy: Strategy,
     held: FixedBitSet,
     neighbours: Vec<Neighbour>,
     unseeded: VecDeque<Piece>,
@@ -84,15 +73,13 @@ impl Broadcast {
         sites.extend([me, plan.origin]);
         let mut held = FixedBitSet::with_capacity(pieces.count());
         held.set_range(.., me == plan.origin);
-        let seeds = me == plan.origin && plan.strategy == Strategy::ManyTrees;
         let others = sites.iter().filter(|&&site| site != me);
         Self {
             me,
             origin: plan.origin,
-            strategy: plan.strategy,
             held,
             neighbours: others.map(|&site| Neighbour::new(site, pieces)).collect(),
-            unseeded: pieces.all().filter(|_| seeds).collect(),
+            unseeded: pieces.all().filter(|_| me == plan.origin).collect(),
             first_choice: pieces.count() * sites.range(..me).count() / sites.len(),
             requests: UNASKED,
             duplicates: 0,

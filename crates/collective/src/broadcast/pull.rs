@@ -5,7 +5,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use gridspan_model::{Network, Time};
 
-use super::{Broadcast, Piece, Strategy};
+use super::{Broadcast, Piece};
 use crate::graph;
 
 /// With no piece for this long, members that have no direct link are asked too.
@@ -19,14 +19,11 @@ impl Broadcast {
     pub(super) fn choose_sources(&mut self, now: Time, network: &Network) {
         let member = |site| self.neighbours.iter().any(|neighbour| neighbour.site == site);
         let tree = graph::widest_tree(network, self.origin, |site| site == self.me || member(site));
-        let parent = tree.get(&self.me).map(|link| link.from);
+        let cut_off = !tree.contains_key(&self.me);
         self.starved |= now - self.last_arrival >= STARVED_AFTER;
         for neighbour in &mut self.neighbours {
-            let chosen = match self.strategy {
-                Strategy::ManyTrees => network.link(neighbour.site, self.me).is_some(),
-                Strategy::WidestTree => parent == Some(neighbour.site),
-            };
-            neighbour.source = chosen || self.starved || parent.is_none();
+            let linked = network.link(neighbour.site, self.me).is_some();
+            neighbour.source = linked || cut_off || self.starved;
             if let Some(link) = graph::as_one_link(network, neighbour.site, self.me) {
                 neighbour.inbound.measured(&link);
             }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_collective::broadcast::{Broadcast, Effect, Piece, Pieces, Plan, Strategy, TICK};
+use gridspan_collective::broadcast::{Broadcast, Effect, Piece, Pieces, Plan, TICK};
 use gridspan_model::{Site, Time};
 
 use crate::{
@@ -133,7 +133,6 @@ impl<'a> Spreading<'a> {
                 origin: teams[part.team].site,
                 bytes: part.range.len() as u64,
                 members: teams.iter().map(|team| team.site).collect(),
-                strategy: Strategy::default(),
             };
             Broadcast::new(Time::default(), teams[far.me].site, &plan)
         };

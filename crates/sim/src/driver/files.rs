@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_collective::broadcast::{self, Broadcast, Effect, Piece, Pieces, Plan, Strategy};
+use gridspan_collective::broadcast::{self, Broadcast, Effect, Piece, Pieces, Plan};
 use gridspan_model::{HostId, JobId, Peer, Priority, Site, job::Origin};
 use gridspan_schedule::worker::{Event, Upstream};
 
@@ -82,7 +82,7 @@ impl World {
         let Origin::Exported(file) = origin else { panic!("simulated jobs upload nothing") };
         let (origin, bytes) = (file.site, file.bytes);
         let members = self.topology.sites.iter().map(|site| site.name).collect();
-        Some(Plan { origin, bytes, members, strategy: Strategy::default() })
+        Some(Plan { origin, bytes, members })
     }
 
     fn gathering(&mut self, gateway: Life, job: JobId) -> Option<&mut Gathering> {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan, Strategy, TICK};
+use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan, TICK};
 use gridspan_model::{Site, Time};
 use gridspan_schedule::gateway::SourceFault;
 use tokio::{
@@ -45,7 +45,6 @@ impl<'a> Swarm<'a> {
             origin: origin(&job.work, place),
             bytes: job.work.files[place].origin.bytes(),
             members: context.home.config.sites.iter().map(|site| site.name).collect(),
-            strategy: Strategy::default(),
         };
         let outlet = |&site: &Site| (site, Outlet::start(context, job.id, place, site, &file));
         Self {
