@@ -57,8 +57,8 @@ impl AsyncWrite for Opened {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let (handle, waker) = (self.handle, context.waker());
-        ready!(self.overlay.with(|router, _| router.streams.poll_room(handle, waker)))?;
-        let count = bytes.len().min(MAX_PAYLOAD_BYTES);
+        let room = ready!(self.overlay.with(|router, _| router.streams.poll_room(handle, waker)))?;
+        let count = bytes.len().min(MAX_PAYLOAD_BYTES).min(room as usize);
         if count > 0 {
             let block = BytesMut::from(&bytes[..count]);
             self.overlay.with(|router, _| router.streams.write(handle, block));

@@ -80,6 +80,14 @@ impl Streams {
         waiting.into_iter().for_each(|handle| self.file_in_flow(handle));
     }
 
+    /// Whether neither its window nor an older stream holds back what it has written.
+    pub(super) fn is_next_in_flow(&self, handle: Handle) -> bool {
+        let entry = &self.entries[&handle];
+        let oldest = self.flows.get(&entry.flow()).and_then(|flow| flow.ready.keys().next());
+        oldest.is_none_or(|oldest| handle <= *oldest)
+            && self.waiting_bytes(handle).unwrap_or(0) >= entry.sending.unsent_bytes()
+    }
+
     pub fn has_fresh(&self) -> bool {
         !self.fresh.is_empty()
     }

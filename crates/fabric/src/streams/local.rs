@@ -15,6 +15,10 @@ use crate::frame::{StreamId, Terms};
 /// word, such as the reason for a refusal, is not lost.
 const LAST_WORD_BYTES: u64 = 64 << 10;
 
+/// However short memory is, the stream whose turn it is may write this far ahead, so that it can
+/// fill its links alone and finish first.
+const NEXT_UNSENT_BYTES: u64 = 2 << 20;
+
 impl Streams {
     pub fn open(&mut self, now: Time, peer: Peer, terms: Terms) -> Result<Handle, Failure> {
         let conversation = self.conversation(peer);
@@ -48,15 +52,16 @@ impl Streams {
         poll
     }
 
-    /// Ready when one more block may be written.
-    pub fn poll_room(&mut self, handle: Handle, waker: &Waker) -> Poll<io::Result<()>> {
-        let limit_bytes = self.unsent_limit_bytes();
+    /// How large a block may be written now.
+    pub fn poll_room(&mut self, handle: Handle, waker: &Waker) -> Poll<io::Result<u64>> {
+        let least_bytes = if self.is_next_in_flow(handle) { NEXT_UNSENT_BYTES } else { 0 };
+        let limit_bytes = self.unsent_limit_bytes().max(least_bytes);
         self.update(handle, |entry| match entry.failure {
             Some(failure) => Poll::Ready(Err(failure.into())),
             None if entry.sending.is_finished() => {
                 Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()))
             }
-            None if entry.sending.unsent_bytes() < limit_bytes => Poll::Ready(Ok(())),
+            None if entry.sending.unsent_bytes() < limit_bytes => Poll::Ready(Ok(limit_bytes)),
             None => {
                 entry.writer = Some(waker.clone());
                 Poll::Pending

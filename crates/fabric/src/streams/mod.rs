@@ -28,11 +28,14 @@ use crate::frame::{Life, StreamId, Terms};
 /// How far a stream may run ahead of its reader: 1 Gb/s for a round trip of 150 ms, with queues.
 const MAX_WINDOW_BYTES: u64 = 32 << 20;
 
-/// Each stream keeps this much in each direction when memory is short, so none can block another.
+/// Each stream keeps this much when memory is short, so that none can block another.
 const MIN_WINDOW_BYTES: u64 = 256 << 10;
 
 /// How far a writer may run ahead of the links. Routing sees only this much of its demand.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
+
+/// The same when memory is short. Small, since a site that holds a survey has thousands of writers.
+const MIN_UNSENT_BYTES: u64 = 64 << 10;
 
 /// No stream may take more than this part of the memory that is still free.
 const FREE_MEMORY_PARTS: u64 = 6;
@@ -156,17 +159,16 @@ impl Streams {
         self.conversations.entry(peer).or_default()
     }
 
-    fn share_of_free_memory(&self, used_bytes: u64, most_bytes: u64) -> u64 {
-        let share = self.budget_bytes.saturating_sub(used_bytes) / FREE_MEMORY_PARTS;
-        share.clamp(MIN_WINDOW_BYTES, most_bytes)
+    fn share_of_free_memory(&self, used_bytes: u64) -> u64 {
+        self.budget_bytes.saturating_sub(used_bytes) / FREE_MEMORY_PARTS
     }
 
     fn unsent_limit_bytes(&self) -> u64 {
-        self.share_of_free_memory(self.sending_bytes, MAX_UNSENT_BYTES)
+        self.share_of_free_memory(self.sending_bytes).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES)
     }
 
     fn window_bytes(&self) -> u64 {
-        self.share_of_free_memory(self.receiving_bytes, MAX_WINDOW_BYTES)
+        self.share_of_free_memory(self.receiving_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Every change to a stream goes through here, which keeps the totals, the flows and the
