@@ -40,5 +40,9 @@ At a load of 130 to 150 the estimates of the fast links then stayed within 7% fo
 itself still took anything from 1.09 to 1.75 times the floor there: the sending gateway's threads spent 80%
 of their time waiting for a core.
 
+Part of that was ours. With only 4 ms of bytes left in the kernel, each connection sent about one frame for each
+wake-up. That limit now grows with the lateness too. With ticks 35 to 40 ms late, the 200 Mb/s link carried
+44-78 Mb/s before and 83-181 after (one night each). The 1,000 Mb/s links stayed bound by the CPU.
+
 **Not known:** how this shares a real link with other people's traffic. It follows what it is left, within
 a second, but it does not back off from delay alone.

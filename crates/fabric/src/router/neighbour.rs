@@ -20,10 +20,11 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(700);
 /// TCP's doubling timer would find that the link is back.
 const CLOSE_FACTOR: u32 = 3;
 
-/// A lane leaves this much of the link's time with the kernel, to ride out a late wake-up.
+/// A lane leaves this much of the link's time with the kernel, and as much more as the process
+/// has lately been woken late. Otherwise a busy machine sends one frame a lane for each wake-up.
 const UNSENT_TIME: Duration = Duration::from_millis(4);
 const MIN_UNSENT_BYTES: u64 = 16 << 10;
-const MAX_UNSENT_BYTES: u64 = 1 << 20;
+const MAX_UNSENT_BYTES: u64 = 2 << 20;
 
 /// Several, so that one can stall on a lost packet while the others carry on.
 pub const MIN_LANES: usize = 3;
@@ -112,11 +113,12 @@ impl Neighbour {
         self.lanes.push(lane);
     }
 
-    pub fn tune_lanes(&mut self, now: Time, capacity: Rate) {
+    pub fn tune_lanes(&mut self, now: Time, capacity: Rate, lateness: Duration) {
         if self.restart.fires(now, RESTART_BBR) {
             self.lanes.iter().for_each(Gauge::restart_bbr);
         }
-        let bytes = capacity.bytes_in(UNSENT_TIME).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        let bytes =
+            capacity.bytes_in(UNSENT_TIME + lateness).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         if bytes.abs_diff(self.unsent_limit_bytes) > bytes / 4 {
             self.unsent_limit_bytes = bytes;
             self.lanes.iter().for_each(|lane| lane.limit_unsent(bytes as u32));

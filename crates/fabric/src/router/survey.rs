@@ -65,7 +65,7 @@ impl Router {
         self.view.find_fullness(&self.topology);
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
-            neighbour.tune_lanes(now, self.view.capacity(sites));
+            neighbour.tune_lanes(now, self.view.capacity(sites), self.lateness);
             if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
                 neighbour.meter.rest();
                 continue;
