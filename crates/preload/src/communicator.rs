@@ -154,7 +154,12 @@ fn ranks_in_world(handle: Handle) -> Option<Vec<Rank>> {
         let (own, mut found): (Vec<c_int>, _) = ((0..size).collect(), vec![0; size as usize]);
         let mut groups = [handle, MPI.world].map(|of| output(|group| PMPI_Comm_group(of, group)));
         let [group, world] = groups;
-        must(PMPI_Group_translate_ranks(group, size, own.as_ptr(), world, found.as_mut_ptr()));
+        // Open MPI searches the whole world for each rank, even in the world's own group.
+        if group == world {
+            found = own;
+        } else {
+            must(PMPI_Group_translate_ranks(group, size, own.as_ptr(), world, found.as_mut_ptr()));
+        }
         groups.iter_mut().for_each(|group| must(PMPI_Group_free(group)));
         found.into_iter().map(|rank| (rank != MPI.undefined).then_some(rank as Rank)).collect()
     }

@@ -1,12 +1,12 @@
 //! PMIx, through which Open MPI finds its peers. The process has one server, which libpmix runs on
 //! threads of its own, and each incarnation of a job is one namespace in it.
 
+mod info;
 mod library;
 
 use std::{
     collections::BTreeMap,
     ffi::{CStr, CString, c_int},
-    path::Path,
     ptr::null_mut,
     sync::{Mutex, MutexGuard, OnceLock},
 };
@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use gridspan_model::mpi::Rank;
-use library::{Callbacks, Done, FenceDone, Library, Opaque, Process, Status, Value, check};
+use info::{Info, Value};
+use library::{Callbacks, Done, FenceDone, Library, Opaque, Process, Status, check};
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{Post, Request, Requests};
@@ -34,9 +35,10 @@ impl Namespace {
     pub fn register(post: &Post, requests: Requests) -> Result<Self> {
         let (library, name) = (server()?, CString::new(&*post.name)?);
         let count = post.ranks.len() as c_int;
+        let info = describe(post);
         // SAFETY: with no callback, the call is finished with its arguments when it returns.
-        library.with_info(&describe(post), |info| unsafe {
-            (library.register)(name.as_ptr(), count, info.items, info.length, None, null_mut())
+        check(unsafe {
+            (library.register)(name.as_ptr(), count, info.as_ptr(), info.len(), None, null_mut())
         })?;
         namespaces().insert(name.clone(), (requests, Handle::current()));
         Ok(Self { library, name })
@@ -75,11 +77,9 @@ fn server() -> Result<&'static Library> {
     let start = || {
         let library = Library::load()?;
         // The default store maps several megabytes of files for each job.
-        let options = [(c"pmix.gds.mod", Value::Text("hash".into()))];
+        let options = [Info::new(c"pmix.gds.mod", Value::text("hash"))];
         // SAFETY: the callbacks are static.
-        library.with_info(&options, |info| unsafe {
-            (library.start)(&CALLBACKS, info.items, info.length)
-        })?;
+        check(unsafe { (library.start)(&CALLBACKS, options.as_ptr(), options.len()) })?;
         Ok(library)
     };
     SERVER.get_or_init(start).as_ref().map_err(|error| anyhow!("{error:#}"))
@@ -87,35 +87,38 @@ fn server() -> Result<&'static Library> {
 
 /// Only this node is described. A map of all nodes would cost each of them time and memory for
 /// every other, and Open MPI treats the ranks that it is not told of as remote.
-fn describe(post: &Post) -> Vec<(&'static CStr, Value)> {
+fn describe(post: &Post) -> Vec<Info> {
     let local = post.ranks.len() as u32;
     let peers = post.ranks.iter().map(Rank::to_string).collect::<Vec<_>>().join(",");
-    let path = |path: &Path| Value::Text(path.to_string_lossy().into_owned());
-    let mut entries = vec![
-        (c"pmix.jobid", Value::Text(post.name.clone())),
+    let job = [
+        (c"pmix.jobid", Value::text(&post.name)),
         (c"pmix.univ.size", Value::Long(post.world_size)),
         (c"pmix.job.size", Value::Long(post.world_size)),
         (c"pmix.max.size", Value::Long(post.world_size)),
         (c"pmix.job.napps", Value::Long(1)),
         (c"pmix.local.size", Value::Long(local)),
         (c"pmix.node.size", Value::Long(local)),
-        (c"pmix.lpeers", Value::Text(peers)),
+        (c"pmix.lpeers", Value::text(peers)),
         (c"pmix.lldr", Value::Rank(post.ranks[0])),
-        (c"pmix.tmpdir", path(&post.scratch)),
-        (c"pmix.nsdir", path(&post.scratch)),
+        (c"pmix.tmpdir", Value::text(post.scratch.display())),
+        (c"pmix.nsdir", Value::text(post.scratch.display())),
         (c"pmix.tdir.rmclean", Value::Flag(true)),
     ];
     // PMIx 4.2 fails on a rank of which it knows nothing at all.
-    for rank in 0..post.world_size {
-        let mut facts = vec![(c"pmix.rank", Value::Rank(rank)), (c"pmix.appnum", Value::Long(0))];
+    let ranks = (0..post.world_size).map(|rank| {
+        let mut facts = vec![
+            Info::new(c"pmix.rank", Value::Rank(rank)),
+            Info::new(c"pmix.appnum", Value::Long(0)),
+        ];
         if let Ok(index) = post.ranks.binary_search(&rank) {
             facts.extend(
-                [c"pmix.lrank", c"pmix.nrank"].map(|key| (key, Value::Short(index as u16))),
+                [c"pmix.lrank", c"pmix.nrank"]
+                    .map(|key| Info::new(key, Value::Short(index as u16))),
             );
         }
-        entries.push((c"pmix.pdata", Value::List(facts)));
-    }
-    entries
+        (c"pmix.pdata", Value::List(facts))
+    });
+    job.into_iter().chain(ranks).map(|(key, value)| Info::new(key, value)).collect()
 }
 
 fn namespaces() -> MutexGuard<'static, BTreeMap<CString, (Requests, Handle)>> {
