@@ -142,6 +142,13 @@ pub struct Peer {
     pub name: Name,
 }
 
+impl Peer {
+    /// A user may have a certificate of one name at several sites.
+    pub fn is_same_user(self, other: Self) -> bool {
+        (self.role, self.name) == (other.role, other.name)
+    }
+}
+
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}/{}/{}", self.site, self.role, self.name)

@@ -62,7 +62,7 @@ impl Entry {
     /// A user's name holds across the consortium, whose authority gives it out. So a result can be
     /// fetched from another site when the one that submitted the job is gone.
     pub fn belongs_to(&self, user: Peer) -> bool {
-        (self.spec.owner.role, self.spec.owner.name) == (user.role, user.name)
+        self.spec.owner.is_same_user(user)
     }
 }
 

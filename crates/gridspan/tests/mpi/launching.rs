@@ -92,7 +92,7 @@ fn jobs_of_both_kinds_wait_for_nodes_that_ranks_hold_unless_those_ranks_submitte
     let mut next = user.start("next", "-n 1 true");
     user.run(&format!("gridspan submit --id outer {divisible} -- cat"));
     wait_until("the next job waits", || next.status()["elapsed_s"].as_f64() > Some(3.0));
-    assert_eq!(next.status()["waiting_for"], "1 free nodes; there are 0");
+    assert_eq!(next.status()["waiting_for"], "0 of the 1 nodes that it needs are free");
     assert!(user.run("gridspan status outer").contains("running, 0 of 8 chunks"));
     user.open_gate();
     holder.expect_exit(0);
@@ -112,7 +112,7 @@ fn ranks_start_only_once_their_nodes_have_finished_their_chunks() {
     wait_until("the chunk is running", || std::path::Path::new(&busy).exists());
     let mut job = user.start("all", &format!("-n 6 sh -c '! [ -e {busy} ]'"));
     wait_until("the job has waited", || job.status()["elapsed_s"].as_f64() > Some(2.0));
-    assert_eq!(job.status()["waiting_for"], "nodes are finishing their chunks");
+    assert_eq!(job.status()["waiting_for"], "its nodes are getting ready");
     user.open_gate();
     job.expect_exit(0);
 }

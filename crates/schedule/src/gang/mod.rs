@@ -5,7 +5,9 @@
 //! itself when it no longer hears from a scheduler ([`Usher`]).
 
 mod call;
+mod census;
 mod conductor;
+mod job;
 mod placement;
 mod record;
 mod run;

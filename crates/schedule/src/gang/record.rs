@@ -81,12 +81,9 @@ impl Record {
         match cargo {
             Cargo::Checkpoint(number) => self.checkpoint = Checkpoint { number, folders },
             Cargo::Outputs => {
-                let files = folders.values().rev().flat_map(Folder::clone);
-                self.outputs =
-                    Some(Arc::new(files.fold(Folder::new(), |mut all, (path, file)| {
-                        all.insert(path, file);
-                        all
-                    })));
+                let mut outputs = Folder::new();
+                folders.values().rev().for_each(|folder| outputs.extend(folder.clone()));
+                self.outputs = Some(Arc::new(outputs));
             }
         }
     }

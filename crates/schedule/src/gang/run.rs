@@ -72,16 +72,16 @@ impl Run {
     /// A loss outranks a failure, since ranks fail when their peers vanish. So a failure counts
     /// only once every node has stopped its ranks and has found none of them lost.
     pub fn judge(&mut self, now: Time, record: &Record) -> Option<Verdict> {
+        let finished = self.all(|standing| standing.finished && standing.failure.is_none());
+        if finished && self.work.output_dir.is_none() {
+            return Some(Verdict::Done);
+        }
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
         }
         if let Some(first) = self.standings().filter_map(|s| s.failure.clone()).min() {
             self.errand = Some(Errand::Stop);
             return self.all(|standing| standing.stopped).then_some(Verdict::Fail(first));
-        }
-        let finished = self.all(|standing| standing.finished);
-        if finished && self.work.output_dir.is_none() {
-            return Some(Verdict::Done);
         }
         self.errand = self.next_errand(record, finished);
         match self.errand? {

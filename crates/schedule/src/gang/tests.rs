@@ -1,1 +1,273 @@
+//! The scheduler's and the gateways' sides together, with the test in the place of the ranks.
 
+use std::{collections::BTreeSet, path::PathBuf};
+
+use gridspan_model::{
+    Digest, Epoch, Network, Role, Time,
+    job::{Blob, JobSpec, Work},
+    mpi::{File, MapBy, Trigger},
+    status::Outcome,
+};
+
+use super::{placement::place, *};
+use crate::{
+    View,
+    catalog::{Catalog, Command, Reign},
+};
+
+const JOB: JobId = JobId(1);
+const ROUND: Duration = Duration::from_millis(150);
+const LIMIT: Duration = Duration::from_secs(30);
+const SITES: [&str; 2] = ["a", "b"];
+
+fn gateway(site: &str) -> Peer {
+    Peer { site: site.parse().unwrap(), role: Role::Gateway, name: "g".parse().unwrap() }
+}
+
+fn folders(shelf: Shelf, content: u8) -> Arc<Folders> {
+    let file = File { blob: Blob { digest: Digest([content; 32]), bytes: 1 }, executable: false };
+    Arc::new([(shelf, [(PathBuf::from("file"), file)].into())].into())
+}
+
+/// Two sites of two nodes, and a job of four ranks.
+#[derive(Default)]
+struct Consortium {
+    now: Time,
+    catalog: Catalog,
+    conductor: Conductor,
+    ushers: [Usher; 2],
+    duties: [Vec<(GangId, Duty)>; 2],
+    cut_off: BTreeSet<usize>,
+    /// Another job has every node.
+    is_full: bool,
+}
+
+impl Consortium {
+    fn new() -> Self {
+        let mut this = Self::default();
+        let work = Work::Mpi(Arc::new(Mpi {
+            ranks: 4,
+            sites: Vec::new(),
+            map_by: MapBy::Site,
+            reproducible: false,
+            command: vec!["program".into()],
+            environment: Vec::new(),
+            directory: PathBuf::new(),
+            files: Folder::new(),
+            abi: None,
+            trigger: Trigger::Call,
+            output_dir: Some("out".into()),
+            max_restarts: 5,
+            outage_limit: LIMIT,
+        }));
+        let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
+        let spec = JobSpec { name, owner, priority: 0, submitted_at, parent: None, work };
+        this.catalog.apply(Command::Submit(Arc::new(spec)));
+        for site in SITES {
+            this.catalog.apply(Command::Elect(Reign { gateway: gateway(site), epoch: Epoch(1) }));
+        }
+        this
+    }
+
+    fn running() -> Self {
+        let mut this = Self::new();
+        this.pass(1);
+        this
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now = self.now + ROUND;
+            self.round();
+        }
+    }
+
+    fn round(&mut self) {
+        let reachable = (0..2).filter(|site| !self.cut_off.contains(site));
+        let network = &Network {
+            reachable: reachable.map(|site| gateway(SITES[site])).collect(),
+            ..Network::default()
+        };
+        let view = View { catalog: &self.catalog, network, voters: &[], wall_clock: self.now.0 };
+        let commands = self.conductor.advance(self.now, view);
+        for (site, usher) in self.ushers.iter_mut().enumerate() {
+            let me = gateway(SITES[site]);
+            self.duties[site].extend(usher.expire(self.now, me));
+            if !self.cut_off.contains(&site) {
+                let orders = self.conductor.orders(&self.catalog, me);
+                self.duties[site].extend(usher.obey(
+                    self.now,
+                    me,
+                    &orders,
+                    |_, _| Some(Vec::new()),
+                ));
+                let held = Seating { free: 0, held: [(JobId(9), 2)].into() };
+                let seating =
+                    Some(if self.is_full { held } else { Seating { free: 2, held: [].into() } });
+                self.conductor.hear(self.now, me, Report { seating, gangs: usher.report() });
+            }
+        }
+        commands.into_iter().for_each(|command| self.catalog.apply(command));
+    }
+
+    /// The site's ranks of the first incarnation stand so, and a second passes.
+    fn stand(&mut self, site: usize, change: impl FnOnce(&mut Standing)) {
+        let gang = GangId { job: JOB, incarnation: Incarnation(0) };
+        let mut standing = Standing { started: true, ..self.ushers[site].report()[&gang].clone() };
+        change(&mut standing);
+        self.ushers[site].note(gang, standing);
+        self.pass(1);
+    }
+
+    fn record(&self) -> &Record {
+        &self.catalog.job(JOB).unwrap().gang
+    }
+
+    fn outcome(&self) -> Option<Outcome> {
+        Some(self.catalog.job(JOB)?.ending.clone()?.outcome)
+    }
+
+    fn launches(&self, site: usize) -> Vec<(u32, u64)> {
+        let launch = |(gang, duty): &(GangId, Duty)| match duty {
+            Duty::Begin(launch, _) => Some((gang.incarnation.0, launch.checkpoint.number)),
+            _ => None,
+        };
+        self.duties[site].iter().filter_map(launch).collect()
+    }
+
+    fn list(&mut self, cargo: Cargo) {
+        for site in 0..2 {
+            self.stand(site, |it| it.listed = Some((cargo, folders(Shelf::Rank(site as Rank), 1))));
+        }
+    }
+}
+
+fn failure(at_s: u64, message: &str) -> Option<Failure> {
+    Some(Failure { at: Duration::from_secs(at_s), exit_code: 1, message: message.into() })
+}
+
+#[test]
+fn ranks_fill_sites_or_are_dealt_out_and_share_nodes_only_when_they_must() {
+    let offers =
+        [("a", 3), ("b", 0), ("c", 1), ("d", 2)].map(|(site, nodes)| (gateway(site), nodes));
+    let shape = |ranks, map_by: MapBy| {
+        let parts = place(ranks, map_by, &offers);
+        let sites = map_by
+            .deal(&parts)
+            .into_iter()
+            .map(|it| parts[usize::from(it)].gateway.site.to_string());
+        (sites.collect::<String>(), parts.iter().map(|part| part.nodes).sum::<u32>())
+    };
+    assert_eq!(shape(4, MapBy::Site), ("aaac".into(), 4));
+    assert_eq!(shape(4, MapBy::RoundRobin), ("acda".into(), 4));
+    assert_eq!(shape(6, MapBy::RoundRobin), ("acdada".into(), 6));
+    assert_eq!(shape(13, MapBy::Site), ("aaaaaaaccdddd".into(), 6));
+}
+
+#[test]
+fn a_checkpoint_counts_only_once_every_site_has_stored_the_one_that_all_have_taken() {
+    let mut all = Consortium::running();
+    all.stand(0, |it| it.taken = Some(7));
+    all.stand(1, |it| it.taken = Some(3));
+    all.list(Cargo::Checkpoint(3));
+    all.stand(0, |it| it.stored = Some(Cargo::Checkpoint(3)));
+    assert_eq!((all.record().checkpoint.number, all.record().drafted().count()), (0, 2));
+    all.conductor = Conductor::default();
+    all.stand(1, |it| it.stored = Some(Cargo::Checkpoint(3)));
+    assert_eq!((all.record().checkpoint.number, all.record().saved().count()), (3, 2));
+
+    all.stand(1, |it| it.taken = Some(7));
+    all.list(Cargo::Checkpoint(7));
+    all.stand(0, |it| it.stored = Some(Cargo::Checkpoint(7)));
+    all.stand(1, |it| it.loss = Some("a node died".into()));
+    all.pass(3);
+    assert_eq!(all.launches(0), [(0, 0), (1, 3)]);
+}
+
+#[test]
+fn a_halted_incarnation_can_commit_nothing() {
+    let (mut record, cargo) = (Record::default(), Cargo::Checkpoint(1));
+    let [old, new] = [0, 1].map(Incarnation);
+    let draft = |content| Step::Draft(cargo, folders(Shelf::Rank(0), content));
+    record.apply(old, Step::Start(Vec::new()));
+    record.apply(old, draft(1));
+    record.apply(new, Step::Start(Vec::new()));
+    assert_eq!(record.next(), new);
+    record.apply(old, Step::Halt("lost".into()));
+    record.apply(new, Step::Start(Vec::new()));
+    record.apply(new, draft(2));
+    let before = record.clone();
+    for late in [Step::Start(Vec::new()), draft(1), Step::Seal(cargo), Step::Halt("again".into())] {
+        record.apply(old, late);
+    }
+    assert_eq!(record, before);
+}
+
+#[test]
+fn a_failure_is_the_programs_own_only_if_nothing_was_lost() {
+    for loss in [None, Some("rank 3 was killed".to_owned())] {
+        let mut all = Consortium::running();
+        all.stand(0, |it| (it.failure, it.stopped) = (failure(9, "second"), true));
+        assert_eq!(all.outcome(), None);
+        all.stand(1, |it| {
+            (it.failure, it.stopped, it.loss) = (failure(8, "first"), true, loss.clone())
+        });
+        assert_eq!(all.outcome(), loss.is_none().then(|| Outcome::Failed("first".into())));
+        assert_eq!(all.record().lives[0].halted, loss);
+    }
+}
+
+#[test]
+fn an_outage_costs_only_time_up_to_the_limit_and_then_both_sides_stop() {
+    let mut all = Consortium::running();
+    all.cut_off.insert(1);
+    all.pass(LIMIT.as_secs());
+    all.cut_off.clear();
+    all.pass(1);
+    assert!(all.record().live().is_some() && all.duties[1].len() == 1);
+
+    all.cut_off.insert(1);
+    all.pass(LIMIT.as_secs() + 5);
+    assert!(all.duties.iter().all(|duties| matches!(duties[1], (_, Duty::End))));
+    all.pass(3);
+    assert_eq!(all.record().lives[1].parts, [Part { gateway: gateway("a"), nodes: 2, ranks: 4 }]);
+}
+
+#[test]
+fn a_gateway_that_restarts_never_starts_an_incarnation_again() {
+    for scheduler_too in [false, true] {
+        let mut all = Consortium::running();
+        all.ushers[0] = Usher::default();
+        if scheduler_too {
+            all.conductor = Conductor::default();
+        }
+        all.pass(4);
+        assert_eq!(all.launches(0), [(0, 0), (1, 0)]);
+    }
+}
+
+#[test]
+fn a_job_that_has_queued_for_long_outlasts_a_sites_brief_absence() {
+    let mut all = Consortium { is_full: true, ..Consortium::new() };
+    all.pass(60);
+    all.cut_off.insert(1);
+    all.pass(4);
+    (all.cut_off, all.is_full) = (BTreeSet::new(), false);
+    all.pass(1);
+    assert_eq!((all.outcome(), all.launches(1)), (None, vec![(0, 0)]));
+}
+
+#[test]
+fn a_job_is_done_only_once_its_outputs_are_stored_and_new_files_win_over_leftovers() {
+    let mut all = Consortium::running();
+    for (site, shelf) in [Shelf::Leftover(0), Shelf::Rank(2)].into_iter().enumerate() {
+        all.stand(site, |it| it.finished = true);
+        all.stand(site, |it| it.listed = Some((Cargo::Outputs, folders(shelf, site as u8))));
+    }
+    all.stand(0, |it| it.stored = Some(Cargo::Outputs));
+    assert_eq!(all.outcome(), None);
+    all.stand(1, |it| it.stored = Some(Cargo::Outputs));
+    assert!(matches!(all.outcome(), Some(Outcome::Saved(_))));
+    assert_eq!(Vec::from_iter(all.catalog.blobs()), [Blob { digest: Digest([1; 32]), bytes: 1 }]);
+}

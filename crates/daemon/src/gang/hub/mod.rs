@@ -91,7 +91,7 @@ impl Hubs {
     ) -> io::Result<()> {
         let hub = match call {
             GangCall::Console(user, what) => {
-                let hub = self.get(gang).filter(|hub| hub.launch.owner == user);
+                let hub = self.get(gang).filter(|hub| hub.launch.owner.is_same_user(user));
                 return console::serve(hub.as_deref(), what, &mut stream).await;
             }
             // Sites hear of a gang at different times.

@@ -1,0 +1,207 @@
+//! What the scheduler decides about one MPI job.
+
+use std::{sync::Arc, time::Duration};
+
+use gridspan_model::{
+    JobId, Peer, Time,
+    job::{JobSpec, Work},
+    mpi::{Folder, Incarnation, Mpi, MpiProgress},
+    status::{Note, NoteKind, Outcome, Story},
+};
+
+use super::{
+    GangId, Launch, Order, Record, Standing, Step,
+    census::{Census, FRESHNESS},
+    placement, record,
+    run::{Run, Verdict},
+};
+use crate::{
+    View,
+    catalog::{Command, Ending},
+};
+
+/// Faults come in bunches. A restart waits this long, so as not to be placed on the next victim.
+const RESTART_PAUSE: Duration = Duration::from_secs(2);
+/// Outlasts a change of a site's leader, during which its nodes cannot be counted.
+const COUNTING_TIME: Duration = Duration::from_secs(6);
+/// A proposal that has changed nothing by now is made again.
+const PROPOSAL_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Job {
+    id: JobId,
+    spec: Arc<JobSpec>,
+    work: Arc<Mpi>,
+    run: Option<(Incarnation, Run)>,
+    /// The incarnation that this scheduler has proposed to start.
+    placed: Option<Incarnation>,
+    waiting_since: Time,
+    /// When the consortium last had a node for every rank.
+    fitted: Time,
+    proposed: Option<(Time, Record)>,
+    pub story: Story,
+}
+
+impl Job {
+    pub fn new(now: Time, id: JobId, spec: Arc<JobSpec>, work: Arc<Mpi>) -> Self {
+        let (run, placed, proposed, story) = Default::default();
+        Self { id, spec, work, run, placed, waiting_since: now, fitted: now, proposed, story }
+    }
+
+    /// A job that has been placed before goes first, and then one of a higher priority.
+    pub fn rank_in_queue(&self) -> impl Ord + use<> {
+        let is_new = self.placed.is_none() && self.story.notes.is_empty();
+        (is_new, std::cmp::Reverse(self.spec.priority))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.run.is_some()
+    }
+
+    pub fn is_taking_seats(&self) -> bool {
+        self.run.as_ref().is_some_and(|(_, run)| !run.is_seated())
+    }
+
+    pub fn hear(&mut self, now: Time, from: Peer, incarnation: Incarnation, standing: Standing) {
+        if let Some((_, run)) = self.run.as_mut().filter(|(live, _)| *live == incarnation) {
+            run.hear(now, from, standing);
+        }
+    }
+
+    pub fn order(&self, record: &Record, gateway: Peer) -> Option<Order> {
+        let ((incarnation, run), (_, life)) = (self.run.as_ref()?, record.live()?);
+        life.parts.iter().find(|part| part.gateway == gateway)?;
+        let launch = (self.placed == Some(*incarnation) && !run.has_heard(gateway)).then(|| {
+            let (work, checkpoint) = (self.work.clone(), record.checkpoint.clone());
+            Arc::new(Launch { owner: self.spec.owner, work, parts: life.parts.clone(), checkpoint })
+        });
+        let gang = GangId { job: self.id, incarnation: *incarnation };
+        Some(Order { gang, launch, errand: run.errand_for(gateway) })
+    }
+
+    pub fn follow(&mut self, now: Time, wall_clock: Duration, record: &Record) {
+        let live = record.live();
+        if self.run.as_ref().map(|(number, _)| *number) != live.map(|(number, _)| number) {
+            self.run =
+                live.map(|(number, it)| (number, Run::new(now, self.work.clone(), &it.parts)));
+            self.waiting_since = now;
+        }
+        let at_s = wall_clock.saturating_sub(self.spec.submitted_at).as_secs_f64();
+        let halts = record.lives.iter().filter_map(|life| life.halted.as_ref());
+        for why in halts.skip(self.story.notes.len()) {
+            let text = format!("halted: {why}");
+            self.story.notes.push(Note { at_s, site: None, kind: NoteKind::Fault, text });
+        }
+        self.story.progress.elapsed_s = at_s;
+        self.story.progress.mpi = Some(MpiProgress {
+            ranks: self.work.ranks,
+            restarts: record.next().0.saturating_sub(1),
+            checkpoint: record.checkpoint.number,
+            incarnations: record.lives.clone(),
+            exit_code: None,
+        });
+    }
+
+    /// `is_next` says whether it may take free nodes.
+    pub fn decide(
+        &mut self,
+        now: Time,
+        view: View,
+        census: &Census,
+        is_next: bool,
+    ) -> Option<Command> {
+        let record = &view.catalog.job(self.id)?.gang;
+        let command = match (&record.outputs, &self.run) {
+            (Some(outputs), _) => self.end(Outcome::Saved(record::summary(outputs)), 0),
+            (None, Some(_)) => self.supervise(now, view, census, record)?,
+            (None, None) => self.start(now, view, census, record, is_next)?,
+        };
+        let is_repeat = |(at, seen): &(Time, Record)| now - *at < PROPOSAL_RETRY && seen == record;
+        if self.proposed.as_ref().is_some_and(is_repeat) {
+            return None;
+        }
+        self.proposed = Some((now, record.clone()));
+        Some(command)
+    }
+
+    fn supervise(
+        &mut self,
+        now: Time,
+        view: View,
+        census: &Census,
+        record: &Record,
+    ) -> Option<Command> {
+        let (incarnation, run) = self.run.as_mut()?;
+        let gang = GangId { job: self.id, incarnation: *incarnation };
+        let silent = run.silences(now).filter(|&(_, silence)| silence > FRESHNESS);
+        let silent: Vec<Peer> = silent.map(|(gateway, _)| gateway).collect();
+        self.story.progress.waiting_for = match silent.first() {
+            Some(gateway) => Some(format!("{} is out of reach", gateway.site)),
+            None => (!run.has_started()).then(|| "its nodes are getting ready".into()),
+        };
+        let dead = silent.iter().find(|&&gateway| census.has_died(now, view, self.id, gateway));
+        let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
+        Some(match halt.or_else(|| run.judge(now, record))? {
+            Verdict::Commit(step) => Command::Gang(gang, step),
+            Verdict::Fail(failure) => self.end(Outcome::Failed(failure.message), failure.exit_code),
+            Verdict::Done => self.end(Outcome::Saved(record::summary(&Folder::new())), 0),
+        })
+    }
+
+    fn start(
+        &mut self,
+        now: Time,
+        view: View,
+        census: &Census,
+        record: &Record,
+        is_next: bool,
+    ) -> Option<Command> {
+        let Mpi { ranks, map_by, max_restarts, .. } = *self.work;
+        let halted = record.lives.last().and_then(|life| life.halted.as_ref());
+        if let Some(why) = halted.filter(|_| record.next().0 > max_restarts) {
+            let why = format!("{why}, and --max-restarts {max_restarts} allows no more");
+            return Some(self.end(Outcome::Failed(why), 1));
+        }
+        let survey = census.survey(now, view, self.id, &self.work.sites);
+        let (needed, waited) = (if halted.is_some() { 1 } else { ranks }, now - self.waiting_since);
+        if halted.is_some() || survey.nodes >= ranks {
+            self.fitted = now;
+        } else if now - self.fitted > COUNTING_TIME {
+            let why = format!(
+                "too many ranks: {ranks} were asked for, and there are {} nodes",
+                survey.nodes
+            );
+            return Some(self.end(Outcome::Failed(why), 1));
+        }
+        self.story.progress.waiting_for = Some(match () {
+            _ if !is_next || self.is_outranked(view) => "other jobs are ahead of it".into(),
+            _ if survey.free < needed => {
+                format!("{} of the {needed} nodes that it needs are free", survey.free)
+            }
+            _ if halted.is_some() && waited < RESTART_PAUSE => "it is about to restart".into(),
+            _ if survey.is_changing && waited < COUNTING_TIME => "nodes are being counted".into(),
+            _ => {
+                self.placed = Some(record.next());
+                let step = Step::Start(placement::place(ranks, map_by, &survey.offers));
+                return Some(Command::Gang(
+                    GangId { job: self.id, incarnation: record.next() },
+                    step,
+                ));
+            }
+        });
+        None
+    }
+
+    /// Ranks take their nodes whole, so they wait for the divisible jobs that matter more.
+    fn is_outranked(&self, view: View) -> bool {
+        view.catalog.open_jobs().any(|(_, other)| {
+            matches!(other.work, Work::Divisible(_)) && other.priority > self.spec.priority
+        })
+    }
+
+    fn end(&self, outcome: Outcome, exit_code: u8) -> Command {
+        let mut story = self.story.clone();
+        story.progress.waiting_for = None;
+        story.progress.mpi.get_or_insert_default().exit_code = Some(exit_code);
+        Command::End { job: self.id, ending: Ending { outcome, story: Arc::new(story) } }
+    }
+}
