@@ -46,7 +46,7 @@ impl Status {
     }
 
     /// What keeps the consortium from being whole.
-    pub(crate) fn missing(&self, topology: &Topology) -> Option<String> {
+    pub fn missing(&self, topology: &Topology) -> Option<String> {
         let placed: u32 = topology.sites.iter().map(|site| site.replicas).sum();
         let voting = self.replicas.iter().filter(|replica| replica.voting).count();
         if self.scheduler.is_none() || voting < placed as usize {

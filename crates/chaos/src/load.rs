@@ -1,0 +1,72 @@
+//! What a busy user does: submits job after job, retries, gives up, dies, cancels and fetches.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::Result;
+use gridspan_check::{Answer, State};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{User, pause, recipe::Recipe};
+
+/// Enough that any regrouping changes some cell's bits.
+const FRAGILE_CELLS: usize = 256;
+/// A user starts another job if one takes longer, so that a side with no majority is asked anew.
+const WAIT_S: f64 = 4.0;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Size {
+    /// The most chunks of a job
+    #[arg(long, default_value_t = Size::SMALL.chunks)]
+    pub chunks: usize,
+    /// The longest that a kernel sleeps
+    #[arg(long, default_value_t = Size::SMALL.chunk_s)]
+    pub chunk_s: f64,
+}
+
+impl Size {
+    pub const SMALL: Self = Self { chunks: 40, chunk_s: 0.2 };
+}
+
+/// The jobs' ids begin with `name`.
+pub fn work(user: &User, name: &str, size: Size, seed: u64, stop: &AtomicBool) -> Result<()> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    for number in (0..).take_while(|_| !stop.load(Relaxed)) {
+        let chunks = random.random_range(size.chunks.div_ceil(4)..=size.chunks);
+        let fragile = random.random_bool(0.5).then_some(FRAGILE_CELLS);
+        let chunk_s = size.chunk_s * random.random_range(0.25..1.0);
+        let recipe = Recipe::new(&format!("{name}-{number}"), chunks, fragile, chunk_s);
+        user.prepare(&recipe)?;
+        if submit(user, &recipe, &mut random, stop)? {
+            follow(user, &recipe, &mut random)?;
+        }
+    }
+    Ok(())
+}
+
+/// A job that is given up after refusals alone must never appear.
+fn submit(user: &User, recipe: &Recipe, random: &mut impl Rng, stop: &AtomicBool) -> Result<bool> {
+    loop {
+        match user.submit(recipe)? {
+            Answer::Job { .. } => return Ok(true),
+            _ if stop.load(Relaxed) => return Ok(false),
+            Answer::Refused if random.random_bool(0.5) => return Ok(false),
+            _ => pause(0.1),
+        }
+    }
+}
+
+fn follow(user: &User, recipe: &Recipe, random: &mut impl Rng) -> Result<()> {
+    match random.random_range(0..10) {
+        0 => {
+            pause(random.random_range(0.0..1.0));
+            user.cancel(&recipe.id)?
+        }
+        1 | 2 => user.submit(recipe)?,
+        _ => user.status(&recipe.id)?,
+    };
+    if let Answer::Job { state: Some(State::Done(_)), .. } = user.wait(&recipe.id, WAIT_S)? {
+        user.fetch(&recipe.id)?;
+    }
+    Ok(())
+}

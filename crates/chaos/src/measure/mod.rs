@@ -1,0 +1,3 @@
+#[derive(clap::Subcommand)]
+pub enum Command { X }
+impl Command { pub fn run(self, _: &std::path::Path) -> anyhow::Result<bool> { Ok(true) } }

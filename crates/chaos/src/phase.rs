@@ -1,0 +1,189 @@
+//! A job that is watched, so that a fault strikes in a chosen phase or else the trial fails.
+//!
+//! A reduce and a save are over in milliseconds. So the replicas' disks are made to hang in them,
+//! which shows that they have begun, and keeps them from ending until the fault is in force.
+
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt};
+
+use anyhow::{Result, ensure};
+use gridspan_check::{Answer, State};
+use gridspan_lab::Status;
+use gridspan_model::{Role, workload::{Action, Event}};
+use rand::RngCore;
+use walkdir::WalkDir;
+
+use crate::{PATIENCE, mischief::Trick, recipe::Recipe, trial::Trial, wait_until};
+
+/// Where watched jobs are submitted. No busy user works there.
+pub const HOME: &str = "a";
+pub const CHUNKS: usize = 120;
+/// Larger than any other job's result, by which its save is told from theirs.
+const CELLS: usize = 2048;
+const MODEL_BYTES: usize = 6 << 20;
+/// The model then takes three seconds to leave its site, or more.
+const BROADCAST_MBIT: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Broadcast,
+    Flight,
+    Reduce,
+    Save,
+}
+
+pub const PHASES: [Phase; 4] = [Phase::Broadcast, Phase::Flight, Phase::Reduce, Phase::Save];
+
+pub struct Watched<'a> {
+    trial: &'a Trial,
+    pub recipe: Recipe,
+    number: u64,
+}
+
+impl<'a> Watched<'a> {
+    /// Submits a job, and calls `fault` in that phase of it, with the leaders as they are.
+    pub fn strike_in(
+        trial: &'a Trial,
+        phase: Phase,
+        fault: impl FnOnce(&Status) -> Result<()>,
+    ) -> Result<Self> {
+        let job = Self::submit(trial, phase)?;
+        match phase {
+            Phase::Broadcast => job.in_broadcast(fault),
+            Phase::Flight => job.in_flight(fault),
+            Phase::Reduce | Phase::Save => job.at_the_end(phase, fault),
+        }?;
+        trial.note(&format!("phase: {phase:?}"));
+        job.open_gate()?;
+        Ok(job)
+    }
+
+    /// Its last chunk waits until the gate is opened.
+    pub fn submit(trial: &'a Trial, phase: Phase) -> Result<Self> {
+        let (id, user) = (trial.new_id("watched"), trial.user(HOME));
+        let fragile = (phase != Phase::Flight).then_some(CELLS);
+        let mut recipe = Recipe::new(&id, CHUNKS, fragile, 0.0);
+        let files = trial.lab.folder().export("$GRIDSPAN_SITE").join(&id).display().to_string();
+        let mut check = String::new();
+        if phase == Phase::Broadcast {
+            let mut model = vec![0; MODEL_BYTES];
+            rand::rng().fill_bytes(&mut model);
+            let name = recipe.model.insert(format!("{id}.model"));
+            let copy = trial.lab.folder().root().join(format!("models/{name}"));
+            fs::create_dir_all(copy.with_file_name(""))?;
+            [user.folder.join(name), copy.clone()].iter().try_for_each(|to| fs::write(to, &model))?;
+            // A kernel that is given a wrong model spoils its output.
+            check = format!("cmp {{model}} {} >&2 || exec head -c {} /dev/zero; ", copy.display(), 8 * CELLS);
+            set_links_from_home(trial, Some(BROADCAST_MBIT))?;
+        }
+        let (last, sleep_s) = (CHUNKS - 1, if phase == Phase::Flight { 0.25 } else { 0.05 });
+        recipe.kernel = format!(
+            "echo $GRIDSPAN_CHUNK >>{files}.begun; sleep {sleep_s}
+             while [ $GRIDSPAN_CHUNK = {last} -a ! -e {files}.open ]; do sleep 0.1; done
+             {check}cat; echo $GRIDSPAN_CHUNK >>{files}.ended"
+        );
+        user.prepare(&recipe)?;
+        Ok(Self { number: user.submit_until_accepted(&recipe)?, trial, recipe })
+    }
+
+    fn in_broadcast(&self, fault: impl FnOnce(&Status) -> Result<()>) -> Result<()> {
+        let leaders = self.trial.lab.status()?;
+        wait_until("a piece of the model has crossed a link", || Ok(self.model_has_left()))?;
+        fault(&leaders)?;
+        let mut away = self.trial.sites().into_iter().filter(|&site| site != HOME);
+        ensure!(away.all(|site| self.begun_at(site).is_empty()), "the fault missed the broadcast");
+        set_links_from_home(self.trial, None)
+    }
+
+    fn model_has_left(&self) -> bool {
+        let lab = &self.trial.lab;
+        let away = lab.options().all_hosts().filter(|host| host.site.to_string() != HOME);
+        let copies = away.map(|host| lab.folder().host_data(&host).join(format!("jobs/{}", self.number)));
+        let mut files = copies.flat_map(WalkDir::new).flatten().flat_map(|entry| entry.metadata());
+        files.any(|file| file.is_file() && file.blocks() > 0)
+    }
+
+    fn in_flight(&self, fault: impl FnOnce(&Status) -> Result<()>) -> Result<()> {
+        let leaders = self.trial.lab.status()?;
+        wait_until("some chunks are computed", || Ok(self.ended().len() >= CHUNKS / 8))?;
+        fault(&leaders)?;
+        ensure!(self.ended().len() < CHUNKS - 1, "the fault missed the chunks in flight");
+        Ok(())
+    }
+
+    fn at_the_end(&self, phase: Phase, fault: impl FnOnce(&Status) -> Result<()>) -> Result<()> {
+        let (mischief, replicas) = (&self.trial.mischief, &self.trial.hosts(Role::Replica));
+        wait_until("most chunks are computed", || Ok(self.ended().len() >= CHUNKS * 3 / 4))?;
+        match phase {
+            Phase::Save => mischief.play(replicas, Trick::HoldSyncs, "/vault/", 8 * CELLS)?,
+            _ => self.hold_partials()?,
+        }
+        self.open_gate()?;
+        let has_begun = || Ok(self.ended().len() == CHUNKS && mischief.has_struck(replicas));
+        wait_until(&format!("the {phase:?} of {} has begun", self.recipe.id), has_begun)?;
+        self.expect_running()?;
+        fault(&self.trial.lab.status()?)?;
+        mischief.stop(replicas)
+    }
+
+    /// From now on none of the job's work becomes safe, until the replicas' mischief is stopped.
+    pub fn hold_partials(&self) -> Result<()> {
+        let (replicas, folder) = (self.trial.hosts(Role::Replica), format!("/partials/{}/", self.number));
+        self.trial.mischief.play(&replicas, Trick::HoldWrites, &folder, 0)
+    }
+
+    pub fn open_gate(&self) -> Result<()> {
+        let gate = |site| self.trial.user(site).folder.join(format!("{}.open", self.recipe.id));
+        Ok(self.trial.sites().into_iter().try_for_each(|site| fs::write(gate(site), ""))?)
+    }
+
+    pub fn expect_running(&self) -> Result<()> {
+        let answer = self.trial.user(HOME).status(&self.recipe.id)?;
+        let has_ended = matches!(&answer, Answer::Job { state, .. } if *state != Some(State::Running));
+        ensure!(!has_ended, "{} has ended before it can have been saved: {answer:?}", self.recipe.id);
+        Ok(())
+    }
+
+    /// Demands that the job is done, with whatever faults are in force.
+    pub fn finish_at(&self, site: &str) -> Result<()> {
+        let (user, id) = (self.trial.user(site), &self.recipe.id);
+        let answer = user.wait(id, PATIENCE.as_secs_f64())?;
+        let is_done = matches!(answer, Answer::Job { state: Some(State::Done(_)), .. });
+        ensure!(is_done, "{id} is not done: {answer:?} {}", user.report(&["status", id])?);
+        user.audit(id).map(drop)
+    }
+
+    /// One entry each time that a kernel started there.
+    pub fn begun_at(&self, site: &str) -> Vec<usize> {
+        self.lines(site, "begun")
+    }
+
+    pub fn ended_at(&self, site: &str) -> Vec<usize> {
+        self.lines(site, "ended")
+    }
+
+    pub fn ended(&self) -> BTreeSet<usize> {
+        self.trial.sites().into_iter().flat_map(|site| self.ended_at(site)).collect()
+    }
+
+    /// How many of these chunks have been computed more than once.
+    pub fn redone(&self, chunks: &[usize]) -> usize {
+        let all = Vec::from_iter(self.trial.sites().into_iter().flat_map(|site| self.ended_at(site)));
+        chunks.iter().filter(|&chunk| all.iter().filter(|&it| it == chunk).count() > 1).count()
+    }
+
+    fn lines(&self, site: &str, kind: &str) -> Vec<usize> {
+        let file = self.trial.user(site).folder.join(format!("{}.{kind}", self.recipe.id));
+        fs::read_to_string(file).unwrap_or_default().lines().flat_map(str::parse).collect()
+    }
+}
+
+/// To that rate, or else back to the topology's.
+fn set_links_from_home(trial: &Trial, mbit: Option<u32>) -> Result<()> {
+    let links = trial.lab.options().topology.links.iter();
+    for link in links.filter(|link| link.between[0].to_string() == HOME) {
+        let (mbit, mbit_back) = (mbit.map_or(link.mbit, f64::from), Some(link.mbit));
+        let action = Action::Link { between: link.between, mbit, mbit_back };
+        trial.lab.apply(&Event { at_s: None, when: None, action, for_s: None })?;
+    }
+    Ok(())
+}

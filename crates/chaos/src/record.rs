@@ -1,0 +1,90 @@
+//! A file of JSON lines with what users sent and got back, on the wall clock.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    sync::Mutex,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result};
+use gridspan_check::{Call, Fault, History, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::recipe::Recipe;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Job(Recipe),
+    /// A call that may change something is also written before it is made, with an unknown answer,
+    /// in case its recorder dies.
+    Call(Call),
+    /// An answer that no fault can excuse, such as "bad input" for a sound job.
+    Nonsense(String),
+}
+
+pub struct Record {
+    file: Mutex<File>,
+    clock_offset_s: f64,
+}
+
+impl Record {
+    pub fn append_to(path: &Path, clock_offset_s: f64) -> Result<Self> {
+        let file = File::options().create(true).append(true).open(path);
+        let mut file = file.with_context(|| path.display().to_string())?;
+        // A power cut may have left half a line.
+        writeln!(file)?;
+        Ok(Self { file: Mutex::new(file), clock_offset_s })
+    }
+
+    pub fn now_s(&self) -> f64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() + self.clock_offset_s
+    }
+
+    pub(crate) fn add(&self, entry: &Entry) -> Result<()> {
+        let line = serde_json::to_string(entry)? + "\n";
+        let mut file = self.file.lock().unwrap();
+        file.write_all(line.as_bytes())?;
+        Ok(file.sync_data()?)
+    }
+}
+
+/// Any number of records, merged.
+#[derive(Default)]
+pub struct Records {
+    pub recipes: Vec<Recipe>,
+    pub calls: Vec<Call>,
+    pub torn_lines: usize,
+    nonsense: Vec<String>,
+}
+
+impl Records {
+    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+        let (mut records, mut calls) = (Self::default(), BTreeMap::new());
+        for path in paths {
+            let bytes = fs::read(path).with_context(|| path.display().to_string())?;
+            for line in bytes.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
+                match serde_json::from_slice(line) {
+                    Ok(Entry::Job(recipe)) => records.recipes.push(recipe),
+                    Ok(Entry::Call(call)) => {
+                        let key = (call.start_s.to_bits(), call.site.clone(), call.job.clone());
+                        calls.insert(key, call);
+                    }
+                    Ok(Entry::Nonsense(what)) => records.nonsense.push(what),
+                    Err(_) => records.torn_lines += 1,
+                }
+            }
+        }
+        Ok(Self { calls: calls.into_values().collect(), ..records })
+    }
+
+    /// Every breach of a promise, in words.
+    pub fn judge(&self, replicas: Vec<Site>, links: Vec<[Site; 2]>, faults: Vec<Fault>) -> Vec<String> {
+        let (jobs, calls) = (self.recipes.iter().map(Recipe::job).collect(), self.calls.clone());
+        let history = History { replicas, links, jobs, calls, faults, inspections: Vec::new() };
+        let violations = gridspan_check::check(&history);
+        violations.iter().map(ToString::to_string).chain(self.nonsense.clone()).collect()
+    }
+}

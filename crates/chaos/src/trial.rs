@@ -1,0 +1,249 @@
+//! One lab, its users, the faults that it suffers, and the verdict.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use anyhow::{Result, ensure};
+use gridspan_check::{Fault, FaultKind};
+use gridspan_lab::{Folder, Lab, Options, Status};
+use gridspan_model::{
+    Peer, Role, Site,
+    workload::{Action, Direction, Event, Victim},
+};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+use crate::{
+    Record, Records, User,
+    campaign::Tally,
+    load::{self, Size},
+    mischief::Mischief,
+    wait_until,
+};
+
+/// How many of the sites have a busy user. Together they keep every node at work.
+const BUSY_USERS: usize = 3;
+
+pub struct Trial {
+    pub lab: Arc<Lab>,
+    pub mischief: Mischief,
+    /// Set by whoever breaks a disk, since a daemon whose disk fails is meant to stop.
+    pub may_crash: AtomicBool,
+    users: BTreeMap<String, User>,
+    record: Arc<Record>,
+    faults: Mutex<Vec<Fault>>,
+    tally: Mutex<Tally>,
+    serial: AtomicU64,
+    root: TempDir,
+}
+
+impl Trial {
+    pub fn up(mut options: Options) -> Result<Self> {
+        let root = TempDir::with_prefix("gridspan-chaos-")?;
+        let mischief = Mischief::install(root.path(), &mut options)?;
+        let lab = Arc::new(Lab::up(Folder::new(root.path())?, options)?);
+        let record = Arc::new(Record::append_to(&lab.folder().logs().join(RECORD), 0.0)?);
+        let user = |site: Site| {
+            let (lab, folder, record) = (lab.clone(), lab.dir(site), record.clone());
+            let gridspan = Box::new(move || lab.gridspan(site));
+            (site.to_string(), User { site: site.to_string(), gridspan, folder, record })
+        };
+        let users = lab.options().sites().map(user).collect();
+        let (faults, tally, serial, may_crash) = Default::default();
+        Ok(Self { lab, mischief, may_crash, users, record, faults, tally, serial, root })
+    }
+
+    /// Runs the script under load, heals everything, and demands that every promise was kept.
+    pub fn run(self, script: impl FnOnce(&Self) -> Result<()>) -> (Tally, Result<()>) {
+        let outcome = self.under_load(script).and_then(|()| self.settle());
+        let verdict = self.judge();
+        let outcome = outcome.and(verdict).map_err(|error| match self.keep_evidence() {
+            Ok(kept) => error.context(format!("the logs and the record are in {}", kept.display())),
+            Err(_) => error,
+        });
+        let Self { lab, users, tally, root, .. } = self;
+        drop((users, lab, root));
+        (tally.into_inner().unwrap(), outcome)
+    }
+
+    fn under_load(&self, script: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
+        let (stop, seed) = (&AtomicBool::new(false), self.lab.options().seed);
+        thread::scope(|scope| {
+            let busy = self.users.values().rev().take(BUSY_USERS).zip(seed << 8..);
+            let busy = Vec::from_iter(busy.map(|(user, seed)| {
+                scope.spawn(move || load::work(user, &user.site, Size::SMALL, seed, stop))
+            }));
+            let outcome = script(self);
+            let healed = self.heal();
+            stop.store(true, Relaxed);
+            let loads: Result<()> = busy.into_iter().try_for_each(|user| user.join().unwrap());
+            outcome.and(healed).and(loads)
+        })
+    }
+
+    pub fn user(&self, site: &str) -> &User {
+        &self.users[site]
+    }
+
+    pub fn sites(&self) -> Vec<&str> {
+        self.users.keys().map(String::as_str).collect()
+    }
+
+    pub fn hosts(&self, role: Role) -> Vec<Peer> {
+        let hosts = self.lab.options().all_hosts().filter(|host| host.role == role);
+        hosts.map(|host| host.peer()).collect()
+    }
+
+    pub fn new_id(&self, stem: &str) -> String {
+        format!("{stem}-{}", self.serial.fetch_add(1, Relaxed))
+    }
+
+    /// Applies the event whose keys are given, such as `do = 'kill', what = 'scheduler'`.
+    pub fn strike(&self, keys: &str) -> Result<Vec<Peer>> {
+        self.strike_knowing(keys, None)
+    }
+
+    pub fn strike_knowing(&self, keys: &str, leaders: Option<&Status>) -> Result<Vec<Peer>> {
+        let event = Event::parse(&format!("{{ {keys} }}"), &self.lab.options().topology)?;
+        let before_s = self.record.now_s();
+        let victims = self.lab.apply_knowing(&event, leaders)?;
+        let (start_s, end_s) = (self.record.now_s(), event.for_s.map(|lasts| before_s + lasts));
+        let mut kinds = self.kinds(&event.action, &victims);
+        kinds.push(FaultKind::Other(format!("{event} hit {victims:?}")));
+        let mut faults = self.faults.lock().unwrap();
+        // The checkers would take a replica that is struck twice for two replicas.
+        let is_new = |kind: &FaultKind| {
+            let lasts = |fault: &Fault| fault.end_s.is_none_or(|end_s| end_s > start_s);
+            !matches!(kind, FaultKind::ReplicaDown(_))
+                || !faults.iter().any(|fault| fault.kind == *kind && lasts(fault))
+        };
+        kinds.retain(is_new);
+        faults.extend(kinds.into_iter().map(|kind| Fault { start_s, end_s, kind }));
+        self.tally.lock().unwrap().count_event(&event.action);
+        Ok(victims)
+    }
+
+    /// Counts something that is not an event of the lab's.
+    pub fn note(&self, what: &str) {
+        let (start_s, kind) = (self.record.now_s(), FaultKind::Other(what.into()));
+        self.faults.lock().unwrap().push(Fault { start_s, end_s: Some(start_s), kind });
+        self.tally.lock().unwrap().count(what, 1);
+    }
+
+    fn kinds(&self, action: &Action, victims: &[Peer]) -> Vec<FaultKind> {
+        let names = |sites: &[Site]| Vec::from_iter(sites.iter().map(Site::to_string));
+        let all = self.lab.options().sites();
+        match action {
+            Action::Partition { sites, one_way } => {
+                let rest = Vec::from_iter(all.filter(|site| !sites.contains(site)));
+                let inwards = *one_way == Some(Direction::In);
+                let [from, to] = if inwards { [&rest, sites] } else { [sites, &rest] };
+                vec![FaultKind::Cut { from: names(from), to: names(to), one_way: one_way.is_some() }]
+            }
+            Action::Kill { what: Victim::Site | Victim::All, .. }
+            | Action::Pause { what: Victim::Site | Victim::All, .. } => {
+                let hit = all.filter(|&site| victims.iter().any(|victim| victim.site == site));
+                hit.map(|site| FaultKind::SiteDown(site.to_string())).collect()
+            }
+            _ => {
+                let replicas = victims.iter().filter(|victim| victim.role == Role::Replica);
+                replicas.map(|replica| FaultKind::ReplicaDown(replica.site.to_string())).collect()
+            }
+        }
+    }
+
+    /// Undoes every fault, and waits until every process has taken its place again.
+    pub fn heal(&self) -> Result<()> {
+        self.undo_all()?;
+        let topology = &self.lab.options().topology;
+        let mut missing = None;
+        let whole = wait_until("the consortium is whole again", || {
+            let status = self.lab.status_at(topology.sites[0].name);
+            missing = status.map_or_else(|error| Some(error.to_string()), |it| it.missing(topology));
+            Ok(missing.is_none())
+        });
+        whole.map_err(|error| error.context(missing.unwrap_or_default()))
+    }
+
+    pub fn undo_all(&self) -> Result<()> {
+        let now_s = self.record.now_s();
+        for fault in self.faults.lock().unwrap().iter_mut() {
+            fault.end_s = Some(fault.end_s.map_or(now_s, |end_s| end_s.min(now_s)));
+        }
+        for role in [Role::Replica, Role::Gateway, Role::Node] {
+            self.mischief.stop(&self.hosts(role))?;
+            self.mischief.offset_clocks(&self.hosts(role), 0)?;
+        }
+        let heal = Event { at_s: None, when: None, action: Action::Heal {}, for_s: None };
+        self.lab.apply(&heal).map(drop)
+    }
+
+    pub fn records(&self) -> Result<Records> {
+        Records::read(&[self.lab.folder().logs().join(RECORD)])
+    }
+
+    fn settle(&self) -> Result<()> {
+        let recipes = self.records()?.recipes;
+        thread::scope(|scope| {
+            let share = |(index, user): (usize, &'_ User)| -> Result<()> {
+                let mut mine = recipes.iter().skip(index).step_by(self.users.len());
+                mine.try_for_each(|recipe| user.settle(&recipe.id))
+            };
+            let users = self.users.values().enumerate();
+            let users = Vec::from_iter(users.map(|user| scope.spawn(move || share(user))));
+            users.into_iter().try_for_each(|user| user.join().unwrap())
+        })?;
+        let mut left = None;
+        let clean = wait_until("the scratch data is removed", || {
+            left = self.leftover()?;
+            Ok(left.is_none())
+        });
+        clean.map_err(|error| error.context(format!("{left:?} is left")))?;
+        let crashes = self.lab.crashes()?;
+        ensure!(crashes.is_empty() || self.may_crash.load(Relaxed), "crashed: {crashes:?}");
+        Ok(())
+    }
+
+    fn leftover(&self) -> Result<Option<PathBuf>> {
+        let folder = self.lab.folder();
+        let folders = self.lab.processes()?.into_iter().flat_map(|process| {
+            let (data, shared) = (folder.data(&process.member), folder.host_data(&process.member.host));
+            [data.join("scratch"), data.join("partials"), shared.join("jobs")]
+        });
+        let mut entries = folders.flat_map(WalkDir::new).flatten();
+        Ok(entries.find(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()))
+    }
+
+    fn judge(&self) -> Result<()> {
+        let (records, topology) = (self.records()?, &self.lab.options().topology);
+        let replicas = self.hosts(Role::Replica).iter().map(|it| it.site.to_string()).collect();
+        let links = topology.links.iter().map(|link| link.between.map(|site| site.to_string()));
+        let faults = self.faults.lock().unwrap().clone();
+        self.tally.lock().unwrap().count_calls(&records);
+        let breaches = records.judge(replicas, links.collect(), faults);
+        ensure!(breaches.is_empty(), "{}", breaches.join("\n"));
+        Ok(())
+    }
+
+    fn keep_evidence(&self) -> Result<PathBuf> {
+        let kept = TempDir::with_prefix("gridspan-logs-")?.keep();
+        self.lab.save_logs(&kept)?;
+        write_faults(&kept.join("faults.jsonl"), &self.faults.lock().unwrap())?;
+        Ok(kept)
+    }
+}
+
+const RECORD: &str = "record.jsonl";
+
+fn write_faults(path: &Path, faults: &[Fault]) -> Result<()> {
+    let lines: Result<Vec<_>, _> = faults.iter().map(serde_json::to_string).collect();
+    Ok(fs::write(path, lines?.join("\n"))?)
+}
