@@ -6,8 +6,11 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 CARGO_FLAGS := --workspace --release --locked
 # A lab test runs dozens of processes: one test a core at most, and few enough to fit in memory.
 TEST_THREADS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? cores : 8)))
+SCHEDULES ?= 200
+FIRST_SEED ?= 0
+CHAOS := target/release/gridspan-chaos --side-by-side $(TEST_THREADS)
 
-.PHONY: build demo test install
+.PHONY: build demo test chaos install
 # The targets share one package manager and one build folder.
 .NOTPARALLEL:
 
@@ -27,6 +30,13 @@ test: build
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test $(CARGO_FLAGS) --no-fail-fast
 	cargo test --release --locked -p gridspan-sim --features planted --test planted -- --show-output
 	scripts/test-python
+
+chaos: build
+	@scripts/install-packages demo
+	$(CHAOS) scenarios
+	$(CHAOS) random $(SCHEDULES) --first-seed $(FIRST_SEED)
+	$(CHAOS) same-bits workloads/leader-death.toml --shrink 100 --thin 20
+	$(CHAOS) same-bits workloads/bad-night.toml --shrink 100 --thin 20
 
 install: build
 	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan target/release/gridspan-paced

@@ -104,7 +104,8 @@ pub fn run<T: fmt::Display>(
             let mut total = total.lock().unwrap();
             tally.0.iter().for_each(|(what, &count)| total.count(what, count));
             total.count(if outcome.is_ok() { "trials: passed" } else { FAILED }, 1);
-            let verdict = outcome.map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".into());
+            let verdict =
+                outcome.map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".into());
             println!("{trial} ({:.0} s): {verdict}", start.elapsed().as_secs_f64());
         }
     };

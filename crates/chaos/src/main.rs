@@ -75,7 +75,7 @@ struct Desk {
     /// The record to append to
     #[arg(long)]
     record: PathBuf,
-    /// For the jobs' inputs, which are uploaded unless the site exports this folder
+    /// For the jobs' inputs: a folder that the site exports
     #[arg(long, default_value = ".")]
     dir: PathBuf,
     /// What to add to this machine's clock to get the one that the faults are timed by
@@ -97,14 +97,18 @@ struct Check {
 
 fn main() -> Result<ExitCode> {
     let Arguments { gridspan, side_by_side, command } = Arguments::parse();
-    let binary = path::absolute(gridspan.unwrap_or(env::current_exe()?.with_file_name("gridspan")))?;
+    let binary =
+        path::absolute(gridspan.unwrap_or(env::current_exe()?.with_file_name("gridspan")))?;
     let passed = match command {
         Command::Scenarios { part } => {
-            let names = scenarios::names().filter(|name| name.contains(part.as_deref().unwrap_or("")));
+            let names =
+                scenarios::names().filter(|name| name.contains(part.as_deref().unwrap_or("")));
             campaign::run(names, side_by_side, |name| scenarios::run(&binary, name))
         }
         Command::Random { count, first_seed } => {
-            campaign::run(first_seed..first_seed + count, side_by_side, |&seed| random::run(&binary, seed))
+            campaign::run(first_seed..first_seed + count, side_by_side, |&seed| {
+                random::run(&binary, seed)
+            })
         }
         Command::Measure(command) => command.run(&binary)?,
         Command::Record { desk, seconds, users, size } => {
@@ -138,7 +142,9 @@ fn record(user: &User, time: Duration, users: u64, size: Size) -> Result<()> {
     thread::scope(|scope| {
         let users = Vec::from_iter((0..users).map(|_| {
             let seed = u64::from(rand::random::<u32>());
-            scope.spawn(move || load::work(user, &format!("{}-{seed:x}", user.site), size, seed, stop))
+            scope.spawn(move || {
+                load::work(user, &format!("{}-{seed:x}", user.site), size, seed, stop)
+            })
         }));
         thread::sleep(time);
         stop.store(true, Relaxed);
@@ -155,7 +161,8 @@ impl Check {
         let faults = faults.into_iter().collect::<Result<_, _>>().context("--faults")?;
         let callers = records.calls.iter().map(|call| &call.site);
         let sites = std::collections::BTreeSet::from_iter(callers.chain(&self.replicas));
-        let links = sites.iter().flat_map(|&one| sites.iter().map(|&other| [one.clone(), other.clone()]));
+        let links =
+            sites.iter().flat_map(|&one| sites.iter().map(|&other| [one.clone(), other.clone()]));
         let breaches = records.judge(self.replicas.clone(), links.collect(), faults);
         let mut tally = Tally::default();
         tally.count_calls(&records);

@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt};
 use anyhow::{Result, ensure};
 use gridspan_check::{Answer, State};
 use gridspan_lab::Status;
-use gridspan_model::{Role, workload::{Action, Event}};
+use gridspan_model::{
+    Role,
+    workload::{Action, Event},
+};
 use rand::RngCore;
 use walkdir::WalkDir;
 
@@ -70,9 +73,15 @@ impl<'a> Watched<'a> {
             let name = recipe.model.insert(format!("{id}.model"));
             let copy = trial.lab.folder().root().join(format!("models/{name}"));
             fs::create_dir_all(copy.with_file_name(""))?;
-            [user.folder.join(name), copy.clone()].iter().try_for_each(|to| fs::write(to, &model))?;
+            [user.folder.join(name), copy.clone()]
+                .iter()
+                .try_for_each(|to| fs::write(to, &model))?;
             // A kernel that is given a wrong model spoils its output.
-            check = format!("cmp {{model}} {} >&2 || exec head -c {} /dev/zero; ", copy.display(), 8 * CELLS);
+            check = format!(
+                "cmp {{model}} {} >&2 || exec head -c {} /dev/zero; ",
+                copy.display(),
+                8 * CELLS
+            );
             set_links_from_home(trial, Some(BROADCAST_MBIT))?;
         }
         let (last, sleep_s) = (CHUNKS - 1, if phase == Phase::Flight { 0.25 } else { 0.05 });
@@ -97,7 +106,8 @@ impl<'a> Watched<'a> {
     fn model_has_left(&self) -> bool {
         let lab = &self.trial.lab;
         let away = lab.options().all_hosts().filter(|host| host.site.to_string() != HOME);
-        let copies = away.map(|host| lab.folder().host_data(&host).join(format!("jobs/{}", self.number)));
+        let copies =
+            away.map(|host| lab.folder().host_data(&host).join(format!("jobs/{}", self.number)));
         let mut files = copies.flat_map(WalkDir::new).flatten().flat_map(|entry| entry.metadata());
         files.any(|file| file.is_file() && file.blocks() > 0)
     }
@@ -127,7 +137,8 @@ impl<'a> Watched<'a> {
 
     /// From now on none of the job's work becomes safe, until the replicas' mischief is stopped.
     pub fn hold_partials(&self) -> Result<()> {
-        let (replicas, folder) = (self.trial.hosts(Role::Replica), format!("/partials/{}/", self.number));
+        let (replicas, folder) =
+            (self.trial.hosts(Role::Replica), format!("/partials/{}/", self.number));
         self.trial.mischief.play(&replicas, Trick::HoldWrites, &folder, 0)
     }
 
@@ -138,8 +149,13 @@ impl<'a> Watched<'a> {
 
     pub fn expect_running(&self) -> Result<()> {
         let answer = self.trial.user(HOME).status(&self.recipe.id)?;
-        let has_ended = matches!(&answer, Answer::Job { state, .. } if *state != Some(State::Running));
-        ensure!(!has_ended, "{} has ended before it can have been saved: {answer:?}", self.recipe.id);
+        let has_ended =
+            matches!(&answer, Answer::Job { state, .. } if *state != Some(State::Running));
+        ensure!(
+            !has_ended,
+            "{} has ended before it can have been saved: {answer:?}",
+            self.recipe.id
+        );
         Ok(())
     }
 
@@ -167,7 +183,8 @@ impl<'a> Watched<'a> {
 
     /// How many of these chunks have been computed more than once.
     pub fn redone(&self, chunks: &[usize]) -> usize {
-        let all = Vec::from_iter(self.trial.sites().into_iter().flat_map(|site| self.ended_at(site)));
+        let all =
+            Vec::from_iter(self.trial.sites().into_iter().flat_map(|site| self.ended_at(site)));
         chunks.iter().filter(|&chunk| all.iter().filter(|&it| it == chunk).count() > 1).count()
     }
 

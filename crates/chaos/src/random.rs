@@ -6,7 +6,10 @@ use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Instant};
 use anyhow::Result;
 use gridspan_lab::{Options, Status};
 use gridspan_model::Role;
-use rand::{Rng, SeedableRng, seq::{IndexedRandom, SliceRandom}};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -25,7 +28,8 @@ const LONG_S: f64 = 13.0;
 pub fn run(binary: &Path, seed: u64) -> Outcome {
     campaign::trial(Options { seed, ..five_sites(binary) }, |trial| {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        let mut storm = Storm { trial, random, has_lost_a_log: false, began: Instant::now(), ends_s: 0.0 };
+        let mut storm =
+            Storm { trial, random, has_lost_a_log: false, began: Instant::now(), ends_s: 0.0 };
         let phase = PHASES[seed as usize % PHASES.len()];
         Watched::strike_in(trial, phase, |leaders| storm.processes(Some(leaders)))?;
         for _ in 1..FAULTS {
@@ -65,7 +69,17 @@ impl Storm<'_> {
     }
 
     fn processes(&mut self, leaders: Option<&Status>) -> Result<()> {
-        let kinds = ["leader", "leader", "scheduler", "scheduler", "gateway", "replica", "nodes", "site", "all"];
+        let kinds = [
+            "leader",
+            "leader",
+            "scheduler",
+            "scheduler",
+            "gateway",
+            "replica",
+            "nodes",
+            "site",
+            "all",
+        ];
         let (mut what, site) = (*kinds.choose(&mut self.random).unwrap(), self.site());
         let disk = *["", "", "empty", "old", "corrupt"].choose(&mut self.random).unwrap();
         let kills = self.random.random_bool(0.6);
@@ -78,7 +92,10 @@ impl Storm<'_> {
         let mut keys = format!("do = '{}', what = '{what}'", if kills { "kill" } else { "pause" });
         match what {
             "scheduler" | "all" => {}
-            "nodes" => keys += &format!(", site = '{site}', fraction = {}", self.random.random_range(0.4..1.0)),
+            "nodes" => {
+                keys +=
+                    &format!(", site = '{site}', fraction = {}", self.random.random_range(0.4..1.0))
+            }
             _ => keys += &format!(", site = '{site}'"),
         }
         let has_log = matches!(what, "scheduler" | "replica" | "site");
@@ -91,9 +108,11 @@ impl Storm<'_> {
     }
 
     fn partition(&mut self) -> Result<()> {
-        let way = *["", "", ", one_way = 'in'", ", one_way = 'out'"].choose(&mut self.random).unwrap();
+        let way =
+            *["", "", ", one_way = 'in'", ", one_way = 'out'"].choose(&mut self.random).unwrap();
         let keys = format!("do = 'partition', sites = {:?}{way}", self.some_sites());
-        let for_s = if self.random.random_bool(0.25) { LONG_S } else { self.random.random_range(0.3..6.0) };
+        let for_s =
+            if self.random.random_bool(0.25) { LONG_S } else { self.random.random_range(0.3..6.0) };
         self.strike(&keys, for_s, None)
     }
 
@@ -105,7 +124,8 @@ impl Storm<'_> {
     }
 
     fn link(&mut self) -> Result<()> {
-        let between = Vec::from_iter(self.trial.sites().choose_multiple(&mut self.random, 2).copied());
+        let between =
+            Vec::from_iter(self.trial.sites().choose_multiple(&mut self.random, 2).copied());
         let (mbit, for_s) = (self.random.random_range(0..2), self.random.random_range(1.0..8.0));
         self.strike(&format!("do = 'link', between = {between:?}, mbit = {mbit}"), for_s, None)
     }

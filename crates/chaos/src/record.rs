@@ -81,7 +81,12 @@ impl Records {
     }
 
     /// Every breach of a promise, in words.
-    pub fn judge(&self, replicas: Vec<Site>, links: Vec<[Site; 2]>, faults: Vec<Fault>) -> Vec<String> {
+    pub fn judge(
+        &self,
+        replicas: Vec<Site>,
+        links: Vec<[Site; 2]>,
+        faults: Vec<Fault>,
+    ) -> Vec<String> {
         let (jobs, calls) = (self.recipes.iter().map(Recipe::job).collect(), self.calls.clone());
         let history = History { replicas, links, jobs, calls, faults, inspections: Vec::new() };
         let violations = gridspan_check::check(&history);

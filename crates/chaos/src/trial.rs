@@ -26,6 +26,7 @@ use crate::{
     campaign::Tally,
     load::{self, Size},
     mischief::Mischief,
+    recipe::Recipe,
     wait_until,
 };
 
@@ -106,6 +107,12 @@ impl Trial {
         format!("{stem}-{}", self.serial.fetch_add(1, Relaxed))
     }
 
+    /// A job that is ready to be submitted at the site.
+    pub fn small_job(&self, site: &str) -> Result<Recipe> {
+        let recipe = Recipe::new(&self.new_id("small"), 12, Some(256), 0.02);
+        self.user(site).prepare(&recipe).map(|()| recipe)
+    }
+
     /// Applies the event whose keys are given, such as `do = 'kill', what = 'scheduler'`.
     pub fn strike(&self, keys: &str) -> Result<Vec<Peer>> {
         self.strike_knowing(keys, None)
@@ -146,7 +153,11 @@ impl Trial {
                 let rest = Vec::from_iter(all.filter(|site| !sites.contains(site)));
                 let inwards = *one_way == Some(Direction::In);
                 let [from, to] = if inwards { [&rest, sites] } else { [sites, &rest] };
-                vec![FaultKind::Cut { from: names(from), to: names(to), one_way: one_way.is_some() }]
+                vec![FaultKind::Cut {
+                    from: names(from),
+                    to: names(to),
+                    one_way: one_way.is_some(),
+                }]
             }
             Action::Kill { what: Victim::Site | Victim::All, .. }
             | Action::Pause { what: Victim::Site | Victim::All, .. } => {
@@ -167,7 +178,8 @@ impl Trial {
         let mut missing = None;
         let whole = wait_until("the consortium is whole again", || {
             let status = self.lab.status_at(topology.sites[0].name);
-            missing = status.map_or_else(|error| Some(error.to_string()), |it| it.missing(topology));
+            missing =
+                status.map_or_else(|error| Some(error.to_string()), |it| it.missing(topology));
             Ok(missing.is_none())
         });
         whole.map_err(|error| error.context(missing.unwrap_or_default()))
@@ -215,7 +227,8 @@ impl Trial {
     fn leftover(&self) -> Result<Option<PathBuf>> {
         let folder = self.lab.folder();
         let folders = self.lab.processes()?.into_iter().flat_map(|process| {
-            let (data, shared) = (folder.data(&process.member), folder.host_data(&process.member.host));
+            let (data, shared) =
+                (folder.data(&process.member), folder.host_data(&process.member.host));
             [data.join("scratch"), data.join("partials"), shared.join("jobs")]
         });
         let mut entries = folders.flat_map(WalkDir::new).flatten();

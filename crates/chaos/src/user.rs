@@ -9,16 +9,11 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use gridspan_check::{Answer, Ask, Call, State};
 use serde_json::Value;
 
-use crate::{
-    PATIENCE, Record, pause,
-    recipe::Recipe,
-    record::Entry,
-    wait_until,
-};
+use crate::{PATIENCE, Record, pause, recipe::Recipe, record::Entry, wait_until};
 
 /// Longer than any call that gives up by itself.
 const CALL_S: f64 = 60.0;
@@ -106,8 +101,7 @@ impl User {
             _ => {
                 let (status, logs) = (self.report(&["status", id])?, self.report(&["logs", id])?);
                 let what = format!("job `{id}` has not ended within {PATIENCE:?}: {status} {logs}");
-                self.record.add(&Entry::Nonsense(what.clone()))?;
-                anyhow::bail!(what)
+                Err(self.nonsense(what))
             }
         }
     }
@@ -142,7 +136,9 @@ impl User {
 
     fn answer(&self, Exit { code, report, complaint }: Exit, id: &str) -> Result<Answer> {
         Ok(match (code, state(&report)) {
-            (Some(0 | 1), state @ Some(_)) => Answer::Job { number: report["number"].as_u64(), state },
+            (Some(0 | 1), state @ Some(_)) => {
+                Answer::Job { number: report["number"].as_u64(), state }
+            }
             (Some(2), _) if complaint.contains("no job with the id") => Answer::NoSuchJob,
             (Some(2), _) if complaint.contains("has not ended") => {
                 Answer::Job { number: None, state: Some(State::Running) }
@@ -151,10 +147,13 @@ impl User {
             (Some(4) | None, _) => Answer::Unknown,
             (Some(code), _) => {
                 let what = format!("job `{id}` at {}: exit code {code}: {complaint}", self.site);
-                self.record.add(&Entry::Nonsense(what))?;
-                Answer::Unknown
+                return Err(self.nonsense(what));
             }
         })
+    }
+
+    fn nonsense(&self, what: String) -> Error {
+        self.record.add(&Entry::Nonsense(what.clone())).err().unwrap_or(Error::msg(what))
     }
 
     fn run(&self, arguments: &[impl AsRef<str>], kill_after_s: f64) -> Result<Exit> {

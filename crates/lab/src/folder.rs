@@ -96,6 +96,10 @@ impl Folder {
         self.disk(host).join("home")
     }
 
+    pub fn small_disk(&self, host: &Host) -> PathBuf {
+        self.disk(host).join("small-disk")
+    }
+
     pub fn host_data(&self, host: &Host) -> PathBuf {
         self.disk(host).join("host-data")
     }

@@ -32,6 +32,9 @@ pub struct Options {
     pub seed: u64,
     /// Added to every daemon's environment.
     pub environment: Vec<(String, String)>,
+    /// Puts each host's data folders on a file system of this size, for a test to fill. It shows at
+    /// [`Folder::small_disk`](crate::Folder::small_disk) on that host, and events cannot damage it.
+    pub disk_mib: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +82,7 @@ impl Options {
             bare: false,
             seed: 0,
             environment: Vec::new(),
+            disk_mib: None,
         }
     }
 

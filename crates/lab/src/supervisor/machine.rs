@@ -65,6 +65,9 @@ impl Machine {
             unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWIPC)?;
             sethostname(host.hostname())?;
             hide_other_hosts(&host, &folder).context("cannot mount a host's folders")?;
+            if let Some(mib) = options.disk_mib {
+                mount_small_disk(&host, &folder, &options, mib)?;
+            }
             let init = start_init().context("cannot give a host its own process table")?;
             use Capability::*;
             give_up(&[SystemAdministration, NetworkAdministration, Priority])?;
@@ -92,6 +95,20 @@ fn hide_other_hosts(host: &Host, folder: &Folder) -> Result<()> {
     for (path, handle) in visible.iter().zip(handles) {
         fs::create_dir_all(path)?;
         bind(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd())), path)?;
+    }
+    Ok(())
+}
+
+fn mount_small_disk(host: &Host, folder: &Folder, options: &Options, mib: u32) -> Result<()> {
+    let (disk, size) = (folder.small_disk(host), format!("size={mib}m"));
+    fs::create_dir_all(&disk)?;
+    mount(Some("tmpfs"), &disk, Some("tmpfs"), MsFlags::empty(), Some(size.as_str()))?;
+    let members = options.members().into_iter().filter(|member| member.host == *host);
+    let folders = members.map(|member| folder.data(&member)).chain([folder.host_data(host)]);
+    for (number, target) in folders.enumerate() {
+        let source = disk.join(number.to_string());
+        [&source, &target].into_iter().try_for_each(fs::create_dir_all)?;
+        bind(&source, &target)?;
     }
     Ok(())
 }
