@@ -61,6 +61,9 @@ struct Scale {
     thin: u32,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Also measure the processor time that the gateways and replicas take to decide
+    #[arg(long)]
+    cpu: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -105,7 +108,7 @@ impl Scale {
             }
         };
         let trace = if trace { Trace::Print } else { Trace::Off };
-        Night::simulate(&workload.shrink(self.shrink).thin(self.thin), self.seed, trace)
+        Night::simulate(&workload.shrink(self.shrink).thin(self.thin), self.seed, trace, self.cpu)
     }
 }
 

@@ -36,9 +36,9 @@ pub struct Night {
     pub traffic: Vec<(Priority, f64)>,
     /// Each lane's part of its capacity that was used, the fullest first.
     pub lanes: Vec<(Site, Site, f64)>,
-    /// The real time that the busiest gateway's and replica's state machines took.
-    pub gateway: Thinking,
-    pub replica: Thinking,
+    /// The real processor time that the busiest gateway's and replica's state machines took.
+    pub gateway: Option<Thinking>,
+    pub replica: Option<Thinking>,
     /// From a site leader's death or freeze until another gateway leads.
     pub longest_takeover_s: Option<f64>,
     pub notes: Vec<Note>,
@@ -58,12 +58,19 @@ pub struct SiteNight {
 }
 
 impl Night {
-    pub fn simulate(workload: &Workload, seed: u64, trace: Trace) -> anyhow::Result<Self> {
+    /// Timing the decisions slows the simulation.
+    pub fn simulate(
+        workload: &Workload,
+        seed: u64,
+        trace: Trace,
+        times_decisions: bool,
+    ) -> anyhow::Result<Self> {
         let floor = gridspan_floor::floor(workload)?;
         let topology = workload.topology.clone();
         let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
         let mut world = World::new(seed, shape, trace);
         world.run_for(WARM_UP);
+        world.tally.thinking = times_decisions.then(Default::default);
         world.faults.backups.push(world.disks.clone());
         let (job, site) = (Rc::new(job(workload, seed)), world.site_index(workload.model.at));
         world.jobs.push(job.clone());
@@ -123,9 +130,11 @@ impl Night {
         let mut lanes: Vec<_> = lanes.collect();
         lanes.sort_by(|a, b| b.2.total_cmp(&a.2));
         let busiest = |role| {
-            let all =
-                world.with_role(role).into_iter().filter_map(|pid| world.tally.thinking.get(&pid));
-            all.copied().max_by_key(|thinking| thinking.total).unwrap_or_default()
+            let all = world
+                .with_role(role)
+                .into_iter()
+                .filter_map(|pid| world.tally.thinking.as_ref()?.get(&pid));
+            all.copied().max_by_key(|thinking| thinking.total)
         };
         Self {
             makespan_s,
@@ -211,9 +220,8 @@ impl fmt::Display for Night {
         for (from, to, used) in self.lanes.iter().take(LANES_SHOWN) {
             write!(f, " {from}>{to} {:.0}%", 100.0 * used)?;
         }
-        for (role, Thinking { total, longest }) in
-            [("gateway", self.gateway), ("replica", self.replica)]
-        {
+        for (role, thinking) in [("gateway", self.gateway), ("replica", self.replica)] {
+            let Some(Thinking { total, longest }) = thinking else { continue };
             let percent = 100.0 * total.as_secs_f64() / makespan_s;
             write!(
                 f,

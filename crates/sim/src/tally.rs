@@ -1,11 +1,10 @@
 //! What a run has cost, counted outside the system.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, JobId, Priority};
+
+use nix::time::{ClockId, clock_gettime};
 
 use crate::process::Pid;
 
@@ -16,8 +15,8 @@ pub struct Tally {
     /// Once for each link that they crossed.
     pub wide_bytes: BTreeMap<Priority, f64>,
     pub longest_takeover: Option<Duration>,
-    /// Real time, for gateways and replicas. Nothing simulated depends on it.
-    pub thinking: BTreeMap<Pid, Thinking>,
+    /// Real processor time, for gateways and replicas, if wanted. Nothing simulated depends on it.
+    pub thinking: Option<BTreeMap<Pid, Thinking>>,
 }
 
 #[derive(Clone, Default)]
@@ -48,12 +47,20 @@ impl Tally {
             computed: BTreeMap::new(),
             wide_bytes: BTreeMap::new(),
             longest_takeover: None,
-            thinking: BTreeMap::new(),
+            thinking: None,
         }
     }
 
-    pub fn thought(&mut self, pid: Pid, since: Instant) {
-        let (thinking, took) = (self.thinking.entry(pid).or_default(), since.elapsed());
-        *thinking = Thinking { total: thinking.total + took, longest: thinking.longest.max(took) };
+    pub fn stopwatch(&self) -> Option<Duration> {
+        self.thinking.as_ref()?;
+        clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).ok().map(Duration::from)
+    }
+
+    pub fn thought(&mut self, pid: Pid, since: Option<Duration>) {
+        if let (Some(began), Some(now), Some(all)) = (since, self.stopwatch(), &mut self.thinking) {
+            let (thinking, took) = (all.entry(pid).or_default(), now - began);
+            *thinking =
+                Thinking { total: thinking.total + took, longest: thinking.longest.max(took) };
+        }
     }
 }

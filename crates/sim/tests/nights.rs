@@ -13,7 +13,7 @@ fn night(file: &str, events: &[&str]) -> Night {
     workload
         .events
         .extend(events.iter().map(|text| Event::parse(text, &workload.topology).unwrap()));
-    Night::simulate(&workload, 0, Trace::Off).unwrap()
+    Night::simulate(&workload, 0, Trace::Off, false).unwrap()
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
-    time::Instant,
 };
 
 use gridspan_model::{Chunk, Epoch, JobId, NodeId, PartialId, Peer, Priority, Role};
@@ -95,7 +94,7 @@ impl World {
         if !matches!(event, Event::Tick(_)) {
             self.log(format_args!("{peer} < {event:?}"));
         }
-        let began = Instant::now();
+        let began = self.tally.stopwatch();
         self.gateway(life).gateway.handle(now, event);
         self.tally.thought(life.pid, began);
         while let Some(effect) = self.gateway(life).gateway.poll() {

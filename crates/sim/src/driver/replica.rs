@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     rc::Rc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use gridspan_model::{JobId, PartialId};
@@ -92,7 +92,7 @@ impl World {
         if !matches!(event, Event::Tick { .. }) {
             self.log(format_args!("{peer} < {event:?}"));
         }
-        let began = Instant::now();
+        let began = self.tally.stopwatch();
         self.replica(life).replica.handle(now, event);
         self.tally.thought(life.pid, began);
         while let Some(effect) = self.replica(life).replica.poll() {
