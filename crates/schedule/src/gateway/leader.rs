@@ -17,6 +17,9 @@ use crate::message::{Directive, FromNode, Hello, Message, Report, Stock, ToNode}
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 /// How often the work that no event calls for is done: timeouts, retries and stragglers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// Between reviews, an event stops at this many busy nodes that get no next chunk. In a job's last
+/// rounds none does, and to ask them all at every heartbeat costs the square of their number.
+const MOST_REFUSALS: usize = 32;
 
 pub struct Leader {
     epoch: Epoch,
@@ -205,7 +208,8 @@ impl Leader {
     }
 
     fn advance(&mut self, site: &mut Surroundings) {
-        if site.now >= self.next_review {
+        let reviewing = site.now >= self.next_review;
+        if reviewing {
             self.next_review = site.now + REVIEW_INTERVAL;
             for hello in self.roster.silent(site.now) {
                 self.ask(site, hello);
@@ -213,7 +217,7 @@ impl Leader {
             let buffer_bytes = site.buffer_bytes / self.jobs.len().max(1) as u64;
             self.each_job(site, |job, cx| job.review(cx, buffer_bytes));
         }
-        self.grant(site);
+        self.grant(site, if reviewing { usize::MAX } else { MOST_REFUSALS });
         self.each_job(site, Job::advance);
     }
 
@@ -224,9 +228,10 @@ impl Leader {
     }
 
     /// Each node that wants work gets it from the job that is furthest below its fair share.
-    fn grant(&mut self, site: &mut Surroundings) {
+    fn grant(&mut self, site: &mut Surroundings, mut refusals: usize) {
         let mut after = None;
-        while self.jobs.values().any(Job::has_work_ready)
+        while refusals > 0
+            && self.jobs.values().any(Job::has_work_ready)
             && let Some((turn, node)) = self.roster.next_wanting(site.now, after)
         {
             after = Some(turn);
@@ -234,8 +239,11 @@ impl Leader {
                 .jobs
                 .iter()
                 .filter_map(|(&id, job)| Some((job.usage(), id, job.offer(site.now, node)?)));
-            if let Some((_, job, chunk)) = offers.min_by(|a, b| a.0.total_cmp(&b.0)) {
-                self.with_job(site, job, |job, cx| job.grant(cx, turn.1, chunk));
+            match offers.min_by(|a, b| a.0.total_cmp(&b.0)) {
+                Some((_, job, chunk)) => {
+                    self.with_job(site, job, |job, cx| job.grant(cx, turn.1, chunk))
+                }
+                None => refusals -= usize::from(!node.is_idle()),
             }
         }
     }
