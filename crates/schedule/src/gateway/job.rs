@@ -180,9 +180,10 @@ impl Job {
     /// The chunks that the nodes will ask for before a fetch could bring them.
     fn wanted_soon(&self) -> u64 {
         let nodes = self.usable_nodes;
-        let rounds = self.pace.pace().map_or(0.5, |pace| LOOKAHEAD.div_duration_f64(pace.mean));
+        let rounds = self.pace.pace().map_or(0.0, |pace| LOOKAHEAD.div_duration_f64(pace.mean));
         nodes.saturating_sub(self.grants.len() as u64)
-            + (nodes as f64 * rounds).min(1e6).ceil() as u64
+            + (nodes as f64 * rounds).min(1e6) as u64
+            + nodes.min(1)
     }
 
     fn started(&self) -> ChunkSet {

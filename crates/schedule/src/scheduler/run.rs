@@ -284,6 +284,8 @@ impl Run {
             .as_ref()
             .or_else(|| claims.iter().find_map(|(_, c)| c.holding.failure.as_ref()));
         let outcome = match (keepers::saved_result(view, claims), failure) {
+            // The sites' counts go into the story, and are one round trip away.
+            _ if self.learning && now - self.began < ABSENCE => return None,
             _ if self.ending_at.is_some_and(|at| now - at < REPEAT_INTERVAL) => return None,
             (Some(result), _) => Outcome::Saved(result),
             (None, failure) => Outcome::Failed(failure?.clone()),
