@@ -24,8 +24,12 @@ const LEAST_GAIN_S: f64 = 0.05;
 /// some. It may be in a costly stretch, and costly chunks must not be left for the end.
 const FAR_BEHIND: f64 = 0.15;
 
-/// A site that has been left behind keeps its planned share divided by this.
-const KEPT_WHEN_PASSED: u64 = 3;
+/// A site's standing in the chunks of one source.
+#[derive(Clone, Copy)]
+struct Balance {
+    planned: u64,
+    waiting: u64,
+}
 
 impl Run {
     pub(super) fn deal(&mut self, view: View) {
@@ -59,14 +63,15 @@ impl Run {
         report.appetite.min((self.plan.share(site) / 2).max(2 * report.nodes)).max(1)
     }
 
-    fn waiting_from(&self, site: Site, source: usize) -> ChunkSet {
-        self.shares[&site].waiting().shared_with(&self.sources[source].chunks).without(&self.kept)
+    fn balance(&self, site: Site, source: usize) -> Balance {
+        let source = &self.sources[source];
+        let waiting = self.shares[&site].waiting().shared_with(&source.chunks).without(&self.kept);
+        Balance { planned: self.plan.share_from(site, source.site), waiting: waiting.count() }
     }
 
     /// The size of the site's next block from this source, a power of two, if one is due.
     fn wanted(&self, site: Site, source: usize) -> Option<u64> {
-        let planned = self.plan.share_from(site, self.sources[source].site);
-        let waiting = self.waiting_from(site, source).count();
+        let Balance { planned, waiting } = self.balance(site, source);
         let lacking = planned.checked_sub(waiting).filter(|&lacking| lacking > 0)?;
         let part = planned as f64 / self.plan.share(site) as f64;
         // A scrap costs a whole partial, so it waits until the site has nearly run dry.
@@ -98,8 +103,10 @@ impl Run {
         };
         let free = self.first_block(&self.pool().shared_with(chunks), wanted);
         let free = free.or_else(|| self.first_block(&forsaken(), wanted));
-
-        let Some((victim, block)) = self.steal(view.network, site, source, wanted, free.is_some())
+        let least_gain_s = LEAST_GAIN_S
+            + self.shares[&site].saving_time.as_secs_f64()
+            + free.as_ref().map_or(0.0, |_| FAR_BEHIND * self.plan.finish_s);
+        let Some((victim, block)) = self.steal(view.network, site, source, wanted, least_gain_s)
         else {
             return free;
         };
@@ -116,36 +123,27 @@ impl Run {
     }
 
     /// The very end of the share that the plan would cut most, if that gains enough.
-    ///
-    /// `early`, while the pool has chunks, it must gain much. But then a site that the thief has
-    /// left wholly behind keeps only a part of what it could do by the end: it is probably in a
-    /// costly stretch, and would else be at it to the last.
     fn steal(
         &self,
         network: &Network,
         thief: Site,
         source: usize,
         wanted: u64,
-        early: bool,
+        least_gain_s: f64,
     ) -> Option<(Site, Range<Chunk>)> {
         let room = self.plan.share(thief).saturating_sub(self.shares[&thief].waiting().count());
-        let front = self.waiting_from(thief, source).ranges().next().map(|range| range.start);
         let surpluses = self.present().filter_map(|(site, _)| {
-            let waiting = self.waiting_from(site, source);
-            let passed = early && Some(waiting.ranges().next_back()?.end) <= front;
-            let planned = self.plan.share_from(site, self.sources[source].site);
-            let kept = if passed { planned / KEPT_WHEN_PASSED } else { planned };
-            let surplus = waiting.count().checked_sub(kept).filter(|&surplus| surplus > 0)?;
+            let Balance { planned, waiting } = self.balance(site, source);
+            let surplus = waiting.checked_sub(planned).filter(|&surplus| surplus > 0)?;
             Some((self.lateness_s(network, site, surplus), site, surplus))
         });
-        let least_gain_s = LEAST_GAIN_S
-            + self.shares[&thief].saving_time.as_secs_f64()
-            + if early { FAR_BEHIND * self.plan.finish_s } else { 0.0 };
         let (lateness_s, victim, surplus) = surpluses.max_by(|a, b| a.0.total_cmp(&b.0))?;
         if room == 0 || lateness_s < least_gain_s {
             return None;
         }
-        let last = self.waiting_from(victim, source).ranges().next_back()?;
+        let share = &self.shares[&victim];
+        let waiting = share.waiting().shared_with(&self.sources[source].chunks).without(&self.kept);
+        let last = waiting.ranges().next_back()?;
         let size = 1 << wanted.min(surplus).min(room).ilog2();
         Some((victim, last.start.max((last.end - 1) / size * size)..last.end))
     }
