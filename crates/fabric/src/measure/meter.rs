@@ -113,9 +113,10 @@ impl Meter {
         }
         // While it grows back from a share, the link is held back by its pace and nothing else.
         let sharing = crowded || (self.share.is_some() && self.pace.is_pressing());
-        // Behind a queue, a burst of late acknowledgements is likelier than a faster link.
+        // Behind a queue, a burst of late acknowledgements is likelier than a faster link. After
+        // a loss they can be a second late.
         let sustained =
-            if self.has_queue() { slower(rate, self.rate_over(SLOT * 3)) } else { rate };
+            if self.has_queue() { slower(rate, self.rate_over(HISTORY * 3 / 4)) } else { rate };
         if sustained > scaled(capacity, RISE) {
             self.raise(sustained);
         }

@@ -9,6 +9,9 @@ use gridspan_model::{Chunk, ChunkSet, Peer, Priority, Site, Time, first_chunks, 
 
 use super::{Effect, job::Context};
 
+/// Fetches at full priority are on their way for this much of the site's links: a long round trip
+/// and the queues on a relayed route. More would only fill the source's memory.
+const NEEDED_WINDOW: Duration = Duration::from_millis(400);
 /// Reading ahead keeps this much on its way from one source: a gigabit link for 130 ms.
 const SPARE_WINDOW_BYTES: u64 = 16 << 20;
 /// A chunk that is wanted, and has been read ahead for this long, is asked for at full priority.
@@ -29,6 +32,7 @@ pub struct Feed {
     kept: ChunkSet,
     /// Here, and waiting for a node.
     ready: ChunkSet,
+    /// How many chunks may be here or on their way.
     room: u64,
 }
 
@@ -79,9 +83,9 @@ impl Feed {
         &self.ready
     }
 
-    /// How many chunks may be here or on their way.
-    pub fn room(&self) -> u64 {
-        self.room
+    /// How far ahead it is managing to read.
+    pub fn ahead(&self) -> u64 {
+        self.ready.count() + self.taps.iter().map(|tap| tap.spare.len() as u64).sum::<u64>()
     }
 
     pub fn set_mix(&mut self, mix: &BTreeMap<Site, u64>) {
@@ -168,6 +172,9 @@ impl Feed {
         let in_reach = self.taps.iter().filter(|tap| tap.gateway.is_some());
         let total: u64 = in_reach.map(|tap| tap.weight).sum();
         let window = (SPARE_WINDOW_BYTES / demand.chunk_bytes).clamp(LEAST_BUFFERED, MOST_FETCHES);
+        let in_flight =
+            cx.site.network.inbound(cx.site.me.site).bytes_in(NEEDED_WINDOW) / demand.chunk_bytes;
+        let in_flight = in_flight.max(2 * window).min(MOST_FETCHES);
         let now = cx.site.now;
         for tap in self.taps.iter_mut().filter(|tap| now >= tap.paused_until && tap.weight > 0) {
             let is_open =
@@ -176,7 +183,8 @@ impl Feed {
             let part = |chunks: u64| (chunks * tap.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, room) = (part(demand.soon.min(self.room)), part(self.room));
             let line: Vec<_> = tap.among(waiting).collect();
-            let needed = tap.needed_next(now, &line, &self.kept, soon);
+            let mut needed = tap.needed_next(now, &line, &self.kept, soon);
+            needed.truncate(part(in_flight).saturating_sub(tap.needed.count()) as usize);
             tap.start_fetches(cx, from, needed, Priority::Feed);
             if from != cx.site.me {
                 let slots = window.saturating_sub(tap.spare.len() as u64);
@@ -222,7 +230,7 @@ impl Tap {
             first(soon + passed_over).map(|range| range.end - range.start).sum::<u64>() > soon;
         let wanted =
             self.unasked(first(soon + passed_over), kept).filter(|c| !(later && coming(c)));
-        wanted.take(MOST_FETCHES.saturating_sub(self.needed.count()) as usize).collect()
+        wanted.take(MOST_FETCHES as usize).collect()
     }
 
     fn start_fetches(

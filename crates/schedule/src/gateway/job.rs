@@ -204,7 +204,7 @@ impl Job {
                 as u64,
             has_files: self.hosts.any_ready(),
             stalled: self.record.stalled,
-            appetite: 2 * self.usable_nodes + self.wanted_soon() + self.feed.room(),
+            appetite: self.usable_nodes + self.wanted_soon() + 2 * self.feed.ahead(),
             computed: self.record.computed.clone(),
             since_computed: self.record.last_computed.map(|at| now - at),
             pace: self.pace.pace(),
