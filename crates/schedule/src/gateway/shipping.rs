@@ -24,12 +24,12 @@ pub struct Economy {
 }
 
 impl Economy {
-    /// Whether a partial should leave although its sibling is coming: it holds about one round of the
+    /// Whether a partial should leave although its sibling is coming: it holds half a round of the
     /// site's work, or a straggler has held it up; and in either case it is cheap to send.
     pub fn is_ripe(&self, site: &Surroundings, chunks: u64, bytes: u64, age: Duration) -> bool {
         let Some(pace) = self.pace else { return false };
         let work = pace.mean.mul_f64((chunks as f64 / self.nodes as f64).min(1e3));
-        let large = 4 * chunks > 3 * self.nodes && work >= LEAST_WORK;
+        let large = 2 * chunks + 2 > self.nodes && work >= LEAST_WORK;
         let held_up = age > 2 * pace.slow + 2 * LEAST_WORK;
         if !(large || held_up) {
             return false;

@@ -37,18 +37,36 @@ impl Run {
             return;
         }
         let sites: Vec<Site> = self.present().map(|(site, _)| site).collect();
-        for &site in &sites {
-            for source in 0..self.sources.len() {
+        for source in 0..self.sources.len() {
+            while sites.iter().filter(|&&site| self.deal_arrears(site, source)).count() > 0 {}
+            for &site in &sites {
                 while let Some(wanted) = self.wanted(site, source)
                     && let Some(chunks) = self.find(view, site, source, wanted)
                 {
-                    let chunks = ChunkSet::from(chunks);
-                    self.shares.values_mut().for_each(|share| share.remove(&chunks));
-                    self.shares.entry(site).or_default().chunks.extend(chunks.ranges());
+                    self.assign(chunks, site);
                 }
             }
         }
         self.share_out_lagging(view.network);
+    }
+
+    /// Gives the chunks to this site alone.
+    pub(super) fn assign(&mut self, chunks: Range<Chunk>, site: Site) {
+        self.shares.values_mut().for_each(|share| share.chunks.remove(chunks.clone()));
+        self.shares.entry(site).or_default().chunks.insert(chunks);
+    }
+
+    /// Lost work, which the site has already passed, goes round all the sites in small blocks at once.
+    /// Nobody knows what it costs, and in one site's hands it might last to the end.
+    fn deal_arrears(&mut self, site: Site, source: usize) -> bool {
+        let (report, chunks) = (&self.shares[&site].report, &self.sources[source].chunks);
+        let passed = report.started.shared_with(chunks).ranges().next_back().map_or(0, |r| r.end);
+        let arrears = self.pool().shared_with(chunks).within(0..passed).collect();
+        let Balance { planned, waiting } = self.balance(site, source);
+        let size =
+            (report.nodes / 2).max(self.chunks_per_output()).min(planned.saturating_sub(waiting));
+        let block = size.checked_ilog2().and_then(|level| self.first_block(&arrears, 1 << level));
+        block.map(|block| self.assign(block, site)).is_some()
     }
 
     pub(super) fn is_hungry(&self, site: Site) -> bool {

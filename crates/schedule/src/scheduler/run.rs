@@ -24,7 +24,7 @@ use crate::{
 /// A site that has not reported for this long is absent. A change of leader takes less.
 const ABSENCE: Duration = Duration::from_secs(3);
 /// Its share is kept for it for this part of the time that the job has left.
-const ABSENCE_PART: f64 = 0.25;
+const ABSENCE_PART: f64 = 0.15;
 /// Between two proposals of a job's end.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// With every chunk on some replica, a save that takes this long and a twentieth of the run gets
