@@ -33,9 +33,6 @@ struct Balance {
 
 impl Run {
     pub(super) fn deal(&mut self, view: View) {
-        if self.deal_as_rival(view) {
-            return;
-        }
         let sites: Vec<Site> = self.present().map(|(site, _)| site).collect();
         for source in 0..self.sources.len() {
             while sites.iter().filter(|&&site| self.deal_arrears(site, source)).count() > 0 {}

@@ -9,7 +9,6 @@ mod failures;
 mod fairness;
 mod forecast;
 mod keepers;
-mod rivals;
 mod run;
 mod sites;
 
