@@ -21,6 +21,8 @@ pub enum Lane {
     Quick,
     /// All routes at once.
     Wide,
+    /// The same, for results, which must not queue behind a window of values.
+    Return,
     /// The direct link, for a collective that does its own relaying.
     Direct,
 }
@@ -33,7 +35,7 @@ impl Lane {
     pub fn service(self) -> (Priority, Route) {
         match self {
             Self::Quick => (Priority::Interactive, Route::Any),
-            Self::Wide => (Priority::Urgent, Route::Any),
+            Self::Wide | Self::Return => (Priority::Urgent, Route::Any),
             Self::Direct => (Priority::Urgent, Route::Direct),
         }
     }

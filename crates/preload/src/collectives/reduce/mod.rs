@@ -25,13 +25,13 @@ use crate::{
 
 /// Owners cost two more wide-area steps, in which even a slow link carries more than this.
 const SMALL_BYTES: usize = 512 << 10;
-/// A site's value for one stripe: 170 ms of the slowest links, and a few within a site.
-const STRIPE_BYTES: usize = 1 << 20;
+/// A site's value for one stripe: 85 ms of the slowest links, and a few within a site.
+const STRIPE_BYTES: usize = 512 << 10;
 /// Enough stripes to give each owner a fair share of a middling buffer.
 const FEWEST_STRIPES: usize = 32;
 /// Stripes sent up before the first result must come down. It bounds memory, and covers the trip
 /// to an owner and back at a gigabit or so.
-const WINDOW_STRIPES: usize = 48;
+const WINDOW_STRIPES: usize = 128;
 
 pub struct Reduction {
     pub input: Buffer,

@@ -119,7 +119,8 @@ impl<'a> Owners<'a> {
         let result = Bytes::from(work.combine(&work.order.far, stripe, brought.collect()));
         for team in self.far.others() {
             let share = work.share_of(stripe, team, &result);
-            self.far.send(team, Lane::for_bytes(share.len()), Topic::Result(stripe), share);
+            let lane = if share.is_empty() { Lane::Quick } else { Lane::Return };
+            self.far.send(team, lane, Topic::Result(stripe), share);
         }
         self.results.insert(stripe, work.share_of(stripe, self.far.me, &result));
     }
