@@ -6,7 +6,7 @@
 use std::ffi::c_int;
 
 use crate::{
-    HOOKS, Word, abi,
+    HOOKS, NODE, Word, abi, answer,
     patience::{hurrying, waiting},
     ucx,
     windows::on_window,
@@ -62,6 +62,9 @@ forward! { yielding;
 
 fn starting(call: impl FnOnce() -> c_int) -> c_int {
     abi::confirm();
+    if let Some(node) = NODE.get() {
+        answer(node.die_with_job());
+    }
     let code = waiting(call);
     if let (0, Some(hooks)) = (code, HOOKS.get()) {
         (hooks.started)();

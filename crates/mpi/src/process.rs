@@ -15,9 +15,6 @@ use tokio::{
     process::{Child, Command},
 };
 
-/// Chooses the signal that a descriptor sends to its owner. The `libc` crate lacks it.
-const F_SETSIG: libc::c_int = 10;
-
 pub struct Process {
     pub child: Child,
     /// Its standard output and its standard error.
@@ -37,9 +34,7 @@ impl Process {
         unsafe {
             command.pre_exec(move || {
                 libc::setsid();
-                libc::fcntl(held_number, libc::F_SETOWN, -libc::getpid());
-                libc::fcntl(held_number, F_SETSIG, libc::SIGKILL);
-                libc::fcntl(held_number, libc::F_SETFL, libc::O_ASYNC);
+                gridspan_rank::kill_on_close(held_number, -libc::getpid());
                 for number in [Some(held_number), inherited_number].into_iter().flatten() {
                     libc::fcntl(number, libc::F_SETFD, 0);
                 }

@@ -7,7 +7,7 @@ use std::{
     io,
     net::Ipv4Addr,
     os::{
-        fd::{AsFd, BorrowedFd},
+        fd::{AsFd, BorrowedFd, IntoRawFd, RawFd},
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
@@ -94,6 +94,14 @@ impl Node {
         self.send(&Request::Desk)
     }
 
+    /// Has the kernel kill this process when its job is over or its node dies, even if a wrapper
+    /// has moved it out of the rank's process group.
+    pub fn die_with_job(&self) -> io::Result<()> {
+        let lifeline = UnixStream::connect_addr(&self.0)?.into_raw_fd();
+        kill_on_close(lifeline, std::process::id() as libc::pid_t);
+        Ok(())
+    }
+
     pub fn ask<T: DeserializeOwned>(&self, request: &Request) -> io::Result<T> {
         protocol::read(self.send(request)?)
     }
@@ -102,6 +110,19 @@ impl Node {
         let stream = UnixStream::connect_addr(&self.0)?;
         protocol::write(&stream, request)?;
         Ok(stream)
+    }
+}
+
+/// When the other end of `descriptor` closes, the kernel kills `owner`: a process, or if negative a
+/// group. It only makes system calls, so it may run between fork and exec.
+pub fn kill_on_close(descriptor: RawFd, owner: libc::pid_t) {
+    /// Chooses the signal. The `libc` crate lacks it.
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: none of these touches memory.
+    unsafe {
+        libc::fcntl(descriptor, libc::F_SETOWN, owner);
+        libc::fcntl(descriptor, F_SETSIG, libc::SIGKILL);
+        libc::fcntl(descriptor, libc::F_SETFL, libc::O_ASYNC);
     }
 }
 

@@ -68,7 +68,10 @@ fn ranks_get_input_variables_and_the_working_directory_where_it_is_visible() {
 #[test]
 fn ctrl_c_ends_every_rank_at_every_site() {
     let user = User::at("north");
-    let mut job = user.start("long", "-n 6 sh -c 'echo up; sleep 600 & sleep 600'");
+    user.compile("mpicc", "mpich", "steps.c", "steps");
+    // Under `timeout` the program has a process group of its own.
+    let script = "sleep 600 & timeout 600 ./steps call 2 /never; true";
+    let mut job = user.start("long", &format!("-n 6 --send steps sh -c '{script}'"));
     job.wait_for_lines(6);
     assert!(job.processes("GRIDSPAN_RESTARTS=0").len() >= 6);
     signal(job.command.id() as i32, libc::SIGINT);
