@@ -45,6 +45,16 @@ pub struct SiteStatus {
 impl Client<'_> {
     /// `folder` holds the generated files; `%site` in it stands for each holder's name.
     pub fn submit(&self, night: &Night, folder: &str, records: Option<String>) -> Result<()> {
+        self.submit_at_priority(night, folder, records, 0)
+    }
+
+    pub(crate) fn submit_at_priority(
+        &self,
+        night: &Night,
+        folder: &str,
+        records: Option<String>,
+        priority: i8,
+    ) -> Result<()> {
         let (workload, arguments) = (&night.workload, night.kernel_arguments("{model}", records));
         let at = |site: Site| folder.replace(SITE_PLACEHOLDER, &site.to_string());
         let mut words = vec!["submit".to_owned(), format!("--id={}", self.id)];
@@ -52,6 +62,7 @@ impl Client<'_> {
             words.push(format!("--input={site}:{}/{}", at(site), Night::survey_files(share)));
         }
         words.extend([
+            format!("--priority={priority}"),
             format!("--split=bytes:{}", workload.survey.chunk_bytes()),
             format!("--broadcast=model={}/{MODEL_FILE}", at(workload.model.at)),
             format!("--reduce=sum:{}", workload.image.dtype.as_str()),

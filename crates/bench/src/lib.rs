@@ -5,6 +5,7 @@ pub mod collectives;
 mod data;
 mod events;
 mod job;
+pub mod load;
 mod night;
 mod progress;
 mod reference;

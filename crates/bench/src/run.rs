@@ -172,7 +172,7 @@ fn survivor(workload: &Workload) -> Site {
 }
 
 /// Dozens of emulated disks would share one real one, so memory serves them better if there is room.
-fn choose_folder(workload: &Workload) -> Result<Folder> {
+pub(crate) fn choose_folder(workload: &Workload) -> Result<Folder> {
     // A site's hosts each keep the model, and its partials come to a few images.
     let copies = (workload.topology.sites.len() * 8) as f64;
     let needed =

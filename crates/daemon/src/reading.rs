@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::BytesMut;
 use gridspan_fabric::{Stream, wire};
 use gridspan_model::job::SiteFile;
 use gridspan_schedule::{
@@ -42,9 +43,6 @@ pub enum Refusal {
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-
-/// With its length, a step is one of the fabric's segments.
-const READ_BYTES: u64 = STEP_BYTES - LENGTH_BYTES as u64;
 
 pub struct Opened {
     file: File,
@@ -89,17 +87,19 @@ impl Opened {
 
     pub async fn serve(self, stream: &mut Stream) -> io::Result<()> {
         within(PATIENCE, wire::write(stream, &Verdict::Ok(()))).await?;
-        for step in self.headers.chunks(READ_BYTES as usize) {
+        for step in self.headers.chunks(STEP_BYTES as usize) {
             let length = (step.len() as u32).to_le_bytes();
             within(PATIENCE, stream.write_all(&[&length, step].concat())).await?;
         }
         let opened = Arc::new(self);
-        for start in opened.request.range.clone().step_by(READ_BYTES as usize) {
-            // A thousand reads may wait for the links, and each would otherwise hold a step.
-            within(PATIENCE, stream.write(&[])).await?;
-            let opened = opened.clone();
-            match blocking(move || opened.frame(start)).await {
-                Ok(frame) => within(PATIENCE, stream.write_all(&frame)).await?,
+        let mut left = opened.request.range.clone();
+        while !left.is_empty() {
+            let room = (within(PATIENCE, stream.room()).await? - LENGTH_BYTES) as u64;
+            let (opened, start) = (opened.clone(), left.start);
+            let length = room.min(left.end - start);
+            left.start += length;
+            match blocking(move || opened.frame(start, length as u32)).await {
+                Ok(frame) => within(PATIENCE, stream.put(frame)).await?,
                 Err(fault) => {
                     within(PATIENCE, stream.write_u32_le(0)).await?;
                     within(PATIENCE, wire::write(stream, &fault)).await?;
@@ -110,9 +110,8 @@ impl Opened {
         within(PATIENCE, stream.shutdown()).await
     }
 
-    fn frame(&self, start: u64) -> Result<Vec<u8>, SourceFault> {
-        let length = READ_BYTES.min(self.request.range.end - start) as u32;
-        let mut frame = vec![0; LENGTH_BYTES + length as usize];
+    fn frame(&self, start: u64, length: u32) -> Result<BytesMut, SourceFault> {
+        let mut frame = BytesMut::zeroed(LENGTH_BYTES + length as usize);
         frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         self.read_at(&mut frame[LENGTH_BYTES..], start).map(|()| frame)
     }

@@ -11,6 +11,8 @@ use std::{
     time::Duration,
 };
 
+use bytes::BytesMut;
+use futures::FutureExt;
 use gridspan_fabric::{Fabric, Stream, wire};
 use gridspan_model::{Peer, Role};
 use gridspan_schedule::{call::Call, message::CombineFault};
@@ -135,14 +137,22 @@ pub async fn relay(
     (from, from_stall): (&mut Stream, Duration),
     (to, to_stall): (&mut Stream, Duration),
 ) -> io::Result<u64> {
-    let (mut buffer, mut bytes) = (Vec::with_capacity(STEP_BYTES as usize), 0);
+    let mut bytes = 0;
     loop {
-        buffer.clear();
-        match within(from_stall, from.read_buf(&mut buffer)).await? {
-            0 => return Ok(bytes),
-            read => bytes += read as u64,
+        let mut block = BytesMut::with_capacity(within(to_stall, to.room()).await?);
+        within(from_stall, from.read_buf(&mut block)).await?;
+        while block.len() < block.capacity()
+            && from.read_buf(&mut block).now_or_never().transpose()?.is_some_and(|read| read > 0)
+        {
         }
-        within(to_stall, to.write_all(&buffer)).await?;
+        if block.is_empty() {
+            return Ok(bytes);
+        } else if block.len() < block.capacity() / 2 {
+            // The stream counts only the bytes, and would keep the empty part too.
+            block = BytesMut::from(&block[..]);
+        }
+        bytes += block.len() as u64;
+        within(to_stall, to.put(block)).await?;
     }
 }
 

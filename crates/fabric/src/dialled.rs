@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Credentials, Stream,
+    stream::Duplex,
     tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
     wire,
 };
@@ -86,6 +87,8 @@ impl Dialled {
         Pin::new(self.tls.as_mut().expect("present until dropped"))
     }
 }
+
+impl Duplex for Dialled {}
 
 impl Drop for Dialled {
     /// Closing a socket with unread bytes resets it, and destroys what it has yet to send.

@@ -1,16 +1,34 @@
 //! The one stream type, whether it was dialled inside a site or opened across the overlay.
 
 use std::{
-    fmt, io,
+    fmt,
+    future::poll_fn,
+    io,
     pin::Pin,
     task::{Context, Poll},
 };
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use bytes::BytesMut;
+use gridspan_model::Priority;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {}
+use crate::frame::MAX_PAYLOAD_BYTES;
 
-impl<T: AsyncRead + AsyncWrite + Send + Sync> Duplex for T {}
+/// The defaults suit a plain connection, which has no queue of its own.
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
+    fn priority(&self) -> Option<Priority> {
+        None
+    }
+
+    fn poll_room(&self, _: &mut Context) -> Poll<io::Result<usize>> {
+        Poll::Ready(Ok(MAX_PAYLOAD_BYTES))
+    }
+
+    /// Gives back a block that has to be written in the ordinary way.
+    fn queue(&self, block: BytesMut) -> Option<BytesMut> {
+        Some(block)
+    }
+}
 
 /// Reliable, ordered bytes in both directions.
 ///
@@ -21,6 +39,25 @@ pub struct Stream(Pin<Box<dyn Duplex>>);
 impl Stream {
     pub(crate) fn new(inner: impl Duplex + 'static) -> Self {
         Self(Box::pin(inner))
+    }
+
+    /// None inside a site.
+    pub fn priority(&self) -> Option<Priority> {
+        self.0.priority()
+    }
+
+    /// Waits until the stream can take a block, and says how large. A writer that makes its bytes
+    /// only then, and hands them to [`Self::put`], holds nothing while it waits for the links.
+    pub async fn room(&mut self) -> io::Result<usize> {
+        poll_fn(|context| self.0.poll_room(context)).await
+    }
+
+    /// Writes a block for which there was [`Self::room`], without copying it.
+    pub async fn put(&mut self, block: BytesMut) -> io::Result<()> {
+        match self.0.queue(block) {
+            Some(block) => self.write_all(&block).await,
+            None => Ok(()),
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     env, fs,
+    num::NonZeroUsize,
     path::PathBuf,
     process::{self, ExitCode},
     time::{Duration, Instant, UNIX_EPOCH},
@@ -9,8 +10,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, value_parser};
-use gridspan_bench::{Client, Contender, Night, Part, Settings, Standard};
+use gridspan_bench::{
+    Client, Contender, Night, Part, Settings, Standard,
+    load::{self, Queue},
+};
 use gridspan_floor::{floor, floor_without_relays};
+use gridspan_lab::Options;
 use gridspan_model::{Site, workload::Workload};
 use serde_json::json;
 
@@ -87,6 +92,28 @@ enum Step {
     },
     /// Times MPI's collectives on a lab of its own, and prints a table
     Collectives(crate::bench_collectives::Command),
+    /// Times many jobs that are queued at once on a lab of its own, then small jobs behind a night
+    Queue {
+        #[command(flatten)]
+        lab: OwnLab,
+        #[arg(long, default_value = "20")]
+        jobs: NonZeroUsize,
+        /// They sit at the sites in turn, and the last has a higher priority
+        #[arg(long, default_value = "4")]
+        users: NonZeroUsize,
+        /// Each job is this part of the night
+        #[arg(long, default_value_t = 0.1, value_parser = above_zero)]
+        part: f64,
+    },
+    /// Runs night after night on a lab of its own, with one fault in each, and shows what leaks
+    Soak {
+        #[command(flatten)]
+        lab: OwnLab,
+        #[arg(long, default_value_t = 30)]
+        nights: usize,
+    },
+    /// Measures an idle lab of its own, also after all nodes have reconnected and after a night
+    Idle(OwnLab),
     /// Prints the time below which no schedule can finish
     Floor(Choice),
     /// Writes the workload, as shrunk and thinned, to workload.toml and topology.toml
@@ -117,6 +144,29 @@ struct SeededChoice {
     workload: Choice,
     #[arg(long)]
     seed: u64,
+}
+
+#[derive(Args)]
+struct OwnLab {
+    #[command(flatten)]
+    workload: Choice,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl OwnLab {
+    fn load(&self) -> Result<(Night, Options)> {
+        let workload = self.workload.load();
+        let options = self.hosts.options(workload.topology.clone())?;
+        Ok((Night { workload, seed: self.seed.unwrap_or_else(new_seed) }, options))
+    }
+}
+
+fn new_seed() -> u64 {
+    rand::random::<u32>().into()
 }
 
 fn above_zero(text: &str) -> Result<f64, &'static str> {
@@ -162,8 +212,7 @@ impl Command {
             logs: self.logs,
         };
         let options = self.hosts.options(workload.topology.clone())?;
-        let night =
-            Night { workload, seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()) };
+        let night = Night { workload, seed: self.seed.unwrap_or_else(new_seed) };
         let report = gridspan_bench::run(&night, &settings, options)?;
         println!("{report}");
         if self.json {
@@ -200,6 +249,17 @@ impl Step {
                 return Ok(correct);
             }
             Self::Collectives(command) => command.run()?,
+            Self::Queue { lab, jobs, users, part } => {
+                let (night, options) = lab.load()?;
+                let queue = Queue { jobs: jobs.get(), users: users.min(jobs).get(), part };
+                load::queue(&night, queue, options)?;
+            }
+            Self::Soak { lab, nights } => {
+                lab.load().and_then(|(night, options)| load::soak(night, nights, options))?;
+            }
+            Self::Idle(lab) => {
+                lab.load().and_then(|(night, options)| load::idle(night, options))?
+            }
             Self::Floor(workload) => print_floor(&workload.load())?,
             Self::Write { workload, dir } => {
                 let workload = workload.load();

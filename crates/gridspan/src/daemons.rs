@@ -80,6 +80,7 @@ impl Command {
             Self::Replica(arguments) => arguments.run(),
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
+                share_one_heap();
                 until_stopped(many_threads(), gateway::run(home, folders.data))
             }
             Self::Node(NodeArguments { folders, host_data, kernel_env }) => {
@@ -132,6 +133,16 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("GRIDSPAN_LOG").unwrap_or_else(|_| "info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}
+
+/// Bulk bytes are allocated on one thread and freed on another. With a heap for each thread, every
+/// heap would grow to its own peak, and together they would break the gateway's memory bound.
+fn share_one_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets a parameter, and no other thread runs yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
 }
 
 fn many_threads() -> Builder {

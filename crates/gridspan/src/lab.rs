@@ -93,6 +93,9 @@ pub struct Hosts {
     #[arg(long, value_name = "N", default_value_t = Options::MTU)]
     #[arg(value_parser = value_parser!(u16).range(576..=65_000))]
     mtu: u16,
+    /// Every gateway's memory bound [default: 1024]
+    #[arg(long, value_name = "N")]
+    memory_mib: Option<u64>,
 }
 
 impl Hosts {
@@ -100,6 +103,7 @@ impl Hosts {
         Ok(Options {
             hosts: self.hosts,
             mtu: self.mtu,
+            memory_mib: self.memory_mib,
             ..Options::new(env::current_exe()?, topology)
         })
     }

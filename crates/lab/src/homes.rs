@@ -68,5 +68,9 @@ fn consortium(options: &Options) -> Config {
             replicas: with(Role::Replica).map(|host| host.name).collect(),
         }
     };
-    Config { sites: options.sites().map(site).collect(), ..Config::default() }
+    Config {
+        sites: options.sites().map(site).collect(),
+        memory_mib: options.memory_mib,
+        ..Config::default()
+    }
 }

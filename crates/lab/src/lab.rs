@@ -102,6 +102,13 @@ impl Lab {
         command
     }
 
+    /// The ordinary client, at the site, as a user of this name.
+    pub fn gridspan_as(&self, site: Site, user: &str) -> Command {
+        let mut command = self.lab_command("exec");
+        command.args([&site.to_string(), "--user", user, "--"]).arg(&self.options.binary);
+        command
+    }
+
     /// As [`Self::exec`], on one of the site's hosts.
     pub fn exec_on(&self, site: Site, host: Name, program: impl AsRef<OsStr>) -> Command {
         let mut command = self.lab_command("exec");

@@ -24,6 +24,8 @@ pub struct Options {
     /// How many hosts a site's nodes are spread over.
     pub hosts: u32,
     pub mtu: u16,
+    /// Every gateway's memory bound, if not the default.
+    pub memory_mib: Option<u64>,
     /// Lets every host use the wide area, and not only the gateways.
     pub open: bool,
     /// Starts no daemons.
@@ -78,6 +80,7 @@ impl Options {
             topology,
             hosts: Self::HOSTS,
             mtu: Self::MTU,
+            memory_mib: None,
             open: false,
             bare: false,
             seed: 0,

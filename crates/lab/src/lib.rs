@@ -19,7 +19,7 @@ pub use enter::{Entry, enter};
 pub use folder::Folder;
 pub use lab::Lab;
 pub use layout::{Host, Member, Options};
-pub use protocol::{Crash, Lateness, LinkBytes, ProcessReport, State, Usage};
+pub use protocol::{Crash, Holdings, Lateness, LinkBytes, ProcessReport, State, Usage};
 pub use status::Status;
 pub use stock::RankOrder;
 pub use supervisor::supervise;

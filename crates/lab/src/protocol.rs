@@ -52,6 +52,17 @@ pub struct ProcessReport {
     /// Over all of its lives.
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(flatten)]
+    pub holdings: Holdings,
+}
+
+/// What a daemon has just now.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Resident, the program's own pages included, which all daemons on a machine share.
+    pub memory_bytes: u64,
+    pub private_memory_bytes: u64,
+    pub descriptors: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Peer, Role, Site};
+use crate::{Name, Peer, Role, Site, memory::Memory};
 
 pub const FILE_NAME: &str = "gridspan.toml";
 
@@ -74,7 +74,7 @@ impl Config {
         self.sites.iter().flat_map(SiteConfig::replica_peers)
     }
 
-    pub fn memory_bytes(&self) -> u64 {
-        self.memory_mib.unwrap_or(1024) << 20
+    pub fn memory(&self) -> Memory {
+        Memory { bytes: self.memory_mib.unwrap_or(1024) << 20 }
     }
 }

@@ -5,6 +5,7 @@ mod chunks;
 pub mod config;
 mod ids;
 pub mod job;
+pub mod memory;
 pub mod mpi;
 mod network;
 mod operator;

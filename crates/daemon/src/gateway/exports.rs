@@ -68,6 +68,7 @@ pub async fn serve(
         // The other gateway is searching, and asks the nodes itself.
         return reading::serve_here(exports, &request, stream).await;
     }
+    let _turn = context.turns.wait((caller, stream.priority())).await;
     let found = match Opened::open(exports, &request).await {
         Ok(opened) => {
             context.finder.remember(&request, Reader::Here);

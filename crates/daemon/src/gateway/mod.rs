@@ -9,6 +9,7 @@ mod job;
 mod serve;
 mod session;
 mod ship;
+mod turns;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -31,10 +32,11 @@ use rand::seq::SliceRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{mpsc, watch};
 
-use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job};
+use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job, turns::Turns};
 use crate::{gang::hub::Hubs, scratch, transfer};
 
-/// The rest of the gateway's memory is for the fabric's queues and for the sessions.
+/// How far a site reads ahead. It is a little more than the chunks' part of memory, and the rest waits
+/// on disk.
 const BUFFER_SHARE_OF_MEMORY: f64 = 0.6;
 
 /// The driver never waits, so this only evens out bursts.
@@ -53,6 +55,7 @@ pub struct Context {
     nodes: Mutex<HashMap<NodeId, Hello>>,
     jobs: watch::Sender<HashMap<JobId, Arc<Job>>>,
     budget: Budget,
+    turns: Turns,
     finder: Finder,
     news: mpsc::Sender<driver::News>,
 }
@@ -65,7 +68,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_membership::keep_up(&fabric);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
-    let buffer_bytes = (home.config.memory_bytes() as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
+    let memory = home.config.memory();
+    let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
     let gateway = Gateway::new(fabric.peer(), buffer_bytes);
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
     let context = Arc::new(Context {
@@ -78,7 +82,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         leaders: watch::Sender::default(),
         nodes: Mutex::default(),
         jobs: watch::Sender::default(),
-        budget: Budget::new(buffer_bytes),
+        budget: Budget::new(memory.chunks_bytes()),
+        turns: Turns::new(memory),
         finder: Finder::default(),
         news: sender,
     });

@@ -8,21 +8,42 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
+use gridspan_model::Priority;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::Overlay;
-use crate::{Stream, frame::MAX_PAYLOAD_BYTES, streams::Handle};
+use crate::{Stream, frame::MAX_PAYLOAD_BYTES, stream::Duplex, streams::Handle};
 
 pub struct Opened {
     overlay: Arc<Overlay>,
     handle: Handle,
+    priority: Priority,
     /// Taken from the router, and not yet by the reader.
     unread: Bytes,
 }
 
 impl Opened {
-    pub fn stream(overlay: Arc<Overlay>, handle: Handle) -> Stream {
-        Stream::new(Self { overlay, handle, unread: Bytes::new() })
+    pub fn stream(overlay: Arc<Overlay>, handle: Handle, priority: Priority) -> Stream {
+        Stream::new(Self { overlay, handle, priority, unread: Bytes::new() })
+    }
+}
+
+impl Duplex for Opened {
+    fn priority(&self) -> Option<Priority> {
+        Some(self.priority)
+    }
+
+    fn poll_room(&self, context: &mut Context) -> Poll<io::Result<usize>> {
+        let (handle, waker) = (self.handle, context.waker());
+        let room = self.overlay.with(|router, _| router.streams.poll_room(handle, waker));
+        room.map_ok(|room| MAX_PAYLOAD_BYTES.min(room as usize))
+    }
+
+    fn queue(&self, block: BytesMut) -> Option<BytesMut> {
+        if !block.is_empty() {
+            self.overlay.with(|router, _| router.streams.write(self.handle, block));
+        }
+        None
     }
 }
 
@@ -56,13 +77,8 @@ impl AsyncWrite for Opened {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let (handle, waker) = (self.handle, context.waker());
-        let room = ready!(self.overlay.with(|router, _| router.streams.poll_room(handle, waker)))?;
-        let count = bytes.len().min(MAX_PAYLOAD_BYTES).min(room as usize);
-        if count > 0 {
-            let block = BytesMut::from(&bytes[..count]);
-            self.overlay.with(|router, _| router.streams.write(handle, block));
-        }
+        let count = bytes.len().min(ready!(self.poll_room(context))?);
+        self.queue(BytesMut::from(&bytes[..count]));
         Poll::Ready(Ok(count))
     }
 

@@ -134,7 +134,7 @@ impl Overlay {
         let taken = match arrival {
             Arrival::Message(from, message) => self.messages.try_send((from, message)).is_ok(),
             Arrival::Stream(from, handle, terms) => {
-                let stream = Opened::stream(self.clone(), handle);
+                let stream = Opened::stream(self.clone(), handle, terms.priority);
                 if terms.message {
                     return self.receive_large(from, stream);
                 }
@@ -148,7 +148,7 @@ impl Overlay {
 
     fn open_on(self: &Arc<Self>, to: Peer, terms: Terms) -> io::Result<Stream> {
         let handle = self.with(|router, now| router.streams.open(now, to, terms))?;
-        Ok(Opened::stream(self.clone(), handle))
+        Ok(Opened::stream(self.clone(), handle, terms.priority))
     }
 
     fn send_large(self: &Arc<Self>, to: Peer, message: Bytes) {

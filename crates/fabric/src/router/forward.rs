@@ -5,7 +5,7 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use gridspan_model::{Peer, Time};
 
-use super::{Arrival, Batch, MEMORY_PARTS, Router, Session};
+use super::{Arrival, Batch, Router, Session};
 use crate::frame::{Body, Frame, Header, Life, Path};
 
 /// A control connection this far behind takes no more messages or segments.
@@ -85,8 +85,7 @@ impl Router {
     /// A segment is dropped only along with a change of its edge, which makes its source resend it.
     fn enqueue(&mut self, next: Life, channel: Channel, body: &Body, frame: Frame) {
         let queued_bytes: u64 = self.neighbours.values().map(|n| n.outlet.bulk_bytes()).sum();
-        let has_room =
-            queued_bytes < MIN_RELAY_BYTES.max(self.config.memory_bytes() / MEMORY_PARTS);
+        let has_room = queued_bytes < MIN_RELAY_BYTES.max(self.config.memory().relaying_bytes());
         let Some(neighbour) = self.neighbours.get_mut(&next).filter(|n| !n.suspected) else {
             return;
         };

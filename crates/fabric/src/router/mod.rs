@@ -39,9 +39,6 @@ const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How often stalled streams are looked for, and acknowledgements repeated.
 const SWEEP: Duration = Duration::from_secs(2);
 
-/// Of the process's memory, this part each goes to streams being sent, being read and relayed.
-const MEMORY_PARTS: u64 = 4;
-
 /// For the daemon, to be handed over once the lock is free.
 pub enum Arrival {
     Message(Peer, Bytes),
@@ -105,7 +102,7 @@ impl Router {
             generation: 0,
             survey: Survey::default(),
             view: View::default(),
-            streams: Streams::new(config.memory_bytes() / MEMORY_PARTS),
+            streams: Streams::new(config.memory()),
             express_free_at: HashMap::default(),
             arrivals: Vec::new(),
             lateness: Duration::ZERO,

@@ -19,7 +19,7 @@ use std::{
 
 pub use flows::FlowKey;
 use foldhash::HashMap;
-use gridspan_model::{Peer, Time};
+use gridspan_model::{Peer, Time, memory::Memory};
 use rangemap::RangeSet;
 
 use self::{flows::Flow, receiving::Receiving, sending::Sending};
@@ -34,7 +34,7 @@ const MIN_WINDOW_BYTES: u64 = 256 << 10;
 /// How far a writer may run ahead of the links. Routing sees only this much of its demand.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
 
-/// The same when memory is short. Small, since a site that holds a survey has thousands of writers.
+/// The same when memory is short. Small, since a site that holds a survey has hundreds of writers.
 const MIN_UNSENT_BYTES: u64 = 64 << 10;
 
 /// No stream may take more than this part of the memory that is still free.
@@ -120,8 +120,8 @@ pub struct Streams {
     /// to skip it.
     fresh: BTreeSet<Handle>,
     flows: BTreeMap<FlowKey, Flow>,
-    /// For each direction.
-    budget_bytes: u64,
+    sending_budget_bytes: u64,
+    receiving_budget_bytes: u64,
     sending_bytes: u64,
     receiving_bytes: u64,
     /// Read since the last feedback.
@@ -129,8 +129,12 @@ pub struct Streams {
 }
 
 impl Streams {
-    pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes, ..Self::default() }
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            sending_budget_bytes: memory.sending_bytes(),
+            receiving_budget_bytes: memory.receiving_bytes(),
+            ..Self::default()
+        }
     }
 
     fn insert(&mut self, now: Time, peer: Peer, id: StreamId, terms: Terms) -> Handle {
@@ -159,16 +163,14 @@ impl Streams {
         self.conversations.entry(peer).or_default()
     }
 
-    fn share_of_free_memory(&self, used_bytes: u64) -> u64 {
-        self.budget_bytes.saturating_sub(used_bytes) / FREE_MEMORY_PARTS
-    }
-
     fn unsent_limit_bytes(&self) -> u64 {
-        self.share_of_free_memory(self.sending_bytes).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES)
+        let free_bytes = self.sending_budget_bytes.saturating_sub(self.sending_bytes);
+        (free_bytes / FREE_MEMORY_PARTS).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES)
     }
 
     fn window_bytes(&self) -> u64 {
-        self.share_of_free_memory(self.receiving_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        let free_bytes = self.receiving_budget_bytes.saturating_sub(self.receiving_bytes);
+        (free_bytes / FREE_MEMORY_PARTS).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Every change to a stream goes through here, which keeps the totals, the flows and the

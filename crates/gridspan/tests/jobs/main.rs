@@ -5,6 +5,7 @@ mod c_library;
 mod faults;
 mod lifecycle;
 mod results;
+mod sharing;
 mod traces;
 
 use std::{fs, path::PathBuf, process::Output};

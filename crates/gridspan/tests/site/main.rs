@@ -3,6 +3,7 @@
 mod broadcast;
 mod exports;
 mod kernels;
+mod memory;
 
 use std::{fs, path::PathBuf};
 

@@ -125,6 +125,7 @@ impl Daemon {
             cpu_s: now.cpu_s + earlier.cpu_s,
             peak_memory_bytes: now.peak_memory_bytes.max(earlier.peak_memory_bytes),
         };
-        ProcessReport { member: self.member, state, usage }
+        let holdings = self.life.pid().and_then(tree::holdings).unwrap_or_default();
+        ProcessReport { member: self.member, state, usage, holdings }
     }
 }

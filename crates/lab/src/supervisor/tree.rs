@@ -8,7 +8,7 @@ use nix::{
 };
 use procfs::process::{Process, all_processes};
 
-use crate::Usage;
+use crate::{Holdings, Usage};
 
 pub(super) fn signal_trees(roots: &[Pid], signal: Signal) {
     if roots.is_empty() {
@@ -54,5 +54,15 @@ pub(super) fn usage(pid: Pid) -> Option<Usage> {
     Some(Usage {
         cpu_s: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
         peak_memory_bytes: process.status().ok()?.vmhwm? << 10,
+    })
+}
+
+pub(super) fn holdings(pid: Pid) -> Option<Holdings> {
+    let process = Process::new(pid.as_raw()).ok()?;
+    let status = process.status().ok()?;
+    Some(Holdings {
+        memory_bytes: status.vmrss? << 10,
+        private_memory_bytes: status.rssanon? << 10,
+        descriptors: process.fd_count().ok()? as u64,
     })
 }

@@ -1,0 +1,123 @@
+//! Several jobs on one pool, and one job after another. Turns are counted, and nothing is timed.
+
+use std::{fs, path::Path};
+
+use gridspan_lab::testing::{site, wait_until};
+use gridspan_model::Role;
+
+use super::{Desk, EIGHT};
+
+/// More than any test here lets a job compute.
+const ENDLESS_CHUNKS: usize = 20_000;
+/// Turns are counted over this many chunks, once every job has had a few.
+const COUNTED: usize = 240;
+const WARMING: usize = 20;
+
+impl Desk {
+    /// Each of its chunks adds `letter` to the file of turns as it starts.
+    fn submit_endless(&self, letter: char, user: &str, priority: i8) {
+        self.write(&format!("endless-{letter}"), [0; ENDLESS_CHUNKS]);
+        let job = format!(
+            "submit --id {letter} --priority {priority} -i endless-{letter} --split bytes:1 \
+             --reduce concat -- sh -c"
+        );
+        let kernel = format!("printf {letter} >> {}; sleep 0.2", self.outside("turns").display());
+        let mut client = self.lab.gridspan_as(site("north"), user);
+        assert!(client.args(job.split_whitespace()).arg(kernel).status().unwrap().success());
+    }
+
+    fn turns(&self) -> String {
+        fs::read_to_string(self.outside("turns")).unwrap_or_default()
+    }
+
+    /// The part of the turns that goes to `letter`, once it and `rival` are both under way.
+    fn share(&self, letter: char, rival: char) -> f64 {
+        let is_warm = |job| self.turns().matches(job).count() >= WARMING;
+        wait_until("both jobs run", || is_warm(letter) && is_warm(rival));
+        let first = self.turns().len();
+        wait_until("enough chunks have run", || self.turns().len() >= first + COUNTED);
+        self.turns()[first..first + COUNTED].matches(letter).count() as f64 / COUNTED as f64
+    }
+}
+
+/// Shares are whole nodes of a site, so a site needs several.
+fn larger_desk() -> Desk {
+    let desk = Desk::new();
+    for site in ["north", "east", "west"] {
+        desk.lab.event(&format!(r#"{{ do = "add", site = "{site}", nodes = 8 }}"#));
+    }
+    wait_until("the new nodes have joined", || {
+        desk.lab.status().is_ok_and(|it| desk.lab.options().sites().all(|at| it.nodes(at) == 10))
+    });
+    desk
+}
+
+#[test]
+fn users_share_equally_however_many_jobs_they_queue() {
+    let desk = larger_desk();
+    ['a', 'b', 'c', 'd'].into_iter().for_each(|letter| desk.submit_endless(letter, "greedy", 0));
+    desk.submit_endless('e', "modest", 0);
+    let share = desk.share('e', 'a');
+    assert!((0.35..0.65).contains(&share), "the user with one job of five had {share}");
+
+    // Nor does a small job wait for its user's large ones.
+    let mut small = desk.lab.gridspan_as(site("north"), "greedy");
+    small.args(format!("run {EIGHT} -o small -- cat").split(' '));
+    assert!(small.status().unwrap().success());
+    assert_eq!(desk.read("small"), b"abcdefgh");
+    assert!(desk.turns().matches('a').count() < ENDLESS_CHUNKS / 2);
+}
+
+#[test]
+fn each_step_of_priority_doubles_a_share() {
+    let desk = larger_desk();
+    desk.submit_endless('a', "patient", 0);
+    desk.submit_endless('b', "hurried", 2);
+    let share = desk.share('b', 'a');
+    assert!((0.68..0.92).contains(&share), "the job with four parts of five had {share}");
+}
+
+#[test]
+fn jobs_with_faults_leave_no_descriptors_or_files_behind() {
+    /// Connections that are kept for use again come and go.
+    const SLACK_EACH: u64 = 1;
+    let desk = Desk::new();
+    desk.write("model", vec![1; 1 << 20]);
+    desk.write("survey", [2; 48]);
+    let job =
+        "-i survey --split bytes:1 --broadcast m=model --reduce concat -- sh -c 'sleep 0.2; cat'";
+    let night = |id: &str, fault: &str| {
+        desk.run(&format!("gridspan submit --id {id} {job}"));
+        desk.wait_until_computed(id, 4);
+        desk.lab.event(&format!(r#"{{ {fault}, site = "east", for_s = 0.5 }}"#));
+        desk.run(&format!("gridspan wait {id} && gridspan fetch {id} -o {id}"));
+        assert_eq!(desk.read(id), [2; 48]);
+        desk.lab.wait_until_whole().unwrap();
+        wait_until("the job's files are gone", || scratch_bytes(&desk) < 48);
+    };
+    let processes = || desk.lab.processes().unwrap();
+    let descriptors = || processes().iter().map(|it| it.holdings.descriptors).sum::<u64>();
+    night("first", r#"do = "pause", what = "leader""#);
+    let limit = descriptors() + SLACK_EACH * processes().len() as u64;
+    for (number, what) in ["leader", "site", "replica"].into_iter().cycle().take(6).enumerate() {
+        night(&format!("night{number}"), &format!(r#"do = "kill", what = "{what}""#));
+    }
+    wait_until("the descriptors are level", || descriptors() <= limit);
+}
+
+/// On the gateways and the nodes, which keep nothing of a job that has ended.
+fn scratch_bytes(desk: &Desk) -> u64 {
+    let members = desk.lab.processes().unwrap().into_iter().map(|process| process.member);
+    let folder = desk.lab.folder();
+    let folders = members
+        .filter(|member| member.peer.role != Role::Replica)
+        .flat_map(|member| [folder.data(&member), folder.host_data(&member.host)]);
+    folders.map(|folder| bytes_under(&folder)).sum()
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
+}
