@@ -19,6 +19,8 @@ pub struct Config {
     pub exports: Vec<PathBuf>,
     /// What a gateway may keep in memory; the rest goes to its disk.
     pub memory_mib: Option<u64>,
+    /// How much of a survey a gateway may read ahead on to its disk, against a later drop in a link.
+    pub read_ahead_mib: Option<u64>,
     /// Limits on what this site sends over its links.
     #[serde(default, rename = "cap", skip_serializing_if = "Vec::is_empty")]
     pub caps: Vec<Cap>,
@@ -72,6 +74,10 @@ impl Config {
 
     pub fn replicas(&self) -> impl Iterator<Item = Peer> {
         self.sites.iter().flat_map(SiteConfig::replica_peers)
+    }
+
+    pub fn read_ahead_bytes(&self) -> u64 {
+        self.read_ahead_mib.unwrap_or(8192).saturating_mul(1 << 20)
     }
 
     pub fn memory(&self) -> Memory {

@@ -21,8 +21,8 @@ use crate::{
 const WARM_UP: Duration = Duration::from_secs(5);
 /// A night that takes this many floors, and a minute, is taken never to end.
 const MOST_FLOORS: f64 = 10.0;
-/// Half of a gateway's default memory.
-const BUFFER_BYTES: u64 = 512 << 20;
+/// What a gateway reads ahead by default.
+const BUFFER_BYTES: u64 = 8 << 30;
 const NODES_PER_HOST: u32 = 32;
 /// How often in a floor the unsaved work is counted.
 const SAMPLES: f64 = 500.0;

@@ -3,12 +3,17 @@
 use std::{
     fs::File,
     io::{self, Write},
+    path::Path,
     sync::{Arc, OnceLock},
 };
 
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{Chunk, Peer, Priority, Route};
+use gridspan_model::{Chunk, Peer, Priority, Route, config::Config};
 use gridspan_schedule::{call::Read, gateway::SourceFault};
+use rustix::{
+    fs::statvfs,
+    process::{Resource, getrlimit},
+};
 use tokio::{
     io::AsyncWriteExt,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -21,6 +26,20 @@ use crate::{
     tasks::Bulky,
     transfer::{self, NEAR_STALL, STEP_BYTES, within},
 };
+
+/// Reading ahead leaves the rest of the disk for the jobs' files.
+const PARTS_OF_FREE_DISK: u64 = 3;
+/// Each chunk on disk is an open file, and the leader may keep thousands.
+const LEAST_DESCRIPTORS: u64 = 16_384;
+
+/// How much the gateway may read ahead on to its disk.
+pub fn disk_allowance(config: &Config, data: &Path) -> u64 {
+    if getrlimit(Resource::Nofile).current.is_some_and(|limit| limit < LEAST_DESCRIPTORS) {
+        return 0;
+    }
+    let free = statvfs(data).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+    config.read_ahead_bytes().min(free / PARTS_OF_FREE_DISK)
+}
 
 /// The memory that chunks may take. Those that do not fit go to disk.
 pub struct Budget(Arc<Semaphore>);

@@ -70,7 +70,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
     let memory = home.config.memory();
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
-    let gateway = Gateway::new(fabric.peer(), buffer_bytes);
+    let gateway =
+        Gateway::new(fabric.peer(), buffer_bytes + buffer::disk_allowance(&home.config, &data));
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
     let context = Arc::new(Context {
         office: Office::open(fabric.clone(), inbox.applicants)?,
