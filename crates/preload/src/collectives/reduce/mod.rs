@@ -25,13 +25,16 @@ use crate::{
 
 /// Owners cost two more wide-area steps, in which even a slow link carries more than this.
 const SMALL_BYTES: usize = 512 << 10;
-/// A site's value for one stripe: 85 ms of the slowest links, and a few within a site.
-const STRIPE_BYTES: usize = 512 << 10;
+/// A site's value for one stripe: 170 ms of the slowest links, and a few within a site.
+const STRIPE_BYTES: usize = 1 << 20;
 /// Enough stripes to give each owner a fair share of a middling buffer.
 const FEWEST_STRIPES: usize = 32;
 /// Stripes sent up before the first result must come down. It bounds memory, and covers the trip
 /// to an owner and back at a gigabit or so.
-const WINDOW_STRIPES: usize = 128;
+const WINDOW_STRIPES: usize = 64;
+/// Stripes go up, and then down, this many at a time, so that the tree's levels overlap and the
+/// whole way up and down is waited for only once a batch.
+const BATCH_STRIPES: usize = 8;
 
 pub struct Reduction {
     pub input: Buffer,
@@ -55,13 +58,15 @@ impl Reduction {
         }
         let work = Work::new(call, self);
         let mut across = call.far.as_ref().map(|far| Across::new(&work, far));
-        for step in 0..work.stripes + WINDOW_STRIPES.min(work.stripes) {
-            if step < work.stripes
-                && let (Some(value), Some(across)) = (work.go_up(step), &mut across)
-            {
-                across.offer(step, value);
+        let batch = |first: usize| first..work.stripes.min(first + BATCH_STRIPES);
+        let lag = WINDOW_STRIPES.min(work.stripes - 1) / BATCH_STRIPES * BATCH_STRIPES;
+        for step in (0..work.stripes + lag).step_by(BATCH_STRIPES) {
+            for stripe in batch(step) {
+                if let (Some(value), Some(across)) = (work.go_up(stripe), &mut across) {
+                    across.offer(stripe, value);
+                }
             }
-            if let Some(stripe) = step.checked_sub(WINDOW_STRIPES.min(work.stripes)) {
+            for stripe in step.checked_sub(lag).into_iter().flat_map(batch) {
                 work.go_down(stripe, across.as_mut().map(|across| across.result(stripe)));
             }
         }
