@@ -7,6 +7,7 @@ mod lifecycle;
 mod results;
 mod sharing;
 mod traces;
+mod watching;
 
 use std::{fs, path::PathBuf, process::Output};
 

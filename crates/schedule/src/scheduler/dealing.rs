@@ -182,21 +182,21 @@ impl Run {
         lagging.sort();
         for (left, slow, chunk) in lagging.into_iter().rev() {
             let owners = self.present().filter(|(_, s)| s.chunks.contains(chunk));
-            let helpers = self.present().filter(|(_, s)| {
+            let idle_sites = self.present().filter(|(_, s)| {
                 s.report.idle_nodes > s.waiting().count() && !s.report.given_up.contains_key(&chunk)
             });
-            let times = helpers.map(|(site, share)| {
+            let times = idle_sites.map(|(site, share)| {
                 let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
                 let start_s = self.readiness_s(network, site, share)
                     + fetching_s * (1 + share.waiting().count()) as f64;
                 (start_s + self.tail(share).as_secs_f64() + LEAST_GAIN_S, site)
             });
             if owners.map(|(site, _)| site).eq([slow])
-                && let Some((time_s, helper)) =
+                && let Some((time_s, stand_in)) =
                     times.filter(|(_, site)| *site != slow).min_by(|a, b| a.0.total_cmp(&b.0))
                 && time_s < left.as_secs_f64()
             {
-                self.shares.entry(helper).or_default().chunks.insert(chunk..chunk + 1);
+                self.shares.entry(stand_in).or_default().chunks.insert(chunk..chunk + 1);
             }
         }
     }

@@ -1,0 +1,75 @@
+//! The plan before a job, the dashboard during it, and the report after it.
+
+use std::{
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+use serde_json::Value;
+
+use crate::{BINARY, Desk, EIGHT};
+
+/// Prints the page as it stands once its scripts have run. Inside the lab every user is root.
+const BROWSER: &str = "chromium --headless --no-sandbox --disable-gpu --no-first-run \
+    --disable-background-networking --disable-component-update --disable-sync \
+    --user-data-dir=$(mktemp -d -p .) --virtual-time-budget=900 --dump-dom";
+
+/// What the browser shows, without the page's own script and data.
+fn rendered(desk: &Desk, url: &str) -> String {
+    let page = desk.run(&format!("{BROWSER} {url}"));
+    page.split("<script>").next().unwrap().to_owned()
+}
+
+#[test]
+fn a_browser_shows_a_running_job_and_then_its_report() {
+    let desk = Desk::new();
+    let kernel = desk.gated().replace("cat'", "echo \"</script><img src=x>\" >&2; cat'");
+    desk.run(&format!("gridspan submit --id watched {EIGHT} {kernel}"));
+    desk.wait_until_computed("watched", 7);
+    let mut server = desk.lab.shell("north", "exec gridspan dashboard --json");
+    let mut server = server.stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
+
+    let live = rendered(&desk, &url);
+    assert!(live.contains("watched: 7 of 8 chunks"), "{live}");
+    assert!(live.contains("The bottleneck is"), "{live}");
+    assert_eq!(live.matches(r#"<g class="site""#).count(), 3, "{live}");
+    assert_eq!(live.matches(r#"<g class="link""#).count(), 3, "{live}");
+
+    let get = |url: &str| {
+        let script = format!("python3 -c 'import urllib.request as u; u.urlopen(\"{url}\")'");
+        desk.lab.attempt("north", &script).status.success()
+    };
+    assert!(get(&format!("{url}state")));
+    assert!(!get("http://127.0.0.1:7480/state"), "it answers without the secret");
+    assert!(!get(&url.replace("127.0.0.1", "north-login")), "it listens beyond this host");
+    server.kill().and_then(|()| server.wait()).unwrap();
+
+    desk.open_gate();
+    desk.run("gridspan wait watched && gridspan report watched");
+    let report = rendered(&desk, "file://$PWD/watched.html");
+    assert!(report.contains("watched: done after"), "{report}");
+    assert!(report.contains("The final reduce and the save"), "{report}");
+    assert!(report.contains("&lt;/script&gt;&lt;img src=x&gt;"), "a kernel's words became markup");
+}
+
+#[test]
+fn a_plan_gives_out_every_chunk_and_runs_nothing() {
+    let desk = Desk::new();
+    desk.fails(&format!("gridspan plan {EIGHT} -- cat"), 2, &["--chunk-seconds"]);
+    let plan = desk.json(&format!("gridspan plan --json --chunk-seconds 5 {EIGHT} -- cat"));
+    let shares = plan["shares"].as_object().unwrap().values();
+    assert_eq!(shares.map(|share| share.as_u64().unwrap()).sum::<u64>(), 8);
+    assert_eq!(desk.json("gridspan status --json")["jobs"], Value::Array(vec![]));
+}
+
+#[test]
+fn a_workload_is_planned_with_no_cluster() {
+    let night = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/night.toml");
+    let output = Command::new(BINARY).args(["plan", night, "--json"]).output().unwrap();
+    let plan: Value = serde_json::from_slice(&output.stdout).unwrap();
+    // Above the floor, and far below the 1,800 s that direct links allow.
+    assert!((1332.0..1400.0).contains(&plan["forecast_s"].as_f64().unwrap()), "{plan}");
+    assert!(plan["bottleneck"].as_str().unwrap().starts_with("5 links into luanda"), "{plan}");
+}
