@@ -5,7 +5,7 @@ use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Instant};
 
 use anyhow::Result;
 use gridspan_lab::{Options, Status};
-use gridspan_model::Role;
+use gridspan_model::{Peer, Role};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -26,7 +26,7 @@ const LONG_S: f64 = 13.0;
 
 /// The first fault strikes in a phase of a watched job, and the rest while users keep jobs running.
 pub fn run(binary: &Path, seed: u64) -> Outcome {
-    campaign::trial(Options { seed, ..five_sites(binary) }, |trial| {
+    campaign::trial(options(binary, seed), |trial| {
         let random = ChaCha8Rng::seed_from_u64(seed);
         let mut storm =
             Storm { trial, random, has_lost_a_log: false, began: Instant::now(), ends_s: 0.0 };
@@ -39,6 +39,18 @@ pub fn run(binary: &Path, seed: u64) -> Outcome {
         pause((storm.ends_s - storm.began.elapsed().as_secs_f64()).max(1.0));
         Ok(())
     })
+}
+
+/// A third of the labs have three replicas, and in a fifth a site's nodes share one host.
+fn options(binary: &Path, seed: u64) -> Options {
+    let mut options = Options { seed, ..five_sites(binary) };
+    if seed % 3 == 2 {
+        options.topology.sites.iter_mut().skip(1).step_by(2).for_each(|site| site.replicas = 0);
+    }
+    if seed % 5 == 4 {
+        options.hosts = 1;
+    }
+    options
 }
 
 struct Storm<'a> {
@@ -88,6 +100,10 @@ impl Storm<'_> {
         let leaders = leaders.or(looked_up.as_ref());
         if leaders.is_none() && matches!(what, "leader" | "gateway" | "scheduler") {
             what = "replica";
+        }
+        let has_replica = |it: &Peer| it.site.to_string() == site;
+        if what == "replica" && !self.trial.hosts(Role::Replica).iter().any(has_replica) {
+            what = "site";
         }
         let mut keys = format!("do = '{}', what = '{what}'", if kills { "kill" } else { "pause" });
         match what {

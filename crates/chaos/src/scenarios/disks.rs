@@ -67,12 +67,17 @@ pub fn full_disks_lose_nothing(trial: &Trial) -> Result<()> {
     let (site, replicas) = ("b".parse()?, trial.hosts(Role::Replica));
     let at_one_site = Vec::from_iter(everywhere.iter().copied().filter(|host| host.site == site));
     let empty = |hosts| on_disks(trial, hosts, r#"rm "$0""#);
-    for phase in [Phase::Broadcast, Phase::Flight] {
-        let job = Watched::strike_in(trial, phase, |_| fill(trial, &at_one_site))?;
-        job.finish_at(HOME).with_context(|| format!("with one site's disks full in {phase:?}"))?;
-        empty(&at_one_site)?;
-        trial.heal()?;
-    }
+    // There is room for half of the model, so the disks fill up in the broadcast.
+    fill(trial, &at_one_site)?;
+    on_disks(trial, &at_one_site, r#"truncate -s -3M "$0""#)?;
+    let job = Watched::submit(trial, Phase::Broadcast)?;
+    job.open_gate()?;
+    job.finish_at(HOME).context("after one site's disks filled up in the broadcast")?;
+    trial.heal()?;
+    let job = Watched::strike_in(trial, Phase::Flight, |_| fill(trial, &at_one_site))?;
+    job.finish_at(HOME).context("with one site's disks full")?;
+    empty(&at_one_site)?;
+    trial.heal()?;
     for hosts in [&replicas, &everywhere] {
         let job = Watched::submit(trial, Phase::Reduce)?;
         wait_until("some chunks are computed", || Ok(!job.ended().is_empty()))?;
