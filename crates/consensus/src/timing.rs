@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Network, Peer, Site};
+use gridspan_model::{Network, Peer, Site, Time};
 
 /// Heartbeats are a few dozen bytes on the control connections, so they can be frequent.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -18,6 +18,37 @@ const ELECTION_WORK: Duration = Duration::from_millis(60);
 
 /// A change of leader costs the scheduler its plan, so a small gain is not worth one.
 const WORTH_A_HANDOVER: Duration = Duration::from_millis(20);
+
+/// One stall adds at most this to the patience, so that a replica that was frozen is soon itself again.
+const MOST_A_STALL: Duration = Duration::from_millis(500);
+/// A leader that dies among starved replicas is still replaced within 3 s.
+const MOST_STRAIN: Duration = Duration::from_millis(1500);
+/// Strain wears off this many times slower than time passes.
+const STRAIN_MEMORY: u32 = 10;
+
+/// How late this process has been running. One that is starved cannot tell a silent peer from its own
+/// deafness, and would depose leader after leader.
+pub struct Strain {
+    ticked: Time,
+    allowance: Duration,
+}
+
+impl Strain {
+    pub fn new(now: Time) -> Self {
+        Self { ticked: now, allowance: Duration::ZERO }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.ticked, now);
+        let stall = gap.saturating_sub(HEARTBEAT).min(MOST_A_STALL);
+        self.allowance =
+            MOST_STRAIN.min(self.allowance.saturating_sub(gap / STRAIN_MEMORY) + stall);
+    }
+
+    pub fn allowance(&self) -> Duration {
+        self.allowance
+    }
+}
 
 #[derive(Default)]
 pub struct Timing {

@@ -19,7 +19,7 @@ use crate::{
     members::Identity,
     message::Body,
     node::Context,
-    timing::{HEARTBEAT, Timing},
+    timing::{HEARTBEAT, Strain, Timing},
 };
 
 /// Round trips change slowly, and ranking the voters costs more than a tick should.
@@ -34,6 +34,7 @@ const SLOWEST_SNAPSHOT_MBIT: f64 = 4.0;
 
 pub struct Timers {
     timing: Timing,
+    strain: Strain,
     next_retime: Time,
     next_beat: Time,
     /// The leader that was last heard, and when; or when this replica started or led.
@@ -49,6 +50,7 @@ impl Timers {
     pub fn new(now: Time) -> Self {
         Self {
             timing: Timing::default(),
+            strain: Strain::new(now),
             next_retime: now,
             next_beat: now,
             leader: (None, now),
@@ -60,7 +62,7 @@ impl Timers {
     }
 
     pub fn silence(&self) -> Duration {
-        self.timing.silence()
+        self.timing.silence() + self.strain.allowance()
     }
 
     pub fn committed_a_while_ago(&self) -> Index {
@@ -93,6 +95,7 @@ impl Timers {
 impl<M: Machine> Running<M> {
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
+        self.timers.strain.tick(now);
         if due(&mut self.timers.next_retime, now, RETIME_EVERY) {
             let voters: Vec<Peer> = self.members.voting_peers().collect();
             self.timers.timing = Timing::new(&context.network, &voters);

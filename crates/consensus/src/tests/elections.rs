@@ -1,3 +1,5 @@
+use rand::Rng;
+
 use super::{
     all_but, settled,
     world::{World, peer},
@@ -107,4 +109,28 @@ fn a_lone_replica_works() {
     world.start(0);
     world.commit(2);
     assert_eq!(world.history, [1, 2]);
+}
+
+#[test]
+fn starved_replicas_keep_their_leader() {
+    let leaderless = (0..20).map(|seed| {
+        let mut world = settled(3, seed);
+        let mut leaderless = 0;
+        // For a minute, each runs for moments between stalls of up to a second.
+        let mut wakes_ms = [0; 3];
+        for now_ms in (0..60_000).step_by(50) {
+            for (host, wakes_ms) in world.hosts.iter_mut().zip(&mut wakes_ms) {
+                host.paused = now_ms < *wakes_ms;
+                if !host.paused {
+                    *wakes_ms = now_ms + world.random.random_range(0..1000);
+                }
+            }
+            world.run(50);
+            leaderless += usize::from((0..3).all(|host| world.process(host).leading().is_none()));
+        }
+        leaderless
+    });
+    let percent = leaderless.sum::<usize>() as f64 / (20.0 * 1200.0) * 100.0;
+    println!("no leader for {percent:.1}% of the time");
+    assert!(percent < 5.0);
 }
