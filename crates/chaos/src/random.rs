@@ -28,15 +28,21 @@ const LONG_S: f64 = 13.0;
 pub fn run(binary: &Path, seed: u64) -> Outcome {
     campaign::trial(options(binary, seed), |trial| {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        let mut storm =
-            Storm { trial, random, has_lost_a_log: false, began: Instant::now(), ends_s: 0.0 };
+        let mut storm = Storm {
+            trial,
+            random,
+            has_lost_a_log: false,
+            must_recover: false,
+            began: Instant::now(),
+            ends_s: 0.0,
+        };
         let phase = PHASES[seed as usize % PHASES.len()];
         Watched::strike_in(trial, phase, |leaders| storm.processes(Some(leaders)))?;
         for _ in 1..FAULTS {
             pause(storm.random.random_range(0.0..2.0));
             storm.any()?;
         }
-        pause((storm.ends_s - storm.began.elapsed().as_secs_f64()).max(1.0));
+        storm.outlast_faults();
         Ok(())
     })
 }
@@ -58,12 +64,16 @@ struct Storm<'a> {
     random: ChaCha8Rng,
     /// The fault model allows one such replica at a time.
     has_lost_a_log: bool,
+    must_recover: bool,
     began: Instant,
     ends_s: f64,
 }
 
 impl Storm<'_> {
     fn any(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.must_recover) {
+            self.recover()?;
+        }
         match self.random.random_range(0..20) {
             0..8 => self.processes(None),
             8..12 => self.partition(),
@@ -117,10 +127,33 @@ impl Storm<'_> {
         let has_log = matches!(what, "scheduler" | "replica" | "site");
         if kills && !disk.is_empty() && what != "all" && !(has_log && self.has_lost_a_log) {
             self.has_lost_a_log |= has_log;
+            if has_log && self.trial.hosts(Role::Replica).len() == 3 {
+                return self.lose_one_log_of_three(&format!("{keys}, disk = '{disk}'"), leaders);
+            }
             keys += &format!(", disk = '{disk}'");
         }
         let for_s = self.random.random_range(0.2..6.0);
         self.strike(&keys, for_s, leaders)
+    }
+
+    /// Of three replicas, one that restarts while another has lost its log rightly waits for an
+    /// operator. So every replica votes before this fault, and again before the next.
+    fn lose_one_log_of_three(&mut self, keys: &str, leaders: Option<&Status>) -> Result<()> {
+        let (for_s, is_first) = (self.random.random_range(0.2..6.0), self.ends_s == 0.0);
+        if !is_first {
+            self.recover()?;
+        }
+        self.must_recover = true;
+        self.strike(keys, for_s, leaders.filter(|_| is_first))
+    }
+
+    fn outlast_faults(&self) {
+        pause((self.ends_s - self.began.elapsed().as_secs_f64()).max(1.0));
+    }
+
+    fn recover(&self) -> Result<()> {
+        self.outlast_faults();
+        self.trial.heal()
     }
 
     fn partition(&mut self) -> Result<()> {
