@@ -35,3 +35,12 @@ pub use identity::{
     Authority, Credentials, Holder, Home, IdentityError, Key, Pin, PublicKey, SignedCharter,
 };
 pub use stream::Stream;
+
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    pub use crate::{
+        frame::*,
+        router::{Arrival, Channel, Router, Session},
+        socket::Gauge,
+    };
+}

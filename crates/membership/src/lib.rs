@@ -24,4 +24,6 @@ pub use follow::keep_up;
 pub use invitation::Invitation;
 pub use member::{call_gateway, first_charter, found, join, order, refresh_charter, renew};
 pub use office::Office;
+#[cfg(feature = "fuzzing")]
+pub use petition::{Answer, Petition};
 pub use petition::{Invitee, Order};

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use gridspan_model::mpi::Rank;
 pub use launcher::{Launcher, Post};
 pub use linkage::{Build, Linkage, locate};
+#[cfg(feature = "fuzzing")]
+pub use pmi::Server as PmiServer;
 pub use process::Process;
 use tokio::sync::{mpsc, oneshot};
 

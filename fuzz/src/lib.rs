@@ -1,0 +1,93 @@
+//! What the targets share: a limit on allocations, and a small consortium to speak for.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridspan_model::{
+    Link, Network, Peer, Rate, Role, Site,
+    job::{
+        Cell, Divisible, Input, JobSpec, Kernel, Operator, Output, Program, Run, SiteFile, Work,
+    },
+};
+use serde::de::DeserializeOwned;
+
+/// Inputs have a few kilobytes, so an allocation this large was made on their word alone.
+const MAX_ALLOCATION_BYTES: usize = 64 << 20;
+
+pub const CHUNKS: u64 = 12;
+
+#[global_allocator]
+static ALLOCATOR: Bounded = Bounded;
+
+struct Bounded;
+
+// SAFETY: every call is passed on to the system's allocator as it is.
+unsafe impl GlobalAlloc for Bounded {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if layout.size() > MAX_ALLOCATION_BYTES {
+            return std::ptr::null_mut();
+        }
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// The values that lie end to end in the input, as they would on the wire.
+pub fn values<T: DeserializeOwned>(mut input: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, input) = postcard::take_from_bytes(input).ok()?;
+        Some(value)
+    })
+}
+
+/// `a`, `b` or `c`: names that the fuzzer soon finds.
+pub fn site(number: u8) -> Site {
+    ["a", "b", "c"][usize::from(number % 3)].parse().unwrap()
+}
+
+pub fn peer(number: u8, role: Role) -> Peer {
+    Peer { site: site(number), role, name: "a".parse().unwrap() }
+}
+
+pub fn network() -> Arc<Network> {
+    let pairs = (0..3).flat_map(|from| [(from, from + 1), (from, from + 2)]);
+    let link = |(from, to)| Link {
+        from: site(from),
+        to: site(to),
+        capacity: Rate::from_mbit(100.0),
+        used: Rate::default(),
+        round_trip: Duration::from_millis(10),
+    };
+    let members = (0..3).flat_map(|n| [peer(n, Role::Gateway), peer(n, Role::Replica)]);
+    let (links, reachable) = (pairs.map(link).collect(), members.collect());
+    Arc::new(Network { links, reachable, measured: true, ..Network::default() })
+}
+
+pub fn work() -> Arc<Divisible> {
+    let file = SiteFile { site: site(0), path: "/in".into(), bytes: 1000 * CHUNKS, stamp: 0 };
+    let runs = vec![Run { bytes: 1000, repeat: CHUNKS }];
+    Arc::new(Divisible {
+        inputs: vec![Input { file, header_bytes: 0, runs }],
+        files: Vec::new(),
+        kernel: Kernel {
+            program: Program::Installed("cat".into()),
+            arguments: Vec::new(),
+            environment: Vec::new(),
+            timeout: None,
+            long_lived: false,
+        },
+        output: Output::Cells { operator: Operator::Sum, cell: Cell::U32, cells: 8, windows: true },
+    })
+}
+
+pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
+    let (name, owner) = (name.into(), peer(0, Role::User));
+    Arc::new(JobSpec { name, owner, priority: 0, submitted_at: Duration::ZERO, parent: None, work })
+}

@@ -1,0 +1,92 @@
+//! What nodes and the scheduler say, fed to a gateway that leads its site in mid-job.
+#![no_main]
+
+use std::time::Duration;
+
+use gridspan_fuzz::{CHUNKS, network, peer, site, spec, values, work};
+use gridspan_model::{ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work};
+use gridspan_schedule::{
+    catalog::Reign,
+    gateway::{Effect, Event, Gateway},
+    message::{Directive, FromNode, Hello, Keepers, Message, Order, Serial},
+};
+
+const JOB: JobId = JobId(1);
+
+#[derive(serde::Deserialize)]
+enum Step {
+    Said(bool, FromNode),
+    /// In the next directive, which is otherwise sound.
+    Order(Order),
+    Message(Message),
+    Joined(Hello),
+    Left(bool),
+    Wait {
+        tenths: u8,
+    },
+}
+
+fn direct(count: u64, order: Order) -> Event {
+    let directive = Directive {
+        serial: Serial { term: 1, count },
+        reign: Some(Reign { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),
+        leaders: (0..3).map(|n| (site(n), peer(n, Role::Gateway))).collect(),
+        keepers: Keepers { needed: [0, 1].map(|n| peer(n, Role::Replica)).into(), reserve: None },
+        next_job: JobId(2),
+        open: vec![JOB],
+        orders: vec![order],
+        gangs: Vec::new(),
+    };
+    Event::Message { from: peer(0, Role::Replica), message: Message::Directive(directive) }
+}
+
+fn opening() -> Vec<Step> {
+    let order = Order {
+        job: JOB,
+        spec: Some(spec("a", Work::Divisible(work()))),
+        weight: 1.0,
+        share: Some((0..CHUNKS).into()),
+        mix: <_>::default(),
+        finish_in: Duration::from_secs(60),
+        saved: ChunkSet::default(),
+        computed: ChunkSet::default(),
+    };
+    let hello = |n| Hello { node: NodeId(n), host: HostId(n), address: ([10, 0, 0, 1], 1).into() };
+    let both = |said: FromNode| [false, true].map(|node| Step::Said(node, said.clone()));
+    let mut steps = vec![Step::Joined(hello(0)), Step::Joined(hello(1))];
+    steps.extend([Step::Wait { tenths: 1 }, Step::Order(order.clone())]);
+    steps.extend(both(FromNode::Inventory(<_>::default())));
+    steps.extend([Step::Order(order), Step::Wait { tenths: 1 }]);
+    steps.extend(both(FromNode::Prepared { job: JOB, outcome: Ok(()) }));
+    steps.push(Step::Wait { tenths: 1 });
+    steps
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut gateway, mut now) = (Gateway::new(peer(0, Role::Gateway), 1 << 20), Time::default());
+    let steps = opening().into_iter().chain(values(input).take(64));
+    for (step, count) in steps.chain([Step::Wait { tenths: 5 }]).zip(1..) {
+        let event = match step {
+            Step::Said(node, said) => Event::NodeSaid(NodeId(node.into()), said),
+            Step::Order(order) => direct(count, order),
+            Step::Message(message) => Event::Message { from: peer(0, Role::Replica), message },
+            Step::Joined(hello) => Event::NodeJoined(hello),
+            Step::Left(node) => Event::NodeLeft(NodeId(node.into())),
+            Step::Wait { tenths } => {
+                now = now + Duration::from_millis(100) * tenths.into();
+                Event::Tick(network())
+            }
+        };
+        gateway.handle(now, event);
+        while let Some(effect) = gateway.poll() {
+            let outcome = match effect {
+                Effect::Fetch { job, chunk, .. } => Event::Fetched { job, chunk, outcome: Ok(()) },
+                Effect::Ship { job, partial, .. } => {
+                    Event::Shipped { job, partial, outcome: Ok(()) }
+                }
+                _ => continue,
+            };
+            gateway.handle(now, outcome);
+        }
+    }
+});

@@ -1,0 +1,113 @@
+//! The overlay's frames, fed on into a router that has two neighbours.
+#![no_main]
+
+use std::{
+    sync::{Arc, LazyLock},
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use bytes::{Bytes, BytesMut};
+use gridspan_fabric::fuzzing::*;
+use gridspan_fuzz::{peer, values};
+use gridspan_model::{Role, Time};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::{Builder, Runtime},
+};
+
+#[derive(serde::Deserialize)]
+enum Step {
+    Frame {
+        second: bool,
+        bulk: bool,
+        header: Header,
+        payload_bytes: u16,
+    },
+    /// From the first neighbour to this member, which spares the fuzzer finding a path.
+    Direct {
+        body: Body,
+        payload_bytes: u16,
+    },
+    Write {
+        second: bool,
+        terms: Terms,
+        bytes: u16,
+    },
+    Wait {
+        milliseconds: u8,
+    },
+}
+
+/// A router asks the kernel about each connection, so it needs a real one.
+static SOCKET: LazyLock<(TcpStream, TcpListener, Runtime)> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().enable_io().build().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let stream = runtime.block_on(TcpStream::connect(listener.local_addr().unwrap())).unwrap();
+    (stream, listener, runtime)
+});
+
+fn session(number: u8) -> Session {
+    Session { life: Life(number.into()), number: 0 }
+}
+
+fn receive(router: &mut Router, now: Time, from: u8, bulk: bool, header: Header, bytes: u16) {
+    let frame = Frame::new(&header, Bytes::from(vec![0; bytes.into()]));
+    let channel = if bulk { Channel::Bulk } else { Channel::Control };
+    router.receive(now, session(from), channel, header, frame);
+}
+
+fn connected() -> Router {
+    let (now, gauge) = (Time::default(), || Gauge::new(&SOCKET.0).unwrap());
+    let mut router = Router::new(peer(0, Role::Gateway), Life(0), 1, <_>::default());
+    for number in [1, 2] {
+        let (peer, session) = (peer(number, Role::Gateway), session(number));
+        router.begin_session(now, (peer, session), true, gauge(), <_>::default());
+        let adjacency = |life: u8| Adjacency {
+            life: Life(life.into()),
+            round_trip: Duration::from_millis(10),
+            generation: 1,
+        };
+        let (life, neighbours) = (session.life, [0, 3 - number].map(adjacency).into());
+        let advert = Advert { peer, life, version: 1, precedence: 0, neighbours, dead: vec![] };
+        receive(&mut router, now, number, false, Header::Advert(Arc::new(advert)), 0);
+    }
+    router
+}
+
+fn drain(router: &mut Router, now: Time) {
+    router.advance(now);
+    for arrival in std::mem::take(&mut router.arrivals) {
+        if let Arrival::Stream(_, handle, _) = arrival {
+            while let Poll::Ready(Ok(Some(_))) = router.streams.poll_read(handle, Waker::noop()) {}
+        }
+    }
+    for channel in [Channel::Control, Channel::Bulk] {
+        let _ = router.poll_outgoing(now, session(1), channel, Waker::noop());
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let _ = futures::executor::block_on(Frame::read(&mut &*input));
+    let (mut router, mut now) = (connected(), Time(Duration::from_millis(30)));
+    drain(&mut router, now);
+    for step in values(input).chain([Step::Wait { milliseconds: 250 }]).take(64) {
+        match step {
+            Step::Frame { second, bulk, header, payload_bytes } => {
+                receive(&mut router, now, 1 + u8::from(second), bulk, header, payload_bytes);
+            }
+            Step::Direct { body, payload_bytes } => {
+                let header = Header::Routed([Life(1), Life(0)].into(), body);
+                receive(&mut router, now, 1, true, header, payload_bytes);
+            }
+            Step::Write { second, terms, bytes } => {
+                let to = peer(1 + u8::from(second), Role::Gateway);
+                if let Ok(handle) = router.streams.open(now, to, terms) {
+                    router.streams.write(handle, BytesMut::zeroed(1 + usize::from(bytes)));
+                }
+            }
+            Step::Wait { milliseconds } => now = now + Duration::from_millis(milliseconds.into()),
+        }
+        drain(&mut router, now);
+    }
+});

@@ -1,0 +1,33 @@
+//! Text: workloads, job files, configuration, charters, invitations and certificates.
+#![no_main]
+
+use std::{convert::Infallible, sync::LazyLock};
+
+use gridspan_client::JobOptions;
+use gridspan_fabric::{Authority, Pin, PublicKey, SignedCharter};
+use gridspan_membership::Invitation;
+use gridspan_model::{
+    charter::Charter,
+    config::Config,
+    workload::{Topology, Workload},
+};
+
+const TOPOLOGY: &str = include_str!("../../workloads/halvard.toml");
+
+static AUTHORITY: LazyLock<PublicKey> =
+    LazyLock::new(|| PublicKey::of(Authority::create().unwrap().certificate_pem()).unwrap());
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    let _ = Topology::parse("topology", text);
+    let _ = Workload::parse("workload", text, |_| Ok::<_, Infallible>(TOPOLOGY.into()));
+    let _ = toml::from_str::<Config>(text).map(|config| config.memory_bytes());
+    let _ = toml::from_str::<Charter>(text).map(|charter| charter.replicas());
+    let _ = SignedCharter::verify(text, &AUTHORITY);
+    let _ = text.parse::<Invitation>();
+    let _ = text.parse::<gridspan_seismic::Key>();
+    let _ = (PublicKey::of(text), Pin::of(text), AUTHORITY.vouches_for(text));
+
+    let file = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let _ = JobOptions::from_file(file.path()).and_then(JobOptions::check);
+});

@@ -1,0 +1,60 @@
+//! Every kind of value that is read from a stream. The first byte chooses the kind.
+#![no_main]
+
+#[allow(dead_code)]
+#[path = "../../crates/daemon/src/gang/protocol.rs"]
+mod gang;
+
+use std::fmt::Debug;
+
+use gridspan_fabric::wire;
+use gridspan_model::{Network, job::Input};
+use gridspan_rank::protocol as rank;
+use gridspan_schedule::{
+    call::Call,
+    catalog::{Catalog, Command},
+    desk::{Ask, Trouble},
+    message::{FromNode, Message, ToNode},
+    request::Response,
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// What was read may be logged and passed on.
+fn read<T: DeserializeOwned + Serialize + Debug>(input: &[u8]) {
+    let _ = futures::executor::block_on(wire::read::<T>(&mut &*input));
+    let _ = rank::read::<T>(input);
+    if let Ok(value) = wire::decode::<T>(input) {
+        drop(format!("{value:?}"));
+        wire::decode::<T>(&wire::encode(&value)).expect("what was read can be read again");
+    }
+}
+
+const KINDS: &[fn(&[u8])] = &[
+    read::<Message>,
+    read::<Call>,
+    read::<ToNode>,
+    read::<FromNode>,
+    read::<Ask>,
+    read::<Result<Response, Trouble>>,
+    read::<Result<Vec<Input>, Trouble>>,
+    read::<Command>,
+    read::<Catalog>,
+    read::<Network>,
+    read::<gang::Upward>,
+    read::<gang::Downward>,
+    read::<gang::Briefing>,
+    read::<gang::ToSeat>,
+    read::<gang::FromSeat>,
+    read::<rank::Request>,
+    read::<rank::Arrival>,
+    read::<gridspan_rank::World>,
+    |input| drop(wire::decode::<gridspan_membership::Petition>(input)),
+    |input| drop(wire::decode::<gridspan_membership::Answer>(input)),
+    |input| drop(wire::decode::<gridspan_membership::Invitation>(input)),
+];
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Some((&kind, rest)) = input.split_first() {
+        KINDS[usize::from(kind) % KINDS.len()](rest);
+    }
+});

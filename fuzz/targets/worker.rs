@@ -1,0 +1,54 @@
+//! What gateways say, fed to a node's worker whose every effect succeeds.
+#![no_main]
+
+use std::time::Duration;
+
+use gridspan_fuzz::{CHUNKS, peer, values, work};
+use gridspan_model::{Epoch, Extent, JobId, Role, Time};
+use gridspan_schedule::{
+    message::{Computed, ToNode},
+    worker::{Effect, Event, Worker},
+};
+
+#[derive(serde::Deserialize)]
+enum Step {
+    Told(bool, ToNode),
+    SessionEnded(bool),
+    /// The effects so far come to their ends.
+    Wait {
+        tenths: u8,
+    },
+}
+
+fn end_of(effect: Effect) -> Option<Event> {
+    let extent = Extent::default();
+    Some(match effect {
+        Effect::Prepare { job, .. } => Event::Prepared { job, outcome: Ok(()) },
+        Effect::Load { job, chunk, .. } => Event::Loaded { job, chunk, outcome: Ok(()) },
+        Effect::Run { job, chunk } => {
+            let computed = Computed { extent, took: Duration::ZERO, stderr: String::new() };
+            Event::Ran { job, chunk, outcome: Ok(computed) }
+        }
+        Effect::Combine { job, target, .. } => Event::Combined { job, target, outcome: Ok(extent) },
+        _ => return None,
+    })
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut worker, mut now) = (Worker::default(), Time::default());
+    let describe = ToNode::Describe { job: JobId(1), work: work(), chunks: CHUNKS };
+    let opening = [ToNode::Lead(Epoch(1)), describe].map(|told| Step::Told(false, told));
+    let gateway = |second: bool| peer(second.into(), Role::Gateway);
+    for step in opening.into_iter().chain(values(input)) {
+        match step {
+            Step::Told(from, told) => worker.handle(now, Event::Told(gateway(from), told)),
+            Step::SessionEnded(with) => worker.handle(now, Event::SessionEnded(gateway(with))),
+            Step::Wait { tenths } => {
+                now = now + Duration::from_millis(100) * tenths.into();
+                let ends: Vec<_> =
+                    std::iter::from_fn(|| worker.poll()).filter_map(end_of).collect();
+                ends.into_iter().chain([Event::Tick]).for_each(|event| worker.handle(now, event));
+            }
+        }
+    }
+});
