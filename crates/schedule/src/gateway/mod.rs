@@ -108,9 +108,9 @@ impl Gateway {
         self.site.effects.pop_front()
     }
 
-    pub fn handle(&mut self, now: Time, event: Event) {
+    pub fn handle(&mut self, now: Time, mut event: Event) {
         self.site.now = now;
-        match &event {
+        match &mut event {
             Event::Tick(network) => {
                 self.site.network = network.clone();
                 let duties = self.usher.expire(now, self.site.me);
@@ -123,10 +123,12 @@ impl Gateway {
                 if from.role != Role::Replica || directive.serial <= self.obeyed {
                     return;
                 }
+                directive.bound();
                 self.note_reign(*from, directive);
                 self.direct_gangs(&directive.gangs);
             }
             Event::NodeJoined(hello) => drop(self.sessions.insert(hello.node, *hello)),
+            Event::NodeSaid(_, said) => said.bound(),
             Event::NodeLeft(node) => drop(self.sessions.remove(node)),
             _ => {}
         }

@@ -22,6 +22,7 @@ use gridspan_model::{
     job::{Divisible, Work},
 };
 pub use interface::*;
+pub(crate) use validate::validate_divisible;
 
 use self::{custodian::Custodian, requests::Requests};
 use crate::{
@@ -141,7 +142,8 @@ impl Replica {
             (Message::Consensus(envelope), _) => {
                 self.log.handle(now, consensus::Event::Message { from, envelope });
             }
-            (Message::Report(report), Role::Gateway) => {
+            (Message::Report(mut report), Role::Gateway) => {
+                report.bound();
                 if let Some((lead, view)) =
                     self.lead.as_mut().zip(self.surroundings.view(&self.log))
                 {

@@ -1,7 +1,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Digest, JobId, Network, Peer, Role, Time,
+    Digest, Epoch, JobId, Network, Peer, Role, Time,
     job::{
         Blob, Cell, Divisible, Input, JobSpec, Kernel, Operator, Output, Program, Run, SiteFile,
         Work,
@@ -14,7 +14,9 @@ use super::{
     custodian::{self, Custodian},
 };
 use crate::{
-    catalog::{Catalog, Command, Ending},
+    catalog::{Catalog, Command, Ending, Reign},
+    gateway::{self, Gateway},
+    message::{Directive, JobReport, Message, Order, Report, Serial},
     request::{Request, Response},
     scheduler::TICK,
 };
@@ -62,6 +64,8 @@ struct Cluster {
     leader_cut_off: bool,
     responses: Vec<(Ticket, Response)>,
     tickets: u64,
+    /// Of the latest directive to any gateway.
+    directed: Serial,
 }
 
 impl Cluster {
@@ -73,8 +77,16 @@ impl Cluster {
             Replica::new(now, Start { me, listed: peers.into(), disk, trust_disk: false, seed })
         };
         let (replicas, responses) = (peers.iter().zip(0..).map(start).collect(), Vec::new());
-        let mut cluster =
-            Self { peers, replicas, now, leader: 0, leader_cut_off: false, responses, tickets: 0 };
+        let mut cluster = Self {
+            peers,
+            replicas,
+            now,
+            leader: 0,
+            leader_cut_off: false,
+            responses,
+            tickets: 0,
+            directed: Serial::default(),
+        };
         cluster.run(Duration::from_secs(5));
         cluster.leader =
             cluster.replicas.iter().position(|replica| replica.lead.is_some()).unwrap();
@@ -83,7 +95,8 @@ impl Cluster {
 
     fn run(&mut self, time: Duration) {
         let (end, wall_clock) = (self.now + time, Duration::ZERO);
-        let network = Arc::new(Network { reachable: self.peers.into(), ..Network::default() });
+        let reachable = self.peers.into_iter().chain([peer("a", Role::Gateway, "g")]).collect();
+        let network = Arc::new(Network { reachable, ..Network::default() });
         while self.now < end {
             self.now = self.now + TICK;
             (0..3)
@@ -97,6 +110,9 @@ impl Cluster {
             self.replicas[at].handle(self.now, event);
             while let Some(effect) = self.replicas[at].poll() {
                 match effect {
+                    Effect::Send(_, Message::Directive(directive)) => {
+                        self.directed = directive.serial
+                    }
                     Effect::Send(to, message) => {
                         let to = self.peers.iter().position(|&peer| peer == to).unwrap();
                         if !(self.leader_cut_off && [at, to].contains(&self.leader)) {
@@ -269,4 +285,59 @@ fn a_result_is_kept_and_repaired_for_as_long_as_its_job_is() {
     custodian.follow(now, &catalog);
     assert_eq!(chores(&mut custodian, &mut now, 3600, false), []);
     assert_eq!(chores(&mut custodian, &mut now, 10, true), [custodian::Effect::Drop(RESULT)]);
+}
+
+/// Found by fuzzing: sums of a report's counts overflowed.
+#[test]
+fn a_report_of_absurd_counts_does_not_stop_the_scheduler() {
+    let mut cluster = Cluster::new();
+    cluster.ask("ada", Request::Submit(spec("night", |_| {})));
+    let from = peer("a", Role::Gateway, "g");
+    let (nodes, granted) = (u64::MAX, u64::MAX);
+    let job = JobReport {
+        nodes,
+        granted,
+        started: (0..1).into(),
+        computed: (0..1).into(),
+        ..JobReport::default()
+    };
+    for _ in 0..50 {
+        let (serial, jobs) = (cluster.directed, [(JobId(1), job.clone())].into());
+        let message = Message::Report(Report { serial, nodes, jobs, ..Report::default() });
+        cluster.handle(cluster.leader, Event::Message { from, message });
+        cluster.run(2 * TICK);
+    }
+    let Response::Job(status) = cluster.ask("ada", Request::Status("night".into())) else {
+        panic!()
+    };
+    assert_eq!(status.story.progress.computed, 1, "the report was not heard");
+}
+
+/// Found by fuzzing: the gateway built the tree of a job with no chunks.
+#[test]
+fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
+    let me = peer("a", Role::Gateway, "g");
+    let order = Order {
+        job: JobId(1),
+        spec: Some(spec("night", |work| work.inputs.clear())),
+        weight: 1.0,
+        share: None,
+        mix: <_>::default(),
+        finish_in: Duration::ZERO,
+        saved: <_>::default(),
+        computed: <_>::default(),
+    };
+    let message = Message::Directive(Directive {
+        serial: Serial { term: 1, count: 1 },
+        reign: Some(Reign { gateway: me, epoch: Epoch(1) }),
+        leaders: <_>::default(),
+        keepers: <_>::default(),
+        next_job: JobId(2),
+        open: vec![JobId(1)],
+        orders: vec![order],
+        gangs: Vec::new(),
+    });
+    let (mut gateway, from) = (Gateway::new(me, 1 << 20), peer("a", Role::Replica, "r"));
+    gateway.handle(Time::default(), gateway::Event::Message { from, message });
+    assert!(matches!(gateway.poll(), Some(gateway::Effect::Reign(Some(_)))));
 }

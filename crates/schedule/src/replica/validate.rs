@@ -53,7 +53,7 @@ fn validate_mpi(work: &Mpi) -> Result<(), String> {
     require(work.outage_limit <= MAX_OUTAGE, "--outage-limit must be at most a day")
 }
 
-fn validate_divisible(work: &Divisible) -> Result<(), String> {
+pub fn validate_divisible(work: &Divisible) -> Result<(), String> {
     work.inputs.iter().try_for_each(validate_input)?;
     let runs = work.inputs.iter().flat_map(|input| &input.runs);
     let chunks = total(runs.map(|run| run.repeat));

@@ -1,0 +1,88 @@
+//! Cuts a peer's figures down to what can be added and multiplied without overflow.
+//!
+//! They only steer the schedule, so a figure that is too large is capped and not refused: refusing
+//! an honest report would stall its site.
+
+use std::time::Duration;
+
+use gridspan_model::{ChunkSet, Extent, Tree, job::Work};
+
+use crate::{
+    message::{Directive, FromNode, JobReport, Report},
+    replica::validate_divisible,
+};
+
+/// Of nodes or chunks: as many as the largest job has chunks.
+const MAX_COUNT: u64 = 1 << 27;
+/// Of nodes that could be seated. A thousand sites' worth still add up within 32 bits.
+const MAX_SEATS: u32 = 1 << 20;
+/// Of one partial.
+const MAX_BYTES: u64 = 1 << 44;
+const LONGEST: Duration = Duration::from_secs(100 * 86_400);
+
+fn cap<'a, T: Ord + Copy + 'a>(most: T, figures: impl IntoIterator<Item = &'a mut T>) {
+    figures.into_iter().for_each(|figure| *figure = most.min(*figure));
+}
+
+fn cap_chunks<'a>(sets: impl IntoIterator<Item = &'a mut ChunkSet>) {
+    sets.into_iter().for_each(|set| set.remove(Tree::MAX_CHUNKS..u64::MAX));
+}
+
+impl Report {
+    pub(crate) fn bound(&mut self) {
+        cap(MAX_COUNT, [&mut self.nodes]);
+        self.jobs.values_mut().for_each(JobReport::bound);
+        if let Some(seating) = &mut self.gangs.seating {
+            let mut left = MAX_SEATS;
+            for nodes in seating.held.values_mut().chain([&mut seating.free]) {
+                *nodes = left.min(*nodes);
+                left -= *nodes;
+            }
+        }
+    }
+}
+
+impl JobReport {
+    fn bound(&mut self) {
+        cap(
+            MAX_COUNT,
+            [&mut self.nodes, &mut self.granted, &mut self.idle_nodes, &mut self.appetite],
+        );
+        cap(MAX_COUNT, self.given_up.values_mut().map(|given_up| &mut given_up.nodes));
+        cap(MAX_BYTES, [&mut self.output_bytes]);
+        cap(LONGEST, [&mut self.stalled, &mut self.running_for]);
+        cap(LONGEST, &mut self.since_computed);
+        cap(LONGEST, self.lagging.iter_mut().map(|(_, time)| time));
+        cap(LONGEST, self.pace.iter_mut().flat_map(|pace| [&mut pace.mean, &mut pace.slow]));
+        cap(Tree::MAX_CHUNKS, self.lagging.iter_mut().map(|(chunk, _)| chunk));
+        cap_chunks([&mut self.share, &mut self.started, &mut self.buffered, &mut self.computed]);
+    }
+}
+
+impl Directive {
+    /// A job that no scheduler would have admitted is left out.
+    pub(crate) fn bound(&mut self) {
+        for order in &mut self.orders {
+            order.spec.take_if(|spec| match &spec.work {
+                Work::Divisible(work) => validate_divisible(work).is_err(),
+                Work::Mpi(_) => true,
+            });
+            cap(MAX_COUNT, order.mix.values_mut());
+            cap_chunks(order.share.iter_mut().chain([&mut order.saved, &mut order.computed]));
+        }
+    }
+}
+
+impl FromNode {
+    pub(crate) fn bound(&mut self) {
+        let bound = |extent: &mut Extent| cap(MAX_BYTES, [&mut extent.bytes]);
+        match self {
+            Self::Inventory(stocks) => {
+                stocks.values_mut().flat_map(|stock| stock.partials.values_mut()).for_each(bound);
+            }
+            Self::Computed { outcome: Ok(computed), .. } => bound(&mut computed.extent),
+            Self::Combined { outcome: Ok(extent), .. } => bound(extent),
+            _ => {}
+        }
+    }
+}
