@@ -7,6 +7,7 @@ mod exactly_once;
 mod history;
 mod job;
 mod minority;
+pub mod ranks;
 mod saved;
 
 use std::fmt;

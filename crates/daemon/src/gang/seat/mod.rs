@@ -3,6 +3,8 @@
 
 mod directory;
 mod output;
+#[cfg(feature = "planted")]
+mod planted;
 mod ranks;
 mod service;
 mod snapshots;

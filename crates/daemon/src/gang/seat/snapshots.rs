@@ -72,6 +72,10 @@ pub async fn take(seat: &Seat, rank: Rank, file: Option<PathBuf>) -> Result<()> 
     if file.is_some() != matches!(seat.briefing.work.trigger, Trigger::On(_)) {
         return Ok(());
     }
+    #[cfg(feature = "planted")]
+    if super::planted::misses_checkpoint(seat, rank) {
+        return Ok(());
+    }
     let root = seat.scratch.checkpoint(rank);
     let files = match file {
         Some(path) => {

@@ -1,0 +1,15 @@
+//! A bug for the checkers to catch, in test builds only.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use gridspan_model::mpi::Rank;
+
+use super::Seat;
+
+/// Rank 1's first checkpoint is not counted, so each later one is filed with the others' earlier one.
+pub fn misses_checkpoint(seat: &Seat, rank: Rank) -> bool {
+    static MISSED: AtomicBool = AtomicBool::new(false);
+    let plant = ("GRIDSPAN_PLANT".into(), "mixed-checkpoint".into());
+    let is_armed = rank == 1 && seat.briefing.work.environment.contains(&plant);
+    is_armed && !MISSED.swap(true, Ordering::Relaxed)
+}

@@ -1,0 +1,9 @@
+//! Promise 3 under attack, from outside: real MPI ranks on the lab, and a checker over their logs.
+
+mod logs;
+mod menu;
+mod phases;
+#[cfg(feature = "planted")]
+mod planted;
+mod random;
+mod trial;

@@ -1,0 +1,36 @@
+//! The checker must find bugs that are planted in the real programs. `make chaos` builds those.
+
+use gridspan_check::ranks::check_ranks;
+use gridspan_lab::testing::wait_until;
+
+use crate::{
+    logs::RANKS,
+    trial::{Trial, undisturbed},
+};
+
+#[track_caller]
+fn expect_breach(mut trial: Trial, words: &str) {
+    let breaches = check_ranks(&trial.record(), undisturbed()).join("\n");
+    println!("{breaches}");
+    assert!(breaches.contains(words));
+}
+
+#[test]
+fn a_stale_message_is_caught() {
+    let mut trial = Trial::prepare("openmpi");
+    trial.start("call", "-x GRIDSPAN_PLANT=stale-message");
+    expect_breach(trial, "diverge");
+}
+
+#[test]
+fn a_mixed_checkpoint_is_caught() {
+    let mut trial = Trial::prepare("mpich");
+    trial.logs.hold("5-broadcast", RANKS);
+    trial.start("call", "-x GRIDSPAN_PLANT=mixed-checkpoint");
+    trial.wait_until_reached(0, "5-broadcast");
+    trial.wait_until_saved(3);
+    assert!(trial.logs.signal(0, 0, libc::SIGKILL));
+    wait_until("the ranks have resumed", || trial.logs.count(1, "resumed") == RANKS.len());
+    trial.logs.release("5-broadcast");
+    expect_breach(trial, "is a mix");
+}

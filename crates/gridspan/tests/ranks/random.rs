@@ -1,0 +1,201 @@
+//! Random schedules, over both MPIs, both mappings and the three ways of checkpointing.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridspan_lab::testing::wait_until;
+use gridspan_model::workload::Event;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{
+    logs::RANKS,
+    menu::{self, Blow, Fault, Halt, OUTAGE_LIMIT_S},
+    trial::{STEPS, Trial},
+};
+
+const FAULTS: u64 = 3;
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Tally {
+    faults: BTreeMap<&'static str, u64>,
+    /// From a fault, or from the waking of those that it froze, until the last rank was gone.
+    stops: BTreeMap<Halt, Vec<Duration>>,
+    restarts: usize,
+    collectives: usize,
+}
+
+struct Schedule<'a> {
+    trial: Trial,
+    random: StdRng,
+    tally: &'a Mutex<Tally>,
+}
+
+/// One seed in five draws only faults that may cost nothing but time.
+fn run(seed: u64, tally: &Mutex<Tally>) {
+    let (mpi, way) =
+        (["openmpi", "mpich"][seed as usize % 2], ["call", "each", "on"][seed as usize % 3]);
+    let (mut trial, mut random) = (Trial::prepare(mpi), StdRng::seed_from_u64(seed));
+    let map_by = if random.random() { "site" } else { "round-robin" };
+    trial.logs.hold("0-end", RANKS);
+    trial.start(
+        way,
+        &format!("--map-by {map_by} --outage-limit {OUTAGE_LIMIT_S} --max-restarts 20"),
+    );
+    let (mut schedule, is_gentle) = (Schedule { trial, random, tally }, seed % 5 == 4);
+    for number in 0..FAULTS {
+        schedule.round(number, is_gentle);
+    }
+    schedule.trial.logs.release("0-end");
+    if !is_gentle && schedule.random.random() {
+        schedule.strike_the_end();
+    }
+    let run = schedule.trial.finish();
+    assert!(!is_gentle || run.incarnations.len() == 1, "harmless faults cost a restart");
+    let (tally, logs) =
+        (&mut *tally.lock().unwrap(), run.incarnations.iter().flat_map(|it| &it.ranks));
+    tally.restarts += run.incarnations.len() - 1;
+    tally.collectives += logs.map(|log| log.collectives.len()).sum::<usize>();
+}
+
+impl Schedule<'_> {
+    /// One fault in mid-run. A second may fall into the recovery from it.
+    fn round(&mut self, number: u64, is_gentle: bool) {
+        let step = number * STEPS / FAULTS + self.random.random_range(1..STEPS / FAULTS);
+        let incarnation = self.wait_for_step(step);
+        self.sleep_up_to(100);
+        let fault = match is_gentle {
+            true => menu::harmless(&mut self.random),
+            false => menu::any(&mut self.random, number == 0),
+        };
+        let struck = self.strike(&fault);
+        if !is_gentle && self.random.random_ratio(1, 3) {
+            self.sleep_up_to(5000);
+            let second = menu::any(&mut self.random, false);
+            self.strike(&second);
+            thread::sleep(Duration::from_secs(second.for_s));
+        } else if fault.halt != Halt::Never {
+            self.time_the_stop(incarnation, &fault, struck);
+        }
+        thread::sleep(Duration::from_secs(fault.for_s).saturating_sub(struck.elapsed()));
+        if is_gentle {
+            self.trial.lab.wait_until_whole().unwrap();
+        }
+    }
+
+    /// While the ranks finalize, or their output is saved.
+    fn strike_the_end(&mut self) {
+        self.wait_for_step(STEPS);
+        self.sleep_up_to(400);
+        let fault = menu::any(&mut self.random, false);
+        self.strike(&fault);
+    }
+
+    fn wait_for_step(&mut self, step: u64) -> usize {
+        let (trial, mut incarnation) = (&mut self.trial, 0);
+        wait_until(&format!("the job reaches step {step}"), || {
+            incarnation = trial.logs.latest();
+            let logs: Vec<_> = RANKS.map(|rank| trial.logs.of(incarnation, rank)).collect();
+            let at = logs
+                .iter()
+                .map(|log| Some(log.written.last().copied().or(log.resumed)?.checkpoint));
+            let is_there = at.min().flatten() >= Some(step);
+            trial.has_ended() || (is_there && trial.logs.living(incarnation) == RANKS.len())
+        });
+        trial.status();
+        incarnation
+    }
+
+    /// A fault is counted only if it finds its victim, which an earlier one may have taken.
+    fn strike(&mut self, fault: &Fault) -> Instant {
+        let Trial { lab, logs, .. } = &self.trial;
+        let has_hit = match &fault.blow {
+            &Blow::Signal { rank, signal } => logs.signal(logs.latest(), rank, signal),
+            Blow::Event(text) => {
+                lab.apply(&Event::parse(text, &lab.options().topology).unwrap()).is_ok()
+            }
+        };
+        println!("{}: {:?}, hit: {has_hit}", thread::current().name().unwrap(), fault.blow);
+        *self.tally.lock().unwrap().faults.entry(fault.kind).or_default() += u64::from(has_hit);
+        Instant::now()
+    }
+
+    /// After an earlier restart, a fault may hit a node or a site that has no ranks. All of them
+    /// then go on to the end, and stay alive there.
+    fn time_the_stop(&mut self, incarnation: usize, fault: &Fault, struck: Instant) {
+        let logs = &self.trial.logs;
+        let is_spared = || {
+            let is_late = struck.elapsed() > Duration::from_secs(OUTAGE_LIMIT_S) + 2 * STOP_WITHIN;
+            is_late
+                && logs.living(incarnation) == RANKS.len()
+                && logs.all_reached(incarnation, "0-end")
+        };
+        wait_until("every rank has stopped", || logs.living(incarnation) == 0 || is_spared());
+        if logs.living(incarnation) == 0 {
+            let frozen_s = if fault.halt == Halt::AfterWaking { fault.for_s } else { 0 };
+            let took = struck.elapsed().saturating_sub(Duration::from_secs(frozen_s));
+            println!("{}: stopped in {took:.1?}", thread::current().name().unwrap());
+            self.tally.lock().unwrap().stops.entry(fault.halt).or_default().push(took);
+        }
+    }
+
+    fn sleep_up_to(&mut self, milliseconds: u64) {
+        thread::sleep(Duration::from_millis(self.random.random_range(0..milliseconds)));
+    }
+}
+
+impl Tally {
+    /// Returns whether every halt was in time.
+    fn print(mut self) -> bool {
+        self.faults.iter().for_each(|(kind, count)| println!("{count:5}  {kind}"));
+        println!("{} restarts; {} collectives checked", self.restarts, self.collectives);
+        let mut in_time = true;
+        for (halt, times) in &mut self.stops {
+            times.sort();
+            let (count, median, worst) =
+                (times.len(), times[times.len() / 2], times[times.len() - 1]);
+            println!(
+                "{halt:?}: {count} halts, all ranks gone in {median:.1?}, at worst {worst:.1?}"
+            );
+            let limit_s = if *halt == Halt::AfterSilence { OUTAGE_LIMIT_S } else { 0 };
+            in_time &= worst <= Duration::from_secs(limit_s) + STOP_WITHIN;
+        }
+        in_time
+    }
+}
+
+/// `RANK_SEEDS=7..8` draws one schedule again.
+#[test]
+#[ignore = "the long form, for `make chaos`"]
+fn random_schedules() {
+    let seeds = env::var("RANK_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
+    let (tally, failed) = (Mutex::default(), Mutex::new(Vec::new()));
+    let next = || seeds.lock().unwrap().next();
+    let work = || {
+        while let Some(seed) = next() {
+            let named = thread::Builder::new().name(format!("seed {seed}"));
+            if thread::scope(|it| named.spawn_scoped(it, || run(seed, &tally)).unwrap().join())
+                .is_err()
+            {
+                failed.lock().unwrap().push(seed);
+            }
+        }
+    };
+    let labs = thread::available_parallelism().unwrap().get().div_ceil(2);
+    thread::scope(|scope| (0..labs).for_each(|_| drop(scope.spawn(work))));
+    let in_time = tally.into_inner().unwrap().print();
+    assert_eq!(failed.into_inner().unwrap(), [0; 0], "these seeds failed");
+    assert!(in_time, "ranks were stopped too late");
+}
+
+#[test]
+fn one_random_schedule() {
+    run(1, &Mutex::default());
+}

@@ -1,0 +1,154 @@
+//! One run of `ledger.c` on a lab of its own, as a user at `west` sees it.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::{Child, Stdio},
+    sync::OnceLock,
+    thread,
+};
+
+use gridspan_check::ranks::{Incarnation, MpiRun, check_ranks};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::logs::{Logs, RANKS};
+
+pub const STEPS: u64 = 30;
+/// Its broadcast and its reduce carry 4 MB, from and to rank 1.
+pub const HEAVY_STEP: u64 = 7;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridspan");
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ranks/ledger.c");
+const HOME: &str = "west";
+
+pub struct Trial {
+    pub lab: TestLab,
+    pub logs: Logs,
+    folder: TempDir,
+    mpirun: Option<Child>,
+    /// By incarnation.
+    seen_saved: BTreeMap<usize, u64>,
+}
+
+impl Trial {
+    pub fn prepare(mpi: &str) -> Self {
+        let lab = TestLab::up(BINARY, THREE_SITES);
+        lab.run(HOME, &format!("mpicc.{mpi} -O1 -o ledger {SOURCE}"));
+        let folder = TempDir::with_prefix("gridspan-ranks-").unwrap();
+        Self { lab, logs: Logs(folder.path().into()), folder, mpirun: None, seen_saved: [].into() }
+    }
+
+    /// Unless the options say otherwise, north has ranks 0 and 1, east 2 and 3, and west 4 and 5.
+    pub fn start(&mut self, way: &str, options: &str) {
+        let (folder, ranks) = (self.logs.0.display(), RANKS.len());
+        let trigger =
+            if way == "call" { "".into() } else { format!("--checkpoint-{way} 'state*'") };
+        let script = format!(
+            "exec gridspan mpirun --id ledger -n {ranks} --output-dir out {trigger} {options} \
+             -x GRIDSPAN_COLLECTIVE_LOG={folder} ./ledger {way} {STEPS} {HEAVY_STEP} {folder} \
+             >{folder}/mpirun.txt 2>&1"
+        );
+        self.mpirun = Some(self.lab.shell(HOME, &script).stdin(Stdio::null()).spawn().unwrap());
+    }
+
+    /// Null if no scheduler answers. The checkpoint that it reports is a promise, and is noted.
+    pub fn status(&mut self) -> Value {
+        let said = self.lab.attempt(HOME, "timeout 20 gridspan status ledger --json").stdout;
+        let status = serde_json::from_slice::<Value>(&said).unwrap_or_default()["mpi"].take();
+        if let Some((incarnation, saved)) =
+            status["restarts"].as_u64().zip(status["checkpoint"].as_u64())
+        {
+            let seen = self.seen_saved.entry(incarnation as usize).or_default();
+            *seen = saved.max(*seen);
+        }
+        status
+    }
+
+    #[track_caller]
+    pub fn wait_until_saved(&mut self, checkpoint: u64) {
+        wait_until("the checkpoint is saved", || self.status()["checkpoint"] == checkpoint);
+    }
+
+    #[track_caller]
+    pub fn wait_until_reached(&self, incarnation: usize, phase: &str) {
+        wait_until(&format!("all reach {phase}"), || self.logs.all_reached(incarnation, phase));
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.mpirun.as_mut().unwrap().try_wait().unwrap().is_some()
+    }
+
+    /// Waits for the job's end, and gathers all that the ranks and the user have seen.
+    pub fn record(&mut self) -> MpiRun {
+        wait_until("mpirun has ended", || self.has_ended());
+        let mut status = Value::Null;
+        wait_until("the scheduler answers", || {
+            status = self.status();
+            !status.is_null()
+        });
+        let lives = status["incarnations"].as_array().unwrap();
+        assert!(self.logs.latest() < lives.len(), "ranks ran that the scheduler knows nothing of");
+        let incarnation = |(number, life): (usize, &Value)| Incarnation {
+            from_checkpoint: life["from_checkpoint"].as_u64().unwrap(),
+            seen_saved: self.seen_saved.get(&number).copied().unwrap_or(0),
+            ranks: RANKS.map(|rank| self.logs.of(number, rank)).collect(),
+        };
+        let incarnations = lives.iter().enumerate().map(incarnation).collect();
+        let is_done = self.mpirun.as_mut().unwrap().wait().unwrap().success();
+        MpiRun { incarnations, outputs: is_done.then(|| self.fetch()) }
+    }
+
+    /// Demands that the job is done, that it broke no promise, and that no rank is left.
+    #[track_caller]
+    pub fn finish(&mut self) -> MpiRun {
+        let run = self.record();
+        assert_eq!(check_ranks(&run, undisturbed()), [""; 0], "promise 3 is broken");
+        assert!(run.outputs.is_some(), "the job failed: {}", self.said());
+        let is_gone = |incarnation| self.logs.living(incarnation) == 0;
+        wait_until("every rank is gone", || (0..run.incarnations.len()).all(is_gone));
+        assert_eq!(self.lab.crashes().unwrap().len(), 0, "a daemon ended by itself");
+        run
+    }
+
+    pub fn said(&self) -> String {
+        fs::read_to_string(self.logs.0.join("mpirun.txt")).unwrap_or_default()
+    }
+
+    fn fetch(&self) -> BTreeMap<String, Vec<u8>> {
+        self.lab.run(HOME, "gridspan fetch ledger --output fetched");
+        let files = fs::read_dir(self.lab.dir(site(HOME)).join("fetched")).unwrap().flatten();
+        files
+            .map(|it| (it.file_name().into_string().unwrap(), fs::read(it.path()).unwrap()))
+            .collect()
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.folder.disable_cleanup(true);
+            let status = self.lab.attempt(HOME, "timeout 5 gridspan status ledger").stdout;
+            let (status, logs) = (String::from_utf8_lossy(&status), self.logs.0.display());
+            eprintln!("{status}{}the ranks' logs are in {logs}", self.said());
+        }
+    }
+}
+
+/// One serves for both MPIs and every way of checkpointing, since none may change a bit.
+pub fn undisturbed() -> &'static MpiRun {
+    static RUN: OnceLock<MpiRun> = OnceLock::new();
+    RUN.get_or_init(|| {
+        let mut trial = Trial::prepare("mpich");
+        trial.start("call", "");
+        let run = trial.record();
+        assert_eq!(run.outputs.as_ref().map(BTreeMap::len), Some(RANKS.len()));
+        assert_eq!(run.incarnations.len(), 1);
+        assert!(
+            run.incarnations[0].ranks.iter().all(|it| it.collectives.len() as u64 >= 5 * STEPS)
+        );
+        assert_eq!(check_ranks(&run, &run), [""; 0]);
+        run
+    })
+}
