@@ -9,8 +9,9 @@ TEST_THREADS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? cores : 8)))
 SCHEDULES ?= 200
 FIRST_SEED ?= 0
 CHAOS := target/release/gridspan-chaos --side-by-side $(TEST_THREADS)
+PLANTED := --features gridspan/planted,gridspan-openmpi/planted
 
-.PHONY: build demo test chaos install
+.PHONY: build demo test chaos chaos-ranks fuzz install
 # The targets share one package manager and one build folder.
 .NOTPARALLEL:
 
@@ -31,12 +32,24 @@ test: build
 	cargo test --release --locked -p gridspan-sim --features planted --test planted -- --show-output
 	scripts/test-python
 
-chaos: build
+chaos: build chaos-ranks
 	@scripts/install-packages demo
 	$(CHAOS) scenarios
 	$(CHAOS) random $(SCHEDULES) --first-seed $(FIRST_SEED)
 	$(CHAOS) same-bits workloads/leader-death.toml --shrink 100 --thin 20
 	$(CHAOS) same-bits workloads/bad-night.toml --shrink 100 --thin 20
+
+# The planted build takes the real one's place, so the real one is built again whatever happens.
+chaos-ranks: build
+	@scripts/install-packages demo test
+	cargo test $(CARGO_FLAGS) --test ranks -- --ignored --nocapture
+	cargo build $(CARGO_FLAGS) $(PLANTED) && \
+	    cargo test $(CARGO_FLAGS) $(PLANTED) --test ranks planted -- --show-output; \
+	    outcome=$$?; cargo build $(CARGO_FLAGS) && exit $$outcome
+
+fuzz:
+	@scripts/install-packages build test
+	scripts/fuzz
 
 install: build
 	install -D -t '$(DESTDIR)$(PREFIX)/bin' target/release/gridspan target/release/gridspan-paced
