@@ -67,7 +67,6 @@ static void exchange(int step, int count, MPI_Comm half) {
   MPI_Sendrecv(offer(1), 1, word, (rank + 1) % size, 0, theirs, 1, word, (rank + size - 1) % size, 0,
                world, MPI_STATUS_IGNORE);
   absorb(theirs, 1);
-  MPI_Allgather(&state, 1, word, saved.states, 1, word, world);
 }
 
 static FILE *open_state(int whose, const char *mode) {
@@ -79,7 +78,9 @@ static FILE *open_state(int whose, const char *mode) {
 static void checkpoint(int step, const char *way) {
   saved.step = step;
   saved.writer = incarnation;
+  /* Where rank 0 writes for all, a rank has done its part once it has handed its state over. */
   note("written");
+  MPI_Allgather(&state, 1, MPI_UINT64_T, saved.states, 1, MPI_UINT64_T, MPI_COMM_WORLD);
   reach(step, "checkpoint");
   if (!strcmp(way, "on") && rank != 0) return;
   FILE *file = open_state(rank, "w");
