@@ -20,7 +20,7 @@ static AUTHORITY: LazyLock<PublicKey> =
 libfuzzer_sys::fuzz_target!(|text: &str| {
     let _ = Topology::parse("topology", text);
     let _ = Workload::parse("workload", text, |_| Ok::<_, Infallible>(TOPOLOGY.into()));
-    let _ = toml::from_str::<Config>(text).map(|config| config.memory_bytes());
+    let _ = toml::from_str::<Config>(text).map(|config| config.memory());
     let _ = toml::from_str::<Charter>(text).map(|charter| charter.replicas());
     let _ = SignedCharter::verify(text, &AUTHORITY);
     let _ = text.parse::<Invitation>();
