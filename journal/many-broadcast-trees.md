@@ -37,5 +37,8 @@ of a night. The single tree was removed.
   one. Asking nothing of a link that is late with most of its pieces gave 3.7 s, and 1.033 copies.
   The allowance is now 2%, since headers and the daemons' own traffic take 1.7%.
 
+Unexplained: on the shared lab, 200 MB to 60 ranks takes either about 6.0 or about 7.2 s. I blamed
+the round-robin order, which always ran second, until a second pair of jobs came out the other way.
+
 The price: when a host stalls for over a second, 1.05 gives way to finishing. At a load of 690 one
-site took in 1.068 times the size.
+site took in 1.068 times the size, presumably for that reason.

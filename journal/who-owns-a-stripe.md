@@ -28,3 +28,10 @@ gateways waiting for cores.
 - With relays the shares hardly matter, so long as the poorest site owns nothing.
 - Direct links gain nothing, and trust the measurements: a 50 Mb/s link was once believed to carry
   73. They would also leave a window stuck on a link that collapses. So values may take any route.
+
+## Within the site
+
+With 60 ranks the all-reduce took 9 to 12 s at a load of 140 (stripes of 1 MB), and 9 to 15 s at 600
+(512 KB, with priority), while a reduce took 6. Every rank sent one stripe up and then waited for one
+to come down, so each stripe paid for the whole way up and down the tree, in wake-ups. Going up and
+down eight stripes of 1 MB at a time gave 6.3 to 7.4 s, at a load of 400 with priority.
