@@ -3,7 +3,9 @@
 mod arriving;
 mod gang;
 pub mod gateway;
+pub mod health;
 mod look;
+mod metrics;
 pub mod node;
 mod reading;
 pub mod replica;

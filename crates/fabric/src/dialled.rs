@@ -28,7 +28,8 @@ const LINGER_BYTES: u64 = 1 << 20;
 /// The listener's first word. Under TLS 1.3 a caller would otherwise learn of a refusal only later.
 type Verdict = Result<(), String>;
 
-/// Connects to a process of this site. A refusal by either side is `PermissionDenied`.
+/// Connects to a process of this site. A refusal by either side is `PermissionDenied`, and another
+/// version of the protocol is `Unsupported`.
 pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer, Stream)> {
     let attempt = async {
         let (peer, mut tls) = tls::connect(credentials, address, Protocol::Dialled).await?;
@@ -67,9 +68,21 @@ fn admit(me: Peer, other: Peer) -> Verdict {
 }
 
 fn explain(address: &str, error: io::Error) -> io::Error {
-    let from_tls = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
-    let kind = if from_tls { io::ErrorKind::PermissionDenied } else { error.kind() };
-    io::Error::new(kind, format!("cannot connect to {address}: {error}"))
+    use rustls::{AlertDescription as Alert, CertificateError as Certificate, Error::*};
+    let (kind, reason) = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        None => (error.kind(), error.to_string()),
+        Some(AlertReceived(Alert::NoApplicationProtocol)) => {
+            (io::ErrorKind::Unsupported, "it speaks another version of the protocol".into())
+        }
+        Some(AlertReceived(Alert::CertificateExpired)) => {
+            (io::ErrorKind::PermissionDenied, "by its clock, our certificate has expired".into())
+        }
+        Some(InvalidCertificate(Certificate::Expired | Certificate::ExpiredContext { .. })) => {
+            (io::ErrorKind::PermissionDenied, "its certificate has expired".into())
+        }
+        Some(_) => (io::ErrorKind::PermissionDenied, error.to_string()),
+    };
+    io::Error::new(kind, format!("cannot connect to {address}: {reason}"))
 }
 
 pub struct Dialled {

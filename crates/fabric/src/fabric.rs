@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use gridspan_model::{Network, Peer, Priority, Role, Route};
-use tokio::sync::mpsc;
+use gridspan_model::{Network, Peer, Priority, Role, Route, config::Config};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
@@ -28,6 +28,7 @@ pub struct Fabric(Arc<Running>);
 
 struct Running {
     credentials: Credentials,
+    config: watch::Receiver<Arc<Config>>,
     local_address: String,
     /// Only gateways and replicas are members of the overlay.
     overlay: Option<Arc<Overlay>>,
@@ -50,9 +51,18 @@ impl Fabric {
         let (stream_sender, streams) = mpsc::channel(INBOX_STREAMS);
         let (applicant_sender, applicants) = mpsc::channel(INBOX_APPLICANTS);
         let stop = CancellationToken::new();
+        let (config, following) = home.follow_charter();
+        tokio::spawn(stop.clone().run_until_cancelled_owned(following));
         let overlay = matches!(credentials.peer().role, Role::Gateway | Role::Replica).then(|| {
             let (messages, streams) = (message_sender.clone(), stream_sender.clone());
-            Overlay::start(home, local_address.clone(), messages, streams, stop.clone())
+            Overlay::start(
+                home,
+                config.clone(),
+                local_address.clone(),
+                messages,
+                streams,
+                stop.clone(),
+            )
         });
         let reception = Reception {
             credentials: credentials.clone(),
@@ -65,7 +75,8 @@ impl Fabric {
             let _messages = message_sender;
             reception.serve(listener).await;
         }));
-        let running = Running { credentials, local_address, overlay, _stop: stop.drop_guard() };
+        let running =
+            Running { credentials, config, local_address, overlay, _stop: stop.drop_guard() };
         Ok((Self(Arc::new(running)), Inbox { messages, streams, applicants }))
     }
 
@@ -75,6 +86,15 @@ impl Fabric {
 
     pub fn credentials(&self) -> &Credentials {
         &self.0.credentials
+    }
+
+    /// The home's configuration, with the sites of the latest charter.
+    pub fn config(&self) -> Arc<Config> {
+        self.0.config.borrow().clone()
+    }
+
+    pub fn configs(&self) -> watch::Receiver<Arc<Config>> {
+        self.0.config.clone()
     }
 
     /// Where the site's other processes reach this one.

@@ -7,7 +7,7 @@ use std::{
 
 use gridspan_daemon::{gateway, node, replica};
 use gridspan_fabric::Home;
-use gridspan_model::{Peer, Role};
+use gridspan_model::{Peer, Role, charter::majority_site};
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -124,6 +124,14 @@ impl Folders {
         let home = Home::load(&self.home)?;
         let (peer, folder) = (home.credentials.peer(), self.home.display());
         anyhow::ensure!(peer.role == role, "{folder}: the certificate names {peer}, not a {role}");
+        // The registrar guards a charter's placement, and this a list that was written by hand.
+        let by_hand = home.credentials.charter().is_none() && home.config.sites.len() > 1;
+        let replicas: Vec<_> = home.config.replicas().collect();
+        if let Some(site) = majority_site(&replicas).filter(|_| by_hand) {
+            anyhow::bail!("{folder}: {site} holds a majority of the replicas; spread them out");
+        }
+        let standing = home.credentials.judge(home.credentials.holder());
+        standing.map_err(|why| anyhow::anyhow!("{why}: get an invitation, and `join --again`"))?;
         Ok(home)
     }
 }

@@ -1,12 +1,14 @@
-//! What an operator would put on each host: a certificate, a key and the configuration. The
-//! configuration has names and addresses, and no rate, round trip or speed.
+//! What an operator would put on each host: a certificate, a key, the charter and the settings.
+//! They have names and addresses, and no rate, round trip or speed.
 
 use std::{fs, path::Path, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use gridspan_fabric::{Authority, Home};
+use gridspan_membership::first_charter;
 use gridspan_model::{
     Name, Peer, Role, Site,
+    charter::{Charter, Member},
     config::{Config, GatewayConfig, SiteConfig},
 };
 
@@ -29,6 +31,8 @@ pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
             issue(&authority, host.peer(), config, &folder.home(&host))?;
         }
     }
+    let registrar = options.all_hosts().into_iter().find(|host| host.role == Role::Gateway);
+    registrar.iter().try_for_each(|host| authority.save(&folder.home(host)))?;
     Ok(fs::write(folder.hostnames(), hostnames)?)
 }
 
@@ -50,7 +54,21 @@ pub(crate) fn admit(folder: &Folder, options: &Options, site: Site, name: Name) 
 
 fn issue(authority: &Authority, peer: Peer, config: Config, home: &Path) -> Result<()> {
     fs::create_dir_all(home)?;
-    Ok(Home { config, credentials: authority.issue(peer, CERTIFICATE_LIFE)? }.save(home)?)
+    let credentials = authority.issue(peer, CERTIFICATE_LIFE)?;
+    credentials.adopt_charter(authority.sign(charter(&config)?)?.text())?;
+    Ok(Home { config, credentials }.save(home)?)
+}
+
+/// As if the first gateway had founded the consortium, and all the others had joined.
+fn charter(config: &Config) -> Result<Charter> {
+    let gateways: Vec<_> = config.gateways().map(|(peer, _)| peer).collect();
+    let registrar = *gateways.first().context("the topology has no site")?;
+    let first = first_charter(registrar, config.sites.clone(), CERTIFICATE_LIFE);
+    let members = gateways.into_iter().chain(config.replicas());
+    Ok(Charter {
+        members: members.map(|peer| Member { peer, joined: first.version }).collect(),
+        ..first
+    })
 }
 
 fn consortium(options: &Options) -> Config {

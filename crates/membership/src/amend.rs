@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_model::{
-    Name, Peer, Role, Site,
+    Peer, Role, Site,
     charter::{Charter, Member, Revocation, Whom, majority_site},
     config::{GatewayConfig, SiteConfig},
 };
@@ -46,7 +46,7 @@ pub fn admit(charter: &mut Charter, terms: &Terms, peer: Peer) -> Result<()> {
     match &terms.invitee {
         Invitee::Nodes => return site_entry(charter, peer.site).map(drop),
         Invitee::Gateway { addresses, .. } => list_gateway(charter, peer, addresses.clone())?,
-        Invitee::Replica(name) => list_replica(charter, peer.site, *name)?,
+        Invitee::Replica(_) => list_replica(charter, peer)?,
         Invitee::User { name, existing } => {
             site_entry(charter, peer.site)?;
             let fresh = charter.users.insert(*name);
@@ -111,6 +111,7 @@ pub fn dismiss(charter: &mut Charter, whom: Whom) -> Result<()> {
         }
         (Some(Role::Replica), Some(name)) => {
             entry.replicas.retain(|replica| *replica != name);
+            charter.dismissed.extend(whom.peer());
             check_placement(charter)?;
         }
         _ => bail!("name a site, or one gateway or replica; nodes and users are revoked"),
@@ -149,7 +150,9 @@ fn list_gateway(
     Ok(())
 }
 
-fn list_replica(charter: &mut Charter, site: Site, name: Name) -> Result<()> {
+fn list_replica(charter: &mut Charter, peer: Peer) -> Result<()> {
+    ensure!(!charter.dismissed.contains(&peer), "{peer} was dismissed: choose a new name");
+    let Peer { site, name, .. } = peer;
     let was_safe = check_placement(charter).is_ok();
     let replicas = &mut site_entry(charter, site)?.replicas;
     if !replicas.contains(&name) {

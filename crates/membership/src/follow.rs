@@ -1,17 +1,22 @@
 //! Keeps a daemon's charter and certificate up to date.
 
 use std::{
+    collections::BTreeSet,
     io,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use futures::future::join_all;
-use gridspan_fabric::{Credentials, Fabric, Holder, Stream, wire};
+use gridspan_fabric::{Credentials, Fabric, Holder, PublicKey, SignedCharter, Stream, wire};
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_schedule::call::Call;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{Mutex, watch},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
-use crate::{call_gateway, renew};
+use crate::{call_gateway, registrar::Registrar, renew};
 
 /// How often a gateway shows life to those who follow its charter. Three missed end the stream.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -22,72 +27,96 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const SHORTEST_ROUND: Duration = Duration::from_millis(250);
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
 
-/// Starts the tasks, which last as long as the runtime.
+#[derive(Clone)]
+struct Follower {
+    fabric: Fabric,
+    registrar: Option<Arc<Mutex<Registrar>>>,
+    /// The gateways whose charter has been seen since this process started.
+    heard: watch::Sender<BTreeSet<Peer>>,
+}
+
+/// Starts a replica's or a node's tasks, which last as long as the runtime.
 pub fn keep_up(fabric: &Fabric) {
-    let credentials = fabric.credentials();
-    tokio::spawn(tend_certificates(credentials.clone()));
-    match (credentials.charter(), fabric.peer().role) {
+    start(fabric, None);
+}
+
+pub(crate) fn start(
+    fabric: &Fabric,
+    registrar: Option<Arc<Mutex<Registrar>>>,
+) -> watch::Receiver<BTreeSet<Peer>> {
+    let (heard, receiver) = watch::channel(BTreeSet::new());
+    let follower = Follower { fabric: fabric.clone(), registrar, heard };
+    tokio::spawn(tend_certificates(fabric.credentials().clone()));
+    match (fabric.credentials().charter(), fabric.peer().role) {
         (None, _) => {}
-        (_, Role::Node) => drop(tokio::spawn(follow_own_site(credentials.clone()))),
-        _ => drop(tokio::spawn(follow_all_gateways(fabric.clone()))),
+        (_, Role::Node) => drop(tokio::spawn(follower.follow_own_site())),
+        _ => drop(tokio::spawn(follower.follow_all_gateways())),
     }
+    receiver
 }
 
-async fn follow_own_site(credentials: Credentials) {
-    loop {
-        if let Ok(stream) = call_gateway(&credentials, &Call::Charter).await {
-            let _ = listen(&credentials, stream).await;
-        }
-        sleep(RETRY_AFTER.mul_f64(rand::random_range(1.0..2.0))).await;
-    }
-}
-
-/// Whatever any gateway within reach has heard gets here, whether or not the registrar is up.
-async fn follow_all_gateways(fabric: Fabric) {
-    let mut charters = fabric.credentials().charters();
-    loop {
-        let gateways = other_gateways(&fabric);
-        let following = join_all(gateways.iter().map(|&gateway| follow(&fabric, gateway)));
-        let others_listed = async {
-            while charters.changed().await.is_ok() && other_gateways(&fabric) == gateways {}
-        };
-        tokio::select! {
-            _ = following, if !gateways.is_empty() => {}
-            () = others_listed => {}
+impl Follower {
+    async fn follow_own_site(self) {
+        loop {
+            if let Ok(stream) = call_gateway(self.fabric.credentials(), &Call::Charter).await {
+                let _ = self.listen(None, stream).await;
+            }
+            sleep(RETRY_AFTER.mul_f64(rand::random_range(1.0..2.0))).await;
         }
     }
-}
 
-fn other_gateways(fabric: &Fabric) -> Vec<Peer> {
-    let charter = fabric.credentials().charter();
-    let sites = charter.iter().flat_map(|charter| &charter.sites);
-    let gateways = sites.flat_map(|site| site.gateway_peers()).map(|(peer, _)| peer);
-    gateways.filter(|&peer| peer != fabric.peer()).collect()
-}
-
-async fn follow(fabric: &Fabric, gateway: Peer) {
-    loop {
-        if fabric.network().reachable.contains(&gateway)
-            && let Ok(mut stream) = fabric.open(gateway, Priority::Interactive, Route::Any)
-            && wire::write(&mut stream, &Call::Charter).await.is_ok()
-        {
-            let _ = listen(fabric.credentials(), stream).await;
-        }
-        sleep(RETRY_AFTER / 4).await;
-    }
-}
-
-async fn listen(credentials: &Credentials, mut stream: Stream) -> io::Result<()> {
-    loop {
-        let news: Option<String> = timeout(3 * HEARTBEAT, wire::read(&mut stream)).await??;
-        let is_known = |text: &String| credentials.charter().is_some_and(|it| it.text() == text);
-        if let Some(text) = news.filter(|text| !is_known(text)) {
-            let credentials = credentials.clone();
-            let adopted = tokio::task::spawn_blocking(move || credentials.adopt_charter(&text));
-            if let Err(error) = adopted.await? {
-                tracing::error!(%error, "cannot keep a new charter");
+    /// Whatever any gateway within reach has heard gets here, whether or not the registrar is up.
+    async fn follow_all_gateways(self) {
+        let (mut configs, mut followed) = (self.fabric.configs(), BTreeSet::new());
+        configs.mark_changed();
+        while configs.changed().await.is_ok() {
+            for (gateway, _) in self.fabric.config().gateways() {
+                if gateway != self.fabric.peer() && followed.insert(gateway) {
+                    tokio::spawn(self.clone().follow(gateway));
+                }
             }
         }
+    }
+
+    async fn follow(self, gateway: Peer) {
+        loop {
+            if self.fabric.network().reachable.contains(&gateway)
+                && let Ok(mut stream) = self.fabric.open(gateway, Priority::Interactive, Route::Any)
+                && wire::write(&mut stream, &Call::Charter).await.is_ok()
+            {
+                let _ = self.listen(Some(gateway), stream).await;
+            }
+            sleep(RETRY_AFTER / 4).await;
+        }
+    }
+
+    async fn listen(&self, gateway: Option<Peer>, mut stream: Stream) -> io::Result<()> {
+        loop {
+            let news: Option<String> = timeout(3 * HEARTBEAT, wire::read(&mut stream)).await??;
+            let Some(text) = news else { continue };
+            if let Err(error) = self.hear(gateway, text).await {
+                tracing::error!("cannot keep a new charter: {error:#}");
+            }
+        }
+    }
+
+    async fn hear(&self, gateway: Option<Peer>, text: String) -> anyhow::Result<()> {
+        let (credentials, heard) = (self.fabric.credentials().clone(), self.heard.clone());
+        let is_known = credentials.charter().is_some_and(|known| known.text() == text);
+        let note = move || heard.send_modify(|heard| heard.extend(gateway));
+        if is_known {
+            note();
+            return Ok(());
+        }
+        let registrar = self.registrar.clone();
+        let adopt = move || {
+            credentials.adopt_charter(&text)?;
+            note();
+            let Some(registrar) = registrar else { return Ok(()) };
+            let other = SignedCharter::verify(&text, &PublicKey::of(credentials.authority_pem())?)?;
+            registrar.blocking_lock().recall(&other)
+        };
+        spawn_blocking(adopt).await?
     }
 }
 

@@ -36,6 +36,7 @@ pub fn first_charter(registrar: Peer, sites: Vec<SiteConfig>, life: Duration) ->
         certificate_life_s: life.as_secs(),
         draining: Default::default(),
         users: Default::default(),
+        dismissed: Default::default(),
         registrar,
         founders: sites.iter().flat_map(SiteConfig::replica_peers).collect(),
         sites,
@@ -103,13 +104,12 @@ pub async fn renew(credentials: &Credentials, patience: Duration) -> Result<()> 
 /// Gives an order through the running gateway whose credentials these are.
 pub async fn order(home: &Home, order: Order, patience: Duration) -> Result<Option<Invitation>> {
     let (credentials, me) = (&home.credentials, home.credentials.peer());
-    let mut gateways = home.config.sites.iter().flat_map(SiteConfig::gateway_peers);
-    let Some((_, entry)) = gateways.find(|(peer, _)| *peer == me) else {
+    let Some(address) = home.config.address(me.site, me) else {
         bail!("this is the home of {me}, and orders are given from a gateway's");
     };
     let petition = Petition::Order(order);
     let grant = persist(patience, || async {
-        exchange(call(credentials, &entry.inside, &Call::Registry).await?, &petition).await
+        exchange(call(credentials, address, &Call::Registry).await?, &petition).await
     });
     match grant.await? {
         Grant::Invited(invitation) => Ok(Some(invitation)),

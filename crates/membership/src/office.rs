@@ -1,22 +1,19 @@
 //! A gateway's part: it hands out the charter, and answers petitions or passes them on.
 
-use std::{
-    io,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_fabric::{Authority, Fabric, Stream, wire};
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_schedule::call::Call;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::{Semaphore, mpsc},
+    sync::{Mutex, OwnedMutexGuard, Semaphore, mpsc, watch},
+    task::spawn_blocking,
     time::timeout,
 };
 
 use crate::{
-    follow::HEARTBEAT,
+    follow::{self, HEARTBEAT},
     invitation::Application,
     petition::{Answer, Denial, Petition},
     registrar::{NO_CHARTER, Registrar},
@@ -31,19 +28,25 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// Bounds what strangers can make a gateway hold, and send on to the registrar.
 const MAX_APPLICANTS: usize = 64;
 
+/// How long a registrar that has just started waits to hear from every other gateway.
+const CATCHING_UP: Duration = Duration::from_secs(5);
+
 pub struct Office {
     fabric: Fabric,
-    registrar: Option<Mutex<Registrar>>,
+    registrar: Option<Arc<Mutex<Registrar>>>,
 }
 
 impl Office {
+    /// Also keeps the gateway's own charter and certificate up to date.
     pub fn open(fabric: Fabric, applicants: mpsc::Receiver<Stream>) -> anyhow::Result<Arc<Self>> {
         let credentials = fabric.credentials().clone();
-        let mut registrar = None;
-        if let Some(home) = credentials.home().filter(|home| Authority::is_in(home)) {
-            let mut holder = Registrar { authority: Authority::load(home)?, credentials };
-            holder.take_office()?;
-            registrar = Some(Mutex::new(holder));
+        let home = credentials.home().filter(|home| Authority::is_in(home));
+        let authority = home.map(Authority::load).transpose()?;
+        let registrar =
+            authority.map(|authority| Arc::new(Mutex::new(Registrar { authority, credentials })));
+        let heard = follow::start(&fabric, registrar.clone());
+        if let Some(registrar) = &registrar {
+            tokio::spawn(take_office(registrar.clone().try_lock_owned()?, heard));
         }
         let office = Arc::new(Self { fabric, registrar });
         tokio::spawn(office.clone().receive_applicants(applicants));
@@ -61,11 +64,7 @@ impl Office {
         }
     }
 
-    pub async fn serve_petition(
-        self: &Arc<Self>,
-        caller: Peer,
-        mut stream: Stream,
-    ) -> io::Result<()> {
+    pub async fn serve_petition(&self, caller: Peer, mut stream: Stream) -> io::Result<()> {
         let petition = read(&mut stream).await?;
         let answer = self.answer(caller, petition).await;
         reply(stream, answer).await
@@ -86,7 +85,7 @@ impl Office {
         }
     }
 
-    async fn answer(self: &Arc<Self>, caller: Peer, petition: Petition) -> Answer {
+    async fn answer(&self, caller: Peer, petition: Petition) -> Answer {
         let me = self.fabric.peer();
         let charter = self.fabric.credentials().charter();
         let registrar = charter.ok_or(Denial::Refused(NO_CHARTER.into()))?.registrar;
@@ -96,7 +95,7 @@ impl Office {
             return Err(Denial::Refused(format!("{caller} may give no orders through {me}")));
         }
         if registrar == me {
-            return self.clone().decide(caller, petition).await;
+            return self.decide(caller, petition).await;
         }
         let passed = timeout(PATIENCE, self.pass_on(registrar, &petition)).await;
         passed.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
@@ -104,15 +103,14 @@ impl Office {
         })?
     }
 
-    async fn decide(self: Arc<Self>, caller: Peer, petition: Petition) -> Answer {
-        let decide = move || {
-            let keyless = "the registrar was started without authority-key.pem in its home";
-            let registrar = self.registrar.as_ref().ok_or(Denial::Refused(keyless.into()))?;
-            let decision = registrar.lock().unwrap().decide(caller, petition);
-            decision.map_err(|error| Denial::Refused(format!("{error:#}")))
-        };
-        let decided = tokio::task::spawn_blocking(decide).await;
-        decided.map_err(|_| Denial::Unavailable("the registrar is stopping".into()))?
+    async fn decide(&self, caller: Peer, petition: Petition) -> Answer {
+        let keyless = "the registrar was started without authority-key.pem in its home";
+        let registrar = self.registrar.clone().ok_or(Denial::Refused(keyless.into()))?;
+        let mut registrar = registrar.lock_owned().await;
+        let decided = spawn_blocking(move || registrar.decide(caller, petition)).await;
+        let decision =
+            decided.map_err(|_| Denial::Unavailable("the registrar is stopping".into()))?;
+        decision.map_err(|error| Denial::Refused(format!("{error:#}")))
     }
 
     async fn pass_on(&self, registrar: Peer, petition: &Petition) -> io::Result<Answer> {
@@ -120,6 +118,24 @@ impl Office {
         wire::write(&mut stream, &Call::Registry).await?;
         wire::write(&mut stream, petition).await?;
         wire::read(&mut stream).await
+    }
+}
+
+/// Its disk may be old, so it decides nothing until it has heard what the others have.
+async fn take_office(
+    mut registrar: OwnedMutexGuard<Registrar>,
+    mut heard: watch::Receiver<BTreeSet<Peer>>,
+) {
+    let credentials = registrar.credentials.clone();
+    let is_everybody = |heard: &BTreeSet<Peer>| {
+        let charter = credentials.charter();
+        let mut members = charter.iter().flat_map(|charter| &charter.members).map(|it| it.peer);
+        members
+            .all(|it| it.role != Role::Gateway || it == credentials.peer() || heard.contains(&it))
+    };
+    let _ = timeout(CATCHING_UP, heard.wait_for(is_everybody)).await;
+    if let Err(error) = registrar.take_office() {
+        tracing::error!("cannot act as the registrar: {error:#}");
     }
 }
 

@@ -51,6 +51,18 @@ impl Registrar {
         Ok(())
     }
 
+    /// Puts back what this registrar once signed and has lost with its disk.
+    pub fn recall(&mut self, other: &Charter) -> Result<()> {
+        let own = self.charter()?;
+        if own.registrar == self.credentials.peer() && !own.remembers(other) {
+            tracing::warn!("another gateway has a charter with changes that this one had lost");
+            let mut merged = next(Charter { version: own.version.max(other.version), ..own });
+            merged.recall(other);
+            self.publish(merged)?;
+        }
+        Ok(())
+    }
+
     fn obey(&self, charter: Charter, order: Order) -> Result<Grant> {
         let mut draft = next(charter.clone());
         match order {

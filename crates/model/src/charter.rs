@@ -26,6 +26,8 @@ pub struct Charter {
     pub registrar: Peer,
     /// The first replicas, which alone may found the log.
     pub founders: Vec<Peer>,
+    /// Replicas that are to leave the log's group. Their names are not used again.
+    pub dismissed: BTreeSet<Peer>,
     #[serde(rename = "site")]
     pub sites: Vec<SiteConfig>,
     /// The gateways, replicas and users that have joined and not been revoked.
@@ -59,6 +61,35 @@ pub struct Whom {
 impl Charter {
     pub fn revokes(&self, peer: Peer, issued: Version) -> bool {
         self.revocations.iter().any(|it| issued < it.before && it.whom.covers(peer))
+    }
+
+    /// Whether this has all of the other's revocations, users and dismissals. A registrar that
+    /// comes back with an old disk may sign a later version that does not.
+    pub fn remembers(&self, other: &Self) -> bool {
+        other.revocations.iter().all(|revocation| self.has(revocation))
+            && self.users.is_superset(&other.users)
+            && self.dismissed.is_superset(&other.dismissed)
+    }
+
+    /// Makes `remembers` true.
+    pub fn recall(&mut self, other: &Self) {
+        for lost in other.revocations.iter().filter(|it| !self.has(it)).collect::<Vec<_>>() {
+            self.revocations.retain(|revocation| revocation.whom != lost.whom);
+            self.revocations.push(*lost);
+            self.members.retain(|it| it.joined >= lost.before || !lost.whom.covers(it.peer));
+        }
+        self.users.extend(&other.users);
+        self.dismissed.extend(&other.dismissed);
+        for gone in &other.dismissed {
+            let sites = self.sites.iter_mut().filter(|site| site.name == gone.site);
+            sites.for_each(|site| site.replicas.retain(|&name| name != gone.name));
+        }
+    }
+
+    fn has(&self, revocation: &Revocation) -> bool {
+        self.revocations
+            .iter()
+            .any(|it| it.whom == revocation.whom && it.before >= revocation.before)
     }
 
     pub fn member(&self, peer: Peer) -> Option<&Member> {

@@ -21,6 +21,8 @@ pub struct Config {
     pub memory_mib: Option<u64>,
     /// How much of a survey a gateway may read ahead on to its disk, against a later drop in a link.
     pub read_ahead_mib: Option<u64>,
+    /// Where a gateway or a replica serves `/metrics`. By default, only to its own host.
+    pub metrics: Option<String>,
     /// Limits on what this site sends over its links.
     #[serde(default, rename = "cap", skip_serializing_if = "Vec::is_empty")]
     pub caps: Vec<Cap>,
@@ -70,6 +72,16 @@ impl SiteConfig {
 impl Config {
     pub fn site(&self, site: Site) -> Option<&SiteConfig> {
         self.sites.iter().find(|entry| entry.name == site)
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = (Peer, &GatewayConfig)> {
+        self.sites.iter().flat_map(SiteConfig::gateway_peers)
+    }
+
+    /// Where a machine at the site `from` dials that gateway, if it can.
+    pub fn address(&self, from: Site, gateway: Peer) -> Option<&str> {
+        let (_, entry) = self.gateways().find(|&(peer, _)| peer == gateway)?;
+        if from == gateway.site { Some(&entry.inside) } else { entry.outside.as_deref() }
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = Peer> {

@@ -53,6 +53,14 @@ pub enum Call {
     Charter,
     /// A petition to the registrar follows, which a gateway answers or passes on.
     Registry,
+    /// Asks a daemon for its own [`Health`](crate::health::Health).
+    Health,
+    /// Asks a gateway for an [`Overview`](crate::health::Overview).
+    Overview,
+    /// Asks a gateway for the health of a node on each of its site's hosts.
+    SiteSurvey,
+    /// Asks a gateway for the health of all the gateways, replicas and hosts that it can reach.
+    Survey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,8 +91,11 @@ impl Call {
             (Self::Parcel { .. }, Gateway | Replica, Replica) => true,
             (Self::Ask { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
-            (Self::Charter | Self::Registry, Gateway | Replica, Gateway) => true,
-            (Self::Charter | Self::Registry, Node | User, Gateway) => near,
+            (Self::Charter, Gateway | Replica, Gateway) => true,
+            (Self::Registry | Self::SiteSurvey, Gateway, Gateway) => true,
+            (Self::Charter | Self::Registry | Self::Overview | Self::Survey, _, Gateway) => near,
+            (Self::Health, Gateway, Gateway | Replica) => true,
+            (Self::Health, Gateway, Node) => near,
             _ => false,
         }
     }

@@ -9,6 +9,7 @@ pub mod catalog;
 pub mod desk;
 pub mod gang;
 pub mod gateway;
+pub mod health;
 pub mod keeper;
 pub mod message;
 pub mod replica;

@@ -94,6 +94,8 @@ pub struct SiteStatus {
     pub site: Site,
     pub leader: Peer,
     pub nodes: u64,
+    /// It has chunks that are not saved yet, or ranks.
+    pub busy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

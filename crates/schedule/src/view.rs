@@ -1,9 +1,9 @@
 //! What a replica's decisions may look at.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    JobId, Network, Peer,
+    JobId, Network, Peer, Site,
     job::{Divisible, JobSpec, Work},
 };
 
@@ -14,6 +14,8 @@ pub struct View<'a> {
     pub catalog: &'a Catalog,
     pub network: &'a Network,
     pub voters: &'a [Peer],
+    /// Sites that finish what they have started, and get no more.
+    pub draining: &'a BTreeSet<Site>,
     /// Since the Unix epoch. Only for the times that users are shown.
     pub wall_clock: Duration,
 }

@@ -72,7 +72,8 @@ impl Driver {
             Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
         }
         publish(&self.context.scheduler, self.gateway.scheduler());
-        let sites = self.context.home.config.sites.iter().map(|site| site.name);
+        let config = self.context.fabric.config();
+        let sites = config.sites.iter().map(|site| site.name);
         let leaders = sites.filter_map(|site| Some((site, self.gateway.leader_of(site)?)));
         publish(&self.context.leaders, leaders.collect());
     }
@@ -106,6 +107,7 @@ impl Driver {
         if !matches!(event, Event::Tick(_)) {
             tracing::debug!(?event);
         }
+        self.context.metrics.count(&event, self.sessions.len());
         self.gateway.handle(Time(self.started.elapsed()), event);
         while let Some(effect) = self.gateway.poll() {
             tracing::debug!(?effect);
@@ -128,6 +130,7 @@ impl Driver {
                     "{}",
                     if epoch.is_some() { "leading" } else { "standing by" }
                 );
+                context.metrics.leading.set(epoch.is_some().into());
                 context.fabric.set_precedence(epoch.unwrap_or_default().0);
             }
             Effect::Open { job: id, work } => {

@@ -10,6 +10,7 @@ mod serve;
 mod session;
 mod ship;
 mod turns;
+mod survey;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -33,7 +34,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{mpsc, watch};
 
 use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job, turns::Turns};
-use crate::{gang::hub::Hubs, scratch, transfer};
+use crate::{gang::hub::Hubs, metrics, scratch, transfer};
 
 /// How far a site reads ahead. It is a little more than the chunks' part of memory, and the rest waits
 /// on disk.
@@ -50,6 +51,7 @@ pub struct Context {
     pub data: PathBuf,
     pub(crate) hubs: Hubs,
     office: Arc<Office>,
+    metrics: metrics::OfGateway,
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     nodes: Mutex<HashMap<NodeId, Hello>>,
@@ -66,7 +68,6 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let (fabric, inbox) = Fabric::start(&home).await?;
-    gridspan_membership::keep_up(&fabric);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
     let memory = home.config.memory();
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
@@ -75,6 +76,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
     let context = Arc::new(Context {
         office: Office::open(fabric.clone(), inbox.applicants)?,
+        metrics: metrics::OfGateway::serve(&fabric, &data).await?,
         fabric,
         home,
         data,

@@ -7,8 +7,8 @@ use gridspan_model::Peer;
 use gridspan_schedule::call::Call;
 use tokio::{io::AsyncWriteExt, sync::mpsc};
 
-use super::{Context, buffer, desk, exports, gather, session};
-use crate::transfer;
+use super::{Context, buffer, desk, exports, gather, session, survey};
+use crate::{health, transfer};
 
 pub async fn accept_all(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
     while let Some((caller, stream)) = streams.recv().await {
@@ -42,6 +42,12 @@ async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::
         Call::SwarmTalk { job, file } => door(job, file).await?.hear(caller.site, stream).await,
         Call::SwarmPieces { job, file } => door(job, file).await?.take(caller.site, stream).await,
         Call::Gang(gang, call) => context.hubs.serve(caller, gang, call, stream).await,
+        Call::Health => {
+            health::reply(stream, &health::of(&context.fabric, &context.data).await).await
+        }
+        Call::Overview => health::reply(stream, &survey::overview(&context).await).await,
+        Call::SiteSurvey => health::reply(stream, &survey::hosts(&context).await).await,
+        Call::Survey => health::reply(stream, &survey::everybody(&context).await).await,
         Call::Charter => context.office.serve_charter(stream).await,
         Call::Registry => context.office.serve_petition(caller, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),

@@ -78,22 +78,15 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
 
 impl Context {
     pub async fn call_gateway(&self, gateway: Peer, call: &Call) -> io::Result<Stream> {
-        let (_, address) =
-            self.gateways().find(|&(peer, _)| peer == gateway).ok_or(io::ErrorKind::NotFound)?;
+        let config = self.fabric.config();
+        let address = config.address(self.fabric.peer().site, gateway);
+        let address = address.ok_or(io::ErrorKind::NotFound)?;
         transfer::call_near(&self.fabric, address, Role::Gateway, call).await
     }
 
     /// What users' programs may not read.
     pub fn secrets(&self) -> Vec<PathBuf> {
         vec![self.options.home.clone()]
-    }
-
-    fn gateways(&self) -> impl Iterator<Item = (Peer, &str)> {
-        let site = self.fabric.peer().site;
-        let entries = self.home.config.site(site).into_iter().flat_map(|site| &site.gateways);
-        entries.map(move |entry| {
-            (Peer { site, role: Role::Gateway, name: entry.name }, &*entry.inside)
-        })
     }
 
     fn job(&self, job: JobId) -> Option<Arc<Job>> {

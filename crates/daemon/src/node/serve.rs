@@ -10,7 +10,7 @@ use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 use super::Context;
 use crate::{
-    look, reading,
+    health, look, reading,
     transfer::{self, FAR_STALL, within},
 };
 
@@ -44,6 +44,9 @@ async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::
         Call::Look(question) => {
             let (site, exports) = (context.fabric.peer().site, context.home.config.exports.clone());
             look::serve(Shelf { site, exports }, question, &mut stream).await
+        }
+        Call::Health => {
+            health::reply(stream, &health::of(&context.fabric, &context.scratch).await).await
         }
         _ => Err(io::ErrorKind::Unsupported.into()),
     }

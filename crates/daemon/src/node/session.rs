@@ -1,6 +1,6 @@
 //! A session with each of the site's gateways, opened again whenever it ends.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_fabric::{Stream, wire};
 use gridspan_model::Peer;
@@ -32,9 +32,18 @@ pub enum News {
 
 pub fn keep_all(context: &Arc<Context>, hello: Hello) -> mpsc::Receiver<News> {
     let (sender, receiver) = mpsc::channel(QUEUED_NEWS);
-    for (gateway, _) in context.gateways() {
-        tokio::spawn(keep(context.clone(), gateway, hello, sender.clone()));
-    }
+    let (context, mut kept) = (context.clone(), BTreeSet::new());
+    let (here, mut configs) = (context.fabric.peer().site, context.fabric.configs());
+    configs.mark_changed();
+    tokio::spawn(async move {
+        while configs.changed().await.is_ok() {
+            for (gateway, _) in context.fabric.config().gateways() {
+                if gateway.site == here && kept.insert(gateway) {
+                    tokio::spawn(keep(context.clone(), gateway, hello, sender.clone()));
+                }
+            }
+        }
+    });
     receiver
 }
 

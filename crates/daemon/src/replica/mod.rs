@@ -31,6 +31,8 @@ use tokio::{
     time::MissedTickBehavior,
 };
 
+use crate::metrics;
+
 /// The loop takes microseconds over each, so this fills only if the process is being starved.
 const QUEUED_INPUTS: usize = 1024;
 
@@ -48,6 +50,8 @@ pub struct Options {
 /// What the loop shares with the tasks that it starts.
 struct Context {
     fabric: Fabric,
+    data: PathBuf,
+    metrics: metrics::OfReplica,
     vault: Vault,
     jobs: watch::Sender<BTreeMap<JobId, Partials>>,
     /// How many results are being made.
@@ -87,7 +91,17 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let start = Start { me, listed, disk, trust_disk, seed: rand::random() };
     let (inputs, mut received) = mpsc::channel(QUEUED_INPUTS);
     let (jobs, finishing, tickets) = Default::default();
-    let context = Arc::new(Context { fabric, vault, jobs, finishing, tickets, inputs });
+    let metrics = metrics::OfReplica::serve(&fabric, &data).await?;
+    let context = Arc::new(Context {
+        fabric,
+        data: data.clone(),
+        metrics,
+        vault,
+        jobs,
+        finishing,
+        tickets,
+        inputs,
+    });
     let (writes, disk_failure) = disk::start(log, context.inputs.clone());
     let mut driver = Driver {
         replica: Replica::new(Time::default(), start),
@@ -103,6 +117,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     if let Err(error) = operator::listen(context.clone(), &data) {
         tracing::warn!(%error, "--retire and --admit will not work through this replica");
     }
+    tokio::spawn(operator::obey_charter(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
     tokio::spawn(serve::accept(context, inbox.streams));
     let mut ticks = tokio::time::interval(TICK);
@@ -156,6 +171,7 @@ impl Driver {
             self.handle(Event::HungUp(ticket));
         }
         self.standing.log(&self.replica);
+        self.context.metrics.observe(self.context.fabric.peer(), &self.replica);
     }
 
     fn handle(&mut self, event: Event) {

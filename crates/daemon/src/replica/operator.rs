@@ -1,7 +1,8 @@
-//! How an operator changes the replicas: through a socket in a running replica's data folder, which
-//! only that replica's own account can open.
+//! How operators steer the replicas: by the charter, or through a socket in a running replica's data
+//! folder, which only that replica's own account can open.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
     os::{fd::AsRawFd, unix::fs::MetadataExt},
@@ -15,6 +16,7 @@ use gridspan_fabric::wire;
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_schedule::{
     call::Call,
+    replica::Event,
     request::{Request, Response},
 };
 use tokio::net::{UnixListener, UnixStream};
@@ -47,6 +49,7 @@ pub fn listen(context: Arc<Context>, data: &Path) -> io::Result<()> {
                 && let Ok((replica, retired)) = within(NEAR_STALL, wire::read(&mut stream)).await
             {
                 let outcome = change(&context, Request::Retire { replica, retired }).await;
+                let outcome = outcome.unwrap_or(Err("no replica leads a majority".into()));
                 // The operator may have stopped waiting.
                 let _ = wire::write(&mut stream, &outcome).await;
             }
@@ -55,24 +58,39 @@ pub fn listen(context: Arc<Context>, data: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Tells the scheduler which sites are draining, and retires the replicas that have been dismissed.
+pub async fn obey_charter(context: Arc<Context>) {
+    let (mut charters, mut retiring) = (context.fabric.credentials().charters(), BTreeSet::new());
+    charters.mark_changed();
+    while charters.changed().await.is_ok() {
+        let Some(charter) = charters.borrow_and_update().clone() else { continue };
+        context.tell(Event::Draining(charter.draining.clone())).await;
+        for &replica in charter.dismissed.iter().filter(|&&replica| retiring.insert(replica)) {
+            let (context, request) = (context.clone(), Request::Retire { replica, retired: true });
+            tokio::spawn(async move { while change(&context, request.clone()).await.is_none() {} });
+        }
+    }
+}
+
 /// A socket's path may have only about a hundred bytes, which a folder's own name can exceed.
 fn socket_path(folder: &File) -> String {
     format!("/proc/self/fd/{}/operator", folder.as_raw_fd())
 }
 
-async fn change(context: &Context, request: Request) -> Result<(), String> {
+/// `None` if no leader answers.
+async fn change(context: &Context, request: Request) -> Option<Result<(), String>> {
     for _ in 0..ROUNDS {
         let network = context.fabric.network();
         for &replica in network.reachable.iter().filter(|peer| peer.role == Role::Replica) {
             match within(NEAR_STALL, ask(context, replica, request.clone())).await {
-                Ok(Response::Removed) => return Ok(()),
-                Ok(Response::Rejected(why)) => return Err(why),
+                Ok(Response::Removed) => return Some(Ok(())),
+                Ok(Response::Rejected(why)) => return Some(Err(why)),
                 _ => {}
             }
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
-    Err("no replica leads a majority".into())
+    None
 }
 
 async fn ask(context: &Context, replica: Peer, request: Request) -> io::Result<Response> {

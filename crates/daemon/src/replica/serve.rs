@@ -15,7 +15,10 @@ use tokio::{
 };
 
 use super::{Context, Input, QUEUED_RESPONSES, blobs, blocking, messages, partials};
-use crate::transfer::{self, FAR_STALL, within};
+use crate::{
+    health,
+    transfer::{self, FAR_STALL, within},
+};
 
 pub async fn accept(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
     while let Some((caller, stream)) = streams.recv().await {
@@ -37,6 +40,9 @@ async fn serve(context: &Context, caller: Peer, mut stream: Stream) -> io::Resul
         Call::Save { blob, lease } => blobs::take(context, blob, lease, stream).await?,
         Call::Blob { blob, range } => blobs::give(context, blob, range, stream).await?,
         Call::Parcel { bytes } => messages::receive_parcel(context, caller, bytes, stream).await?,
+        Call::Health => {
+            wire::write(stream, &health::of(&context.fabric, &context.data).await).await?
+        }
         _ => return Err(io::ErrorKind::Unsupported.into()),
     }
     within(FAR_STALL, stream.shutdown()).await

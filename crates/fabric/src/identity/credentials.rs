@@ -132,11 +132,15 @@ impl Credentials {
         self.shared.charter.subscribe()
     }
 
-    /// Obeys the charter if it is newer, even when it cannot be written down, which is an error.
+    /// Obeys the charter if it is newer and forgets nothing; even when it cannot be written down,
+    /// which is an error.
     pub fn adopt_charter(&self, text: &str) -> Result<(), IdentityError> {
         let charter = SignedCharter::verify(text, &PublicKey::of(self.authority_pem())?)?;
         let _alone = self.shared.adopting.lock();
-        if self.charter().is_some_and(|known| known.version >= charter.version) {
+        let is_stale = |known: Arc<SignedCharter>| {
+            known.version >= charter.version || !charter.remembers(&known)
+        };
+        if self.charter().is_some_and(is_stale) {
             return Ok(());
         }
         let kept = self.keep(CHARTER_FILE, text);

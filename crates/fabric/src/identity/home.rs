@@ -1,8 +1,9 @@
 //! A member's home folder: the consortium's configuration, and its own credentials.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use gridspan_model::config::{self, Config};
+use tokio::sync::watch;
 
 use super::{Credentials, IdentityError, Readers, read_file, write_file};
 
@@ -27,6 +28,24 @@ impl Home {
             return Err(IdentityError::at(&path, reason));
         }
         Ok(Self { config, credentials })
+    }
+
+    /// The configuration as it changes, and the task that changes it.
+    pub(crate) fn follow_charter(
+        &self,
+    ) -> (watch::Receiver<Arc<Config>>, impl Future<Output = ()> + use<>) {
+        let (sender, receiver) = watch::channel(Arc::new(self.config.clone()));
+        let mut charters = self.credentials.charters();
+        charters.mark_changed();
+        (receiver, async move {
+            while charters.changed().await.is_ok() {
+                let Some(charter) = charters.borrow_and_update().clone() else { continue };
+                if sender.borrow().sites != charter.sites {
+                    sender
+                        .send_modify(|config| Arc::make_mut(config).sites = charter.sites.clone());
+                }
+            }
+        })
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), IdentityError> {

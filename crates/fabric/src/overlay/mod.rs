@@ -11,11 +11,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_model::{Network, Peer, Priority, Route, Time};
+use gridspan_model::{Network, Peer, Priority, Route, Time, config::Config};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc, watch},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
@@ -54,6 +54,7 @@ pub struct Overlay {
 impl Overlay {
     pub fn start(
         home: &Home,
+        config: watch::Receiver<Arc<Config>>,
         local_address: String,
         messages: mpsc::Sender<(Peer, Bytes)>,
         streams: mpsc::Sender<(Peer, Stream)>,
@@ -75,7 +76,7 @@ impl Overlay {
             stop,
         });
         tokio::spawn(overlay.clone().drive());
-        overlay.dial_gateways(&home.config);
+        overlay.spawn(overlay.clone().dial_gateways(config));
         overlay
     }
 

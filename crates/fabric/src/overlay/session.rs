@@ -1,10 +1,11 @@
 //! Dials neighbours, answers them, and finds out whether one that left has died.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_model::{Peer, Role, config::Config};
 use serde::{Deserialize, Serialize};
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -45,23 +46,29 @@ fn may_meet(me: Peer, other: Peer) -> bool {
 }
 
 impl Overlay {
-    pub(super) fn dial_gateways(self: &Arc<Self>, config: &Config) {
-        let me = self.credentials.peer();
-        for site in &config.sites {
-            for gateway in &site.gateways {
-                let peer = Peer { site: site.name, role: Role::Gateway, name: gateway.name };
-                let inside = site.name == me.site;
-                let address = if inside { Some(&gateway.inside) } else { gateway.outside.as_ref() };
-                if let Some(address) = address.filter(|_| may_meet(me, peer)) {
-                    self.spawn(self.clone().stay_connected(peer, address.clone()));
+    /// Every gateway that is ever listed gets a task, which dials it for as long as it is.
+    pub(super) async fn dial_gateways(self: Arc<Self>, mut config: watch::Receiver<Arc<Config>>) {
+        let (me, mut tended) = (self.credentials.peer(), BTreeSet::new());
+        loop {
+            let now = config.borrow_and_update().clone();
+            for (peer, _) in now.gateways() {
+                if may_meet(me, peer) && tended.insert(peer) {
+                    self.spawn(self.clone().stay_connected(peer, config.clone()));
                 }
+            }
+            if config.changed().await.is_err() {
+                return;
             }
         }
     }
 
-    async fn stay_connected(self: Arc<Self>, peer: Peer, address: String) {
-        let mut known = None;
+    async fn stay_connected(self: Arc<Self>, peer: Peer, config: watch::Receiver<Arc<Config>>) {
+        let (here, mut known) = (self.credentials.peer().site, None);
         loop {
+            let Some(address) = config.borrow().address(here, peer).map(str::to_owned) else {
+                sleep(REDIAL).await;
+                continue;
+            };
             match self.with(|router, _| router.life_of_neighbour(peer)) {
                 Some(life) => known = Some(life),
                 None => match self.dial_session(peer, &address).await {

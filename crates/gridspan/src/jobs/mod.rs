@@ -6,7 +6,7 @@ pub mod mpirun;
 mod plan;
 mod progress;
 mod run;
-mod text;
+pub mod text;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 

@@ -26,8 +26,8 @@ Example:
 pub struct Init {
     #[command(flatten)]
     at: AtHome,
-    /// The first gateways, as SITE/gateway/NAME=INSIDE\[,OUTSIDE\], this host's first; and the
-    /// first replicas, five or three, as SITE/replica/NAME
+    /// The first gateways, as `SITE/gateway/NAME=INSIDE[,OUTSIDE]`, this host's first; and the
+    /// first replicas, five or three, as `SITE/replica/NAME`
     #[arg(required = true, value_name = "MEMBER")]
     members: Vec<Listing>,
     /// How long each certificate lasts
@@ -65,6 +65,9 @@ struct Settings {
     /// What a gateway may keep in memory [default: 1024]
     #[arg(long, value_name = "MIB")]
     memory_mib: Option<u64>,
+    /// Where to serve /metrics [default: 127.0.0.1:7480 for a gateway, 127.0.0.1:7481 for a replica]
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
 }
 
 impl Init {
@@ -138,6 +141,7 @@ impl Settings {
                 self.exports.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
         }
         config.listen = self.listen.or(config.listen);
+        config.metrics = self.metrics.or(config.metrics);
         config.memory_mib = self.memory_mib.or(config.memory_mib);
         Ok(config)
     }

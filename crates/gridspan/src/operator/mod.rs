@@ -1,11 +1,15 @@
 //! The commands of those who run a consortium's sites.
 
+mod diagnosis;
+mod doctor;
 mod enrol;
+mod links;
 mod orders;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
-use gridspan_fabric::Home;
+use gridspan_fabric::{Home, wire};
+use gridspan_schedule::call::Call;
 
 /// Long enough for gateways that were started a moment ago to find each other.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -35,6 +39,10 @@ pub enum Command {
         after_help = "Examples:\n  gridspan dismiss oslo/replica/r0\n  gridspan dismiss oslo"
     )]
     Dismiss(orders::Dismiss),
+    /// Examine this host and the whole consortium, and name each trouble and its remedy
+    Doctor(doctor::Doctor),
+    /// Print each link's measured rate, use and round trip
+    Links(links::Links),
 }
 
 #[derive(clap::Args)]
@@ -56,6 +64,8 @@ impl Command {
                 Self::Revoke(command) => command.run().await?,
                 Self::Drain(command) => command.run().await?,
                 Self::Dismiss(command) => command.run().await?,
+                Self::Doctor(command) => return command.run().await,
+                Self::Links(command) => command.run().await?,
             }
             Ok(ExitCode::SUCCESS)
         })
@@ -66,6 +76,12 @@ impl AtHome {
     fn load(&self) -> anyhow::Result<Home> {
         Ok(Home::load(&self.home)?)
     }
+}
+
+/// Asks one of the site's gateways.
+async fn ask<T: serde::de::DeserializeOwned>(home: &Home, call: Call) -> anyhow::Result<T> {
+    let mut stream = gridspan_membership::call_gateway(&home.credentials, &call).await?;
+    Ok(tokio::time::timeout(PATIENCE, wire::read(&mut stream)).await??)
 }
 
 /// `SITE/ROLE/NAME`, and for a gateway perhaps `=INSIDE[,OUTSIDE]`.

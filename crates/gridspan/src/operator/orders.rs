@@ -2,11 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use gridspan_fabric::Home;
 use gridspan_membership::{self as membership, Invitee, Order};
-use gridspan_model::{Role, Site, charter::Whom};
+use gridspan_model::{Peer, Role, Site, charter::Whom};
+use gridspan_schedule::{call::Call, health::Overview};
 
-use super::{AtHome, Listing, PATIENCE};
+use super::{AtHome, Listing, PATIENCE, ask};
+
+/// A drained site must look idle for longer than a new scheduler takes to learn the shares.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const IDLE_LOOKS: u32 = 10;
 
 pub const INVITE_EXAMPLES: &str = "\
 An invitation is a secret. One for nodes serves any number of hosts, and the others serve once.
@@ -48,6 +54,9 @@ pub struct Drain {
     /// Give the site work again
     #[arg(long)]
     undo: bool,
+    /// Return at once, instead of when the site's work is saved and its ranks have ended
+    #[arg(long)]
+    no_wait: bool,
 }
 
 #[derive(clap::Args)]
@@ -85,17 +94,45 @@ impl Revoke {
 
 impl Drain {
     pub async fn run(self) -> Result<()> {
-        let Self { at, site, undo } = self;
-        membership::order(&at.load()?, Order::Drain { site, draining: !undo }, PATIENCE).await?;
-        println!("{site} {}.", if undo { "gets work again" } else { "gets no more work" });
+        let (Self { site, undo, no_wait, .. }, home) = (&self, self.at.load()?);
+        membership::order(&home, Order::Drain { site: *site, draining: !undo }, PATIENCE).await?;
+        println!("{site} {}.", if *undo { "gets work again" } else { "gets no more work" });
+        if !undo && !no_wait {
+            wait_until_idle(&home, *site).await?;
+            println!("All that {site} had started is saved.");
+        }
         Ok(())
     }
 }
 
+async fn wait_until_idle(home: &Home, site: Site) -> Result<()> {
+    let mut idle_looks = 0;
+    while idle_looks < IDLE_LOOKS {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Overview { cluster, .. } = ask(home, Call::Overview).await?;
+        let is_idle = cluster.is_ok_and(|it| !it.sites.iter().any(|it| it.site == site && it.busy));
+        idle_looks = if is_idle { idle_looks + 1 } else { 0 };
+    }
+    Ok(())
+}
+
 impl Dismiss {
     pub async fn run(self) -> Result<()> {
-        membership::order(&self.at.load()?, Order::Dismiss(self.whom), PATIENCE).await?;
+        let home = self.at.load()?;
+        if let Some(replica) = self.whom.peer().filter(|peer| peer.role == Role::Replica) {
+            require_majority_without(&home, replica).await?;
+        }
+        membership::order(&home, Order::Dismiss(self.whom), PATIENCE).await?;
         println!("Dismissed {}.", self.whom);
         Ok(())
     }
+}
+
+/// A dismissed replica is cut off at once, so the others must be able to retire it alone.
+async fn require_majority_without(home: &Home, replica: Peer) -> Result<()> {
+    let Overview { cluster, .. } = ask(home, Call::Overview).await?;
+    let replicas = cluster.map_err(|why| anyhow!("there is no scheduler: {why}"))?.replicas;
+    let left = replicas.iter().filter(|other| other.voting && other.peer != replica).count();
+    ensure!(2 * left > replicas.len(), "without {replica} too few replicas vote: add one first");
+    Ok(())
 }

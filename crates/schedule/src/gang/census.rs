@@ -45,6 +45,7 @@ impl Census {
         let gateways = view.network.reachable.iter().filter(|peer| peer.role == Role::Gateway);
         let mut reachable: Vec<Site> = gateways.map(|gateway| gateway.site).collect();
         reachable.dedup();
+        reachable.retain(|site| !view.draining.contains(site));
         let has_ended = |&job: &JobId| view.catalog.job(job).is_none_or(|it| it.ending.is_some());
         let mut survey = Survey::default();
         for &site in if sites.is_empty() { &reachable } else { sites } {

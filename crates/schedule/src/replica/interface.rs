@@ -1,9 +1,13 @@
 //! What a replica's driver tells it, and does for it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_consensus::{Write, WriteNumber};
-use gridspan_model::{JobId, Network, Peer, job::Divisible};
+use gridspan_model::{JobId, Network, Peer, Site, job::Divisible};
 
 use super::custodian;
 use crate::{
@@ -23,6 +27,8 @@ pub enum Event {
         network: Arc<Network>,
         wall_clock: Duration,
     },
+    /// The sites that the operators are draining, whenever that changes.
+    Draining(BTreeSet<Site>),
     Message {
         from: Peer,
         message: Message,

@@ -10,7 +10,7 @@ mod tests;
 mod validate;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -18,7 +18,7 @@ use std::{
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{Durable, Start, Write, WriteNumber};
 use gridspan_model::{
-    JobId, Network, Peer, Role, Time,
+    JobId, Network, Peer, Role, Site, Time,
     job::{Divisible, Work},
 };
 pub use interface::*;
@@ -52,6 +52,7 @@ pub struct Replica {
 struct Surroundings {
     network: Arc<Network>,
     voters: Vec<Peer>,
+    draining: BTreeSet<Site>,
     wall_clock: Duration,
 }
 
@@ -66,8 +67,8 @@ struct Lead {
 
 impl Surroundings {
     fn view<'a>(&'a self, log: &'a Consensus<Catalog>) -> Option<View<'a>> {
-        let Self { network, voters, wall_clock } = self;
-        Some(View { catalog: log.state()?.0, network, voters, wall_clock: *wall_clock })
+        let Self { network, voters, draining, wall_clock } = self;
+        Some(View { catalog: log.state()?.0, network, voters, draining, wall_clock: *wall_clock })
     }
 }
 
@@ -91,6 +92,7 @@ impl Replica {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Tick { network, wall_clock } => self.tick(now, network, wall_clock),
+            Event::Draining(sites) => self.surroundings.draining = sites,
             Event::Message { from, message } => self.receive(now, from, message),
             Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
             Event::Request { ticket, user, request } => match &mut self.lead {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridspan_consensus::Consensus;
-use gridspan_model::{JobId, Network, Peer, status::Story};
+use gridspan_model::{JobId, Network, Peer, Site, status::Story};
 
 use crate::{
     catalog::{Catalog, Entry, condensed},
@@ -40,6 +40,7 @@ impl Knowledge<'_> {
             site: leader.site,
             leader,
             nodes: self.scheduler.nodes(leader.site),
+            busy: self.scheduler.has_share(leader.site) || has_ranks(catalog, leader.site),
         };
         let own = catalog.jobs().rev().filter(|(_, entry)| entry.belongs_to(user));
         let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
@@ -72,4 +73,9 @@ impl Knowledge<'_> {
     fn story<'a>(&'a self, job: JobId, entry: &'a Entry) -> Option<&'a Story> {
         entry.ending.as_ref().map(|ending| &*ending.story).or_else(|| self.scheduler.story(job))
     }
+}
+
+fn has_ranks(catalog: &Catalog, site: Site) -> bool {
+    let lives = catalog.open_jobs().filter_map(|(job, _)| catalog.job(job)?.gang.live());
+    lives.flat_map(|(_, life)| &life.parts).any(|part| part.gateway.site == site)
 }

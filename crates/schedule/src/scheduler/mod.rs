@@ -81,6 +81,11 @@ impl Scheduler {
         self.sites.nodes(site)
     }
 
+    /// Whether the site has chunks of any job that are not saved yet.
+    pub fn has_share(&self, site: Site) -> bool {
+        self.runs.values().any(|run| run.shares.get(&site).is_some_and(|it| !it.chunks.is_empty()))
+    }
+
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
         self.gangs.hear(now, from, std::mem::take(&mut report.gangs));
         if from.role != Role::Gateway || !self.sites.hear(now, view, from, &report) {

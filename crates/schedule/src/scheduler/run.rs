@@ -77,6 +77,12 @@ impl Share {
         self.chunks.clone().without(&self.report.started)
     }
 
+    /// Leaves the site what it has started, and no nodes for the plan to count on.
+    fn drain(&mut self) {
+        self.chunks = self.chunks.shared_with(&self.report.started);
+        (self.report.nodes, self.report.idle_nodes, self.report.granted) = (0, 0, 0);
+    }
+
     pub fn remove(&mut self, chunks: &ChunkSet) {
         self.chunks = std::mem::take(&mut self.chunks).without(chunks);
     }
@@ -240,6 +246,9 @@ impl Run {
         let elapsed_s = self.elapsed_s(view);
         for (&site, share) in &mut self.shares {
             share.present = crews.contains_key(&site) && now - share.heard < ABSENCE;
+            if view.draining.contains(&site) {
+                share.drain();
+            }
             self.chronicle.attend(elapsed_s, site, share.present);
             // It may come back with its share done. But that share may hold costly chunks, which
             // must not be left for the very end.

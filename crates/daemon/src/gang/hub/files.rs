@@ -106,5 +106,5 @@ where
 }
 
 fn replicas(hub: &Hub) -> Vec<Peer> {
-    hub.context.home.config.replicas().collect()
+    hub.context.fabric.config().replicas().collect()
 }

@@ -42,7 +42,7 @@ pub async fn anywhere(context: &Context, what: Inspection) -> Result<Vec<Input>,
     if site == context.fabric.peer().site {
         return here(context, what).await;
     }
-    if context.home.config.site(site).is_none() {
+    if context.fabric.config().site(site).is_none() {
         let path = what.pattern.display();
         return Err(Trouble::Invalid(format!("{site}:{path}: there is no site named {site}")));
     }

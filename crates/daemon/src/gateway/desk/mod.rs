@@ -16,7 +16,7 @@ use gridspan_schedule::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-pub use self::inspect::here as inspect_here;
+pub use self::{inspect::here as inspect_here, relay::ask as ask_scheduler};
 use super::Context;
 use crate::transfer::{FAR_STALL, within};
 

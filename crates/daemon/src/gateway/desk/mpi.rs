@@ -41,7 +41,7 @@ pub async fn outputs(
     wire::write(client, &Some(&folder)).await?;
     let blobs: Vec<Blob> =
         folder.iter().flat_map(|it| it.values()).skip(skip).map(|it| it.blob).collect();
-    let replicas: Vec<_> = context.home.config.replicas().collect();
+    let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let open = |blob| {
         let bytes = vault::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
         let mut bytes = BufReader::with_capacity(STEP_BYTES as usize, bytes);

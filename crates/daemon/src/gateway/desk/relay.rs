@@ -74,6 +74,12 @@ async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Op
                     leader.filter(|leader| *leader != replica && is_reachable(context, leader));
                 why = reason;
             }
+            Response::Cluster(mut cluster) => {
+                // The log keeps the last leader of a site that has been dismissed.
+                let config = context.fabric.config();
+                cluster.sites.retain(|status| config.site(status.site).is_some());
+                return (Response::Cluster(cluster), None);
+            }
             response => return (response, Some(exchange)),
         }
     }
@@ -82,7 +88,8 @@ async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Op
 
 fn likely_scheduler(context: &Context) -> Option<Peer> {
     let known = context.scheduler().borrow().filter(|known| is_reachable(context, known));
-    let others = context.home.config.replicas().filter(|replica| is_reachable(context, replica));
+    let config = context.fabric.config();
+    let others = config.replicas().filter(|replica| is_reachable(context, replica));
     known.or_else(|| others.choose(&mut rand::rng()))
 }
 

@@ -40,7 +40,7 @@ async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<()
     {
         return Err(Trouble::Invalid("a file changed while it was being sent".into()));
     }
-    let replicas: Vec<_> = context.home.config.replicas().collect();
+    let replicas: Vec<_> = context.fabric.config().replicas().collect();
     vault::save(&context.fabric, &replicas, blob, spool.path()).await.map_err(failed)
 }
 
@@ -55,7 +55,7 @@ pub async fn download(
     let result = heartbeat::during(client, result_of(context, user, job)).await?;
     wire::write(client, &Some(result.as_ref().map(drop))).await?;
     let Ok(result) = result else { return Ok(()) };
-    let replicas: Vec<_> = context.home.config.replicas().collect();
+    let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let offset = offset.min(result.bytes);
     let bytes = vault::load(&context.fabric, &replicas, result, offset, Priority::Urgent);
     let bytes = std::pin::pin!(bytes);

@@ -100,7 +100,7 @@ impl Filling<'_> {
     }
 
     async fn read_vault(&mut self, blob: Blob, start: u64) -> Result<(), SourceFault> {
-        let replicas: Vec<_> = self.context.home.config.replicas().collect();
+        let replicas: Vec<_> = self.context.fabric.config().replicas().collect();
         let source = vault::load(&self.context.fabric, &replicas, blob, start, Priority::Urgent);
         let (mut source, mut bytes) = (Box::pin(source), Vec::new());
         while let Some(length) = self.next_length() {

@@ -1,7 +1,7 @@
 //! Drives this site's part in the broadcast of one file.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -26,9 +26,11 @@ const QUIET: Duration = Duration::from_secs(1);
 const STARVED: Duration = Duration::from_secs(5);
 
 pub struct Swarm<'a> {
-    context: &'a Context,
+    context: &'a Arc<Context>,
     job: &'a Job,
     place: usize,
+    file: Reader,
+    plan: Plan,
     broadcast: Broadcast,
     pieces: Pieces,
     bytes_from: BTreeMap<Site, u64>,
@@ -44,7 +46,7 @@ impl<'a> Swarm<'a> {
         let plan = Plan {
             origin: origin(&job.work, place),
             bytes: job.work.files[place].origin.bytes(),
-            members: context.home.config.sites.iter().map(|site| site.name).collect(),
+            members: sites(context),
         };
         let outlet = |&site: &Site| (site, Outlet::start(context, job.id, place, site, &file));
         Self {
@@ -55,6 +57,8 @@ impl<'a> Swarm<'a> {
             pieces: Pieces::of(plan.bytes),
             bytes_from: BTreeMap::new(),
             outlets: plan.members.iter().filter(|&&site| site != me).map(outlet).collect(),
+            file,
+            plan,
             started: now,
             last_happening: now,
             next_complaint: now + STARVED,
@@ -62,14 +66,36 @@ impl<'a> Swarm<'a> {
     }
 
     pub(super) async fn run(mut self, mut happenings: mpsc::Receiver<Happening>) -> ! {
-        let mut batch = Vec::new();
+        let (mut batch, mut configs) = (Vec::new(), self.context.fabric.configs());
+        configs.mark_changed();
         loop {
+            if configs.borrow_and_update().has_changed() {
+                self.regroup();
+            }
             self.advance();
             let is_quiet = self.broadcast.complete() && self.last_happening.elapsed() > QUIET;
             let pause = if is_quiet { QUIET } else { TICK };
             let _ = timeout(pause, happenings.recv_many(&mut batch, QUEUED_HAPPENINGS)).await;
             batch.drain(..).for_each(|happening| self.note(happening));
         }
+    }
+
+    /// When sites come or go, begins again with the pieces in hand, as after a restart.
+    fn regroup(&mut self) {
+        let (members, me) = (sites(self.context), self.context.fabric.peer().site);
+        if members == self.plan.members {
+            return;
+        }
+        self.outlets.retain(|site, _| members.contains(site));
+        for &site in members.difference(&self.plan.members) {
+            let outlet = Outlet::start(self.context, self.job.id, self.place, site, &self.file);
+            self.outlets.insert(site, outlet);
+        }
+        self.plan.members = members;
+        let mut fresh = Broadcast::new(self.now(), me, &self.plan);
+        let held = self.pieces.all().filter(|&piece| self.broadcast.has(piece));
+        held.for_each(|piece| fresh.arrived(self.now(), me, piece));
+        self.broadcast = fresh;
     }
 
     fn note(&mut self, happening: Happening) {
@@ -121,4 +147,8 @@ impl<'a> Swarm<'a> {
     fn now(&self) -> Time {
         Time(self.started.elapsed())
     }
+}
+
+fn sites(context: &Context) -> BTreeSet<Site> {
+    context.fabric.config().sites.iter().map(|site| site.name).collect()
 }

@@ -1,0 +1,60 @@
+//! Gathers what an operator wants to know from the other members.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use gridspan_fabric::wire;
+use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_schedule::{
+    call::Call,
+    health::{Health, Overview},
+    request::{Request, Response},
+};
+use serde::de::DeserializeOwned;
+use tokio::time::sleep;
+
+use super::{Context, desk};
+use crate::transfer::within;
+
+/// A member takes up to five seconds to find that a link is blocked.
+const HOSTS_PATIENCE: Duration = Duration::from_secs(10);
+const MEMBER_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Each host that is asked dials its gateways, and they have jobs to serve meanwhile.
+const HOSTS_AT_ONCE: usize = 64;
+
+pub async fn overview(context: &Context) -> Overview {
+    let cluster = match desk::ask_scheduler(context, context.fabric.peer(), Request::Cluster).await
+    {
+        Response::Cluster(cluster) => Ok(*cluster),
+        Response::Unavailable { why, .. } => Err(why),
+        _ => Err("the leading replica does not answer".into()),
+    };
+    Overview { network: (*context.fabric.network()).clone(), cluster }
+}
+
+/// Those that do not answer are left out.
+pub async fn everybody(context: &Context) -> Vec<Health> {
+    let network = context.fabric.network();
+    let members = network.reachable.iter().map(|&peer| ask(context, peer, Call::Health));
+    let gateways = network.reachable.iter().filter(|peer| peer.role == Role::Gateway);
+    let one_a_site: BTreeMap<_, _> = gateways.map(|&peer| (peer.site, peer)).collect();
+    let sites = one_a_site.values().map(|&peer| ask::<Vec<_>>(context, peer, Call::SiteSurvey));
+    let (members, sites) = tokio::join!(join_all(members), join_all(sites));
+    members.into_iter().flatten().chain(sites.into_iter().flatten().flatten()).collect()
+}
+
+pub async fn hosts(context: &Context) -> Vec<Health> {
+    let ask = |address| async move {
+        wire::read::<Health>(&mut context.dial_node(address, &Call::Health).await?).await
+    };
+    let answers = stream::iter(context.hosts()).map(ask).buffer_unordered(HOSTS_AT_ONCE);
+    let answers: Vec<_> = answers.take_until(sleep(HOSTS_PATIENCE)).collect().await;
+    answers.into_iter().flatten().collect()
+}
+
+async fn ask<T: DeserializeOwned>(context: &Context, peer: Peer, call: Call) -> io::Result<T> {
+    let mut stream = context.fabric.open(peer, Priority::Interactive, Route::Any)?;
+    within(MEMBER_PATIENCE, wire::write(&mut stream, &call)).await?;
+    within(MEMBER_PATIENCE, wire::read(&mut stream)).await
+}

@@ -1,0 +1,67 @@
+//! A member's examination of itself, for `gridspan doctor`.
+
+use std::{fs, io, path::Path, time::SystemTime};
+
+use futures::future::join_all;
+use gridspan_fabric::{Credentials, Fabric, Stream, wire};
+use gridspan_model::{Peer, Role, config::Config};
+use gridspan_schedule::health::{Disk, Health, Obstacle, ObstacleKind};
+use tokio::io::AsyncWriteExt;
+
+use crate::transfer::{FAR_STALL, NEAR_STALL, within};
+
+pub(crate) async fn of(fabric: &Fabric, data: &Path) -> Health {
+    examine(fabric.credentials(), &fabric.config(), data).await
+}
+
+pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) -> Health {
+    let (holder, me) = (credentials.holder(), credentials.peer());
+    let dialled = config.gateways().filter_map(|(gateway, _)| {
+        let is_due = me.role == Role::Gateway || gateway.site == me.site;
+        let address = config.address(me.site, gateway).filter(|_| is_due)?;
+        Some(try_dialling(credentials, gateway, address))
+    });
+    Health {
+        peer: me,
+        host: fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        certificate_life: holder.expires.duration_since(holder.issued).unwrap_or_default(),
+        certificate_left: holder.expires.duration_since(SystemTime::now()).unwrap_or_default(),
+        disk: disk(data),
+        can_isolate: gridspan_runner::can_isolate(),
+        obstacles: join_all(dialled.collect::<Vec<_>>()).await.into_iter().flatten().collect(),
+    }
+}
+
+pub(crate) fn disk(folder: &Path) -> Option<Disk> {
+    let found = rustix::fs::statvfs(folder).ok()?;
+    Some(Disk {
+        folder: folder.display().to_string(),
+        bytes: found.f_blocks.saturating_mul(found.f_frsize),
+        free_bytes: found.f_bavail.saturating_mul(found.f_frsize),
+    })
+}
+
+pub(crate) async fn reply(mut stream: Stream, answer: &impl serde::Serialize) -> io::Result<()> {
+    within(FAR_STALL, wire::write(&mut stream, answer)).await?;
+    within(FAR_STALL, stream.shutdown()).await
+}
+
+async fn try_dialling(credentials: &Credentials, gateway: Peer, address: &str) -> Option<Obstacle> {
+    let (kind, detail) = match within(NEAR_STALL, gridspan_fabric::dial(credentials, address)).await
+    {
+        Ok((found, _)) if found == gateway => return None,
+        Ok((found, _)) => (ObstacleKind::Impostor, format!("{found} answers there")),
+        Err(error) => (classify(&error), error.to_string()),
+    };
+    Some(Obstacle { gateway, address: address.into(), kind, detail })
+}
+
+fn classify(error: &io::Error) -> ObstacleKind {
+    match error.kind() {
+        io::ErrorKind::ConnectionRefused => ObstacleKind::Closed,
+        io::ErrorKind::PermissionDenied => ObstacleKind::Certificate,
+        io::ErrorKind::Unsupported => ObstacleKind::Version,
+        _ => ObstacleKind::Blocked,
+    }
+}

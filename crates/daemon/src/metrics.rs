@@ -1,0 +1,186 @@
+//! Prometheus's `/metrics`, on gateways and replicas.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result};
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use gridspan_fabric::Fabric;
+use gridspan_model::{Link, Peer};
+use gridspan_schedule::{gateway::Event, replica::Replica};
+use prometheus::{
+    Gauge, GaugeVec, IntCounterVec, IntGauge, Opts, Registry, TEXT_FORMAT, TextEncoder,
+    core::Collector,
+};
+use tokio::net::TcpListener;
+
+use crate::health;
+
+/// The page has no password, so other hosts get it only if `metrics` in gridspan.toml says so.
+const GATEWAY_ADDRESS: &str = "127.0.0.1:7480";
+const REPLICA_ADDRESS: &str = "127.0.0.1:7481";
+
+pub struct OfGateway {
+    pub leading: IntGauge,
+    nodes: IntGauge,
+    fetches: IntCounterVec,
+    shipments: IntCounterVec,
+}
+
+pub struct OfReplica {
+    leading: IntGauge,
+    has_leader: IntGauge,
+    caught_up: IntGauge,
+    open_jobs: IntGauge,
+}
+
+/// What every member has, which is read when it is asked for.
+struct Page {
+    registry: Registry,
+    fabric: Fabric,
+    data: PathBuf,
+    reachable: IntGauge,
+    certificate_expiry: Gauge,
+    disk_free: Gauge,
+    links: [(GaugeVec, Reading); 3],
+}
+
+type Reading = fn(&Link) -> f64;
+
+impl OfGateway {
+    pub async fn serve(fabric: &Fabric, data: &Path) -> Result<Self> {
+        let registry = Registry::new();
+        let counter =
+            |name, help| add(&registry, IntCounterVec::new(opts(name, help), &["outcome"]));
+        let metrics = Self {
+            leading: gauge(&registry, "site_leader", "Whether this gateway leads its site")?,
+            nodes: gauge(&registry, "nodes", "Nodes that have a session with this gateway")?,
+            fetches: counter("chunk_fetches_total", "Chunks fetched for this site's nodes")?,
+            shipments: counter("partial_shipments_total", "Partials sent to replicas")?,
+        };
+        Page::new(registry, fabric, data)?.serve(GATEWAY_ADDRESS).await?;
+        Ok(metrics)
+    }
+
+    pub fn count(&self, event: &Event, nodes: usize) {
+        let count = |counter: &IntCounterVec, is_ok| {
+            counter.with_label_values(&[if is_ok { "done" } else { "failed" }]).inc();
+        };
+        match event {
+            Event::Tick(_) => self.nodes.set(nodes as i64),
+            Event::Fetched { outcome, .. } => count(&self.fetches, outcome.is_ok()),
+            Event::Shipped { outcome, .. } => count(&self.shipments, outcome.is_ok()),
+            _ => {}
+        }
+    }
+}
+
+impl OfReplica {
+    pub async fn serve(fabric: &Fabric, data: &Path) -> Result<Self> {
+        let registry = Registry::new();
+        let metrics = Self {
+            leading: gauge(&registry, "scheduler", "Whether this replica is the scheduler")?,
+            has_leader: gauge(&registry, "scheduler_known", "Whether it knows of a scheduler")?,
+            caught_up: gauge(&registry, "replica_caught_up", "Whether it may vote and answer")?,
+            open_jobs: gauge(&registry, "open_jobs", "Jobs that have not ended")?,
+        };
+        Page::new(registry, fabric, data)?.serve(REPLICA_ADDRESS).await?;
+        Ok(metrics)
+    }
+
+    pub fn observe(&self, me: Peer, replica: &Replica) {
+        self.leading.set((replica.leader() == Some(me)).into());
+        self.has_leader.set(replica.leader().is_some().into());
+        self.caught_up.set(replica.catalog().is_some().into());
+        self.open_jobs
+            .set(replica.catalog().map_or(0, |catalog| catalog.open_jobs().count()) as i64);
+    }
+}
+
+impl Page {
+    fn new(registry: Registry, fabric: &Fabric, data: &Path) -> Result<Self> {
+        let plain = |name, help| add(&registry, Gauge::with_opts(opts(name, help)));
+        let link = |name, help, reading: Reading| {
+            anyhow::Ok((add(&registry, GaugeVec::new(opts(name, help), &["from", "to"]))?, reading))
+        };
+        let about = opts("member_info", "Who this is, and which version it runs")
+            .const_label("member", fabric.peer().to_string())
+            .const_label("version", env!("CARGO_PKG_VERSION"));
+        add(&registry, IntGauge::with_opts(about))?.set(1);
+        Ok(Self {
+            reachable: gauge(&registry, "reachable_members", "Gateways and replicas in reach")?,
+            certificate_expiry: plain("certificate_expiry_timestamp_seconds", "When it expires")?,
+            disk_free: plain("disk_free_bytes", "Room in the data folder")?,
+            links: [
+                link("link_capacity_bytes_per_second", "As last measured", |link| {
+                    link.capacity.bytes_per_second
+                })?,
+                link("link_use_bytes_per_second", "Over the last second", |link| {
+                    link.used.bytes_per_second
+                })?,
+                link("link_round_trip_seconds", "With empty queues", |link| {
+                    link.round_trip.as_secs_f64()
+                })?,
+            ],
+            fabric: fabric.clone(),
+            data: data.into(),
+            registry,
+        })
+    }
+
+    /// Daemons that share a host cannot all have the default port, and run on without it.
+    async fn serve(self, default: &str) -> Result<()> {
+        let chosen = self.fabric.config().metrics.clone();
+        let address = chosen.as_deref().unwrap_or(default);
+        let listener = match TcpListener::bind(address).await {
+            Err(error) if chosen.is_none() => {
+                tracing::warn!(address, %error, "no /metrics: set `metrics` in gridspan.toml");
+                return Ok(());
+            }
+            bound => bound.with_context(|| format!("cannot serve /metrics at {address}"))?,
+        };
+        let page = Arc::new(Mutex::new(self));
+        let show = async move || ([(CONTENT_TYPE, TEXT_FORMAT)], page.lock().unwrap().text());
+        tokio::spawn(
+            axum::serve(listener, Router::new().route("/metrics", get(show))).into_future(),
+        );
+        Ok(())
+    }
+
+    fn text(&self) -> String {
+        let network = self.fabric.network();
+        self.reachable.set(network.reachable.len() as i64);
+        let expiry = self.fabric.credentials().expires().duration_since(SystemTime::UNIX_EPOCH);
+        self.certificate_expiry.set(expiry.unwrap_or_default().as_secs_f64());
+        self.disk_free.set(health::disk(&self.data).map_or(0, |disk| disk.free_bytes) as f64);
+        for (gauges, reading) in &self.links {
+            gauges.reset();
+            for link in &network.links {
+                gauges
+                    .with_label_values(&[link.from.0.as_str(), link.to.0.as_str()])
+                    .set(reading(link));
+            }
+        }
+        TextEncoder::new().encode_to_string(&self.registry.gather()).expect("no family is empty")
+    }
+}
+
+fn opts(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("gridspan")
+}
+
+fn gauge(registry: &Registry, name: &str, help: &str) -> Result<IntGauge> {
+    add(registry, IntGauge::with_opts(opts(name, help)))
+}
+
+fn add<T: Collector + Clone + 'static>(
+    registry: &Registry,
+    made: prometheus::Result<T>,
+) -> Result<T> {
+    let metric = made?;
+    registry.register(Box::new(metric.clone()))?;
+    Ok(metric)
+}

@@ -1,0 +1,285 @@
+//! From the members' reports to troubles and remedies. No I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use gridspan_model::{
+    Peer, Role,
+    charter::{Charter, crowded_site, majority_site},
+    config::Config,
+};
+use gridspan_schedule::health::{Disk, Health, Obstacle, ObstacleKind, Overview};
+use indicatif::DecimalBytes;
+use serde::Serialize;
+
+use crate::jobs::text;
+
+/// A replica keeps this much, or a twentieth of a small disk, for its log, and then takes nothing.
+const FULL_BYTES: u64 = 512 << 20;
+
+/// Too little for a large model or result.
+const LOW_BYTES: u64 = 4 << 30;
+
+/// Daemons renew with two fifths of a certificate's life left at the latest.
+const OVERDUE_PART: f64 = 0.25;
+
+/// Of the members that share a trouble, so many are named.
+const NAMED: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    Problem,
+    Warning,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Finding {
+    pub severity: Severity,
+    pub trouble: String,
+    pub remedy: String,
+}
+
+#[derive(Default)]
+pub struct Diagnosis {
+    /// Each with the members that have it, if it is a member's.
+    findings: BTreeMap<Finding, BTreeSet<String>>,
+}
+
+impl Diagnosis {
+    pub fn findings(self) -> Vec<Finding> {
+        let told = |(finding, who): (Finding, BTreeSet<String>)| {
+            let mut names: Vec<_> = who.iter().take(NAMED).cloned().collect();
+            names.extend((who.len() > NAMED).then(|| format!("and {} more", who.len() - NAMED)));
+            Finding { trouble: finding.trouble.replace("{who}", &names.join(", ")), ..finding }
+        };
+        self.findings.into_iter().map(told).collect()
+    }
+
+    pub fn problem(&mut self, trouble: impl Into<String>, remedy: impl Into<String>) {
+        self.note(Severity::Problem, trouble.into(), remedy.into());
+    }
+
+    pub fn warning(&mut self, trouble: impl Into<String>, remedy: impl Into<String>) {
+        self.note(Severity::Warning, trouble.into(), remedy.into());
+    }
+
+    fn note(
+        &mut self,
+        severity: Severity,
+        trouble: String,
+        remedy: String,
+    ) -> &mut BTreeSet<String> {
+        self.findings.entry(Finding { severity, trouble, remedy }).or_default()
+    }
+
+    /// `{who}` in the trouble stands for all the members that have it.
+    fn about(&mut self, member: &Health, severity: Severity, trouble: String, remedy: String) {
+        let Health { peer, host, .. } = member;
+        let is_node = peer.role == Role::Node;
+        let who = if is_node { format!("{}/node on {host}", peer.site) } else { peer.to_string() };
+        self.note(severity, trouble, remedy).insert(who);
+    }
+
+    pub fn lapsed(&mut self, peer: Peer, why: String) {
+        self.problem(why, rejoin(peer));
+    }
+
+    pub fn placement(&mut self, config: &Config) {
+        let replicas: Vec<_> = config.replicas().collect();
+        let remedy = "have five replicas, or three, over three sites or more, and under half at \
+                      each: `gridspan invite SITE/replica/NAME` adds one, and `gridspan dismiss` takes one out";
+        if let Some(site) = majority_site(&replicas) {
+            let trouble = format!(
+                "unsafe replica placement: {site} holds a majority, so its loss could take saved results"
+            );
+            let severity =
+                if config.sites.len() > 1 { Severity::Problem } else { Severity::Warning };
+            self.note(severity, trouble, remedy.into());
+        } else if let Some(site) = crowded_site(&replicas) {
+            let trouble =
+                format!("unsafe replica placement: {site} holds half, so its loss stops all jobs");
+            self.warning(trouble, remedy);
+        }
+    }
+
+    pub fn members(&mut self, members: &[Health]) {
+        for member in members {
+            member.obstacles.iter().for_each(|obstacle| self.obstacle(member, obstacle));
+            member.disk.iter().for_each(|disk| self.disk(member, disk));
+            self.certificate(member);
+            let own = env!("CARGO_PKG_VERSION");
+            if member.version != own {
+                let trouble = format!(
+                    "version mismatch: this is {own}, and {} runs at {{who}}",
+                    member.version
+                );
+                self.about(member, Severity::Warning, trouble, SAME_VERSION.into());
+            }
+            if member.peer.role == Role::Node && !member.can_isolate {
+                let trouble =
+                    "kernel isolation is unavailable at {who}: a job can read the node's key";
+                let remedy = "run Linux 5.13 or later with `landlock` in its lsm= list; until then, \
+                              invite only users whom you would trust with that key";
+                self.about(member, Severity::Warning, trouble.into(), remedy.into());
+            }
+        }
+    }
+
+    fn obstacle(&mut self, member: &Health, obstacle: &Obstacle) {
+        let Obstacle { gateway, address, kind, detail } = obstacle;
+        let (what, remedy) = match kind {
+            ObstacleKind::Blocked => (
+                "blocked link",
+                format!(
+                    "let TCP through to {address}, and check that its host is up; meanwhile other sites relay, if any can"
+                ),
+            ),
+            ObstacleKind::Closed => (
+                "nothing listens",
+                format!(
+                    "start `gridspan gateway` there, and check that {address} leads to its `listen` address"
+                ),
+            ),
+            ObstacleKind::Certificate => (
+                "certificate refused",
+                format!("check both clocks; if one has lapsed, {}", rejoin(*gateway)),
+            ),
+            ObstacleKind::Version => ("version mismatch", SAME_VERSION.into()),
+            ObstacleKind::Impostor => (
+                "wrong address",
+                format!(
+                    "`gridspan invite {gateway}=HOST:PORT` with the right one, and `gridspan join --again`"
+                ),
+            ),
+        };
+        let trouble = format!("{what}: from {{who}} to {gateway}: {detail}");
+        self.about(member, Severity::Problem, trouble, remedy);
+    }
+
+    fn disk(&mut self, member: &Health, disk: &Disk) {
+        let (severity, what) = match disk.free_bytes {
+            free if free <= FULL_BYTES.min(disk.bytes / 20) => (Severity::Problem, "full disk"),
+            free if free < LOW_BYTES.min(disk.bytes / 5) => (Severity::Warning, "nearly full disk"),
+            _ => return,
+        };
+        let remedy = match member.peer.role {
+            Role::Replica => {
+                "have users `gridspan remove` results that they have fetched, or give it a larger disk"
+            }
+            _ => "make room there, or start it with --data on a larger disk",
+        };
+        let trouble = format!(
+            "{what}: {{who}} has {} free in {}",
+            DecimalBytes(disk.free_bytes),
+            disk.folder
+        );
+        self.about(member, severity, trouble, remedy.into());
+    }
+
+    fn certificate(&mut self, member: &Health) {
+        if member.certificate_left < member.certificate_life.mul_f64(OVERDUE_PART) {
+            let left = text::time(member.certificate_left.as_secs_f64());
+            let trouble = format!("the certificate of {{who}} expires in {left}");
+            let remedy =
+                "run `gridspan renew` in its home; the registrar's gateway must be running";
+            self.about(member, Severity::Warning, trouble, remedy.into());
+        }
+    }
+
+    pub fn consortium(&mut self, config: &Config, charter: Option<&Charter>, overview: &Overview) {
+        let listed = config.gateways().map(|(peer, _)| peer).chain(config.replicas());
+        for peer in listed.filter(|peer| !overview.network.reachable.contains(peer)) {
+            if charter.is_some_and(|charter| charter.member(peer).is_none()) {
+                let remedy = format!("`gridspan invite {peer}`, or `gridspan dismiss {peer}`");
+                self.problem(format!("{peer} has not joined, or has been revoked"), remedy);
+            } else {
+                let remedy = format!(
+                    "start `gridspan {}` on its host, or run `gridspan doctor` there",
+                    peer.role
+                );
+                self.problem(format!("{peer} is out of reach"), remedy);
+            }
+        }
+        for site in charter.iter().flat_map(|charter| &charter.draining) {
+            let remedy = format!("`gridspan drain {site} --undo`, or `gridspan dismiss {site}`");
+            self.warning(format!("{site} is drained"), remedy);
+        }
+        let cluster = match &overview.cluster {
+            Ok(cluster) => cluster,
+            Err(why) => {
+                let remedy = "start the replicas, or mend the links to them: see docs/faults.md";
+                return self.problem(format!("there is no scheduler: {why}"), remedy);
+            }
+        };
+        let in_reach = |peer| overview.network.reachable.contains(&peer);
+        for replica in cluster.replicas.iter().filter(|it| !it.voting && in_reach(it.peer)) {
+            let remedy = "let it catch up; if it never does, its log says what it waits for";
+            self.warning(format!("{} does not vote", replica.peer), remedy);
+        }
+        for site in cluster.sites.iter().filter(|site| site.nodes == 0) {
+            let remedy = "start some with `gridspan node`, or with `sbatch gridspan-nodes.sbatch`";
+            self.warning(format!("{} has no nodes", site.site), remedy);
+        }
+    }
+}
+
+const SAME_VERSION: &str = "install the same version of Gridspan on both, and restart the older";
+
+fn rejoin(peer: Peer) -> String {
+    let invitee = match peer.role {
+        Role::Node => format!("{}/node", peer.site),
+        Role::User => format!("{peer} --existing"),
+        _ => peer.to_string(),
+    };
+    format!("have an operator run `gridspan invite {invitee}`, then run `gridspan join --again`")
+}
+
+impl fmt::Display for Severity {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(if *self == Self::Problem { "PROBLEM" } else { "warning" })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use gridspan_model::charter::Whom;
+
+    use super::*;
+
+    fn troubles(change: impl Fn(&mut Health)) -> Vec<String> {
+        let year = Duration::from_secs(365 * 86_400);
+        let node = |number| Health {
+            peer: "oslo/node/shared".parse::<Whom>().unwrap().peer().unwrap(),
+            host: format!("n{number}"),
+            version: env!("CARGO_PKG_VERSION").into(),
+            certificate_life: year,
+            certificate_left: year / 2,
+            disk: Some(Disk { folder: "/data".into(), bytes: 1 << 40, free_bytes: 1 << 39 }),
+            can_isolate: true,
+            obstacles: Vec::new(),
+        };
+        let mut nodes: Vec<_> = (0..500).map(node).collect();
+        nodes.iter_mut().for_each(change);
+        let mut diagnosis = Diagnosis::default();
+        diagnosis.members(&nodes);
+        diagnosis.findings().into_iter().map(|finding| finding.trouble).collect()
+    }
+
+    #[test]
+    fn a_trouble_that_hundreds_of_nodes_share_is_told_once() {
+        let told = |change: fn(&mut Health), words: &str| match &troubles(change)[..] {
+            [only] => assert!(only.contains(words) && only.contains("and 496 more"), "{only}"),
+            other => panic!("{other:?}"),
+        };
+        assert!(troubles(|_| {}).is_empty());
+        told(|node| node.can_isolate = false, "isolation is unavailable");
+        told(|node| node.version = "0.0.1".into(), "version mismatch");
+        told(|node| node.certificate_left /= 10, "expires in");
+        told(|node| node.disk.as_mut().unwrap().free_bytes = 1 << 30, "nearly full disk");
+    }
+}

@@ -1,0 +1,98 @@
+//! `doctor`: gathers the evidence, and prints the diagnosis.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use gridspan_daemon::health;
+use gridspan_fabric::Home;
+use gridspan_model::Role;
+use gridspan_schedule::{call::Call, health::Health};
+
+use super::{
+    AtHome, ask,
+    diagnosis::{Diagnosis, Finding, Severity},
+};
+use crate::jobs::text;
+
+#[derive(clap::Args)]
+pub struct Doctor {
+    #[command(flatten)]
+    at: AtHome,
+    /// Also look at the disk of this data folder, for a daemon that is not running
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Doctor {
+    /// Exits with 1 if there is a problem; warnings do not count.
+    pub async fn run(self) -> Result<ExitCode> {
+        let mut diagnosis = Diagnosis::default();
+        let examined = self.examine(&mut diagnosis).await?;
+        let findings = diagnosis.findings();
+        if self.json {
+            text::print(&format!("{}\n", serde_json::to_string(&findings)?));
+        } else {
+            for Finding { severity, trouble, remedy } in &findings {
+                text::print(&format!("{severity}: {trouble}\n  remedy: {remedy}\n"));
+            }
+            let verdict = if findings.is_empty() { ", and found nothing wrong" } else { "" };
+            text::print(&format!("Examined this home and {examined} running daemons{verdict}.\n"));
+        }
+        let is_sound = findings.iter().all(|finding| finding.severity == Severity::Warning);
+        Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn examine(&self, diagnosis: &mut Diagnosis) -> Result<usize> {
+        // If no gateway answers, that is found and explained below.
+        let _ = gridspan_membership::refresh_charter(&self.at.load()?.credentials).await;
+        let home = self.at.load()?;
+        self.examine_files(&home, diagnosis);
+        diagnosis.placement(&home.config);
+        if let Err(why) = home.credentials.judge(home.credentials.holder()) {
+            diagnosis.lapsed(home.credentials.peer(), why);
+            return Ok(0);
+        }
+        let data = self.data.as_ref().unwrap_or(&self.at.home);
+        let (own, overview, others) = tokio::join!(
+            health::examine(&home.credentials, &home.config, data),
+            ask(&home, Call::Overview),
+            ask::<Vec<Health>>(&home, Call::Survey),
+        );
+        let mut members = others.unwrap_or_default();
+        let examined = members.len();
+        members.push(own);
+        diagnosis.members(&members);
+        match overview {
+            Ok(overview) => {
+                let charter = home.credentials.charter();
+                diagnosis.consortium(&home.config, charter.as_deref().map(|it| &**it), &overview);
+            }
+            Err(error) => diagnosis.problem(
+                format!("none of this site's gateways answers, so no more can be seen: {error:#}"),
+                "mend what else is named here, and run `gridspan doctor` on a gateway's host",
+            ),
+        }
+        Ok(examined)
+    }
+
+    fn examine_files(&self, home: &Home, diagnosis: &mut Diagnosis) {
+        for key in ["key.pem", "authority-key.pem"].map(|name| self.at.home.join(name)) {
+            if fs::metadata(&key).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
+                let key = key.display();
+                diagnosis.problem(format!("others can read {key}"), format!("chmod 600 {key}"));
+            }
+        }
+        let reads_inputs = matches!(home.credentials.peer().role, Role::Gateway | Role::Node);
+        for export in home.config.exports.iter().filter(|_| reads_inputs) {
+            if let Err(error) = fs::read_dir(export) {
+                diagnosis.warning(
+                    format!("the export {} cannot be read here: {error}", export.display()),
+                    "mount it, or take it out of `exports` in gridspan.toml",
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! What daemons tell an operator about themselves.
+
+use std::time::Duration;
+
+use gridspan_model::{Network, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::request::ClusterStatus;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Health {
+    pub peer: Peer,
+    pub host: String,
+    pub version: String,
+    /// Its certificate's whole life, and what is left of it.
+    pub certificate_life: Duration,
+    pub certificate_left: Duration,
+    pub disk: Option<Disk>,
+    /// Whether kernels could be kept from its key.
+    pub can_isolate: bool,
+    /// The gateways that it should be able to dial, and cannot.
+    pub obstacles: Vec<Obstacle>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disk {
+    pub folder: String,
+    pub bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Obstacle {
+    pub gateway: Peer,
+    pub address: String,
+    pub kind: ObstacleKind,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ObstacleKind {
+    /// No answer, no route, or no such name.
+    Blocked,
+    /// The host answers that nothing listens.
+    Closed,
+    Certificate,
+    Version,
+    /// Another member answers there.
+    Impostor,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// As the gateway that answers sees it, which needs no scheduler.
+    pub network: Network,
+    /// Or why no scheduler answers.
+    pub cluster: Result<ClusterStatus, String>,
+}
