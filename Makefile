@@ -56,6 +56,7 @@ install: build
 	find target/release -maxdepth 1 -name 'libgridspan*.so' \
 	    -exec install -D -m 644 -t '$(DESTDIR)$(PREFIX)/lib' {} +
 	scripts/install-c-library '$(PREFIX)' '$(DESTDIR)'
+	scripts/install-services '$(PREFIX)' '$(DESTDIR)'
 	mkdir -p '$(DESTDIR)$(PREFIX)/share/bash-completion/completions'
 	target/release/gridspan completions bash >'$(DESTDIR)$(PREFIX)/share/bash-completion/completions/gridspan'
 	install -D -m 644 -t '$(DESTDIR)$(PREFIX)/share/doc/gridspan' LICENSE

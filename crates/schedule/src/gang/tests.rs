@@ -89,7 +89,13 @@ impl Consortium {
             reachable: reachable.map(|site| gateway(SITES[site])).collect(),
             ..Network::default()
         };
-        let view = View { catalog: &self.catalog, network, voters: &[], wall_clock: self.now.0 };
+        let view = View {
+            catalog: &self.catalog,
+            network,
+            voters: &[],
+            draining: &Default::default(),
+            wall_clock: self.now.0,
+        };
         let commands = self.conductor.advance(self.now, view);
         for (site, usher) in self.ushers.iter_mut().enumerate() {
             let me = gateway(SITES[site]);

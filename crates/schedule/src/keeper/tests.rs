@@ -18,8 +18,13 @@ fn replica(site: &str) -> Peer {
 fn a_pull_that_a_discard_has_stopped_is_made_again() {
     let (me, other, tree, partial) = (replica("a"), replica("b"), Tree::new(2), PartialId::leaf(0));
     let (catalog, network) = (Catalog::default(), Network::default());
-    let view =
-        View { catalog: &catalog, network: &network, voters: &[], wall_clock: Default::default() };
+    let view = View {
+        catalog: &catalog,
+        network: &network,
+        voters: &[],
+        draining: &Default::default(),
+        wall_clock: Default::default(),
+    };
     let keepers = Keepers { needed: vec![me, other], reserve: None };
     let claim = Claim::new(tree, Holding { partials: vec![partial], ..Holding::default() });
     let mut shelf = Shelf::new(me, JobId(1), tree);

@@ -1,0 +1,126 @@
+//! Every call, by every role, on every role.
+
+use std::time::Duration;
+
+use gridspan_fabric::{Credentials, dial, knock, wire};
+use gridspan_membership::Invitation;
+use gridspan_model::{
+    Digest, HostId, JobId, NodeId, PartialId, Peer,
+    job::{Blob, SiteFile, Split},
+    mpi::Incarnation,
+};
+use gridspan_schedule::{
+    call::{Call, Read},
+    desk::{Inspection, Look},
+    gang::{Console, GangCall, GangId},
+    message::Hello,
+    request::{Request, Response},
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::world::*;
+
+/// Each call, and all who may make it: `CALLER>CALLEE` by their roles' initials, with `*` if the
+/// caller may be at another site.
+fn calls(user: Peer) -> Vec<(Call, &'static str)> {
+    let (job, site, partial) = (JobId(77), user.site, PartialId::leaf(0));
+    let blob = Blob { digest: Digest([0; 32]), bytes: 1 };
+    let gang = |call| Call::Gang(GangId { job, incarnation: Incarnation(0) }, call);
+    let hello = Hello { node: NodeId(1), host: HostId(1), address: "127.0.0.1:1".parse().unwrap() };
+    let file = SiteFile { site, path: "input".into(), bytes: 1, stamp: 0 };
+    let split: Split = "bytes:1".parse().unwrap();
+    let inspection = Inspection { site, pattern: "*".into(), split, skips_silent_hosts: true };
+    vec![
+        (Call::Session(hello), "n>g"),
+        (Call::Desk, "u>g"),
+        (Call::Inspect(inspection), "*g>g"),
+        (Call::Look(Look::Find("*".into())), "g>n"),
+        (Call::Chunk { job, chunk: 0 }, "n>g"),
+        (Call::Pieces { job, file: 0 }, "n>g n>n"),
+        (Call::SwarmTalk { job, file: 0 }, "*g>g"),
+        (Call::SwarmPieces { job, file: 0 }, "*g>g"),
+        (Call::Read(Read { file, header_bytes: 0, range: 0..1 }), "*g>g g>n"),
+        (Call::Partial { job, partial }, "g>n n>n *r>r"),
+        (Call::Store { job, partial }, "*g>r"),
+        (Call::Blob { blob, range: 0..1 }, "*g>r *r>r"),
+        (Call::Save { blob, lease: Duration::ZERO }, "*g>r *r>r"),
+        (Call::Parcel { bytes: 1 }, "*g>r *r>r"),
+        (gang(GangCall::Join(NodeId(1))), "n>g"),
+        (gang(GangCall::Fences), "*g>g"),
+        (gang(GangCall::Console(user, Console::Input)), "*g>g"),
+        (Call::Ask { user, request: Request::Cluster }, "*g>r *r>r"),
+        (Call::Charter, "*g>g *r>g n>g u>g"),
+        (Call::Registry, "*g>g r>g n>g u>g"),
+        (Call::Health, "*g>g *g>r g>n"),
+        (Call::Overview, "g>g r>g n>g u>g"),
+        (Call::SiteSurvey, "*g>g"),
+        (Call::Survey, "g>g r>g n>g u>g"),
+    ]
+}
+
+/// All that comes back, or `None` if there is not even a connection.
+async fn answer(caller: &Credentials, address: &str, call: &Call) -> Option<Vec<u8>> {
+    let (_, mut stream) = dial(caller, address).await.ok()?;
+    wire::write(&mut stream, call).await.unwrap();
+    let (mut answer, _) = (Vec::new(), stream.shutdown().await);
+    let _ = stream.read_to_end(&mut answer).await;
+    Some(answer)
+}
+
+#[test]
+fn a_call_that_a_role_may_not_make_gets_nothing() {
+    let mut world = World::whole("");
+    world.join("b/user/bob", &world.invite("b/user/bob"));
+    let members = ["gateway/g0", "replica/r0", "node/n0"];
+    let callers = ["a", "b"].into_iter().flat_map(|site| members.map(|it| format!("{site}/{it}")));
+    let callers = callers.chain([USER.into(), "b/user/bob".into()]);
+    let callers: Vec<_> = callers.map(|who| world.credentials(&who)).collect();
+    let calls = calls(world.credentials(USER).peer());
+    for who in members.map(|member| format!("a/{member}")) {
+        let (callee, address) = (world.credentials(&who).peer(), world.address(&who));
+        let mut refusals = 0;
+        for (caller, (call, allowed)) in
+            callers.iter().flat_map(|c| calls.iter().map(move |k| (c, k)))
+        {
+            let from = caller.peer();
+            let far = if from.site == callee.site { "" } else { "*" };
+            let pair = format!("{far}{:.1}>{:.1}", from.role, callee.role);
+            if allowed.contains(&pair) {
+                assert!(call.is_allowed(from, callee), "{from} on {callee}: {call:?}");
+            } else if let Some(answer) = block_on(answer(caller, &address, call)) {
+                assert!(answer.is_empty(), "{from} on {callee}: {call:?}");
+                // Silence alone could be a call that was carried out.
+                refusals += 1;
+                let logged = world.log(&who).matches("refused a call").count();
+                assert_eq!(logged, refusals, "{from} on {callee}: {call:?}");
+            }
+        }
+        assert!(refusals > 50);
+    }
+
+    let (gateway, replica) =
+        (world.credentials(REGISTRAR), world.credentials("b/replica/r0").peer());
+    let request = Request::Retire { replica, retired: true };
+    for site in SITES {
+        let address = world.address(&format!("{site}/replica/r0"));
+        for user in [replica, gateway.peer()] {
+            let call = Call::Ask { user, request: request.clone() };
+            let answer = block_on(answer(&gateway, &address, &call)).unwrap();
+            let response = answer.get(4..).map(|body| wire::decode(body).unwrap());
+            assert!(!matches!(response, Some(Response::Removed)), "a gateway retired a replica");
+        }
+    }
+}
+
+#[test]
+fn the_door_for_invitations_serves_no_call() {
+    let world = World::founded("");
+    let invitation: Invitation = world.invite("a/node").parse().unwrap();
+    for (call, _) in calls(world.credentials(REGISTRAR).peer()) {
+        block_on(async {
+            let mut stream = knock(&invitation.authority, &invitation.doors[0]).await.unwrap();
+            wire::write(&mut stream, &call).await.unwrap();
+            assert!(stream.read_u8().await.is_err(), "{call:?}");
+        });
+    }
+}

@@ -1,0 +1,142 @@
+//! Sites and replicas come and go while a job runs, and gateways have odd addresses.
+
+use std::{
+    fs,
+    io::copy,
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Instant,
+};
+
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use serde_json::{Value, json};
+
+use crate::{BINARY, world::*};
+
+fn wait_for_voters(world: &World, sites: Value) {
+    wait_until(&format!("the replicas at {sites} vote"), || {
+        let status = world.status("");
+        let replicas = status["replicas"].as_array().into_iter().flatten();
+        let voting = replicas.map(|it| if it["voting"] == true { &it["peer"]["site"] } else { it });
+        json!(voting.collect::<Vec<_>>()) == sites
+    });
+}
+
+#[test]
+fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
+    let mut world = World::whole("");
+    world.begin_job("a");
+    world.wait_for_work_at("c");
+    for newcomer in ["d/gateway/g0", "d/node/n0", "d/replica/r0"] {
+        world.add(newcomer);
+    }
+    world.wait_for_work_at("d");
+    wait_for_voters(&world, json!(["a", "b", "c", "d"]));
+
+    world.run("c/gateway/g0", "timeout 100 gridspan drain c");
+    let drained_at = world.chunks_at("c");
+    (0..3).for_each(|_| world.wait_for_work_at("d"));
+    assert_eq!(world.chunks_at("c"), drained_at);
+    world.run("c/gateway/g0", "gridspan drain c --undo");
+    world.wait_for_work_at("c");
+    world.run(REGISTRAR, "timeout 100 gridspan drain c");
+    let drained_at = world.chunks_at("c");
+
+    world.fails(REGISTRAR, "gridspan dismiss c", "dismiss c/replica/r0 first");
+    world.run(REGISTRAR, "gridspan dismiss c/replica/r0; gridspan dismiss c");
+    wait_for_voters(&world, json!(["a", "b", "d"]));
+    world.wait_for_nodes(3);
+    // From here on there is no majority, for the log or for an upload, without the new replica.
+    world.kill("b/replica/r0");
+    world.fails(REGISTRAR, "gridspan dismiss d/replica/r0", "");
+    world.finish_job();
+    assert_eq!(world.chunks_at("c"), drained_at, "some of its work was done again");
+    let upload = "--input result --split bytes:50000 --reduce concat --output again -- cat";
+    world.run(USER, &format!("gridspan run {upload}; cmp again result"));
+}
+
+#[test]
+fn nodes_follow_their_site_to_a_new_gateway() {
+    let mut world = World::whole("");
+    world.begin_job("a");
+    world.add("b/gateway/g1");
+    wait_until("the node has heard", || world.log("b/node/n0").contains("b/gateway/g1"));
+    world.run("b/gateway/g1", "gridspan dismiss b/gateway/g0");
+    world.kill("b/gateway/g0");
+    wait_until("it leads", || world.status("")["sites"][1]["leader"]["name"] == "g1");
+    world.wait_for_work_at("b");
+    world.finish_job();
+}
+
+/// As a router that forwards a port does. Returns the count of connections.
+fn forward(from: &str, to: String) -> Arc<AtomicUsize> {
+    let (listener, count) = (TcpListener::bind(from).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counted = count.clone();
+    let pour = |mut from: TcpStream, mut to: TcpStream| {
+        to.set_nodelay(true).unwrap();
+        thread::spawn(move || (copy(&mut from, &mut to).ok(), to.shutdown(Shutdown::Write).ok()));
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&to) else { continue };
+            counted.fetch_add(1, Relaxed);
+            pour(near.try_clone().unwrap(), far.try_clone().unwrap());
+            pour(far, near);
+        }
+    });
+    count
+}
+
+#[test]
+fn a_gateway_behind_a_forwarded_port_joins_two_sites_that_can_only_dial_out() {
+    let mut world = World::empty();
+    let [a, b, c] = SITES.map(|site| world.address(&format!("{site}/gateway/g0")));
+    let outside = format!("{}:7443", world.host("router"));
+    let forwarded = forward(&outside, a.clone());
+    world.found(&format!(
+        "a/gateway/g0={a},{outside} b/gateway/g0={b},dial-out c/gateway/g0={c},dial-out \
+         a/replica/r0 b/replica/r0 c/replica/r0"
+    ));
+    world.fill();
+    world.begin_job("b");
+    world.wait_for_work_at("c");
+    world.finish_job();
+    let links: Vec<Value> =
+        serde_json::from_str(&world.run(USER, "gridspan links --json")).unwrap();
+    let ends = links.iter().map(|it| format!("{}{}", it["from"], it["to"]).replace('"', ""));
+    assert_eq!(ends.collect::<Vec<_>>(), ["ab", "ac", "ba", "ca"]);
+    assert!(forwarded.load(Relaxed) >= 4);
+    wait_until("the doctor is content", || {
+        world.shell(USER, "gridspan doctor").output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn a_cap_holds_by_the_emulators_count() {
+    const CAP_MBIT: f64 = 16.0;
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    for gateway in ["gateway0", "gateway1"] {
+        let host = lab.options().host(site("north"), gateway.parse().ok()).unwrap();
+        let path = lab.folder().home(&host).join("gridspan.toml");
+        let cap = |to| format!("[[cap]]\nto = '{to}'\nmbit = {CAP_MBIT}\n");
+        fs::write(&path, fs::read_to_string(&path).unwrap() + &cap("east") + &cap("west")).unwrap();
+    }
+    lab.event(r#"{ do = "kill", what = "site", site = "north", for_s = 0.1 }"#);
+    wait_until("the site is back", || lab.attempt("north", "gridspan status").status.success());
+    lab.run("north", "head -c 20000000 /dev/urandom >input");
+    let sent = || ["east", "west"].map(|to| lab.bytes_between("north", to) as f64);
+    let (began, before) = (Instant::now(), sent());
+    // However the job is shared out, every byte must leave the site to be saved.
+    lab.run("north", "gridspan run -i input --split bytes:500000 --reduce concat -o copy -- cat");
+    let (after, seconds) = (sent(), began.elapsed().as_secs_f64());
+    let bytes = [after[0] - before[0], after[1] - before[1]];
+    assert!(bytes[0] + bytes[1] > 20e6, "{bytes:?}");
+    for mbit in bytes.map(|bytes| bytes * 8.0 / seconds / 1e6) {
+        // The emulator also counts IP and TCP headers.
+        assert!(mbit < CAP_MBIT * 1.1, "{mbit} Mb/s on a link of 100 or more");
+    }
+}

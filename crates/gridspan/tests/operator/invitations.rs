@@ -1,0 +1,102 @@
+//! Who can get a certificate, and who cannot.
+
+use std::{fs, os::unix::fs::PermissionsExt, thread::sleep, time::Duration};
+
+use gridspan_membership::{Invitation, Invitee};
+
+use crate::world::*;
+
+fn refused(world: &World, invitation: impl std::fmt::Display, words: &str) {
+    world.fails("nobody", &format!("gridspan join {invitation}"), words);
+    assert!(!world.home("nobody").join("certificate.pem").exists());
+}
+
+#[test]
+fn an_expired_changed_spent_or_foreign_invitation_gets_nothing() {
+    let mut world = World::founded("");
+    let brief = world.invite("a/node --expires 1s");
+    sleep(Duration::from_millis(1100));
+    refused(&world, &brief, "has expired");
+
+    let mut prolonged: Invitation = brief.parse().unwrap();
+    prolonged.terms.expires += Duration::from_secs(3600);
+    refused(&world, prolonged, "has been changed");
+    let good = world.invite("a/user/ada");
+    let mut promoted: Invitation = good.parse().unwrap();
+    promoted.terms.invitee = Invitee::Replica("r0".parse().unwrap());
+    refused(&world, promoted, "has been changed");
+    refused(&world, &good[..good.len() - 4], "not a whole invitation");
+
+    let other = World::founded("");
+    let foreign: Invitation = other.invite("a/user/ada").parse().unwrap();
+    let Invitation { authority, doors, .. } = good.parse().unwrap();
+    let mut misled = foreign.clone();
+    misled.doors = doors;
+    refused(&world, &misled, "invalid peer certificate");
+    misled.authority = authority;
+    refused(&world, misled, "did not make that invitation");
+
+    world.join("a/user/ada", &good);
+    refused(&world, good, "has been used");
+    let key = world.home("a/user/ada").join("key.pem");
+    assert_eq!(fs::metadata(key).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn an_invitation_for_nodes_serves_many_hosts_until_one_is_revoked() {
+    let mut world = World::founded("");
+    let invitation = world.invite("a/node");
+    for node in ["a/node/one", "a/node/two"] {
+        world.join(node, &invitation);
+        assert_eq!(world.credentials(node).peer().to_string(), node);
+    }
+    world.run(REGISTRAR, "gridspan revoke a/node/one");
+    refused(&world, invitation, "voided");
+    world.fails("a/node/one", "gridspan renew", "revoked");
+    world.run("a/node/two", "gridspan renew");
+}
+
+#[test]
+fn a_sites_operator_has_a_say_over_that_site_alone_and_no_name_is_given_twice() {
+    let (mut world, operator) = (World::founded(""), "b/gateway/g0");
+    world.add(operator);
+    let early = world.run(operator, "gridspan invite b/user/ada");
+    world.join(USER, &world.invite(USER));
+    refused(&world, early, "is taken");
+    world.fails(operator, "gridspan invite b/user/ada", "is taken");
+    for order in [
+        "invite b/user/ada --existing",
+        "invite a/node",
+        "invite b/replica/r1",
+        "invite d/gateway/g0=d:7400",
+        "revoke a/user/ada",
+        "drain a",
+        "dismiss c",
+    ] {
+        world.fails(operator, &format!("gridspan {order}"), "only the operator of a/gateway/g0");
+    }
+    world.fails(USER, "gridspan invite a/user/eve", "from a gateway's");
+    world.join("b/user/ada", &world.invite("b/user/ada --existing"));
+}
+
+#[test]
+fn no_site_may_hold_a_majority_of_the_replicas() {
+    let world = World::founded("");
+    let crowded = "a/gateway/g=a:1 b/gateway/g=b:1 a/replica/r0 a/replica/r1 b/replica/r0";
+    world.fails("other", &format!("gridspan init {crowded}"), "a would hold a majority");
+
+    let mut world = world;
+    world.join("a/replica/r1", &world.invite("a/replica/r1"));
+    world.fails(REGISTRAR, "gridspan invite a/replica/r2", "a would hold a majority");
+    world.fails(REGISTRAR, "gridspan doctor", "a holds half");
+
+    let site = |name, replicas| {
+        format!("[[site]]\nname = '{name}'\nreplicas = {replicas}\ngateways = []\n")
+    };
+    let (home, by_hand) =
+        (world.home("a/replica/r1"), site("a", "['r0', 'r1']") + &site("b", "['r0']"));
+    fs::remove_file(home.join("charter.toml")).unwrap();
+    fs::write(home.join("gridspan.toml"), by_hand).unwrap();
+    world.fails("a/replica/r1", "gridspan replica --data data", "a holds a majority");
+    world.fails("a/replica/r1", "gridspan doctor", "unsafe replica placement: a holds a majority");
+}

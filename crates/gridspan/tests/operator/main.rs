@@ -1,0 +1,13 @@
+//! What operators do: with their own commands, on real daemons.
+
+mod calls;
+mod certificates;
+mod changes;
+mod doctor;
+mod guide;
+mod invitations;
+mod services;
+mod world;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_gridspan");
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

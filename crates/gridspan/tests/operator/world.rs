@@ -1,0 +1,237 @@
+//! A consortium on loopback, made only with an operator's commands. Members are named as on the
+//! command line, such as `a/gateway/g0`.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::PathBuf,
+    process::{Child, Command, Output},
+    thread,
+};
+
+use gridspan_fabric::Credentials;
+use gridspan_lab::testing::wait_until;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::BINARY;
+
+pub const REGISTRAR: &str = "a/gateway/g0";
+pub const USER: &str = "a/user/ada";
+pub const SITES: [&str; 3] = ["a", "b", "c"];
+
+/// Enough to last a minute or more while the job is held back.
+const CHUNKS: usize = 1500;
+
+/// Crawls while the file `held` exists, and fails without its model.
+const KERNEL: &str = "sh -c 'test ! -e $0 || sleep 0.3; test -s $1 && cat' $PWD/held {model}";
+
+pub struct World {
+    root: TempDir,
+    /// Tests that run at once each have their own loopback addresses, and so need no free ports.
+    network: String,
+    hosts: Vec<String>,
+    running: BTreeMap<String, Child>,
+}
+
+impl World {
+    pub fn empty() -> Self {
+        let root = TempDir::with_prefix("gridspan-operator-").unwrap();
+        fs::create_dir(root.path().join("export")).unwrap();
+        let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        Self { root, network, hosts: Vec::new(), running: BTreeMap::new() }
+    }
+
+    /// Three sites are listed, and only the registrar runs.
+    pub fn founded(options: &str) -> Self {
+        let mut world = Self::empty();
+        let members = SITES.map(|site| {
+            let gateway = format!("{site}/gateway/g0");
+            format!("{gateway}={} {site}/replica/r0", world.address(&gateway))
+        });
+        world.found(&format!("{options} {}", members.join(" ")));
+        world
+    }
+
+    pub fn found(&mut self, arguments: &str) {
+        let settings = self.settings(REGISTRAR);
+        self.run(REGISTRAR, &format!("gridspan init {settings} {arguments}"));
+        self.start(REGISTRAR);
+    }
+
+    /// A gateway, a replica and a node at each of three sites, and a user.
+    pub fn whole(options: &str) -> Self {
+        let mut world = Self::founded(options);
+        world.fill();
+        world
+    }
+
+    pub fn fill(&mut self) {
+        self.add("b/gateway/g0");
+        self.add("c/gateway/g0");
+        for site in SITES {
+            let replica = format!("{site}/replica/r0");
+            self.join(&replica, &self.invite(&replica));
+            self.run(&replica, "gridspan replica --found --data $GRIDSPAN_HOME.data");
+            self.start(&replica);
+            self.add(&format!("{site}/node/n0"));
+        }
+        self.join(USER, &self.invite(USER));
+        self.wait_for_nodes(3);
+    }
+
+    /// Invites, joins and starts a daemon.
+    pub fn add(&mut self, who: &str) {
+        let invitee = match who.split('/').collect::<Vec<_>>()[..] {
+            [site, "node", _] => format!("{site}/node"),
+            [_, "gateway", _] if !self.hosts.iter().any(|host| host == who) => {
+                format!("{who}={}", self.address(who))
+            }
+            _ => who.to_owned(),
+        };
+        self.join(who, &self.invite(&invitee));
+        self.start(who);
+    }
+
+    pub fn invite(&self, arguments: &str) -> String {
+        self.run(REGISTRAR, &format!("gridspan invite {arguments}")).trim().to_owned()
+    }
+
+    pub fn join(&mut self, who: &str, invitation: &str) {
+        let (settings, name) = (self.settings(who), who.rsplit('/').next().unwrap());
+        self.run(who, &format!("gridspan join --again --name {name} {settings} {invitation}"));
+    }
+
+    fn settings(&mut self, who: &str) -> String {
+        let (listen, host) = (self.address(who), self.host(who));
+        format!("--export export --listen {listen} --metrics {host}:7480")
+    }
+
+    pub fn host(&mut self, who: &str) -> String {
+        if !self.hosts.iter().any(|host| host == who) {
+            self.hosts.push(who.into());
+        }
+        format!("{}.{}", self.network, 1 + self.hosts.iter().position(|host| host == who).unwrap())
+    }
+
+    pub fn address(&mut self, who: &str) -> String {
+        format!("{}:7400", self.host(who))
+    }
+
+    pub fn start(&mut self, who: &str) {
+        let log = File::options().create(true).append(true).open(self.log_path(who)).unwrap();
+        let role = who.split('/').nth(1).unwrap();
+        let mut daemon =
+            self.shell(who, &format!("exec gridspan {role} --data $GRIDSPAN_HOME.data"));
+        self.running.insert(who.into(), daemon.stderr(log).spawn().unwrap());
+    }
+
+    pub fn kill(&mut self, who: &str) {
+        let mut child = self.running.remove(who).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    pub fn home(&self, who: &str) -> PathBuf {
+        self.path(&who.replace('/', "-"))
+    }
+
+    pub fn credentials(&self, who: &str) -> Credentials {
+        Credentials::load(&self.home(who)).unwrap()
+    }
+
+    fn log_path(&self, who: &str) -> PathBuf {
+        self.home(who).with_extension("log")
+    }
+
+    pub fn log(&self, who: &str) -> String {
+        fs::read_to_string(self.log_path(who)).unwrap()
+    }
+
+    /// A command line with that member's home, in the world's folder.
+    pub fn shell(&self, who: &str, script: &str) -> Command {
+        let programs = PathBuf::from(BINARY).with_file_name("");
+        let mut command = Command::new("bash");
+        command.args(["-ec", script]).current_dir(self.root.path());
+        command.env("PATH", format!("{}:/usr/sbin:{}", programs.display(), env!("PATH")));
+        command.env("GRIDSPAN_HOME", self.home(who));
+        command
+    }
+
+    #[track_caller]
+    pub fn run(&self, who: &str, script: &str) -> String {
+        let output = self.shell(who, script).output().unwrap();
+        assert!(output.status.success(), "`{script}` as {who}: {}", said(&output));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn fails(&self, who: &str, script: &str, words: &str) {
+        let output = self.shell(who, script).output().unwrap();
+        let refused = !output.status.success() && said(&output).contains(words);
+        assert!(refused, "`{script}` as {who} should fail with `{words}`: {}", said(&output));
+    }
+
+    /// `Null` while there is no scheduler.
+    pub fn status(&self, job: &str) -> Value {
+        let output = self.shell(USER, &format!("gridspan status --json {job}")).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
+    }
+
+    pub fn wait_for_nodes(&self, count: u64) {
+        wait_until(&format!("there are {count} nodes"), || {
+            let status = self.status("");
+            let nodes = |sites: &Vec<Value>| sites.iter().flat_map(|it| it["nodes"].as_u64()).sum();
+            status["sites"].as_array().map(nodes) == Some(count)
+        });
+    }
+
+    /// Submits a job that crawls until `finish_job`. Its input and its model are at `source`.
+    pub fn begin_job(&self, source: &str) {
+        let bytes: Vec<u8> = (0..CHUNKS * 64).map(|_| rand::random()).collect();
+        fs::write(self.path("export/input"), bytes).unwrap();
+        let files = format!("--input {source}:input --broadcast model=$PWD/export/model");
+        let job = format!("--id job {files} --split bytes:64 --reduce concat -- {KERNEL}");
+        self.run(USER, &format!("touch held; seq 500000 >export/model; gridspan submit {job}"));
+    }
+
+    pub fn chunks_at(&self, site: &str) -> u64 {
+        let status = self.status("job");
+        let mut sites = status["sites"].as_array().into_iter().flatten();
+        sites.find(|it| it["site"] == site).and_then(|it| it["chunks"].as_u64()).unwrap_or(0)
+    }
+
+    pub fn wait_for_work_at(&self, site: &str) {
+        let before = self.chunks_at(site);
+        wait_until(&format!("{site} computes"), || self.chunks_at(site) > before + 1);
+    }
+
+    /// Demands that the job is still running, lets it end, and checks every byte.
+    pub fn finish_job(&self) {
+        wait_until("the job is seen running", || self.status("job")["state"] == "running");
+        self.run(USER, "rm held; timeout 120 gridspan wait job");
+        self.run(USER, "gridspan fetch job --output result; cmp result export/input");
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        self.running.keys().cloned().collect::<Vec<_>>().iter().for_each(|who| self.kill(who));
+        if thread::panicking() {
+            self.root.disable_cleanup(true);
+            eprintln!("the homes and logs are in {}", self.root.path().display());
+        }
+    }
+}
+
+pub fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
+}

@@ -1,0 +1,38 @@
+#!/bin/bash
+# Lends a Slurm allocation to Gridspan: one node a task, until the allocation ends.
+#
+#   GRIDSPAN_INVITATION=$(cat nodes.invitation) sbatch --nodes 100 --time 8:00:00 gridspan-nodes.sbatch
+#
+# Each task makes a key of its own, on its own host, and deletes it when it leaves. Or set
+# GRIDSPAN_HOME to a node's home that all the hosts can read. GRIDSPAN_SCRATCH is a local disk
+# (default: $TMPDIR or /tmp). The script's arguments go to `gridspan join`, as in --export DIR.
+#
+#SBATCH --job-name=gridspan
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --no-kill
+#SBATCH --signal=TERM@20
+set -eu
+
+run_node() {
+    local stopping= child=
+    folder=$(mktemp -d "${GRIDSPAN_SCRATCH:-${TMPDIR:-/tmp}}/gridspan-$SLURM_JOB_ID-XXXXXX")
+    trap 'rm -rf "$folder"' EXIT
+    trap 'stopping=yes; [[ -z $child ]] || kill "$child" 2>/dev/null || true' TERM INT
+    if [[ -n ${GRIDSPAN_INVITATION:-} ]]; then
+        export GRIDSPAN_HOME=$folder/home
+        gridspan join "$@" - <<<"$GRIDSPAN_INVITATION"
+        unset GRIDSPAN_INVITATION
+    fi
+    [[ -z $stopping ]] || return 0
+    gridspan node --data "$folder/data" &
+    child=$!
+    # A signal ends the first wait, and the node is then given time to stop its kernels.
+    wait "$child" || wait "$child"
+}
+
+: "${GRIDSPAN_INVITATION:-${GRIDSPAN_HOME:?set GRIDSPAN_INVITATION or GRIDSPAN_HOME}}"
+# This shell must outlast the tasks, or Slurm kills them before they have tidied up.
+trap : TERM
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none \
+    bash -euc "$(declare -f run_node); run_node \"\$@\"" run_node "$@"
