@@ -20,8 +20,8 @@ use tokio::net::TcpListener;
 use crate::health;
 
 /// The page has no password, so other hosts get it only if `metrics` in gridspan.toml says so.
-const GATEWAY_ADDRESS: &str = "127.0.0.1:7480";
-const REPLICA_ADDRESS: &str = "127.0.0.1:7481";
+const GATEWAY_ADDRESS: &str = "127.0.0.1:7490";
+const REPLICA_ADDRESS: &str = "127.0.0.1:7491";
 
 pub struct OfGateway {
     pub leading: IntGauge,

@@ -65,7 +65,7 @@ struct Settings {
     /// What a gateway may keep in memory [default: 1024]
     #[arg(long, value_name = "MIB")]
     memory_mib: Option<u64>,
-    /// Where to serve /metrics [default: 127.0.0.1:7480 for a gateway, 127.0.0.1:7481 for a replica]
+    /// Where to serve /metrics [default: 127.0.0.1:7490 for a gateway, 127.0.0.1:7491 for a replica]
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
 }

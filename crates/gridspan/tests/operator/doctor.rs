@@ -55,8 +55,8 @@ fn links_and_metrics_show_what_was_measured_and_metrics_stay_on_their_host() {
         "seq 999 >in; gridspan run -i in --split bytes:9 --reduce concat -o out -- cat",
     );
     for (host, port, line) in [
-        ("gateway0", 7480, "gridspan_chunk_fetches_total{outcome=\"done\"}"),
-        ("replica0", 7481, "gridspan_replica_caught_up 1"),
+        ("gateway0", 7490, "gridspan_chunk_fetches_total{outcome=\"done\"}"),
+        ("replica0", 7491, "gridspan_replica_caught_up 1"),
     ] {
         let fetch = format!("curl --silent --fail --noproxy '*' 127.0.0.1:{port}/metrics");
         let page = said(&on(&lab, host, &fetch));

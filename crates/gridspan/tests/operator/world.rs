@@ -104,7 +104,7 @@ impl World {
 
     fn settings(&mut self, who: &str) -> String {
         let (listen, host) = (self.address(who), self.host(who));
-        format!("--export export --listen {listen} --metrics {host}:7480")
+        format!("--export export --listen {listen} --metrics {host}:7490")
     }
 
     pub fn host(&mut self, who: &str) -> String {
