@@ -25,7 +25,8 @@ thing to back up: all else that the registrar knows is in the charter, which eve
 
 The charter could have been an entry in the replicated log. Then a revocation would wait for a majority,
 and a gateway would need the log to learn whom to dial to reach the log. Being signed, it can instead be
-taken from anybody: gateways and replicas follow all gateways, and a node follows one of its own.
+taken from anybody: gateways and replicas follow all gateways, and a node all of its site's. (At first
+a node followed one, which would have let a stolen gateway keep its own revocation from it.)
 
 A revocation names a member and a version of the charter, not a serial number. A list of serials misses
 the certificate that a thief has just got by renewing. Each certificate carries the version under which
@@ -46,5 +47,16 @@ it was made in its serial number, so no clock decides which came first.
 ## Ending live connections
 
 Asking about revocation on every read would put a lock on the path of all bulk. Instead each socket is
-listed with its certificate once, and a new charter shuts down the sockets that it voids. Expiry uses the
-same sweep, so a connection made under an old certificate is made again about once a year.
+listed with its certificate once, and a new charter shuts down the sockets that it voids. 
+At first expiry used the same sweep. With certificates of 30 s the test showed the cost: every member had
+renewed in time, yet each old certificate's end cut its live connections, and the replicas lost their
+leader three times in four seconds (on a shared, overloaded machine). It bought nothing, since a member
+that is not revoked can renew at will. Now expiry refuses new connections, and only revocation ends old
+ones.
+
+## Dismissing a replica
+
+A dismissed replica is cut off at once, so the rest must be a majority without it. The first check
+trusted the scheduler's list of who votes. A test killed one of three and dismissed another straight
+after; the dead one was still listed, the order went through, and the cluster was left with one of
+three. Now each of the rest must also answer a fresh call.

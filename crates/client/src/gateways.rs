@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use futures::future::select_ok;
@@ -111,6 +111,10 @@ impl Line {
 
 async fn dial(credentials: &Credentials, address: &str) -> Result<Line, Error> {
     let gateway = format!("the gateway at {address}");
+    if credentials.expires() < SystemTime::now() {
+        // It may have been renewed during a long wait. If not, the gateway will say so.
+        let _ = credentials.reload_certificate();
+    }
     let opening = async {
         let (peer, mut stream) = gridspan_fabric::dial(credentials, address).await?;
         if peer.role != Role::Gateway {

@@ -91,7 +91,7 @@ pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<
 
 /// Says who is at the other end, or why they are not welcome. It is asked on every connection,
 /// since a resumed session skips the checks of a full handshake. From here on, the connection ends
-/// when their certificate does.
+/// if their certificate is revoked.
 pub fn vet(credentials: &Credentials, tls: &mut Tls) -> io::Result<Result<Peer, String>> {
     let holder = holder(tls)?;
     Ok(credentials.watch_over(tls.get_mut().0.get_mut(), holder))

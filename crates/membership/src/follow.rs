@@ -16,16 +16,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{call_gateway, registrar::Registrar, renew};
+use crate::{member, registrar::Registrar, renew};
 
 /// How often a gateway shows life to those who follow its charter. Three missed end the stream.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(5);
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Between two tries to follow a gateway. A node's try costs a handshake, and nodes are many.
+const NODE_PAUSE: Duration = Duration::from_secs(4);
+const OVERLAY_PAUSE: Duration = Duration::from_millis(400);
 
-/// How often certificates are looked at, at most and at least.
+/// How often the certificate is looked at, at most and at least.
 const SHORTEST_ROUND: Duration = Duration::from_millis(250);
-const LONGEST_ROUND: Duration = Duration::from_secs(10);
+const LONGEST_ROUND: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 struct Follower {
@@ -46,32 +48,24 @@ pub(crate) fn start(
 ) -> watch::Receiver<BTreeSet<Peer>> {
     let (heard, receiver) = watch::channel(BTreeSet::new());
     let follower = Follower { fabric: fabric.clone(), registrar, heard };
-    tokio::spawn(tend_certificates(fabric.credentials().clone()));
-    match (fabric.credentials().charter(), fabric.peer().role) {
-        (None, _) => {}
-        (_, Role::Node) => drop(tokio::spawn(follower.follow_own_site())),
-        _ => drop(tokio::spawn(follower.follow_all_gateways())),
+    tokio::spawn(tend_certificate(fabric.credentials().clone()));
+    if fabric.credentials().charter().is_some() {
+        tokio::spawn(follower.follow_all_gateways());
     }
     receiver
 }
 
 impl Follower {
-    async fn follow_own_site(self) {
-        loop {
-            if let Ok(stream) = call_gateway(self.fabric.credentials(), &Call::Charter).await {
-                let _ = self.listen(None, stream).await;
-            }
-            sleep(RETRY_AFTER.mul_f64(rand::random_range(1.0..2.0))).await;
-        }
-    }
-
     /// Whatever any gateway within reach has heard gets here, whether or not the registrar is up.
+    /// Following only one would let it keep its own revocation quiet.
     async fn follow_all_gateways(self) {
         let (mut configs, mut followed) = (self.fabric.configs(), BTreeSet::new());
+        let me = self.fabric.peer();
         configs.mark_changed();
         while configs.changed().await.is_ok() {
             for (gateway, _) in self.fabric.config().gateways() {
-                if gateway != self.fabric.peer() && followed.insert(gateway) {
+                let in_sight = me.role != Role::Node || gateway.site == me.site;
+                if gateway != me && in_sight && followed.insert(gateway) {
                     tokio::spawn(self.clone().follow(gateway));
                 }
             }
@@ -79,18 +73,30 @@ impl Follower {
     }
 
     async fn follow(self, gateway: Peer) {
+        let is_node = self.fabric.peer().role == Role::Node;
         loop {
-            if self.fabric.network().reachable.contains(&gateway)
-                && let Ok(mut stream) = self.fabric.open(gateway, Priority::Interactive, Route::Any)
-                && wire::write(&mut stream, &Call::Charter).await.is_ok()
-            {
-                let _ = self.listen(Some(gateway), stream).await;
+            let stream = if is_node { self.dial(gateway).await } else { self.open(gateway).await };
+            if let Some(stream) = stream {
+                let _ = self.listen(gateway, stream).await;
             }
-            sleep(RETRY_AFTER / 4).await;
+            let pause = if is_node { NODE_PAUSE } else { OVERLAY_PAUSE };
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
 
-    async fn listen(&self, gateway: Option<Peer>, mut stream: Stream) -> io::Result<()> {
+    async fn dial(&self, gateway: Peer) -> Option<Stream> {
+        let config = self.fabric.config();
+        let address = config.address(gateway.site, gateway)?;
+        member::call(self.fabric.credentials(), address, &Call::Charter).await.ok()
+    }
+
+    async fn open(&self, gateway: Peer) -> Option<Stream> {
+        self.fabric.network().reachable.get(&gateway)?;
+        let mut stream = self.fabric.open(gateway, Priority::Interactive, Route::Any).ok()?;
+        wire::write(&mut stream, &Call::Charter).await.ok().map(|()| stream)
+    }
+
+    async fn listen(&self, gateway: Peer, mut stream: Stream) -> io::Result<()> {
         loop {
             let news: Option<String> = timeout(3 * HEARTBEAT, wire::read(&mut stream)).await??;
             let Some(text) = news else { continue };
@@ -100,10 +106,10 @@ impl Follower {
         }
     }
 
-    async fn hear(&self, gateway: Option<Peer>, text: String) -> anyhow::Result<()> {
+    async fn hear(&self, gateway: Peer, text: String) -> anyhow::Result<()> {
         let (credentials, heard) = (self.fabric.credentials().clone(), self.heard.clone());
         let is_known = credentials.charter().is_some_and(|known| known.text() == text);
-        let note = move || heard.send_modify(|heard| heard.extend(gateway));
+        let note = move || heard.send_modify(|heard| heard.extend([gateway]));
         if is_known {
             note();
             return Ok(());
@@ -120,13 +126,12 @@ impl Follower {
     }
 }
 
-async fn tend_certificates(credentials: Credentials) {
+async fn tend_certificate(credentials: Credentials) {
     // Spreads out the nodes that share a home, so that one renews and the rest read the file.
     let share = rand::random_range(0.4..0.6);
     let is_due = |holder: Holder| SystemTime::now() > holder.issued + life(holder).mul_f64(share);
     loop {
         sleep((life(credentials.holder()) / 20).clamp(SHORTEST_ROUND, LONGEST_ROUND)).await;
-        credentials.end_lapsed_connections();
         if is_due(credentials.holder()) && credentials.charter().is_some() {
             if credentials.reload_certificate().is_ok() && !is_due(credentials.holder()) {
                 continue;

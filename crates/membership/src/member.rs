@@ -135,7 +135,11 @@ pub async fn call_gateway(credentials: &Credentials, what: &Call) -> io::Result<
     race(&addresses, |address| call(credentials, address, what)).await
 }
 
-async fn call(credentials: &Credentials, address: &str, what: &Call) -> io::Result<Stream> {
+pub(crate) async fn call(
+    credentials: &Credentials,
+    address: &str,
+    what: &Call,
+) -> io::Result<Stream> {
     let (peer, mut stream) = gridspan_fabric::dial(credentials, address).await?;
     if peer.role != Role::Gateway {
         return Err(io::Error::other(format!("{peer} answered at {address}, not a gateway")));

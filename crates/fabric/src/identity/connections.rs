@@ -1,4 +1,4 @@
-//! The live connections and who is on each, so that one can be ended when a certificate does.
+//! The live connections and who is on each, so that one can be ended when a certificate is revoked.
 
 use std::{
     collections::HashMap,
@@ -32,10 +32,12 @@ impl Connections {
         socket.listed_in = Some(self.clone());
     }
 
-    pub fn end_those(&self, objection: impl Fn(Holder) -> Option<String>) {
+    pub fn end_those(&self, is_revoked: impl Fn(Holder) -> bool) {
         self.0.lock().retain(|&socket, &mut holder| {
-            let Some(reason) = objection(holder) else { return true };
-            tracing::warn!("ending a connection: {reason}");
+            if !is_revoked(holder) {
+                return true;
+            }
+            tracing::warn!(peer = %holder.peer, "ending a connection: its certificate is revoked");
             // SAFETY: a listed socket is open, and cannot close while the list is locked.
             unsafe { libc::shutdown(socket, libc::SHUT_RDWR) };
             false

@@ -144,18 +144,15 @@ impl Credentials {
             return Ok(());
         }
         let kept = self.keep(CHARTER_FILE, text);
-        self.shared.charter.send_replace(Some(Arc::new(charter)));
-        self.end_lapsed_connections();
+        let charter = Arc::new(charter);
+        self.shared.charter.send_replace(Some(charter.clone()));
+        self.shared.connections.end_those(|holder| charter.revokes(holder.peer, holder.under));
         kept
     }
 
     /// Whether the holder's certificate has neither expired nor, as far as is known, been revoked.
     pub fn judge(&self, holder: Holder) -> Result<Peer, String> {
         holder.in_good_standing(self.charter().as_deref().map(|signed| &**signed))
-    }
-
-    pub fn end_lapsed_connections(&self) {
-        self.shared.connections.end_those(|holder| self.judge(holder).err());
     }
 
     /// Lists the socket only if the holder is welcome, so that a refusal can still be sent. The

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_fabric::Home;
 use gridspan_membership::{self as membership, Invitee, Order};
 use gridspan_model::{Peer, Role, Site, charter::Whom};
-use gridspan_schedule::{call::Call, health::Overview};
+use gridspan_schedule::{
+    call::Call,
+    health::{Health, Overview},
+};
 
 use super::{AtHome, Listing, PATIENCE, ask};
 
@@ -132,7 +135,10 @@ impl Dismiss {
 async fn require_majority_without(home: &Home, replica: Peer) -> Result<()> {
     let Overview { cluster, .. } = ask(home, Call::Overview).await?;
     let replicas = cluster.map_err(|why| anyhow!("there is no scheduler: {why}"))?.replicas;
-    let left = replicas.iter().filter(|other| other.voting && other.peer != replica).count();
+    // One that died a moment ago is still shown as voting.
+    let answers: Vec<Health> = ask(home, Call::Survey).await?;
+    let voters = replicas.iter().filter(|other| other.voting && other.peer != replica);
+    let left = voters.filter(|voter| answers.iter().any(|it| it.peer == voter.peer)).count();
     ensure!(2 * left > replicas.len(), "without {replica} too few replicas vote: add one first");
     Ok(())
 }

@@ -28,7 +28,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let gang = |call| Call::Gang(GangId { job, incarnation: Incarnation(0) }, call);
     let hello = Hello { node: NodeId(1), host: HostId(1), address: "127.0.0.1:1".parse().unwrap() };
     let file = SiteFile { site, path: "input".into(), bytes: 1, stamp: 0 };
-    let split: Split = "bytes:1".parse().unwrap();
+    let split = Split::File;
     let inspection = Inspection { site, pattern: "*".into(), split, skips_silent_hosts: true };
     vec![
         (Call::Session(hello), "n>g"),

@@ -27,7 +27,7 @@ fn a_revocation_reaches_every_site_ends_connections_and_outlasts_restarts() {
     let mut waiting = waiting.stderr(Stdio::null()).spawn().unwrap();
     // These keep the sessions that they begin here, and try to resume them later.
     let (thief, node) = (world.credentials("b/gateway/g1"), world.credentials("c/node/n1"));
-    let doors = ["a/gateway/g0", "b/gateway/g0", "c/gateway/g0", "a/replica/r0", "c/node/n0"];
+    let doors = ["a/gateway/g0", "b/gateway/g0", "c/gateway/g0", "a/replica/r0", "b/node/n0"];
     let addresses = doors.map(|who| world.address(who));
     assert!(addresses.iter().all(|address| block_on(dial(&thief, address)).is_ok()));
 
