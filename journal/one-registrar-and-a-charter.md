@@ -49,10 +49,9 @@ it was made in its serial number, so no clock decides which came first.
 Asking about revocation on every read would put a lock on the path of all bulk. Instead each socket is
 listed with its certificate once, and a new charter shuts down the sockets that it voids. 
 At first expiry used the same sweep. With certificates of 30 s the test showed the cost: every member had
-renewed in time, yet each old certificate's end cut its live connections, and the replicas lost their
-leader three times in four seconds (on a shared, overloaded machine). It bought nothing, since a member
-that is not revoked can renew at will. Now expiry refuses new connections, and only revocation ends old
-ones.
+renewed in time, yet each old certificate's end cut its live connections, between gateways too, and a
+user's `wait` failed. It bought nothing, since a member that is not revoked can renew at will. Now expiry
+refuses new connections, and only revocation ends old ones.
 
 ## Dismissing a replica
 

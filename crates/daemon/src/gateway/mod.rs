@@ -9,8 +9,8 @@ mod job;
 mod serve;
 mod session;
 mod ship;
-mod turns;
 mod survey;
+mod turns;
 
 use std::{
     collections::{BTreeMap, HashMap},
