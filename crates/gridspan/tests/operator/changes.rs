@@ -55,8 +55,9 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     world.fails(REGISTRAR, "gridspan dismiss d/replica/r0", "");
     world.finish_job();
     assert_eq!(world.chunks_at("c"), drained_at, "some of its work was done again");
-    let upload = "--input result --split bytes:50000 --reduce concat --output again -- cat";
-    world.run(USER, &format!("gridspan run {upload}; cmp again result"));
+    // `result` is outside the exports, so it is uploaded to the replicas.
+    let upload = "--input a:input --split bytes:1000000 --broadcast copy=result --reduce concat";
+    world.run(USER, &format!("gridspan run {upload} -o again -- cat {{copy}}; cmp again result"));
 }
 
 #[test]
