@@ -20,6 +20,3 @@ pub use ids::*;
 pub use network::*;
 pub use tree::*;
 pub use units::*;
-
-pub mod exact;
-pub mod sets;

@@ -34,8 +34,6 @@ pub struct Partial {
     pub cells: Range<u64>,
     /// Eight for each cell, or none at all.
     pub values: Rc<[u8]>,
-    /// How many outputs were added into it.
-    pub leaves: u64,
     /// Whether it would pass its checksum.
     pub sound: bool,
 }
@@ -102,7 +100,7 @@ impl Job {
                 (cells, window.bits.iter().flat_map(|bits| (bits ^ wobble).to_le_bytes()).collect())
             }
         };
-        Partial { cells, values, leaves: 1, sound: true }
+        Partial { cells, values, sound: true }
     }
 
     pub fn extent(&self, partial: &Partial) -> Extent {
@@ -111,9 +109,7 @@ impl Job {
             Outputs::Sized(image) => image.dtype.bytes(),
         };
         let cells = partial.cells.clone();
-        // A few leaves are smaller side by side than in an accumulator.
-        let width = gridspan_model::sets::WIDTH.min(partial.leaves as f64);
-        Extent { bytes: (((cells.end - cells.start) * cell_bytes) as f64 * width) as u64, cells }
+        Extent { bytes: (cells.end - cells.start) * cell_bytes, cells }
     }
 
     /// A part is `None` if it could not be had.
@@ -126,15 +122,6 @@ impl Job {
             Ok((id, part.filter(|part| part.sound).ok_or(CombineFault::Unreadable(id))?))
         });
         let parts = sound.collect::<Result<Vec<_>, _>>()?;
-        if cfg!(feature = "exact") {
-            let sum = parts.into_iter().map(|(_, part)| part).reduce(|a, b| self.add(&a, &b));
-            let sum = sum.expect("a combine has parts");
-            if target == self.tree().root() {
-                let twice = sum.leaves.checked_sub(self.tree().chunks()).expect("none is missing");
-                println!("a keeper's result has {twice} chunks twice");
-            }
-            return Ok(sum);
-        }
         let folded = self.tree().fold(target, parts, |left, right| self.add(&left, &right));
         folded.ok_or_else(|| CombineFault::Mismatch(format!("the parts do not make {target}")))
     }
@@ -143,7 +130,7 @@ impl Job {
     fn add(&self, left: &Partial, right: &Partial) -> Partial {
         let cells = left.cells.start.min(right.cells.start)..left.cells.end.max(right.cells.end);
         let Outputs::Exact { job, .. } = &self.outputs else {
-            return Partial { cells, leaves: left.leaves + right.leaves, ..left.clone() };
+            return Partial { cells, ..left.clone() };
         };
         let cell = if job.cell == gridspan_check::Cell::F64 { Cell::F64 } else { Cell::I64 };
         let mut values = vec![0; 8 * (cells.end - cells.start) as usize];
@@ -151,11 +138,11 @@ impl Job {
             let place = &mut values[8 * (part.cells.start - cells.start) as usize..];
             Operator::Sum.apply(cell, &mut place[..part.values.len()], &part.values);
         }
-        Partial { cells, values: values.into(), leaves: left.leaves + right.leaves, sound: true }
+        Partial { cells, values: values.into(), sound: true }
     }
 
     pub fn blob(&self, result: &Partial) -> Blob {
         let digest = Digest(blake3::hash(&result.values).into());
-        Blob { digest, bytes: self.extent(&Partial { leaves: 1, ..result.clone() }).bytes }
+        Blob { digest, bytes: self.extent(result).bytes }
     }
 }

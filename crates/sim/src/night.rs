@@ -180,8 +180,7 @@ fn watch_unsaved(world: &mut World, tree: Tree, period: Duration) {
     for (index, site) in world.tally.sites.iter_mut().enumerate() {
         let elsewhere = world.disks.iter().filter(|(pid, _)| world.processes[**pid].site != index);
         let partials = elsewhere.flat_map(|(_, disk)| disk.partials.keys());
-        let saved: ChunkSet =
-            partials.flat_map(|&(_, partial)| Vec::from(tree.chunks_of(partial))).collect();
+        let saved: ChunkSet = partials.map(|&(_, partial)| tree.span(partial)).collect();
         site.computed = std::mem::take(&mut site.computed).without(&saved);
         site.most_unsaved = site.most_unsaved.max(site.computed.count());
     }

@@ -289,21 +289,19 @@ impl Job {
 
     /// Enters a partial that a node has, and stops all work that it makes needless.
     pub(super) fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
-        if !self.tree.knows(id) {
+        if !self.tree.has(id) {
             return;
         }
-        let chunks = self.tree.chunks_of(id);
-        if chunks.ranges().all(|span| self.saved.covers(&span)) {
+        let span = self.tree.span(id);
+        if self.saved.covers(&span) {
             return cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
         }
         self.partials.accept(cx, node, id, extent);
-        for span in chunks.ranges() {
-            self.record.computed.insert(span.clone());
-            self.coming.insert(span.clone());
-            self.waiting.remove(span.clone());
-            self.feed.claim(span.clone());
-            self.withdraw_grants(cx, span);
-        }
+        self.record.computed.insert(span.clone());
+        self.coming.insert(span.clone());
+        self.waiting.remove(span.clone());
+        self.feed.claim(span.clone());
+        self.withdraw_grants(cx, span);
     }
 
     pub fn combined(

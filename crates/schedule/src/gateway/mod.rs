@@ -10,7 +10,6 @@ mod interface;
 mod job;
 mod leader;
 mod pace;
-#[cfg_attr(feature = "exact", path = "partials_by_set.rs")]
 mod partials;
 mod retries;
 mod roster;

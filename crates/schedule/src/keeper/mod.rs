@@ -4,7 +4,6 @@
 //! Each then makes the result for itself, so that saving it costs no transfer at the end.
 
 mod interface;
-#[cfg_attr(feature = "exact", path = "shelf_by_set.rs")]
 mod shelf;
 #[cfg(test)]
 mod tests;
@@ -46,11 +45,8 @@ pub struct Claim {
 
 impl Claim {
     fn new(tree: Tree, mut holding: Holding) -> Self {
-        holding.partials.retain(|&id| tree.knows(id));
-        Self {
-            chunks: holding.partials.iter().flat_map(|&id| Vec::from(tree.chunks_of(id))).collect(),
-            holding,
-        }
+        holding.partials.retain(|&id| tree.has(id));
+        Self { chunks: holding.partials.iter().map(|&id| tree.span(id)).collect(), holding }
     }
 }
 

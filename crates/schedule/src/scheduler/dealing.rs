@@ -106,9 +106,6 @@ impl Run {
 
     /// The fewest chunks that are worth a partial of their own.
     fn chunks_per_output(&self) -> u64 {
-        if *gridspan_model::sets::SMALL_BLOCKS {
-            return 0;
-        }
         INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes
     }
 

@@ -88,7 +88,7 @@ impl Run {
     }
 
     pub(super) fn note_saving_times(&mut self, view: View, selection: &Selection) {
-        let bytes = (self.output_bytes() as f64 * *gridspan_model::sets::WIDTH) as u64;
+        let bytes = self.output_bytes();
         for (&site, share) in &mut self.shares {
             let links = view.network.links.iter().filter(|link| link.from == site);
             let delay = links.map(|link| link.round_trip / 2).min().unwrap_or_default();
