@@ -23,8 +23,9 @@ pub const SITES: [&str; 3] = ["a", "b", "c"];
 /// Enough to last a minute or more while the job is held back.
 const CHUNKS: usize = 1500;
 
-/// Crawls while the file `held` exists, and fails without its model.
-const KERNEL: &str = "sh -c 'test ! -e $0 || sleep 0.3; test -s $1 && cat' $PWD/held {model}";
+/// Notes each run in `held.runs`, crawls while the file `held` exists, and fails without its model.
+const KERNEL: &str = "sh -c 'echo $GRIDSPAN_SITE $GRIDSPAN_CHUNK >>$0.runs; \
+                      test ! -e $0 || sleep 0.3; test -s $1 && cat' $PWD/held {model}";
 
 pub struct World {
     root: TempDir,
@@ -199,7 +200,14 @@ impl World {
         self.run(USER, &format!("touch held; seq 500000 >export/model; gridspan submit {job}"));
     }
 
-    pub fn chunks_at(&self, site: &str) -> u64 {
+    /// The chunk of every run of the kernel at the site, by the kernels' own word.
+    pub fn runs_at(&self, site: &str) -> Vec<String> {
+        let runs = fs::read_to_string(self.path("held.runs")).unwrap();
+        let chunk = |line: &str| Some(line.strip_prefix(&format!("{site} "))?.to_owned());
+        runs.lines().filter_map(chunk).collect()
+    }
+
+    fn chunks_at(&self, site: &str) -> u64 {
         let status = self.status("job");
         let mut sites = status["sites"].as_array().into_iter().flatten();
         sites.find(|it| it["site"] == site).and_then(|it| it["chunks"].as_u64()).unwrap_or(0)
