@@ -8,16 +8,20 @@ use std::{
     net::SocketAddr,
     ops::Range,
     os::unix::fs::FileExt,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::BytesMut;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use gridspan_fabric::{Fabric, Stream, wire};
 use gridspan_model::{Peer, Role};
 use gridspan_schedule::{call::Call, message::CombineFault};
 use gridspan_store::partial;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::mpsc,
+};
 
 /// How long a transfer inside a site may stand still. A loaded machine stalls for a second or so.
 pub const NEAR_STALL: Duration = Duration::from_secs(5);
@@ -181,5 +185,21 @@ pub fn combine_fault(error: partial::Error) -> CombineFault {
         partial::Error::Unreadable(id) => CombineFault::Unreadable(id),
         partial::Error::Disk(error) => CombineFault::Disk(error.to_string()),
         other => CombineFault::Mismatch(other.to_string()),
+    }
+}
+
+/// Answers each incoming stream in a task of its own.
+pub async fn answer_all<C, F>(
+    context: Arc<C>,
+    mut streams: mpsc::Receiver<(Peer, Stream)>,
+    answer: impl Fn(Arc<C>, Peer, Stream) -> F,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    while let Some((caller, stream)) = streams.recv().await {
+        let answering = answer(context.clone(), caller, stream);
+        tokio::spawn(answering.inspect_err(move |error| {
+            tracing::debug!(%caller, %error, "a call ended early");
+        }));
     }
 }

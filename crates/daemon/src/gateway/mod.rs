@@ -90,7 +90,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         finder: Finder::default(),
         news: sender,
     });
-    tokio::spawn(serve::accept_all(context.clone(), inbox.streams));
+    tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
     // As a task it shares its threads with the tasks that wake it.
     Ok(tokio::spawn(Driver::new(context, gateway).run(news, inbox.messages)).await?)
 }

@@ -5,23 +5,12 @@ use std::{io, sync::Arc};
 use gridspan_fabric::{Stream, heartbeat};
 use gridspan_model::Peer;
 use gridspan_schedule::call::Call;
-use tokio::{io::AsyncWriteExt, sync::mpsc};
+use tokio::io::AsyncWriteExt;
 
 use super::{Context, buffer, desk, exports, gather, session, survey};
 use crate::{health, transfer};
 
-pub async fn accept_all(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
-    while let Some((caller, stream)) = streams.recv().await {
-        let context = context.clone();
-        tokio::spawn(async move {
-            if let Err(error) = answer(context, caller, stream).await {
-                tracing::debug!(%caller, %error, "a call ended early");
-            }
-        });
-    }
-}
-
-async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
+pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
     let mut call = transfer::accept(&mut stream, caller, me).await?;
     // A node asks for chunk after chunk on one connection.

@@ -70,7 +70,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         feed: tokio::sync::Mutex::default(),
         combines: Semaphore::new(CONCURRENT_COMBINES),
     });
-    tokio::spawn(serve::accept_all(context.clone(), inbox.streams));
+    tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
     let news = session::keep_all(&context, hello);
     Driver::new(context).run(news).await;
     Ok(())

@@ -6,7 +6,7 @@ use gridspan_fabric::Stream;
 use gridspan_model::Peer;
 use gridspan_schedule::call::Call;
 use gridspan_store::input::Shelf;
-use tokio::{io::AsyncWriteExt, sync::mpsc};
+use tokio::io::AsyncWriteExt;
 
 use super::Context;
 use crate::{
@@ -14,18 +14,7 @@ use crate::{
     transfer::{self, FAR_STALL, within},
 };
 
-pub async fn accept_all(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
-    while let Some((caller, stream)) = streams.recv().await {
-        let context = context.clone();
-        tokio::spawn(async move {
-            if let Err(error) = answer(context, caller, stream).await {
-                tracing::debug!(%caller, %error, "a call ended early");
-            }
-        });
-    }
-}
-
-async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
+pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     match transfer::accept(&mut stream, caller, context.fabric.peer()).await? {
         Call::Partial { job, partial } => {
             let file = context.job(job).and_then(|job| job.partials.file(partial).ok());

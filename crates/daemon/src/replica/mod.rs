@@ -119,7 +119,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     }
     tokio::spawn(operator::obey_charter(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
-    tokio::spawn(serve::accept(context, inbox.streams));
+    tokio::spawn(crate::transfer::answer_all(context, inbox.streams, serve::answer));
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     tokio::pin!(disk_failure);

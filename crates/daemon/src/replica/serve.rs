@@ -20,18 +20,8 @@ use crate::{
     transfer::{self, FAR_STALL, within},
 };
 
-pub async fn accept(context: Arc<Context>, mut streams: mpsc::Receiver<(Peer, Stream)>) {
-    while let Some((caller, stream)) = streams.recv().await {
-        let context = context.clone();
-        tokio::spawn(async move {
-            if let Err(error) = serve(&context, caller, stream).await {
-                tracing::debug!(%caller, %error, "a call failed");
-            }
-        });
-    }
-}
-
-async fn serve(context: &Context, caller: Peer, mut stream: Stream) -> io::Result<()> {
+pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
+    let context = &*context;
     let stream = &mut stream;
     match transfer::accept(stream, caller, context.fabric.peer()).await? {
         Call::Ask { user, request } => ask(context, caller, user, request, stream).await?,
