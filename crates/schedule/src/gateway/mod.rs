@@ -135,7 +135,9 @@ impl Gateway {
         if let Some(leader) = &mut self.leader {
             leader.handle(&mut self.site, event);
         }
-        if now >= self.next_report {
+        // A job's end waits for the count of its last chunks, which so sets out with them.
+        let shipping = self.site.effects.iter().any(|effect| matches!(effect, Effect::Ship { .. }));
+        if shipping || now >= self.next_report {
             self.report();
         }
     }

@@ -275,6 +275,18 @@ impl Run {
         }
     }
 
+    /// The sites' counts go into the story. A last report may be overtaken by the partial that it
+    /// tells of, and a new scheduler has had no report at all.
+    fn awaits_counts(&self, now: Time) -> bool {
+        let counted: u64 = self.shares.values().map(|share| share.computed.count()).sum();
+        let is_due = |share: &Share| !share.has_reported || share.report.granted > 0;
+        let since = self.all_kept_since.unwrap_or(now);
+        counted < self.tree.chunks()
+            && now - since < ABSENCE
+            && (self.learning
+                || self.present().any(|(_, share)| is_due(share) || !share.waiting().is_empty()))
+    }
+
     /// The job's end, if it has come and is due to be proposed.
     pub fn conclude(
         &mut self,
@@ -293,9 +305,8 @@ impl Run {
             .as_ref()
             .or_else(|| claims.iter().find_map(|(_, c)| c.holding.failure.as_ref()));
         let outcome = match (keepers::saved_result(view, claims), failure) {
-            // The sites' counts go into the story, and are one round trip away.
-            _ if self.learning && now - self.began < ABSENCE => return None,
             _ if self.ending_at.is_some_and(|at| now - at < REPEAT_INTERVAL) => return None,
+            (Some(_), _) if self.awaits_counts(now) => return None,
             (Some(result), _) => Outcome::Saved(result),
             (None, failure) => Outcome::Failed(failure?.clone()),
         };
