@@ -36,8 +36,9 @@ impl Job {
             && !self.hosts.is_resting(node.hello.host)
     }
 
-    /// The chunk that this job would give the node, if any.
-    pub fn offer(&self, now: Time, node: &Node) -> Option<Chunk> {
+    /// The chunk that this job would give the node, if any. A node that `is_contested` goes to
+    /// another job otherwise, so it is no use waiting for it to be idle.
+    pub fn offer(&self, now: Time, node: &Node, is_contested: bool) -> Option<Chunk> {
         let id = node.hello.node;
         if !(self.has_work_ready()
             && self.hosts.is_ready(node.hello.host)
@@ -48,7 +49,7 @@ impl Job {
         // Towards the end, chunks go only to nodes that can start them at once and finish in time.
         let expected = self.pace.expected_of(id).unwrap_or_default();
         let slow = self.pace.median().is_some_and(|median| expected > median.mul_f64(SLOW));
-        let unfit = match node.is_idle() {
+        let unfit = match node.is_idle() || is_contested {
             true => slow && expected > self.finish_in && !self.grants.is_empty(),
             false => {
                 slow || 3 * expected > self.finish_in || self.waiting.count() < self.usable_nodes

@@ -235,11 +235,14 @@ impl Leader {
             && let Some((turn, node)) = self.roster.next_wanting(site.now, after)
         {
             after = Some(turn);
-            let offers = self
-                .jobs
-                .iter()
-                .filter_map(|(&id, job)| Some((job.usage(), id, job.offer(site.now, node)?)));
-            match offers.min_by(|a, b| a.0.total_cmp(&b.0)) {
+            let best_offer = |is_contested| {
+                let offers = self.jobs.iter().filter_map(|(&id, job)| {
+                    Some((job.usage(), id, job.offer(site.now, node, is_contested)?))
+                });
+                offers.min_by(|a, b| a.0.total_cmp(&b.0))
+            };
+            // A job near its end waits for idle nodes, and a long job beside it would leave it none.
+            match best_offer(false).and_then(|_| best_offer(true)) {
                 Some((_, job, chunk)) => {
                     self.with_job(site, job, |job, cx| job.grant(cx, turn.1, chunk))
                 }
