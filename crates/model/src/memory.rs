@@ -1,7 +1,10 @@
 //! How a gateway's memory bound is divided.
 //!
-//! The parts here come to thirteen sixteenths. The rest is for the program itself, its sessions, the
-//! little that each open stream keeps when its part is used up, and the allocator's slack.
+//! The parts here come to at most thirteen sixteenths.
+
+/// What no part counts, and a small bound does not shrink: the program, its connections, the bytes in
+/// flight on a few Gb/s of links, and the little that each stream keeps when its part is used up.
+const FIXED_BYTES: u64 = 96 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Memory {
@@ -11,7 +14,8 @@ pub struct Memory {
 impl Memory {
     /// Chunks that wait for this site's nodes. Those beyond it wait on disk.
     pub fn chunks_bytes(self) -> u64 {
-        self.bytes / 2
+        let others = self.sending_bytes() + self.receiving_bytes() + self.relaying_bytes();
+        (self.bytes / 2).min(self.bytes.saturating_sub(others + FIXED_BYTES))
     }
 
     /// Written to streams, and not yet acknowledged.

@@ -9,9 +9,9 @@ use super::{Desk, EIGHT};
 
 /// More than any test here lets a job compute.
 const ENDLESS_CHUNKS: usize = 20_000;
-/// Turns are counted over this many chunks, once every job has had a few.
-const COUNTED: usize = 240;
-const WARMING: usize = 20;
+/// Turns are counted over this many chunks, once every job has had time to reach every site.
+const COUNTED: usize = 900;
+const WARMING: usize = 100;
 
 impl Desk {
     /// Each of its chunks adds `letter` to the file of turns as it starts.
@@ -82,6 +82,7 @@ fn jobs_with_faults_leave_no_descriptors_or_files_behind() {
     /// Connections that are kept for use again come and go.
     const SLACK_EACH: u64 = 1;
     let desk = Desk::new();
+    let bytes_at_first = scratch_bytes(&desk);
     desk.write("model", vec![1; 1 << 20]);
     desk.write("survey", [2; 48]);
     let job =
@@ -93,7 +94,7 @@ fn jobs_with_faults_leave_no_descriptors_or_files_behind() {
         desk.run(&format!("gridspan wait {id} && gridspan fetch {id} -o {id}"));
         assert_eq!(desk.read(id), [2; 48]);
         desk.lab.wait_until_whole().unwrap();
-        wait_until("the job's files are gone", || scratch_bytes(&desk) < 48);
+        wait_until("the job's files are gone", || scratch_bytes(&desk) == bytes_at_first);
     };
     let processes = || desk.lab.processes().unwrap();
     let descriptors = || processes().iter().map(|it| it.holdings.descriptors).sum::<u64>();

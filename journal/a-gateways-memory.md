@@ -1,0 +1,38 @@
+# Making a gateway's memory add up
+
+**The problem.** With the default bound of 1,024 MiB a gateway peaked at 1,027 MiB on `bad-night`, the
+source's took 670 to 890 MiB on the shrunk nights whatever was configured, and 3.9 GB on the full-size
+night, where the files are read through the nodes.
+
+**What the code showed.** Three things, none of them counted anywhere:
+
+- The parts came to more than the whole: 60% for chunks, and 25% each for sending, receiving and relaying.
+- Every open read held a 256 KiB step *outside* the fabric's budget, and 64 KiB inside it. It waited
+  for room before reading a step, but was given 64 KiB of room and read 256. Five sites open up to
+  1,280 reads for each job. A read through a node held a TLS connection as well.
+- Blocks are allocated on one thread and freed on another, and glibc keeps a heap for each thread.
+
+| option | why, or why not |
+| --- | --- |
+| a smaller floor for waiting writers | tried before, from 256 to 64 KiB: the source still peaked at 760 to 870 MB, because the step was held outside |
+| one semaphore of bytes for all reads | not built: reads for the slowest site would take all of it, and urgent ones would wait behind spare ones |
+| ask the stream for room, make a block of just that size, and hand it over | chosen. A waiting writer holds nothing, and a copy is saved |
+| a line of turns for each site and priority | chosen. The fabric sends each such flow oldest first anyway, so the later reads gain nothing by being open |
+| one heap (`M_ARENA_MAX`) | chosen, but not measured apart from the others |
+
+The parts are now in `crates/model/src/memory.rs`, and come to 13/16.
+
+**Measured**, old and new side by side on a machine with a load of 650, `night --shrink 50 --thin 25`:
+
+| | source gateway | oslo's | source's cores | makespan |
+| --- | --- | --- | --- | --- |
+| before | 622 MB | 222 MB | 0.50 | 49.8 s |
+| after | 295 MB | 98 MB | 0.51 | 47.3 s |
+
+The makespans say only that the new code is no slower: the emulator was 8.6 ms late in both.
+
+**CPU.** A profile of the source's gateway showed nothing plain: 57% in the kernel, 22% in Gridspan
+(TLS included), 8% in `memmove`, 5% in clearing blocks before reading into them. It was left alone.
+
+**What is still not a hard bound.** Relays get 64 MiB however small the bound is, and each stream keeps
+a least window, so that none can block another. Bounds far below 100 MiB are therefore not kept.
