@@ -48,7 +48,7 @@ impl Run {
     }
 
     /// Gives the chunks to this site alone.
-    pub(super) fn assign(&mut self, chunks: Range<Chunk>, site: Site) {
+    fn assign(&mut self, chunks: Range<Chunk>, site: Site) {
         self.shares.values_mut().for_each(|share| share.chunks.remove(chunks.clone()));
         self.shares.entry(site).or_default().chunks.insert(chunks);
     }

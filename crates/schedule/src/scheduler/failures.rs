@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Chunk, Site, Time};
+use gridspan_model::{Chunk, ChunkSet, Site, Time};
 
 use super::run::Run;
 use crate::message::FATAL_NODES;
@@ -26,7 +26,7 @@ impl Run {
                 _ if nodes >= FATAL_NODES => {
                     return Some(format!("chunk {chunk} failed on {nodes} nodes, last on {last}"));
                 }
-                Some(site) => self.assign(chunk..chunk + 1, site),
+                Some(site) => self.pass_on(chunk, site),
                 None if now - since < PATIENCE => self.no_node_left_since = Some(since),
                 None => return Some(format!("chunk {chunk} failed on every node, last on {last}")),
             }
@@ -39,5 +39,17 @@ impl Run {
         let reports = self.present().map(|(site, share)| (site, &share.report));
         let untried = reports.filter(|(_, r)| r.nodes > 0 && !r.given_up.contains_key(&chunk));
         untried.max_by_key(|(_, r)| (r.started.contains(chunk), r.nodes)).map(|(site, _)| site)
+    }
+
+    fn pass_on(&mut self, chunk: Chunk, site: Site) {
+        let only = ChunkSet::from(chunk..chunk + 1);
+        // One that has started it keeps it, and so does any that helps that one.
+        let is_running = self.shares[&site].report.started.contains(chunk);
+        let others = self
+            .shares
+            .values_mut()
+            .filter(|s| !is_running || s.report.given_up.contains_key(&chunk));
+        others.for_each(|share| share.remove(&only));
+        self.shares.entry(site).or_default().chunks.extend(only.ranges());
     }
 }
