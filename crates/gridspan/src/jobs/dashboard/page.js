@@ -68,7 +68,7 @@ function showMap({ cluster, job }) {
     const links = (cluster?.network.links ?? []).map((link) => ({ ...link, used_mbit: mbit(link.used), capacity_mbit: mbit(link.capacity) }));
     return show("map", map(job?.sites.length ? job.sites : cluster?.sites ?? [], links));
   }
-  const index = Math.min(chosenSample ?? samples.length >> 1, samples.length - 1);
+  const index = Math.min(chosenSample ?? (job.state == "running" ? Infinity : samples.length >> 1), samples.length - 1);
   Object.assign(element("moment"), { max: samples.length - 1, value: index });
   show("moment-text", `at ${time(samples[index].at_s)}`);
   const then = (site) => samples[index].sites.find((it) => it.site == site.site)?.busy_nodes ?? 0;

@@ -1,0 +1,63 @@
+# The journal
+
+One file for each key decision: the problem and how it was known, the options with their numbers, the
+wrong guesses, and the choice. Each was written when the decision was made, and its figures are of that
+time; [the present ones](../docs/performance.md) are elsewhere.
+
+## The night
+
+- [Shares, three ways](shares-three-ways.md)
+- [Shares are not in the log, and keepers make the result themselves](shares-outside-the-log.md)
+- [Reading ahead with spare capacity](reading-ahead.md)
+- [Which chunks are left for the end](the-last-chunks.md)
+- [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)
+- [A broadcast travels on many trees](many-broadcast-trees.md)
+- [Saving a result quickly](saving-a-result-quickly.md)
+
+## The fabric
+
+- [Routes without a plan: queues as prices](queues-as-prices.md)
+- [Pacing the links above BBR](pacing-above-bbr.md)
+- [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
+- [Noticing a lost neighbour](noticing-a-lost-neighbour.md)
+- [Making a gateway's memory add up](a-gateways-memory.md)
+
+## Faults, and proof
+
+- [Disks that come back old](disks-that-come-back-old.md)
+- [Raft without its clock](raft-without-its-clock.md)
+- [Refused, or unknown: what a client may say, and how soon](three-or-four.md)
+- [A fluid for the fabric](a-fluid-for-the-fabric.md)
+- [What the simulator found](what-the-simulator-found.md)
+- [Breaking real processes](breaking-real-processes.md)
+- [Attacking the ranks](attacking-the-ranks.md)
+- [Fuzzing past the parsers](fuzzing-past-the-parsers.md)
+
+## Files and kernels
+
+- [A partial is a kernel's output with an index behind it](partials-in-the-kernels-own-format.md)
+- [How bytes leave a site's files](reading-exports-and-spreading-files.md)
+- [A glob, when a host does not answer](globs-and-silent-hosts.md)
+- [Splitting SEG-Y and SU without a rewrite](seismic-files-without-a-rewrite.md)
+- [A warden and a fence for each kernel](a-warden-for-each-kernel.md)
+- [What a chunk costs a kernel that stays alive](long-lived-kernels-from-c-and-python.md)
+
+## MPI
+
+- [A tunnel between ranks, not addresses](a-tunnel-between-ranks.md)
+- [Starting 3,000 ranks on one machine](starting-three-thousand-ranks.md)
+- [The fast tier is point-to-point, and communicators are named on first use](collectives-without-new-communicators.md)
+- [Who owns a stripe of a reduction, and how values get there](who-owns-a-stripe.md)
+- [A waiting rank spins first, unless its core is wanted](spin-before-sleeping.md)
+- [Whose fault a dead rank is](whose-fault-a-dead-rank-is.md)
+
+## The lab
+
+- [Shaping links in user space](shaping-links-in-user-space.md)
+- [In the lab, a host is a thread](a-host-is-a-thread.md)
+- [Checking a paced night, and timing the peer fairly](checking-a-paced-night.md)
+- [Sizing the demo's migration](sizing-the-demo.md)
+
+## Running a consortium
+
+- [One registrar, and a signed charter](one-registrar-and-a-charter.md)
