@@ -31,6 +31,10 @@ The parts are now in `crates/model/src/memory.rs`, and come to 13/16.
 
 The makespans say only that the new code is no slower: the emulator was 8.6 ms late in both.
 
+**A wrong guess:** that shares of the bound would do for small bounds too. With 128 MiB (134 MB) the
+source took 153 MB, since the program, its connections and the bytes in flight do not shrink. The chunks'
+part now leaves 96 MiB for those, and the same night peaks at 83 MB, with every chunk passing through the disk.
+
 **CPU.** A profile of the source's gateway showed nothing plain: 57% in the kernel, 22% in Gridspan
 (TLS included), 8% in `memmove`, 5% in clearing blocks before reading into them. It was left alone.
 
