@@ -19,7 +19,11 @@ use std::{
 
 pub use campaign::Campaign;
 use gridspan_check::{Ask, Violation};
-use gridspan_model::{Role, status::Outcome, workload::Victim};
+use gridspan_model::{
+    Role,
+    status::Outcome,
+    workload::{Action, Victim},
+};
 use gridspan_schedule::request::Request;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -120,7 +124,8 @@ fn play(world: &mut World) -> Result<(), String> {
     users.stop_arriving();
     (world.net.noise, world.faults.kernel_mishaps) = (Noise::default(), 0.0);
     world.heal();
-    let mut course = settle(world, &users);
+    let mut course = if world.chance(0.25) { do_without_a_site(world, &users) } else { Ok(()) };
+    course = course.and_then(|()| settle(world, &users));
     if course.is_ok() && world.chance(0.5) {
         let users = Users::default();
         lasting::begin(world, &users);
@@ -160,6 +165,24 @@ fn is_tidy(world: &World) -> bool {
         Program::Replica(_) => world.disks[&process.life.pid].partials.is_empty(),
         Program::Dead => false,
     })
+}
+
+/// The jobs must not wait for a site that holds none of their files.
+fn do_without_a_site(world: &mut World, users: &Users) -> Result<(), String> {
+    demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
+    let dispensable = |site: &_| {
+        let others_compute = world.topology.sites.iter().any(|s| s.name != *site && s.nodes > 0);
+        others_compute && !users.need(*site) && scenario::stays_connected(&world.topology, *site)
+    };
+    let sites: Vec<_> = world.topology.sites.iter().map(|s| s.name).filter(dispensable).collect();
+    if let Some(&site) = sites.choose(&mut world.random).filter(|_| !users.are_done()) {
+        world.count_fault("kill: a whole site, until every job has ended");
+        world.apply(
+            Action::Kill { what: Victim::Site, site: Some(site), fraction: None, disk: None },
+            None,
+        );
+    }
+    Ok(())
 }
 
 /// Cuts the power everywhere, or destroys a site, or both, and then asks for every job and result.

@@ -8,10 +8,10 @@ use gridspan_model::{
     workload::{Action, Compute, Topology, Victim},
 };
 
-use rand::SeedableRng;
+use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::ENDING_LIMIT;
+use super::{ENDING_LIMIT, REPAIR_LIMIT, is_whole};
 use crate::{
     faults::Moment,
     job::{Job, Outputs, describe},
@@ -47,6 +47,11 @@ fn warmed_up(topology: &str, seed: u64) -> World {
 }
 
 fn outcome(mut world: World, doomed: &[u64]) -> Outcome {
+    submit(&mut world, doomed);
+    await_outcome(&mut world)
+}
+
+fn submit(world: &mut World, doomed: &[u64]) {
     let job = Job {
         name: "job".into(),
         priority: 0,
@@ -61,6 +66,9 @@ fn outcome(mut world: World, doomed: &[u64]) -> Outcome {
     let job = Rc::new(job);
     world.jobs.push(job.clone());
     world.see_through(0, job);
+}
+
+fn await_outcome(world: &mut World) -> Outcome {
     assert!(
         world.run_until(ENDING_LIMIT, |world| !world.desks.endings.is_empty()),
         "it never ended"
@@ -134,5 +142,22 @@ fn an_order_for_the_files_that_is_lost_with_its_session_is_given_again() {
         world.after(Duration::from_millis(5 * seed), move |world| world.reset_sessions(node));
         world.random = ChaCha8Rng::seed_from_u64(seed);
         assert!(matches!(outcome(world, &[]), Outcome::Saved(_)));
+    }
+}
+
+/// The seeds rot only results that a client has seen saved.
+#[test]
+fn a_copy_that_rots_before_the_job_is_done_is_repaired() {
+    let copies = |world: &World| world.disks.values().filter(|disk| !disk.vault.is_empty()).count();
+    for (seed, synced) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let mut world = consortium([2, 2, 2]);
+        world.random = ChaCha8Rng::seed_from_u64(seed);
+        submit(&mut world, &[]);
+        assert!(world.run_until(ENDING_LIMIT, |world| copies(world) >= synced));
+        assert!(world.desks.endings.is_empty(), "seed {seed} missed its moment");
+        let held = world.disks.values_mut().flat_map(|disk| disk.vault.values_mut());
+        held.choose(&mut world.random).unwrap().sound = false;
+        assert!(matches!(await_outcome(&mut world), Outcome::Saved(_)), "seed {seed}");
+        assert!(world.run_until(REPAIR_LIMIT, is_whole), "seed {seed}");
     }
 }
