@@ -2,6 +2,7 @@
 
 use std::{io, os::fd::AsRawFd, time::Duration};
 
+use gridspan_model::Rate;
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::net::TcpStream;
 
@@ -69,6 +70,17 @@ impl Gauge {
     pub fn limit_unsent(&self, bytes: u32) {
         if let Err(error) = self.0.set_tcp_notsent_lowat(bytes) {
             tracing::debug!(%error, "cannot limit a socket's unsent bytes");
+        }
+    }
+
+    /// Unlike the fabric's own pace, this binds resent packets too. None lifts the limit.
+    pub fn limit_rate(&self, rate: Option<Rate>) {
+        let limit = rate.map_or(u32::MAX, |rate| rate.bytes_per_second as u32);
+        let (socket, place) = (self.0.as_raw_fd(), (&raw const limit).cast());
+        let (option, length) = (libc::SO_MAX_PACING_RATE, size_of::<u32>() as libc::socklen_t);
+        // SAFETY: the kernel reads `length` bytes, which is all of `limit`.
+        if unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, option, place, length) } != 0 {
+            tracing::debug!(error = %io::Error::last_os_error(), "cannot limit a socket's rate");
         }
     }
 

@@ -1,5 +1,6 @@
 //! How much the links carry, from counters and times that the caller supplies.
 
+mod brake;
 mod meter;
 mod pace;
 mod probe;
@@ -7,6 +8,7 @@ mod probe;
 mod tests;
 mod uplink;
 
+pub use brake::{Brake, Traffic};
 use gridspan_model::Rate;
 pub use meter::{Meter, Reading};
 pub use probe::{Prober, Subject};

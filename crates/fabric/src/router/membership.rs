@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     frame::{Adjacency, Advert, Frame, Header, Life},
-    measure::Meter,
+    measure::{Brake, Meter},
     route::Topology,
     socket::Gauge,
 };
@@ -67,6 +67,7 @@ impl Router {
             dialled_here,
             outlet,
             meter: Meter::new(control.counters().least_round_trip),
+            brake: Brake::default(),
             heard_at: now,
             delivered: (0, now),
             suspected: false,

@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Timer, outlet::Outlet};
 use crate::{
     frame::Life,
-    measure::{Meter, Reading},
+    measure::{Brake, Meter, Reading, Traffic, scaled},
     socket::{Counters, Gauge},
 };
 
@@ -49,6 +49,7 @@ pub struct Neighbour {
     pub dialled_here: bool,
     pub outlet: Outlet,
     pub meter: Meter,
+    pub brake: Brake,
     pub heard_at: Time,
     /// What the control connection has delivered, and when that last grew.
     pub delivered: (u64, Time),
@@ -105,6 +106,24 @@ impl Neighbour {
             blocked: !lanes.is_empty() && lanes.iter().all(|lane| lane.unsent_bytes > 0),
             queue: round_trip.saturating_sub(self.meter.round_trip),
             lateness,
+        }
+    }
+
+    /// Also for a session that no longer carries bulk, whose lanes may still be resending.
+    pub fn apply_brake(&mut self, now: Time) {
+        if !self.brake.is_due(now) {
+            return;
+        }
+        let lanes: Vec<Counters> = self.lanes.iter().map(Gauge::counters).collect();
+        let traffic = Traffic {
+            at: now,
+            delivered_bytes: lanes.iter().map(|lane| lane.delivered_bytes).sum(),
+            waiting: lanes.iter().any(|lane| lane.unsent_bytes > 0),
+            queue: self.control.counters().recent_round_trip.saturating_sub(self.meter.round_trip),
+        };
+        if self.brake.observe(traffic, self.meter.round_trip) {
+            let each = self.brake.limit().map(|limit| scaled(limit, 1.0 / lanes.len() as f64));
+            self.lanes.iter().for_each(|lane| lane.limit_rate(each));
         }
     }
 

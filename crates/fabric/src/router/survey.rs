@@ -66,6 +66,9 @@ impl Router {
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
             neighbour.tune_lanes(now, self.view.capacity(sites), self.lateness);
+            if sites.0 != sites.1 {
+                neighbour.apply_brake(now);
+            }
             if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
                 neighbour.meter.rest();
                 continue;

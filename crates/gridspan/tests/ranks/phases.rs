@@ -1,7 +1,6 @@
 //! Faults at the worst moments. Each moment is observed, and a fault that misses it fails the test.
 
 use gridspan_lab::testing::wait_until;
-use gridspan_model::workload::Event;
 
 use crate::{
     logs::RANKS,
@@ -66,13 +65,25 @@ fn the_rank_that_leads_a_site_dies_in_mid_reduce() {
 fn the_gateway_that_leads_a_site_dies_in_mid_reduce() {
     let trial = held("openmpi", "on", KNOWN_DEATH, "reduce", 0);
     let kill = r#"{ do = "kill", what = "leader", site = "east" }"#;
-    let kill = Event::parse(kill, &trial.lab.options().topology).unwrap();
-    // Asked beforehand, so that the blow does not wait for an answer over the choked links.
-    let who_leads = trial.lab.status().unwrap();
-    let strike = || assert_eq!(trial.lab.apply_knowing(&kill, Some(&who_leads)).unwrap().len(), 1);
-    strike_within(&trial, "reduce", "rest", strike);
+    strike_within(&trial, "reduce", "rest", || assert_eq!(trial.lab.event(kill).len(), 1));
     trial.lab.event(r#"{ do = "heal" }"#);
     expect_one_restart(trial);
+}
+
+#[test]
+fn links_choked_in_mid_reduce_cost_only_time() {
+    let mut trial = held("openmpi", "on", "", "reduce", 0);
+    strike_within(&trial, "reduce", "rest", || {
+        for _ in 0..5 {
+            let crossed = || trial.lab.bytes_between("east", "north");
+            let before = crossed();
+            wait_until("more of it has crossed", || crossed() > before + 150_000);
+            let answers = || trial.lab.status().is_ok_and(|status| status.scheduler.is_some());
+            wait_until("a scheduler answers", answers);
+        }
+    });
+    trial.lab.event(r#"{ do = "heal" }"#);
+    assert_eq!(trial.finish().incarnations.len(), 1, "{}", trial.said());
 }
 
 /// Ranks 0 to 2 have taken the heavy step's checkpoint, and ranks 3 to 5 have not.
