@@ -23,7 +23,5 @@ search of the process table, whether it lives and under which process id.
 - *The scheduler went silent on choked links.* The test that kills a gateway in mid-reduce asked who led
   the site only at the moment of the blow, and got no answer in 30 s: with all three links at 1 Mb/s and
   the reduce's bytes waiting, neighbours kept timing each other out and the replicas lost their majority.
-  The test now asks beforehand, and strikes at the same moment on the same links. **The silence is not
-  mended.** The likely cause, not confirmed: the lab's queue holds four 9,000-byte packets at that rate,
-  fewer than a link's three bulk connections keep in flight, so the control connection's packets are
-  dropped. Under the default outage limit, such a spell could cost a restart.
+  For a while the test asked beforehand, which hid the bug. [The fabric is now mended](braking-a-slow-link.md),
+  and the test asks at the moment of the blow again.

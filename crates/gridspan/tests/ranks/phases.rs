@@ -78,8 +78,7 @@ fn links_choked_in_mid_reduce_cost_only_time() {
             let crossed = || trial.lab.bytes_between("east", "north");
             let before = crossed();
             wait_until("more of it has crossed", || crossed() > before + 150_000);
-            let answers = || trial.lab.status().is_ok_and(|status| status.scheduler.is_some());
-            wait_until("a scheduler answers", answers);
+            assert!(trial.lab.status().unwrap().scheduler.is_some(), "no scheduler answers");
         }
     });
     trial.lab.event(r#"{ do = "heal" }"#);
