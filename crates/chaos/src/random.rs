@@ -32,7 +32,7 @@ pub fn run(binary: &Path, seed: u64) -> Outcome {
             trial,
             random,
             has_lost_a_log: false,
-            must_recover: false,
+            returning: Returning::Nobody,
             began: Instant::now(),
             ends_s: 0.0,
         };
@@ -64,16 +64,21 @@ struct Storm<'a> {
     random: ChaCha8Rng,
     /// The fault model allows one such replica at a time.
     has_lost_a_log: bool,
-    must_recover: bool,
+    returning: Returning,
     began: Instant,
     ends_s: f64,
 }
 
+/// Which replicas may have yet to vote again.
+#[derive(Clone, Copy, PartialEq)]
+enum Returning {
+    Nobody,
+    WithLogs,
+    WithoutLog,
+}
+
 impl Storm<'_> {
     fn any(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.must_recover) {
-            self.recover()?;
-        }
         match self.random.random_range(0..20) {
             0..8 => self.processes(None),
             8..12 => self.partition(),
@@ -125,35 +130,35 @@ impl Storm<'_> {
             _ => keys += &format!(", site = '{site}'"),
         }
         let has_log = matches!(what, "scheduler" | "replica" | "site");
-        if kills && !disk.is_empty() && what != "all" && !(has_log && self.has_lost_a_log) {
+        let spoils =
+            kills && !disk.is_empty() && what != "all" && !(has_log && self.has_lost_a_log);
+        if spoils {
             self.has_lost_a_log |= has_log;
-            if has_log && self.trial.hosts(Role::Replica).len() == 3 {
-                return self.lose_one_log_of_three(&format!("{keys}, disk = '{disk}'"), leaders);
-            }
             keys += &format!(", disk = '{disk}'");
         }
+        let restarts = kills && (has_log || what == "all");
+        let returning = if spoils { Returning::WithoutLog } else { Returning::WithLogs };
+        let has_waited = restarts && self.make_way_for(returning)?;
         let for_s = self.random.random_range(0.2..6.0);
-        self.strike(&keys, for_s, leaders)
+        self.strike(&keys, for_s, leaders.filter(|_| !has_waited))
     }
 
     /// Of three replicas, one that restarts while another has lost its log rightly waits for an
-    /// operator. So every replica votes before this fault, and again before the next.
-    fn lose_one_log_of_three(&mut self, keys: &str, leaders: Option<&Status>) -> Result<()> {
-        let (for_s, is_first) = (self.random.random_range(0.2..6.0), self.ends_s == 0.0);
-        if !is_first {
-            self.recover()?;
+    /// operator. So those two faults, and no others, are kept apart. Says whether that took a wait.
+    fn make_way_for(&mut self, next: Returning) -> Result<bool> {
+        let before = std::mem::replace(&mut self.returning, next);
+        let clash = before != Returning::Nobody
+            && [before, next].contains(&Returning::WithoutLog)
+            && self.trial.hosts(Role::Replica).len() == 3;
+        if clash {
+            self.outlast_faults();
+            self.trial.heal()?;
         }
-        self.must_recover = true;
-        self.strike(keys, for_s, leaders.filter(|_| is_first))
+        Ok(clash)
     }
 
     fn outlast_faults(&self) {
         pause((self.ends_s - self.began.elapsed().as_secs_f64()).max(1.0));
-    }
-
-    fn recover(&self) -> Result<()> {
-        self.outlast_faults();
-        self.trial.heal()
     }
 
     fn partition(&mut self) -> Result<()> {
@@ -190,6 +195,7 @@ impl Storm<'_> {
 
     fn failing_syncs(&mut self) -> Result<()> {
         let replica = [*self.trial.hosts(Role::Replica).choose(&mut self.random).unwrap()];
+        self.make_way_for(Returning::WithLogs)?;
         self.trial.may_crash.store(true, Relaxed);
         self.trial.note("fault: syncs fail");
         self.trial.mischief.play(&replica, Trick::FailSyncs, "/", 0)?;
