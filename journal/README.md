@@ -6,6 +6,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 
 ## The night
 
+- [The first version](first-version.md)
 - [Shares, three ways](shares-three-ways.md)
 - [Shares are not in the log, and keepers make the result themselves](shares-outside-the-log.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
@@ -13,6 +14,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)
 - [A broadcast travels on many trees](many-broadcast-trees.md)
 - [Saving a result quickly](saving-a-result-quickly.md)
+- [A small job behind a night](a-small-job-behind-a-night.md)
 
 ## The fabric
 
@@ -21,6 +23,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
 - [Noticing a lost neighbour](noticing-a-lost-neighbour.md)
 - [Making a gateway's memory add up](a-gateways-memory.md)
+- [Braking a slow link](braking-a-slow-link.md)
 
 ## Faults, and proof
 
