@@ -16,6 +16,13 @@ elsewhere than in that ratio:
 | wide-area bytes over the survey | 1.45–1.46 | 1.30–1.31 |
 | the source's gateway, cores | 0.94–0.95 | 0.77–0.81 |
 
+On harder nights the gap is wider. Medians of three, with three labs at once:
+
+| | link-drop | uplinks | wide-aperture | leader-death | bad-night | dense |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2729474 | 1.154 | 1.094 | 1.159 | 1.117 | 1.416 | 1.275 |
+| 5ca16a9 | 1.090 | 1.064 | 1.124 | 1.074 | 1.184 | 1.177 |
+
 ```sh
 scripts/compare -c 2729474 -c HEAD "workloads/night.toml --shrink 20 --thin 10"
 ```
