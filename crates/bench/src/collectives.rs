@@ -29,8 +29,8 @@ pub struct Row<'a> {
     contender: Contender,
     order: RankOrder,
     seconds: Vec<f64>,
-    /// By the lab's own counters, in any one run.
-    most_bytes_into_a_site: u64,
+    /// By the lab's own counters, in each run.
+    most_bytes_into_a_site: Vec<u64>,
 }
 
 /// Rank 0, the root, is at the topology's first site. Every result is checked.
@@ -53,7 +53,7 @@ pub fn time(
             let mut mpirun = launcher(&lab, contender, order, &program)?;
             mpirun.args([case.call.clone(), case.bytes.to_string(), runs.to_string()]);
             let mut row =
-                Row { case, contender, order, seconds: vec![], most_bytes_into_a_site: 0 };
+                Row { case, contender, order, seconds: vec![], most_bytes_into_a_site: Vec::new() };
             row.fill(&lab, mpirun)?;
             report(row);
         }
@@ -99,7 +99,7 @@ impl Row<'_> {
             if line != "ready" {
                 self.seconds.push(line.parse().with_context(|| format!("MPI said `{line}`"))?);
                 let entered = before.iter().map(|(site, bytes)| after[site] - bytes);
-                self.most_bytes_into_a_site = entered.fold(self.most_bytes_into_a_site, u64::max);
+                self.most_bytes_into_a_site.extend(entered.max());
             }
             before = after;
         }
@@ -118,7 +118,10 @@ impl fmt::Display for Row<'_> {
         let runs = Vec::from_iter(self.seconds.iter().map(|run| format!("{run:.3}"))).join(", ");
         write!(f, "| {call} | {bytes} | {under} | {order} | {median:.3} | {runs} | ")?;
         match call.as_str() {
-            "Bcast" => write!(f, "{:.3} |", self.most_bytes_into_a_site as f64 / *bytes as f64),
+            "Bcast" => {
+                let copies = self.most_bytes_into_a_site.iter().map(|&n| n as f64 / *bytes as f64);
+                write!(f, "{} |", Vec::from_iter(copies.map(|it| format!("{it:.3}"))).join(", "))
+            }
             _ => write!(f, "|"),
         }
     }
