@@ -59,6 +59,7 @@ pub struct Context {
     budget: Budget,
     turns: Turns,
     finder: Finder,
+    started: tokio::time::Instant,
     news: mpsc::Sender<driver::News>,
 }
 
@@ -88,6 +89,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         budget: Budget::new(memory.chunks_bytes()),
         turns: Turns::new(memory),
         finder: Finder::default(),
+        started: tokio::time::Instant::now(),
         news: sender,
     });
     tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));

@@ -5,6 +5,7 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
+    time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,9 @@ const SCANS_AT_ONCE: usize = 16;
 
 /// A few are enough to spread the scans over, and to stand in for one that has died.
 const HOSTS_A_FILE: usize = 8;
+
+/// Until its nodes have had time to join, a new gateway would take their files for missing.
+const REJOINING_TIME: Duration = Duration::from_secs(3);
 
 /// A node's address, or `None` for this gateway's own machine.
 type Host = Option<SocketAddr>;
@@ -79,6 +83,7 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Vec<Input>, Tro
 
 /// A glob is put to every host, since each may have files of its own. A plain path is not.
 async fn find(context: &Context, what: &Inspection) -> Result<Sightings, Trouble> {
+    tokio::time::sleep_until(context.started + REJOINING_TIME).await;
     let pattern = &what.pattern;
     let (mut found, mut is_exported, mut silent) = (Sightings::new(), false, None);
     let mut counts = BTreeSet::new();
