@@ -21,7 +21,7 @@ use anyhow::Context as _;
 use gridspan_fabric::{Fabric, Home, Stream};
 use gridspan_model::{JobId, NodeId, Peer, Role};
 use gridspan_schedule::{call::Call, message::Hello};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use self::{driver::Driver, host::Host, job::Job};
 use crate::{scratch, transfer};
@@ -43,6 +43,8 @@ pub struct Context {
     pub options: Options,
     pub scratch: PathBuf,
     pub hello: Hello,
+    /// Ends the node's sessions for a while, so that it is given no work.
+    pub stand_aside: Notify,
     host: Host,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
     /// Chunks come one after another over one connection: a handshake costs more than a small chunk.
@@ -65,6 +67,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         options,
         scratch,
         hello,
+        stand_aside: Notify::new(),
         host,
         jobs: Mutex::default(),
         feed: tokio::sync::Mutex::default(),

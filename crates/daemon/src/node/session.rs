@@ -21,6 +21,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// A gateway that comes back has all its nodes within this time.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+/// Long enough for a job to restart on other nodes.
+const ASIDE: Duration = Duration::from_secs(60);
+
 /// The driver never waits, so this only evens out bursts.
 const QUEUED_NEWS: usize = 64;
 
@@ -54,9 +57,13 @@ async fn keep(context: Arc<Context>, gateway: Peer, hello: Hello, news: mpsc::Se
             Ok(stream) => {
                 let began = Instant::now();
                 tracing::info!(%gateway, "joined");
-                let error = hold(gateway, stream, &news).await.err();
+                let (error, absence) = tokio::select! {
+                    outcome = hold(gateway, stream, &news) => (outcome.err(), Duration::ZERO),
+                    () = context.stand_aside.notified() => (None, ASIDE),
+                };
                 tracing::info!(%gateway, ?error, "the session ended");
                 let _ = news.send(News::Ended(gateway)).await;
+                sleep(absence).await;
                 if began.elapsed() > LONGEST_PAUSE {
                     (pause, last_trouble) = (FIRST_PAUSE, None);
                 }

@@ -1,6 +1,6 @@
 //! Losses halt a job, and it restarts from its last checkpoint. The result is the same.
 
-use std::{fs, path::Path, thread, time::Duration};
+use std::{fs, path::Path, process::Command, thread, time::Duration};
 
 use gridspan_lab::testing::wait_until;
 use gridspan_model::Role;
@@ -63,6 +63,21 @@ fn a_killed_rank_node_or_gateway_costs_a_restart_each() {
     user.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
     expect_restart(&job, 3, "north/gateway");
     finish(job, 3);
+}
+
+#[test]
+fn a_node_whose_disk_is_full_costs_one_restart() {
+    let user = User::at("north");
+    let job = half_way(&user, "mpich", "call", "--outage-limit 600");
+    let rank = job.processes("GRIDSPAN_RANK=3")[0];
+    // The node's copies of checkpoints now lie on a disk with no room for a file.
+    let fill = format!(
+        "own=$(tr '\\0' '\\n' </proc/{rank}/environ | sed -n 's/^GRIDSPAN_CHECKPOINT=//p') && \
+         nsenter -t {rank} --all --preserve-credentials \
+         mount -t tmpfs -o nr_inodes=1 full \"$(dirname \"$own\")/copies\""
+    );
+    assert!(Command::new("sh").args(["-c", &fill]).status().unwrap().success());
+    finish(job, 1);
 }
 
 #[test]

@@ -184,13 +184,25 @@ impl Seat {
         self.say(FromSeat::Failed(Failure { at, exit_code, message })).await;
     }
 
-    /// Ends the job for good, for a reason that is no rank's.
+    /// Ends the job for good, for a reason that is no rank's. But a full disk is this node's own
+    /// trouble: it stands aside, and the job restarts without it.
     async fn give_up(&self, error: anyhow::Error) {
-        self.fail(1, format!("at {} ({}): {error:#}", self.site(), self.address)).await;
+        let why = format!("at {} ({}): {error:#}", self.site(), self.address);
+        if is_disk_full(&error) {
+            self.say(FromSeat::Lost(why)).await;
+            self.node.stand_aside.notify_waiters();
+        } else {
+            self.fail(1, why).await;
+        }
     }
 
     fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
         let task = self.over.clone().run_until_cancelled_owned(task);
         tokio::spawn(async { drop(task.await) });
     }
+}
+
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
+    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
