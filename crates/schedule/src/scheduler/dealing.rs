@@ -35,12 +35,13 @@ impl Run {
     pub(super) fn deal(&mut self, view: View) {
         let sites: Vec<Site> = self.present().map(|(site, _)| site).collect();
         for source in 0..self.sources.len() {
-            while sites.iter().filter(|&&site| self.deal_arrears(site, source)).count() > 0 {}
+            let pool = &mut self.pool().shared_with(&self.sources[source].chunks);
+            while sites.iter().filter(|&&site| self.deal_arrears(pool, site, source)).count() > 0 {}
             for &site in &sites {
                 while let Some(wanted) = self.wanted(site, source)
-                    && let Some(chunks) = self.find(view, site, source, wanted)
+                    && let Some(chunks) = self.find(view, pool, site, source, wanted)
                 {
-                    self.assign(chunks, site);
+                    self.assign(pool, chunks, site);
                 }
             }
         }
@@ -48,22 +49,23 @@ impl Run {
     }
 
     /// Gives the chunks to this site alone.
-    fn assign(&mut self, chunks: Range<Chunk>, site: Site) {
+    fn assign(&mut self, pool: &mut ChunkSet, chunks: Range<Chunk>, site: Site) {
+        pool.remove(chunks.clone());
         self.shares.values_mut().for_each(|share| share.chunks.remove(chunks.clone()));
         self.shares.entry(site).or_default().chunks.insert(chunks);
     }
 
     /// Lost work, which the site has already passed, goes round all the sites in small blocks at once.
     /// Nobody knows what it costs, and in one site's hands it might last to the end.
-    fn deal_arrears(&mut self, site: Site, source: usize) -> bool {
+    fn deal_arrears(&mut self, pool: &mut ChunkSet, site: Site, source: usize) -> bool {
         let (report, chunks) = (&self.shares[&site].report, &self.sources[source].chunks);
         let passed = report.started.shared_with(chunks).ranges().next_back().map_or(0, |r| r.end);
-        let arrears = self.pool().shared_with(chunks).within(0..passed).collect();
+        let arrears = pool.within(0..passed).collect();
         let Balance { planned, waiting } = self.balance(site, source);
         let size =
             (report.nodes / 2).max(self.chunks_per_output()).min(planned.saturating_sub(waiting));
         let block = size.checked_ilog2().and_then(|level| self.first_block(&arrears, 1 << level));
-        block.map(|block| self.assign(block, site)).is_some()
+        block.map(|block| self.assign(pool, block, site)).is_some()
     }
 
     pub(super) fn is_hungry(&self, site: Site) -> bool {
@@ -78,10 +80,16 @@ impl Run {
         report.appetite.min((self.plan.share(site) / 2).max(2 * report.nodes)).max(1)
     }
 
+    /// The source's chunks that the site has yet to start.
+    fn waiting_from(&self, site: Site, source: usize) -> ChunkSet {
+        self.shares[&site].waiting().shared_with(&self.sources[source].chunks).without(&self.kept)
+    }
+
     fn balance(&self, site: Site, source: usize) -> Balance {
-        let source = &self.sources[source];
-        let waiting = self.shares[&site].waiting().shared_with(&source.chunks).without(&self.kept);
-        Balance { planned: self.plan.share_from(site, source.site), waiting: waiting.count() }
+        Balance {
+            planned: self.plan.share_from(site, self.sources[source].site),
+            waiting: self.waiting_from(site, source).count(),
+        }
     }
 
     /// The size of the site's next block from this source, a power of two, if one is due.
@@ -109,14 +117,21 @@ impl Run {
         INPUT_PER_OUTPUT.saturating_mul(self.output_bytes()) / self.chunk_bytes
     }
 
-    fn find(&mut self, view: View, site: Site, source: usize, wanted: u64) -> Option<Range<Chunk>> {
+    fn find(
+        &mut self,
+        view: View,
+        pool: &ChunkSet,
+        site: Site,
+        source: usize,
+        wanted: u64,
+    ) -> Option<Range<Chunk>> {
         let chunks = &self.sources[source].chunks;
         // An absent site may come back with its share done, so that is left until last.
         let forsaken = || {
             let left = self.unstarted().shared_with(chunks);
             self.present().fold(left, |left, (_, share)| left.without(&share.chunks))
         };
-        let free = self.first_block(&self.pool().shared_with(chunks), wanted);
+        let free = self.first_block(pool, wanted);
         let free = free.or_else(|| self.first_block(&forsaken(), wanted));
         let least_gain_s = LEAST_GAIN_S
             + self.shares[&site].saving_time.as_secs_f64()
@@ -131,7 +146,7 @@ impl Run {
 
     /// The first aligned block, of up to `wanted` chunks. All the sites move through the survey
     /// together and leave no holes, so no part of a costly stretch is left for the end.
-    pub(super) fn first_block(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
+    fn first_block(&self, among: &ChunkSet, wanted: u64) -> Option<Range<Chunk>> {
         let first = self.tree.subtrees(&among.ranges().next()?.into()).into_iter().next()?;
         let span = self.tree.span(first);
         Some(span.start..span.end.min(span.start + wanted))
@@ -156,9 +171,7 @@ impl Run {
         if room == 0 || lateness_s < least_gain_s {
             return None;
         }
-        let share = &self.shares[&victim];
-        let waiting = share.waiting().shared_with(&self.sources[source].chunks).without(&self.kept);
-        let last = waiting.ranges().next_back()?;
+        let last = self.waiting_from(victim, source).ranges().next_back()?;
         let size = 1 << wanted.min(surplus).min(room).ilog2();
         Some((victim, last.start.max((last.end - 1) / size * size)..last.end))
     }
@@ -167,10 +180,14 @@ impl Run {
     fn lateness_s(&self, network: &Network, site: Site, surplus: u64) -> f64 {
         let share = &self.shares[&site];
         let computing_s = self.pace(share).mean.as_secs_f64() / share.report.nodes as f64;
-        let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
         let unready_s = self.readiness_s(network, site, share) + self.tail(share).as_secs_f64()
             - self.plan.finish_s;
-        unready_s.max(0.0) + surplus as f64 * computing_s.max(fetching_s)
+        unready_s.max(0.0) + surplus as f64 * computing_s.max(self.fetching_s(network, site))
+    }
+
+    /// How long the site's links take to bring it one chunk.
+    fn fetching_s(&self, network: &Network, site: Site) -> f64 {
+        network.inbound(site).time_for(self.chunk_bytes).as_secs_f64()
     }
 
     /// At the very end, a chunk also goes to a site with idle nodes that could save it sooner.
@@ -186,9 +203,8 @@ impl Run {
                 s.report.idle_nodes > s.waiting().count() && !s.report.given_up.contains_key(&chunk)
             });
             let times = idle_sites.map(|(site, share)| {
-                let fetching_s = network.inbound(site).time_for(self.chunk_bytes).as_secs_f64();
                 let start_s = self.readiness_s(network, site, share)
-                    + fetching_s * (1 + share.waiting().count()) as f64;
+                    + self.fetching_s(network, site) * (1 + share.waiting().count()) as f64;
                 (start_s + self.tail(share).as_secs_f64() + LEAST_GAIN_S, site)
             });
             if owners.map(|(site, _)| site).eq([slow])
