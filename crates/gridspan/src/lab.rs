@@ -3,10 +3,9 @@
 use std::{
     env,
     ffi::OsString,
-    fs,
     net::Ipv4Addr,
     os::unix::process::CommandExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{self, ExitCode, Stdio},
     time::Instant,
 };
@@ -18,6 +17,8 @@ use gridspan_model::{
     Name, Site,
     workload::{Event, Topology},
 };
+
+use crate::input::{or_exit_2, read_topology};
 
 const USER: &str = "user";
 
@@ -188,12 +189,6 @@ fn shell(lab: &Lab, address: Ipv4Addr, words: &[String]) -> Result<ExitCode> {
     Ok(enter(lab, host, USER.parse()?, Entry::Whole, &command)?.into())
 }
 
-fn read_topology(path: &Path) -> Result<Topology> {
-    let file = path.display().to_string();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
-    Ok(Topology::parse(&file, &text)?)
-}
-
 fn up(folder: Folder, options: Options) -> Result<()> {
     let start = Instant::now();
     let lab = Lab::up(folder, options)?;
@@ -207,12 +202,4 @@ fn up(folder: Folder, options: Options) -> Result<()> {
         lab.folder().logs().display()
     );
     lab.detach()
-}
-
-/// For mistakes in arguments and input files, which are found before anything has been started.
-pub fn or_exit_2<T>(input: Result<T, impl Into<anyhow::Error>>) -> T {
-    input.unwrap_or_else(|error| {
-        eprintln!("gridspan: {:#}", error.into());
-        process::exit(2)
-    })
 }

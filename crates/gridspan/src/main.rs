@@ -1,8 +1,8 @@
 //! The command line. Each family of commands has a module of its own.
 
 mod bench;
-mod bench_collectives;
 mod daemons;
+mod input;
 mod jobs;
 mod lab;
 mod operator;

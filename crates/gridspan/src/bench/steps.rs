@@ -1,56 +1,33 @@
-//! `gridspan bench …`
+//! The subcommands of `gridspan bench`.
 
 use std::{
     env, fs,
     num::NonZeroUsize,
     path::PathBuf,
-    process::{self, ExitCode},
-    time::{Duration, Instant, UNIX_EPOCH},
+    process,
+    time::{Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
-use clap::{Args, Subcommand, value_parser};
+use clap::Subcommand;
 use gridspan_bench::{
-    Client, Contender, Night, Part, Settings, Standard,
+    Client, Night, Part, Standard,
     load::{self, Queue},
 };
 use gridspan_floor::{floor, floor_without_relays};
-use gridspan_lab::Options;
 use gridspan_model::{Site, workload::Workload};
 use serde_json::json;
 
-use crate::lab::{Hosts, or_exit_2};
+use super::{
+    choice::{Choice, OwnLab, SeededChoice, above_zero},
+    collectives, patience,
+};
+use crate::input::or_exit_2;
 
-#[derive(Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-pub struct Command {
-    #[command(subcommand)]
-    step: Option<Step>,
-    #[command(flatten)]
-    workload: Choice,
-    #[command(flatten)]
-    hosts: Hosts,
-    /// Decides the data, the chunks' costs and which nodes the events hit [default: a new one]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Time a plain master-worker program under the stock Open MPI instead, on the same links
-    #[arg(long)]
-    stock_mpi: bool,
-    /// Give up after this many seconds [default: 2 minutes and 10 floors]
-    #[arg(long, value_name = "SECONDS")]
-    timeout: Option<u32>,
-    /// Keep the job's report and the daemons' logs in this folder
-    #[arg(long, value_name = "DIR")]
-    logs: Option<PathBuf>,
-    /// End with all the figures as one line of JSON
-    #[arg(long)]
-    json: bool,
-}
-
-/// The benchmark's steps, one at a time, for a cluster that is not a lab. Give each of them the same
-/// workload, sizes and seed.
+/// `generate`, `job` and `check` are the benchmark's steps, for a cluster that is not a lab. Give
+/// each of them the same workload, sizes and seed.
 #[derive(Subcommand)]
-enum Step {
+pub enum Step {
     /// Writes the files that one site holds at the start
     Generate {
         #[command(flatten)]
@@ -91,7 +68,7 @@ enum Step {
         part: Part,
     },
     /// Times MPI's collectives on a lab of its own, and prints a table
-    Collectives(crate::bench_collectives::Command),
+    Collectives(collectives::Command),
     /// Times many jobs that are queued at once on a lab of its own, then small jobs behind a night
     Queue {
         #[command(flatten)]
@@ -125,110 +102,9 @@ enum Step {
     },
 }
 
-#[derive(Args)]
-struct Choice {
-    /// A workload file, or random:SEED
-    #[arg(required = true)]
-    workload: Option<String>,
-    /// Divide every size and every time by this
-    #[arg(long, value_name = "K", default_value_t = 1.0, value_parser = above_zero)]
-    shrink: f64,
-    /// Divide each site's nodes by this, and make nodes faster and chunks larger to match
-    #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
-    thin: u32,
-}
-
-#[derive(Args)]
-struct SeededChoice {
-    #[command(flatten)]
-    workload: Choice,
-    #[arg(long)]
-    seed: u64,
-}
-
-#[derive(Args)]
-struct OwnLab {
-    #[command(flatten)]
-    workload: Choice,
-    #[command(flatten)]
-    hosts: Hosts,
-    /// [default: a new one]
-    #[arg(long)]
-    seed: Option<u64>,
-}
-
-impl OwnLab {
-    fn load(&self) -> Result<(Night, Options)> {
-        let workload = self.workload.load();
-        let options = self.hosts.options(workload.topology.clone())?;
-        Ok((Night { workload, seed: self.seed.unwrap_or_else(new_seed) }, options))
-    }
-}
-
-fn new_seed() -> u64 {
-    rand::random::<u32>().into()
-}
-
-fn above_zero(text: &str) -> Result<f64, &'static str> {
-    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
-    number.ok_or("not a number above 0")
-}
-
-impl Choice {
-    fn name(&self) -> &str {
-        self.workload.as_deref().unwrap_or_default()
-    }
-
-    fn load(&self) -> Workload {
-        or_exit_2(gridspan_bench::load(self.name())).shrink(self.shrink).thin(self.thin)
-    }
-}
-
-impl SeededChoice {
-    fn load(&self) -> Night {
-        Night { workload: self.workload.load(), seed: self.seed }
-    }
-}
-
-impl Command {
-    pub fn run(self) -> Result<ExitCode> {
-        let passed = match self.step {
-            Some(step) => step.run()?,
-            None => self.run_on_a_lab()?,
-        };
-        Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-    }
-
-    fn run_on_a_lab(self) -> Result<bool> {
-        let (name, workload) = (self.workload.name(), self.workload.load());
-        let floor_s = or_exit_2(floor(&workload).context(name.to_owned())).seconds;
-        let settings = Settings {
-            workload: name.to_owned(),
-            shrink: self.workload.shrink,
-            thin: self.workload.thin,
-            contender: if self.stock_mpi { Contender::StockMpi } else { Contender::Gridspan },
-            floor_s,
-            timeout: self.timeout.map_or(patience(floor_s), |it| Duration::from_secs(it.into())),
-            logs: self.logs,
-        };
-        let options = self.hosts.options(workload.topology.clone())?;
-        let night = Night { workload, seed: self.seed.unwrap_or_else(new_seed) };
-        let report = gridspan_bench::run(&night, &settings, options)?;
-        println!("{report}");
-        if self.json {
-            println!("{}", serde_json::to_string(&report)?);
-        }
-        Ok(report.counts())
-    }
-}
-
-fn patience(floor_s: f64) -> Duration {
-    Duration::from_secs_f64(120.0 + 10.0 * floor_s)
-}
-
 impl Step {
     /// False if a check found a wrong result.
-    fn run(self) -> Result<bool> {
+    pub fn run(self) -> Result<bool> {
         match self {
             Self::Generate { night, site, part, dir } => {
                 let night = night.load();

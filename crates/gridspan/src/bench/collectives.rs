@@ -1,6 +1,6 @@
 //! `gridspan bench collectives`
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
@@ -8,9 +8,11 @@ use gridspan_bench::{
     Contender,
     collectives::{self, Case, Row},
 };
-use gridspan_model::workload::Topology;
 
-use crate::lab::{Hosts, or_exit_2};
+use crate::{
+    input::{or_exit_2, read_topology},
+    lab::Hosts,
+};
 
 #[derive(Args)]
 pub struct Command {
@@ -41,9 +43,7 @@ fn case(text: &str) -> Result<Case> {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        let name = self.topology.display().to_string();
-        let text = or_exit_2(fs::read_to_string(&self.topology).context(name.clone()));
-        let topology = or_exit_2(Topology::parse(&name, &text)).thin(self.thin);
+        let topology = or_exit_2(read_topology(&self.topology)).thin(self.thin);
         println!("{}", Row::HEADING);
         for (contender, runs) in
             [(Contender::Gridspan, self.runs), (Contender::StockMpi, self.stock_mpi)]

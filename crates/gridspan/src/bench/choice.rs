@@ -1,0 +1,71 @@
+//! The options that choose a night: its workload, its size and its seed.
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use gridspan_bench::Night;
+use gridspan_lab::Options;
+use gridspan_model::workload::Workload;
+
+use crate::{input::or_exit_2, lab::Hosts};
+
+#[derive(Args)]
+pub struct Choice {
+    /// A workload file, or random:SEED
+    #[arg(required = true)]
+    workload: Option<String>,
+    /// Divide every size and every time by this
+    #[arg(long, value_name = "K", default_value_t = 1.0, value_parser = above_zero)]
+    pub shrink: f64,
+    /// Divide each site's nodes by this, and make nodes faster and chunks larger to match
+    #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub thin: u32,
+}
+
+impl Choice {
+    pub fn name(&self) -> &str {
+        self.workload.as_deref().unwrap_or_default()
+    }
+
+    pub fn load(&self) -> Workload {
+        or_exit_2(gridspan_bench::load(self.name())).shrink(self.shrink).thin(self.thin)
+    }
+}
+
+#[derive(Args)]
+pub struct SeededChoice {
+    #[command(flatten)]
+    workload: Choice,
+    #[arg(long)]
+    seed: u64,
+}
+
+impl SeededChoice {
+    pub fn load(&self) -> Night {
+        Night { workload: self.workload.load(), seed: self.seed }
+    }
+}
+
+#[derive(Args)]
+pub struct OwnLab {
+    #[command(flatten)]
+    pub workload: Choice,
+    #[command(flatten)]
+    hosts: Hosts,
+    /// Decides the data, the chunks' costs and which nodes the events hit [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl OwnLab {
+    pub fn load(&self) -> Result<(Night, Options)> {
+        let workload = self.workload.load();
+        let options = self.hosts.options(workload.topology.clone())?;
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        Ok((Night { workload, seed }, options))
+    }
+}
+
+pub fn above_zero(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("not a number above 0")
+}
