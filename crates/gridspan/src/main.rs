@@ -6,6 +6,7 @@ mod input;
 mod jobs;
 mod lab;
 mod operator;
+mod terminal;
 
 use std::process::ExitCode;
 

@@ -6,13 +6,15 @@ pub mod mpirun;
 mod plan;
 mod progress;
 mod run;
-pub mod text;
+mod text;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use gridspan_client::{Client, Error, JobOptions, OutputFile};
 use gridspan_model::job::Work;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::terminal;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -119,7 +121,7 @@ impl Common {
     }
 
     fn report(&self, json: serde_json::Value, text: impl FnOnce() -> String) {
-        text::print(&if self.json { format!("{json}\n") } else { text() });
+        terminal::print(&if self.json { format!("{json}\n") } else { text() });
     }
 }
 

@@ -7,10 +7,8 @@ use gridspan_model::{Link, Network, Rate, Site, Uplink, workload::Workload};
 use gridspan_plan::{Crew, Plan, Problem};
 use serde_json::json;
 
-use super::{
-    Common,
-    text::{table, time},
-};
+use super::Common;
+use crate::terminal::{table, time};
 
 pub const EXAMPLES: &str = "\
 Examples:

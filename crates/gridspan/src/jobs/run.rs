@@ -12,6 +12,7 @@ use indicatif::DecimalBytes;
 use tokio::time::sleep;
 
 use super::{Common, json, progress::Display, text};
+use crate::terminal;
 
 const LOCAL_REFRESH: Duration = Duration::from_millis(250);
 
@@ -34,7 +35,7 @@ pub async fn run(job: Job, common: &Common) -> Result<(), Error> {
     if !(job.is_named || common.json || is_special)
         && matches!(submitted, Ok(_) | Err(Error::Unknown(_)))
     {
-        text::print(&format!("{}\n", job.id));
+        terminal::print(&format!("{}\n", job.id));
     }
     submitted?;
     eprintln!("Job {} is running, and carries on if this command is stopped.", job.id);

@@ -14,7 +14,7 @@ use gridspan_schedule::health::{Disk, Health, Obstacle, ObstacleKind, Overview};
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
-use crate::jobs::text;
+use crate::terminal;
 
 /// A replica keeps this much, or a twentieth of a small disk, for its log, and then takes nothing.
 const FULL_BYTES: u64 = 512 << 20;
@@ -181,7 +181,7 @@ impl Diagnosis {
 
     fn certificate(&mut self, member: &Health) {
         if member.certificate_left < member.certificate_life.mul_f64(OVERDUE_PART) {
-            let left = text::time(member.certificate_left.as_secs_f64());
+            let left = terminal::time(member.certificate_left.as_secs_f64());
             let trouble = format!("the certificate of {{who}} expires in {left}");
             let remedy =
                 "run `gridspan renew` in its home; the registrar's gateway must be running";

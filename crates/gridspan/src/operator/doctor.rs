@@ -12,7 +12,7 @@ use super::{
     AtHome, ask,
     diagnosis::{Diagnosis, Finding, Severity},
 };
-use crate::jobs::text;
+use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Doctor {
@@ -33,13 +33,15 @@ impl Doctor {
         let examined = self.examine(&mut diagnosis).await?;
         let findings = diagnosis.findings();
         if self.json {
-            text::print(&format!("{}\n", serde_json::to_string(&findings)?));
+            terminal::print(&format!("{}\n", serde_json::to_string(&findings)?));
         } else {
             for Finding { severity, trouble, remedy } in &findings {
-                text::print(&format!("{severity}: {trouble}\n  remedy: {remedy}\n"));
+                terminal::print(&format!("{severity}: {trouble}\n  remedy: {remedy}\n"));
             }
             let verdict = if findings.is_empty() { ", and found nothing wrong" } else { "" };
-            text::print(&format!("Examined this home and {examined} running daemons{verdict}.\n"));
+            terminal::print(&format!(
+                "Examined this home and {examined} running daemons{verdict}.\n"
+            ));
         }
         let is_sound = findings.iter().all(|finding| finding.severity == Severity::Warning);
         Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })

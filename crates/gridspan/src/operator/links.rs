@@ -5,7 +5,7 @@ use gridspan_schedule::{call::Call, health::Overview};
 use serde_json::json;
 
 use super::{AtHome, ask};
-use crate::jobs::text;
+use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Links {
@@ -22,21 +22,21 @@ impl Links {
         network.links.sort_by_key(|link| (link.from, link.to));
         if self.json {
             let links: Vec<_> = network.links.iter().map(as_json).collect();
-            text::print(&format!("{}\n", json!(links)));
+            terminal::print(&format!("{}\n", json!(links)));
             return Ok(());
         }
         let header = ["from", "to", "capacity Mb/s", "in use Mb/s", "round trip ms"];
-        text::print(&text::table(header, network.links.iter().map(as_row)));
+        terminal::print(&terminal::table(header, network.links.iter().map(as_row)));
         for (site, uplink) in &network.uplinks {
             for (way, rate) in [("into", uplink.inbound), ("out of", uplink.outbound)] {
                 let line = |rate| format!("The links {way} {site} share {} Mb/s.\n", mbit(rate));
-                text::print(&rate.map(line).unwrap_or_default());
+                terminal::print(&rate.map(line).unwrap_or_default());
             }
         }
         if network.links.is_empty() {
-            text::print("No other site is in reach: see `gridspan doctor`.\n");
+            terminal::print("No other site is in reach: see `gridspan doctor`.\n");
         } else if !network.measured {
-            text::print("Some links are still being measured.\n");
+            terminal::print("Some links are still being measured.\n");
         }
         Ok(())
     }

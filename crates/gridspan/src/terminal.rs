@@ -1,0 +1,27 @@
+//! How every command prints: to a reader that may have gone, with times and tables for people.
+
+use std::io::{self, Write};
+
+use comfy_table::{Table, presets};
+
+/// A reader that has gone, such as `head`, is no reason to fail.
+pub fn print(text: &str) {
+    let mut stdout = io::stdout();
+    let _ = stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush());
+}
+
+pub fn time(seconds: f64) -> String {
+    let seconds = seconds.max(0.0);
+    match seconds as u64 {
+        0..60 => format!("{seconds:.1} s"),
+        whole @ 60..3600 => format!("{} min {:02} s", whole / 60, whole % 60),
+        whole => format!("{} h {:02} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
+/// Nothing at all if there are no rows.
+pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    if table.is_empty() { String::new() } else { format!("{}\n", table.trim_fmt()) }
+}
