@@ -1,6 +1,6 @@
 //! A user's connection to the consortium, and the questions that it can put to the scheduler.
 
-use std::{env, path::Path, sync::atomic::AtomicUsize, time::Duration};
+use std::{env, path::Path, sync::atomic::AtomicUsize};
 
 use gridspan_fabric::Home;
 use gridspan_model::{Role, Site, job::Blob, status::Outcome};
@@ -8,15 +8,8 @@ use gridspan_schedule::{
     desk::Ask,
     request::{ClusterStatus, JobStatus, Request, Response},
 };
-use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Error, gateways::Gateways};
-
-/// Outlasts the death of every leader at once (6 s), and still gives a refusal within 10 s.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
-
-/// Between attempts, so that a dead gateway is not hammered.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+use crate::{Error, gateways::Gateways, retry::settled};
 
 /// Holds no connection, so it may be kept for any time and shared between tasks.
 pub struct Client {
@@ -145,101 +138,6 @@ impl Client {
             }
         }
     }
-
-    pub(crate) async fn confirm(&self) -> Result<(), Error> {
-        self.read(Request::Confirm).await.map(drop)
-    }
-
-    pub(crate) async fn read(&self, request: Request) -> Result<Response, Error> {
-        self.insist(|| self.request(request.clone())).await.map_err(|error| match error {
-            Error::Unavailable(why) | Error::Unknown(why) => refused(&why),
-            other => other,
-        })
-    }
-
-    /// Once one attempt may have been proposed, no later refusal can say that nothing changed.
-    pub(crate) async fn change(&self, request: Request) -> Result<Response, Error> {
-        let mut deadline = Instant::now() + PATIENCE;
-        let mut may_have_left = false;
-        loop {
-            let attempt = timeout_at(deadline + PATIENCE, self.request(request.clone())).await;
-            let error = match attempt.unwrap_or(Err(Error::Unknown("no answer came".into()))) {
-                Ok(response) => return Ok(response),
-                Err(error) => error,
-            };
-            if !may_have_left && matches!(error, Error::Unknown(_)) {
-                (may_have_left, deadline) = (true, deadline + PATIENCE);
-            }
-            if !error.is_passing() || Instant::now() >= deadline {
-                return Err(match error {
-                    _ if may_have_left => {
-                        Error::Unknown(format!("the outcome is unknown: {error}"))
-                    }
-                    Error::Unavailable(why) => refused(&why),
-                    other => other,
-                });
-            }
-            self.step_back().await;
-            if !may_have_left {
-                let confirmed = timeout_at(deadline, self.confirm()).await;
-                confirmed.unwrap_or_else(|_| Err(refused(&error.to_string())))?;
-            }
-        }
-    }
-
-    /// Repeats an attempt that changes nothing, and gives up in time even on one that hangs.
-    async fn insist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let deadline = Instant::now() + PATIENCE;
-        let mut last = Error::Unavailable("the scheduler does not answer".into());
-        while let Ok(outcome) = timeout_at(deadline, attempt()).await {
-            match outcome {
-                Err(error) if error.is_passing() => last = error,
-                other => return other,
-            }
-            self.step_back().await;
-        }
-        Err(last)
-    }
-
-    /// Repeats long work that changes nothing, until it has been failing for too long.
-    pub(crate) async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let mut first_failure = None;
-        loop {
-            match attempt().await {
-                Err(Error::Unavailable(why) | Error::Unknown(why)) => {
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
-                        return Err(Error::Unavailable(why));
-                    }
-                }
-                other => return other,
-            }
-            self.step_back().await;
-        }
-    }
-
-    pub(crate) async fn step_back(&self) {
-        self.gateways.rotate();
-        sleep(RETRY_PAUSE).await;
-    }
-
-    async fn request(&self, request: Request) -> Result<Response, Error> {
-        settled(self.gateways.ask(&Ask::Scheduler(request)).await?)
-    }
-}
-
-fn settled(response: Response) -> Result<Response, Error> {
-    match response {
-        Response::Unavailable { why, .. } => Err(Error::Unavailable(why)),
-        Response::Unknown => Err(Error::Unknown("the scheduler stopped answering".into())),
-        Response::Rejected(why) => Err(Error::Invalid(why)),
-        response => Ok(response),
-    }
 }
 
 pub(crate) fn job_in(response: Response, id: &str) -> Result<JobStatus, Error> {
@@ -248,12 +146,6 @@ pub(crate) fn job_in(response: Response, id: &str) -> Result<JobStatus, Error> {
         Response::NoSuchJob => Err(Error::Invalid(format!("you have no job with the id {id}"))),
         other => Err(unexpected(other)),
     }
-}
-
-fn refused(why: &str) -> Error {
-    Error::Unavailable(format!(
-        "refused, for want of a majority of the scheduler's replicas: {why}"
-    ))
 }
 
 fn unexpected(response: Response) -> Error {

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Client, Error, client::PATIENCE};
+use crate::{Client, Error, retry::PATIENCE};
 
 /// Long enough for the gateway to notice a dead replica and turn to another.
 pub(crate) const STALL: Duration = Duration::from_secs(15);

@@ -23,6 +23,7 @@ pub mod local;
 mod mpi;
 mod options;
 mod output;
+mod retry;
 mod submit;
 
 pub use client::Client;
