@@ -3,24 +3,18 @@
 use std::{fs::File, path::Path};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use gridspan_fabric::heartbeat;
 use gridspan_model::{
     Digest,
     job::{Blob, Divisible, Input, NamedFile, Origin, SiteFile, Split},
 };
 use gridspan_schedule::desk::{Ask, Inspection};
 use gridspan_store::input::Shelf;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
-};
+use tokio::io::AsyncReadExt;
 
-use crate::{Client, Error, Job, Location};
+use crate::{Client, Error, Job, Location, gateways::STEP_BYTES};
 
 /// Each holds a connection. A shell's glob can make thousands of `--input`s.
 const INSPECTIONS_AT_ONCE: usize = 32;
-
-const UPLOAD_STEP_BYTES: usize = 256 << 10;
 
 impl Client {
     /// What the scheduler would be told. Files that the site cannot see are uploaded.
@@ -89,18 +83,12 @@ impl Client {
         let mut source = tokio::fs::File::from_std(shelf.open(file).map_err(Error::Invalid)?);
         let mut line = self.gateways.connect().await?;
         line.send(&Ask::Upload(blob)).await?;
-        let mut buffer = vec![0; UPLOAD_STEP_BYTES];
+        let mut buffer = vec![0; STEP_BYTES];
         let mut left = blob.bytes;
         while left > 0 {
-            let step = &mut buffer[..left.min(UPLOAD_STEP_BYTES as u64) as usize];
+            let step = &mut buffer[..left.min(STEP_BYTES as u64) as usize];
             source.read_exact(step).await.map_err(|error| Error::in_file(&file.path, error))?;
-            let sent = timeout(heartbeat::SILENCE, async {
-                line.stream.write_all(step).await?;
-                line.stream.flush().await
-            });
-            sent.await
-                .unwrap_or_else(|late| Err(late.into()))
-                .map_err(|error| line.broken(error))?;
+            line.send_bytes(step).await?;
             left -= step.len() as u64;
         }
         shelf.open(file).map_err(Error::Invalid)?;

@@ -4,17 +4,9 @@ use std::{io::Write, time::Duration};
 
 use gridspan_model::{Digest, job::Blob};
 use gridspan_schedule::desk::Ask;
-use tokio::{
-    io::AsyncReadExt,
-    time::{Instant, timeout},
-};
+use tokio::time::Instant;
 
 use crate::{Client, Error, retry::PATIENCE};
-
-/// Long enough for the gateway to notice a dead replica and turn to another.
-pub(crate) const STALL: Duration = Duration::from_secs(15);
-
-pub(crate) const STEP_BYTES: usize = 256 << 10;
 
 struct Download<'a, W> {
     id: &'a str,
@@ -77,15 +69,12 @@ impl<W: Write> Download<'_, W> {
         let mut line = client.gateways.connect().await?;
         line.send(&Ask::Download { job: self.id.into(), offset: self.hasher.count() }).await?;
         line.answer::<()>().await?;
-        let mut buffer = vec![0; STEP_BYTES];
-        while let left @ 1.. = self.result.bytes - self.hasher.count() {
-            let step = &mut buffer[..left.min(STEP_BYTES as u64) as usize];
-            let read = timeout(STALL, line.stream.read_exact(step)).await;
-            read.unwrap_or_else(|late| Err(late.into())).map_err(|error| line.broken(error))?;
+        line.receive_bytes(self.result.bytes - self.hasher.count(), |step| {
             self.sink.write_all(step).map_err(|error| Error::Invalid(error.to_string()))?;
             self.hasher.update(step);
             self.moved = Instant::now();
-        }
-        Ok(())
+            Ok(())
+        })
+        .await
     }
 }

@@ -15,7 +15,7 @@ use gridspan_schedule::{
 };
 use serde::de::DeserializeOwned;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::UnixStream,
     time::{sleep, timeout},
 };
@@ -25,7 +25,12 @@ use crate::Error;
 /// A gateway in the same site that has not shaken hands by now is raced against the next one.
 const HEAD_START: Duration = Duration::from_millis(100);
 
-pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
+/// Long enough for the gateway to notice a dead replica and turn to another.
+const STALL: Duration = Duration::from_secs(15);
+/// The most of a file's bytes that are sent or received under one time limit.
+pub const STEP_BYTES: usize = 256 << 10;
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 
 pub enum Gateways {
@@ -37,7 +42,7 @@ pub enum Gateways {
 
 /// One question's stream.
 pub struct Line {
-    pub stream: Box<dyn Duplex>,
+    stream: Box<dyn Duplex>,
     gateway: String,
 }
 
@@ -88,8 +93,32 @@ impl Gateways {
 
 impl Line {
     pub async fn send(&mut self, ask: &impl serde::Serialize) -> Result<(), Error> {
-        let sent = timeout(heartbeat::SILENCE, wire::write(&mut self.stream, ask)).await;
-        sent.unwrap_or_else(|late| Err(late.into())).map_err(|error| self.broken(error))
+        let sent = within(heartbeat::SILENCE, wire::write(&mut self.stream, ask)).await;
+        sent.map_err(|error| self.broken(error))
+    }
+
+    pub async fn send_bytes(&mut self, step: &[u8]) -> Result<(), Error> {
+        let sending = async {
+            self.stream.write_all(step).await?;
+            self.stream.flush().await
+        };
+        within(heartbeat::SILENCE, sending).await.map_err(|error| self.broken(error))
+    }
+
+    /// Hands `take` the next `left` bytes, a step at a time.
+    pub async fn receive_bytes(
+        &mut self,
+        mut left: u64,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut buffer = vec![0; STEP_BYTES];
+        while left > 0 {
+            let step = &mut buffer[..left.min(STEP_BYTES as u64) as usize];
+            let read = within(STALL, self.stream.read_exact(step)).await;
+            left -= read.map_err(|error| self.broken(error))? as u64;
+            take(step)?;
+        }
+        Ok(())
     }
 
     pub async fn answer<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
@@ -101,7 +130,7 @@ impl Line {
     }
 
     /// The gateway may have acted on whatever it was sent.
-    pub fn broken(&self, error: io::Error) -> Error {
+    fn broken(&self, error: io::Error) -> Error {
         match unreachable(&self.gateway, error) {
             Error::Unavailable(why) => Error::Unknown(why),
             refusal => refusal,
@@ -123,10 +152,14 @@ async fn dial(credentials: &Credentials, address: &str) -> Result<Line, Error> {
         wire::write(&mut stream, &Call::Desk).await?;
         Ok(stream)
     };
-    match timeout(heartbeat::SILENCE, opening).await.unwrap_or_else(|late| Err(late.into())) {
+    match within(heartbeat::SILENCE, opening).await {
         Ok(stream) => Ok(Line { stream: Box::new(stream), gateway }),
         Err(error) => Err(unreachable(&gateway, error)),
     }
+}
+
+async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(limit, work).await?
 }
 
 fn unreachable(gateway: &str, error: io::Error) -> Error {

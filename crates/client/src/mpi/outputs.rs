@@ -13,13 +13,8 @@ use gridspan_model::{
     mpi::{File, Folder, stays_inside},
 };
 use gridspan_schedule::desk::Ask;
-use tokio::{io::AsyncReadExt, time::timeout};
 
-use crate::{
-    Client, Error, OutputFile,
-    fetch::{STALL, STEP_BYTES},
-    gateways::Line,
-};
+use crate::{Client, Error, OutputFile, gateways::Line};
 
 impl Client {
     /// Each file appears in `folder` once it is whole and checked.
@@ -49,14 +44,11 @@ async fn receive(line: &mut Line, file: File, path: &Path) -> Result<(), Error> 
     let unwritable = |error| Error::in_file(path, error);
     path.parent().map_or(Ok(()), fs::create_dir_all).map_err(unwritable)?;
     let (mut output, mut hasher) = (OutputFile::create(path)?, blake3::Hasher::new());
-    let mut buffer = vec![0; STEP_BYTES];
-    while let left @ 1.. = file.blob.bytes - hasher.count() {
-        let step = &mut buffer[..left.min(STEP_BYTES as u64) as usize];
-        let read = timeout(STALL, line.stream.read_exact(step)).await;
-        read.unwrap_or_else(|late| Err(late.into())).map_err(|error| line.broken(error))?;
-        output.write_all(step).map_err(unwritable)?;
+    let take = |step: &[u8]| {
         hasher.update(step);
-    }
+        output.write_all(step).map_err(unwritable)
+    };
+    line.receive_bytes(file.blob.bytes, take).await?;
     if Digest(hasher.finalize().into()) != file.blob.digest {
         return Err(Error::Unknown(format!("{} arrived damaged", path.display())));
     }
