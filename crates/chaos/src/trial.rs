@@ -185,7 +185,7 @@ impl Trial {
         whole.map_err(|error| error.context(missing.unwrap_or_default()))
     }
 
-    pub fn undo_all(&self) -> Result<()> {
+    fn undo_all(&self) -> Result<()> {
         let now_s = self.record.now_s();
         for fault in self.faults.lock().unwrap().iter_mut() {
             fault.end_s = Some(fault.end_s.map_or(now_s, |end_s| end_s.min(now_s)));

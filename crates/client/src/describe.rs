@@ -27,14 +27,14 @@ impl Client {
     }
 
     /// The job's input files and their chunks.
-    pub async fn inputs(&self, job: &Job) -> Result<Vec<Input>, Error> {
+    async fn inputs(&self, job: &Job) -> Result<Vec<Input>, Error> {
         let each: Vec<_> =
             job.inputs.iter().map(|it| self.inspect(it, &job.split, false)).collect();
         stream::iter(each).buffered(INSPECTIONS_AT_ONCE).try_concat().await
     }
 
     /// Makes one file available to every node: in place if its site exports it, and else by upload.
-    pub async fn place(&self, location: &Location) -> Result<Origin, Error> {
+    async fn place(&self, location: &Location) -> Result<Origin, Error> {
         if location.site.is_some() {
             return self.exported(location, false).await.map(Origin::Exported);
         }

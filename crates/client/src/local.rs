@@ -17,7 +17,7 @@ use std::{
 
 use futures::future::try_join_all;
 use gridspan_model::{
-    Chunk, Digest, JobId, PartialId, Site,
+    Chunk, Digest, JobId, PartialId,
     job::{Blob, ChunkIndex, Divisible, NamedFile, Origin, SiteFile},
 };
 use gridspan_runner::{Runner, Setup};
@@ -81,10 +81,6 @@ impl LocalJob {
         }))
     }
 
-    pub fn site(&self) -> Site {
-        self.shelf.site
-    }
-
     pub fn chunks(&self) -> u64 {
         self.work.chunks()
     }
@@ -116,7 +112,7 @@ impl LocalJob {
                 .map(|(name, file)| (name.clone(), file.path.clone()))
                 .collect(),
             chunks,
-            site: self.site(),
+            site: self.shelf.site,
             scratch: self.scratch.path().to_owned(),
             hidden: Vec::new(),
             environment_file: None,

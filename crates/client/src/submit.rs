@@ -1,6 +1,9 @@
 //! Submits a job. The majority is confirmed while the job's files are being inspected and sent.
 
-use std::{sync::Arc, time::Duration, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use gridspan_fabric::wire;
 use gridspan_model::{
@@ -31,7 +34,8 @@ impl Client {
     pub async fn submit(&self, job: &Job) -> Result<Submitted, Error> {
         let work = async { Ok(Work::Divisible(Arc::new(self.describe(job).await?))) };
         if !job.is_named {
-            return self.submit_new(&job.id, job.priority, work).await;
+            // An id that was made just now needs no search, so bad input is reported at once.
+            return self.propose(&job.id, job.priority, self.prepare(work).await?).await;
         }
         self.submit_work(&job.id, job.priority, work).await
     }
@@ -61,16 +65,6 @@ impl Client {
             Err(error @ Error::Invalid(_)) => self.attach(id).await?.ok_or(error),
             other => other,
         }
-    }
-
-    /// An id that was made just now needs no search, so bad input is reported at once.
-    async fn submit_new(
-        &self,
-        id: &str,
-        priority: i8,
-        work: impl Future<Output = Result<Work, Error>>,
-    ) -> Result<Submitted, Error> {
-        self.propose(id, priority, self.prepare(work).await?).await
     }
 
     async fn attach(&self, id: &str) -> Result<Option<Submitted>, Error> {

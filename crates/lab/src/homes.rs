@@ -31,7 +31,7 @@ pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
             issue(&authority, host.peer(), config, &folder.home(&host))?;
         }
     }
-    let registrar = options.all_hosts().into_iter().find(|host| host.role == Role::Gateway);
+    let registrar = options.all_hosts().find(|host| host.role == Role::Gateway);
     registrar.iter().try_for_each(|host| authority.save(&folder.home(host)))?;
     Ok(fs::write(folder.hostnames(), hostnames)?)
 }

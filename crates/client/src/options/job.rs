@@ -43,8 +43,9 @@ impl Job {
             return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));
         }
         let mut files = broadcasts(&options.broadcast)?;
+        let id = options.id.as_deref().map(|id| one("--id", id, values::word)).transpose()?;
         Ok(Self {
-            id: options.id.as_deref().map_or_else(|| Ok(Self::new_id()), Self::checked_id)?,
+            id: id.unwrap_or_else(Self::new_id),
             is_named: options.id.is_some(),
             priority,
             inputs: each("--input", &options.input, Location::parse)?,
@@ -61,10 +62,6 @@ impl Job {
     /// 48 random bits: no user has enough jobs for two to meet.
     pub fn new_id() -> String {
         format!("job-{:012x}", rand::random::<u64>() >> 16)
-    }
-
-    pub fn checked_id(id: &str) -> Result<String, Error> {
-        one("--id", id, values::word)
     }
 
     pub(crate) fn divisible(
