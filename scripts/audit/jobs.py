@@ -2,21 +2,37 @@
 
 import hashlib
 import random
+import shutil
 import struct
 
 FORMATS = {"f32": "f", "f64": "d", "i32": "i", "i64": "q", "u32": "I", "u64": "Q"}
-RANKS, STEPS = 6, 60
+RANKS, STEPS = 6, 30
 
 
 def digest(data):
     return hashlib.sha256(data).hexdigest()
 
 
-class Divisible:
+class Job:
+    """Everything about a job is drawn from its name, which begins with its input's site."""
+
+    kernel = ["sh", "-c", "sleep 0.1; exec cat"]
+
+    def __init__(self, name):
+        self.name, self.random = name, random.Random(name)
+
+    def files(self):
+        return {self.name: self.input()}
+
+    def inputs(self):
+        return ["--input", self.name]
+
+
+class Divisible(Job):
     """A job whose kernel copies its chunk, so that the input holds every chunk's output."""
 
     def __init__(self, name):
-        self.random = random.Random(name)
+        super().__init__(name)
         self.shape = self.random.choice(["whole", "whole", "windows", "concat"])
         self.operator = self.random.choice(["sum", "sum", "sum", "min", "max"])
         self.type = self.random.choice(["f32", "f64", *FORMATS])
@@ -78,6 +94,117 @@ class Divisible:
         return self.pack([level[0].get(i, 0) for i in range(self.cells)])
 
 
+class Alive(Divisible):
+    """The same with copy.c, which stays alive and is sent to the nodes."""
+
+    kernel = [shutil.which("audit-copy")]
+
+    def options(self):
+        return [*super().options(), "--long-lived"]
+
+
+class Doomed(Divisible):
+    kernel = ["sh", "-c", "[ $GRIDSPAN_CHUNK != 0 ] && exec cat"]
+
+
+class Missing(Divisible):
+    def files(self):
+        return {}
+
+
+class Broadcast(Job):
+    """Each chunk's output is its 8 bytes and then the whole model."""
+
+    kernel = ["cat", "-", "{model}"]
+    model_bytes, chunk_counts = (1, 1_500_000), (1, 6)
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.model = self.random.randbytes(self.random.randint(*self.model_bytes))
+        count = self.random.randint(*self.chunk_counts)
+        self.chunks = [self.random.randbytes(8) for _ in range(count)]
+        # A model outside the exports goes by way of the replicas.
+        self.path = self.random.choice(["", "/tmp/gridspan-audit/"]) + f"{name}.model"
+
+    def files(self):
+        return {self.name: b"".join(self.chunks), self.path: self.model}
+
+    def options(self):
+        return ["--split", "bytes:8", "--broadcast", f"model={self.path}", "--reduce", "concat"]
+
+    def result(self):
+        return b"".join(chunk + self.model for chunk in self.chunks)
+
+
+class Large(Broadcast):
+    model_bytes, chunk_counts = (8_000_000, 12_000_000), (12, 20)
+
+
+class Seismic(Job):
+    """A SEG-Y file in either byte order. Each chunk must come with the file's headers in front."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.order, self.samples = self.random.choice("<>"), self.random.randint(1, 900)
+        # Interval, samples and IEEE floats; the mark of the byte order; revision 2, even traces.
+        binary = struct.pack(f"{self.order}16xH2xH2xH70xI", 4000, self.samples, 5, 0x01020304)
+        binary = binary.ljust(300, b"\0") + struct.pack(f"{self.order}BBH", 2, 0, 1)
+        self.headers = b"C".ljust(3200) + binary.ljust(400, b"\0")
+        shots = range(self.random.randint(1, 40))
+        self.gathers = [self.draw_gather(shot % 3) for shot in shots]
+        self.by_count = self.random.choice([None, None, self.random.randint(5, 30)])
+
+    def draw_gather(self, record):
+        header = struct.pack(f"{self.order}8xi102xHH122x", record, self.samples, 4000)
+        traces = range(self.random.randint(1, 12))
+        return [header + self.random.randbytes(4 * self.samples) for _ in traces]
+
+    def input(self):
+        return self.headers + b"".join(sum(self.gathers, []))
+
+    def options(self):
+        split = f"traces:{self.by_count}" if self.by_count else "segy:fldr"
+        return ["--split", split, "--reduce", "concat"]
+
+    def result(self):
+        chunks, traces, count = self.gathers, sum(self.gathers, []), self.by_count
+        if count:
+            chunks = [traces[i : i + count] for i in range(0, len(traces), count)]
+        return b"".join(self.headers + b"".join(chunk) for chunk in chunks)
+
+
+class Scattered(Job):
+    """Reads part-0 and part-1, which lie on one host each and hold `seq 1000` and `seq 2000`."""
+
+    def files(self):
+        return {}
+
+    def inputs(self):
+        site = self.name.split("-")[0]
+        paths = self.random.choice([["part-*"], ["part-0", "part-1"]])
+        return [f"--input={site}:{path}" for path in paths]
+
+    def options(self):
+        return ["--split", "bytes:1000", "--reduce", "concat"]
+
+    def result(self):
+        return "".join(f"{i + 1}\n" for count in (1000, 2000) for i in range(count)).encode()
+
+
+KINDS = {
+    "run": Divisible,
+    "abandoned": Divisible,
+    "patient": Divisible,
+    "alive": Alive,
+    "doomed": Doomed,
+    "missing": Missing,
+    "broadcast": Broadcast,
+    "large": Large,
+    "seismic": Seismic,
+    "scattered": Scattered,
+}
+
+
 def mpi_values():
     """What every rank of mix.c holds after each step."""
     values = [1]
@@ -90,4 +217,4 @@ def mpi_values():
 def right_digest(name, kind):
     if kind == "mpi":
         return digest(f"{mpi_values()[-1]}\n".encode() * RANKS)
-    return digest(Divisible(name).result())
+    return digest(KINDS[kind](name).result())

@@ -1,0 +1,53 @@
+# For the parts that act as operators: a consortium on loopback, set up as docs/operating.md says.
+# It has a network and a process table of its own, so nothing outlives the part.
+(($$ == 1)) || exec unshare --map-root-user --net --pid --fork --kill-child --mount-proc bash -eu "$0"
+. "$here/checks.sh"
+ip link set lo up
+mkdir "$records"/{exports,logs}
+cd "$records/exports"
+declare -A pids
+
+# A member is SITE/ROLE/NAME.
+home() { echo "$records/homes/$1"; }
+data() { echo "$records/data/$1"; }
+as() { GRIDSPAN_HOME=$(home "$1") gridspan "${@:2}"; }
+registrar() { as a/gateway/g0 "$@"; }
+redeem() { gridspan join --home "$(home "$1")" --export "$records/exports" "${@:3}" - <<<"$2" >/dev/null; }
+enrol() { redeem "${1%=*}" "$(registrar invite "$@")"; }
+role() { cut -d/ -f2 <<<"$1"; }
+
+# daemon MEMBER OPTION...
+daemon() { exec gridspan "$(role "$1")" --home "$(home "$1")" --data "$(data "$1")" "${@:2}"; }
+once() { (daemon "$@"); }
+start() { daemon "$@" >>"$records/logs/${1//\//-}.log" 2>&1 & pids[$1]=$! && disown; }
+stop() { for member; do kill -KILL "${pids[$member]}"; done; sleep 0.2; }
+
+# found SITE... [-- OPTION...]    each has a gateway, a replica, two nodes and the user ada
+found() {
+    local members=() port=7400
+    while (($#)) && [ "$1" != -- ]; do
+        members+=("$1/gateway/g0=127.0.0.1:$((port++))" "$1/replica/r0") sites+=("$1") && shift
+    done
+    registrar init --export "$records/exports" "${@:2}" "${members[@]}" >/dev/null
+    start a/gateway/g0
+    within 10 registrar links >/dev/null 2>&1
+    for site in "${sites[@]}"; do
+        [ "$site" = a ] || { enrol "$site/gateway/g0" && start "$site/gateway/g0"; }
+        enrol "$site/replica/r0" && once "$site/replica/r0" --found 2>/dev/null && start "$site/replica/r0"
+        enrol "$site/user/ada" --existing
+        add_nodes "$site"
+    done
+    within 20 as a/user/ada status >/dev/null 2>&1
+}
+
+add_nodes() {
+    local invitation
+    invitation=$(registrar invite "$1/node")
+    for node in "$1"/node/n{0,1}; do redeem "$node" "$invitation" && start "$node"; done
+}
+
+# copy USER ID [OPTION...]    a small job, whose result is checked
+seq 1000 >numbers
+job="--input numbers --split bytes:500 --reduce concat"
+copy() { GRIDSPAN_HOME=$(home "$1") timeout 40 gridspan run --id "$2" $job --output "$2" -- cat && cmp numbers "$2"; }
+fetches() { rm -f "$2" && GRIDSPAN_HOME=$(home "$1") timeout 40 gridspan fetch "$2" --output "$2" && cmp numbers "$2"; }
