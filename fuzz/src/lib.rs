@@ -8,9 +8,7 @@ use std::{
 
 use gridspan_model::{
     Link, Network, Peer, Rate, Role, Site,
-    job::{
-        Cell, Divisible, Input, JobSpec, Kernel, Operator, Output, Program, Run, SiteFile, Work,
-    },
+    job::{Cell, Divisible, Input, JobSpec, Kernel, Operator, Output, Run, SiteFile, Work},
 };
 use serde::de::DeserializeOwned;
 
@@ -76,13 +74,7 @@ pub fn work() -> Arc<Divisible> {
     Arc::new(Divisible {
         inputs: vec![Input { file, header_bytes: 0, runs }],
         files: Vec::new(),
-        kernel: Kernel {
-            program: Program::Installed("cat".into()),
-            arguments: Vec::new(),
-            environment: Vec::new(),
-            timeout: None,
-            long_lived: false,
-        },
+        kernel: Kernel::installed("cat"),
         output: Output::Cells { operator: Operator::Sum, cell: Cell::U32, cells: 8, windows: true },
     })
 }

@@ -20,10 +20,9 @@ mod timing;
 pub use durable::{Durable, Index, Write};
 pub use members::Members;
 pub use message::Envelope;
-pub use node::{Consensus, Event, Start};
+pub use node::{Confirmation, Consensus, Event, Start};
 pub use outbox::{Effect, WriteNumber};
 use serde::{Serialize, de::DeserializeOwned};
-pub use timing::round_trips;
 
 /// What the log's commands are applied to. All replicas apply the same ones in the same order.
 pub trait Machine: Default + Serialize + DeserializeOwned {

@@ -56,8 +56,16 @@ impl Members {
         Self { members: (1..).map(Identity).zip(members).collect(), retired: BTreeSet::new() }
     }
 
-    pub(crate) fn identities(&self, voter: bool) -> impl Iterator<Item = Identity> {
-        self.members.iter().filter(move |(_, member)| member.voter == voter).map(|(&id, _)| id)
+    pub(crate) fn identities(&self) -> impl Iterator<Item = Identity> {
+        self.members.keys().copied()
+    }
+
+    pub(crate) fn voters(&self) -> impl Iterator<Item = Identity> {
+        self.identities().filter(|&identity| self.is_voter(identity))
+    }
+
+    pub(crate) fn learners(&self) -> impl Iterator<Item = Identity> {
+        self.identities().filter(|&identity| !self.is_voter(identity))
     }
 
     pub(crate) fn peer_of(&self, identity: Identity) -> Option<Peer> {

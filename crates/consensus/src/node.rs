@@ -42,6 +42,10 @@ pub enum Event {
     Persisted(WriteNumber),
 }
 
+/// Counts a leader's requests to be confirmed, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Confirmation(pub(crate) u64);
+
 /// What every stage needs.
 pub struct Context {
     pub me: Peer,
@@ -122,7 +126,7 @@ impl<M: Machine> Consensus<M> {
 
     /// Asks a majority whether this replica still leads. It did at some moment after this call,
     /// with `state` up to date, once `confirmed` reaches the number with `leading` unchanged.
-    pub fn confirm(&mut self) -> Option<u64> {
+    pub fn confirm(&mut self) -> Option<Confirmation> {
         self.as_leader(|running| Some(running.confirm()))
     }
 
@@ -151,8 +155,8 @@ impl<M: Machine> Consensus<M> {
         self.running().map_or(0, Running::applied)
     }
 
-    pub fn confirmed(&self) -> u64 {
-        self.running().map_or(0, Running::confirmed)
+    pub fn confirmed(&self) -> Confirmation {
+        self.running().map(Running::confirmed).unwrap_or_default()
     }
 
     /// On the leader: whether the peer is a voter that has caught up and lately answered.

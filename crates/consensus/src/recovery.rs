@@ -119,13 +119,13 @@ impl Recovery {
 
     /// How many more answers it takes to meet every majority in some replica other than this one.
     fn lacking(&self, members: &Members) -> usize {
-        let voters = members.identities(true).count();
+        let voters = members.voters().count();
         let needed = (voters - voters / 2).min(self.others(members).count());
         needed.saturating_sub(self.others(members).filter(|&other| self.covers(other)).count())
     }
 
     fn others(&self, members: &Members) -> impl Iterator<Item = Identity> {
-        members.identities(true).filter(|&voter| voter != self.durable.identity)
+        members.voters().filter(|&voter| voter != self.durable.identity)
     }
 
     /// Whether it has answered, with a log no later than the one here.

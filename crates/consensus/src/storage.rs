@@ -100,8 +100,8 @@ impl Snapshot {
 
 impl Members {
     fn to_raft(&self) -> ConfState {
-        let numbers = |voter| self.identities(voter).map(|identity| identity.0).collect::<Vec<_>>();
-        ConfState::from((numbers(true), numbers(false)))
+        let number = |identity: Identity| identity.0;
+        ConfState::from((self.voters().map(number), self.learners().map(number)))
     }
 
     /// What the change means to Raft, if it is made to these members.

@@ -1,8 +1,8 @@
 //! Timeouts, from measured round trips.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use gridspan_model::{Network, Peer, Site, Time};
+use gridspan_model::{Network, Peer, Time};
 
 /// Heartbeats are a few dozen bytes on the control connections, so they can be frequent.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -63,7 +63,7 @@ impl Timing {
         let is_up = |peer: &&Peer| network.reachable.contains(peer);
         let mut timing = Self::default();
         for &voter in voters.iter().filter(is_up) {
-            let from_voter = round_trips(network, voter.site);
+            let from_voter = network.round_trips(voter.site);
             let to = |other: &Peer| from_voter.get(&other.site).copied().unwrap_or(UNMEASURED);
             let mut trips: Vec<Duration> = voters.iter().filter(is_up).map(to).collect();
             trips.sort();
@@ -103,22 +103,4 @@ impl Timing {
         let better = move |quorum| mine.is_some_and(|mine| 2 * quorum + WORTH_A_HANDOVER < mine);
         self.ranking.iter().filter(move |&&(quorum, _)| better(quorum)).map(|&(_, peer)| peer)
     }
-}
-
-/// The quickest round trip to each site, through others if need be.
-pub fn round_trips(network: &Network, from: Site) -> BTreeMap<Site, Duration> {
-    let mut best = BTreeMap::from([(from, Duration::ZERO)]);
-    let mut improved = true;
-    while std::mem::take(&mut improved) {
-        for link in &network.links {
-            let Some(through) = best.get(&link.from).map(|near| *near + link.round_trip) else {
-                continue;
-            };
-            if best.get(&link.to).is_none_or(|&known| through < known) {
-                best.insert(link.to, through);
-                improved = true;
-            }
-        }
-    }
-    best
 }

@@ -155,7 +155,7 @@ impl Load {
 
 fn nearest_first(fabric: &Fabric, replicas: &[Peer]) -> Vec<Peer> {
     let network = fabric.network();
-    let round_trips = gridspan_consensus::round_trips(&network, fabric.peer().site);
+    let round_trips = network.round_trips(fabric.peer().site);
     let mut replicas = replicas.to_vec();
     replicas.sort_by_key(|peer| {
         let round_trip = round_trips.get(&peer.site).copied().unwrap_or(Duration::MAX);

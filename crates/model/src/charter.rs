@@ -151,12 +151,15 @@ impl std::fmt::Display for Whom {
 
 /// A site with half of the replicas or more: without it the rest are no majority.
 pub fn crowded_site(replicas: &[Peer]) -> Option<Site> {
-    let beside = |site| replicas.iter().filter(|peer| peer.site == site).count();
-    replicas.iter().map(|peer| peer.site).find(|&site| 2 * beside(site) >= replicas.len())
+    site_with(replicas.len().div_ceil(2), replicas)
 }
 
 /// A site that could commit alone, and so take saved results with it.
 pub fn majority_site(replicas: &[Peer]) -> Option<Site> {
-    let beside = |site| replicas.iter().filter(|peer| peer.site == site).count();
-    replicas.iter().map(|peer| peer.site).find(|&site| 2 * beside(site) > replicas.len())
+    site_with(replicas.len() / 2 + 1, replicas)
+}
+
+fn site_with(least: usize, replicas: &[Peer]) -> Option<Site> {
+    let count = |site| replicas.iter().filter(|peer| peer.site == site).count();
+    replicas.iter().map(|peer| peer.site).find(|&site| count(site) >= least)
 }

@@ -44,10 +44,6 @@ impl ChunkSet {
         self.0.gaps(&range).collect()
     }
 
-    pub fn count_within(&self, range: Range<Chunk>) -> u64 {
-        self.within(range).map(|part| part.end - part.start).sum()
-    }
-
     pub fn contains(&self, chunk: Chunk) -> bool {
         self.0.contains(&chunk)
     }

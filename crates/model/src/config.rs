@@ -8,6 +8,9 @@ use crate::{Name, Peer, Role, Site, memory::Memory};
 
 pub const FILE_NAME: &str = "gridspan.toml";
 
+const DEFAULT_MEMORY_MIB: u64 = 1024;
+const DEFAULT_READ_AHEAD_MIB: u64 = 8192;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -89,10 +92,10 @@ impl Config {
     }
 
     pub fn read_ahead_bytes(&self) -> u64 {
-        self.read_ahead_mib.unwrap_or(8192).saturating_mul(1 << 20)
+        self.read_ahead_mib.unwrap_or(DEFAULT_READ_AHEAD_MIB).saturating_mul(1 << 20)
     }
 
     pub fn memory(&self) -> Memory {
-        Memory { bytes: self.memory_mib.unwrap_or(1024) << 20 }
+        Memory { bytes: self.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB).saturating_mul(1 << 20) }
     }
 }

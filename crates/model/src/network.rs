@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use pathfinding::prelude::dijkstra_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{Peer, Rate, Site};
@@ -52,6 +53,18 @@ impl Network {
     /// The most that `site` can send over all of its links together.
     pub fn outbound(&self, site: Site) -> Rate {
         self.total(|link| link.from == site, self.uplinks.get(&site).and_then(|up| up.outbound))
+    }
+
+    /// The quickest round trip to each site that can be reached, through others if need be.
+    pub fn round_trips(&self, from: Site) -> BTreeMap<Site, Duration> {
+        let onward = |&site: &Site| {
+            let links = self.links.iter().filter(move |link| link.from == site);
+            links.map(|link| (link.to, link.round_trip.as_nanos()))
+        };
+        let others = dijkstra_all(&from, onward).into_iter().map(|(site, (_, nanoseconds))| {
+            (site, Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX)))
+        });
+        others.chain([(from, Duration::ZERO)]).collect()
     }
 
     fn total(&self, counts: impl Fn(&&Link) -> bool, uplink: Option<Rate>) -> Rate {

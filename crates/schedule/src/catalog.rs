@@ -188,11 +188,6 @@ pub fn condensed(spec: &Arc<JobSpec>) -> Arc<JobSpec> {
     let mut file = first.file.clone();
     file.bytes = work.inputs.iter().map(|input| input.file.bytes).sum();
     let runs = vec![Run { bytes: work.mean_chunk_bytes(), repeat: work.chunks() }];
-    let work = Divisible {
-        inputs: vec![Input { file, header_bytes: 0, runs }],
-        files: work.files.clone(),
-        kernel: work.kernel.clone(),
-        output: work.output,
-    };
+    let work = work.with_inputs(vec![Input { file, header_bytes: 0, runs }]);
     Arc::new(JobSpec { work: Work::Divisible(Arc::new(work)), ..JobSpec::clone(spec) })
 }

@@ -39,7 +39,7 @@ impl<M: Machine> Running<M> {
 
     pub(super) fn promote_learner(&mut self, now: Time) {
         let raft = &self.raft.raft;
-        let ready = self.members.identities(false).find(|&learner| {
+        let ready = self.members.learners().find(|&learner| {
             let matched = raft.prs().get(learner.0).map_or(0, |progress| progress.matched);
             matched >= self.timers.committed_a_while_ago()
                 && self.keeps_up(learner, now)
@@ -67,7 +67,7 @@ impl<M: Machine> Running<M> {
     }
 
     fn hand_over_to_anyone(&mut self) {
-        let others = self.members.identities(true).filter(|&voter| voter != self.identity());
+        let others = self.members.voters().filter(|&voter| voter != self.identity());
         let progress = |voter: &Identity| self.raft.raft.prs().get(voter.0).map(|p| p.matched);
         if let Some(heir) = others.max_by_key(progress) {
             self.raft.transfer_leader(heir.0);

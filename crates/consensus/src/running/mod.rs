@@ -16,7 +16,7 @@ use crate::{
     durable::{Durable, Index, Payload},
     members::{Identity, Members},
     message::RaftMessage,
-    node::Context,
+    node::{Confirmation, Context},
     outbox::WriteNumber,
 };
 
@@ -37,10 +37,10 @@ pub struct Running<M> {
     heard: BTreeMap<Peer, (Identity, Time)>,
     /// Raft's batches, each with the write that it waits for.
     unsynced: VecDeque<(WriteNumber, u64)>,
-    confirmations_asked: u64,
+    confirmations_asked: Confirmation,
     /// Confirmations that a majority has given, each with the index that must be applied first.
-    confirmations_given: VecDeque<(u64, Index)>,
-    confirmed: u64,
+    confirmations_given: VecDeque<(Confirmation, Index)>,
+    confirmed: Confirmation,
     timers: Timers,
 }
 
@@ -71,9 +71,9 @@ impl<M: Machine> Running<M> {
             caught_up: false,
             heard: BTreeMap::new(),
             unsynced: VecDeque::new(),
-            confirmations_asked: 0,
+            confirmations_asked: Confirmation::default(),
             confirmations_given: VecDeque::new(),
-            confirmed: 0,
+            confirmed: Confirmation::default(),
             timers: Timers::new(context.now),
         }
     }
@@ -120,12 +120,12 @@ impl<M: Machine> Running<M> {
         Some(self.raft.raft.raft_log.last_index())
     }
 
-    pub fn confirm(&mut self) -> u64 {
-        self.confirmations_asked += 1;
+    pub fn confirm(&mut self) -> Confirmation {
+        self.confirmations_asked.0 += 1;
         if Bug::MinorityAccepts.is_planted() {
             self.confirmed = self.confirmations_asked;
         }
-        self.raft.read_index(self.confirmations_asked.to_le_bytes().to_vec());
+        self.raft.read_index(self.confirmations_asked.0.to_le_bytes().to_vec());
         self.confirmations_asked
     }
 
@@ -145,7 +145,7 @@ impl<M: Machine> Running<M> {
         self.applied
     }
 
-    pub fn confirmed(&self) -> u64 {
+    pub fn confirmed(&self) -> Confirmation {
         self.confirmed
     }
 

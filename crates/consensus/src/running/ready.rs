@@ -13,7 +13,7 @@ use crate::{
     encode,
     members::Identity,
     message::{Body, RaftMessage},
-    node::Context,
+    node::{Confirmation, Context},
 };
 
 /// The log is compacted at this many applied entries or bytes. A night is a handful of entries, and
@@ -57,7 +57,7 @@ impl<M: Machine> Running<M> {
         self.send(context, ready.take_persisted_messages(), true);
         for read in ready.take_read_states() {
             let number = read.request_ctx.try_into().map_or(0, u64::from_le_bytes);
-            self.confirmations_given.push_back((number, read.index));
+            self.confirmations_given.push_back((Confirmation(number), read.index));
         }
         let committed = ready.take_committed_entries();
         self.unsynced.push_back((context.outbox.latest(), ready.number()));
@@ -127,10 +127,10 @@ impl<M: Machine> Running<M> {
             Payload::Command(command) => command.len(),
             Payload::Change(_) => 0,
         };
-        let is_new = |learner| log.snapshot.members.peer_of(learner).is_none();
+        let is_new = |member| log.snapshot.members.peer_of(member).is_none();
         applied.len() >= COMPACT_ENTRIES
             || applied.iter().map(bytes).sum::<usize>() >= COMPACT_BYTES
-            || self.members.identities(false).chain(self.members.identities(true)).any(is_new)
+            || self.members.identities().any(is_new)
     }
 
     fn compact(&mut self, context: &mut Context) {

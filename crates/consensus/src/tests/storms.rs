@@ -15,7 +15,7 @@ struct Storm {
     /// The one replica that has lost data, until it votes again.
     suspect: Option<usize>,
     /// Confirmations under way: the leader, its term, the number, and how much had been applied.
-    confirmations: Vec<(usize, u64, u64, usize)>,
+    confirmations: Vec<(usize, u64, crate::Confirmation, usize)>,
 }
 
 impl Storm {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridspan_consensus::{Consensus, Index};
+use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{JobId, Peer, Role, Time, job::JobSpec, status::Outcome};
 
 use super::{Effect, Replica, Ticket, responses::Knowledge, validate::validate};
@@ -35,7 +35,7 @@ struct Open {
 enum Stage {
     New,
     Confirming {
-        number: u64,
+        number: Confirmation,
         asked_at: Time,
     },
     /// Stays here only while the log takes no proposals.
@@ -106,7 +106,7 @@ struct Turn<'a> {
     known: Knowledge<'a>,
     confirmed_at: &'a mut Option<Time>,
     /// The one confirmation that serves all that are new in this pass.
-    confirmation: Option<u64>,
+    confirmation: Option<Confirmation>,
 }
 
 impl Turn<'_> {

@@ -34,13 +34,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
     let mut work = Divisible {
         inputs: vec![Input { file, header_bytes: 0, runs: vec![Run { bytes: 10, repeat: 10 }] }],
         files: Vec::new(),
-        kernel: Kernel {
-            program: Program::Installed("cat".into()),
-            arguments: Vec::new(),
-            environment: Vec::new(),
-            timeout: None,
-            long_lived: false,
-        },
+        kernel: Kernel::installed("cat"),
         output: Output::Concat,
     };
     change(&mut work);

@@ -1,10 +1,13 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
-use std::{num::NonZeroU64, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+mod index;
 
+use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
+
+pub use index::ChunkIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Digest, JobId, Peer, Site, Tree, mpi::Mpi};
+use crate::{ChunkSet, Digest, JobId, Peer, Site, Tree, mpi::Mpi};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -165,7 +168,7 @@ pub enum TraceFormat {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Source {
     pub site: Site,
-    pub chunks: crate::ChunkSet,
+    pub chunks: ChunkSet,
 }
 
 impl Origin {
@@ -173,6 +176,19 @@ impl Origin {
         match self {
             Self::Exported(file) => file.bytes,
             Self::Uploaded(blob) => blob.bytes,
+        }
+    }
+}
+
+impl Kernel {
+    /// A program on the nodes' `PATH`, with no arguments, that is started for each chunk.
+    pub fn installed(name: &str) -> Self {
+        Self {
+            program: Program::Installed(name.into()),
+            arguments: Vec::new(),
+            environment: Vec::new(),
+            timeout: None,
+            long_lived: false,
         }
     }
 }
@@ -200,6 +216,11 @@ impl Divisible {
         self.files.iter().map(|file| file.origin.bytes()).sum()
     }
 
+    /// The same job with other inputs.
+    pub fn with_inputs(&self, inputs: Vec<Input>) -> Self {
+        Self { inputs, files: self.files.clone(), kernel: self.kernel.clone(), output: self.output }
+    }
+
     pub fn sources(&self) -> Vec<Source> {
         let mut sources: Vec<Source> = Vec::new();
         let mut next = 0;
@@ -212,43 +233,5 @@ impl Divisible {
             }
         }
         sources
-    }
-}
-
-/// Finds a chunk's bytes in logarithmic time.
-pub struct ChunkIndex {
-    job: Arc<Divisible>,
-    runs: Vec<PlacedRun>,
-}
-
-struct PlacedRun {
-    first_chunk: Chunk,
-    input: usize,
-    offset: u64,
-    run: Run,
-}
-
-impl ChunkIndex {
-    pub fn new(job: Arc<Divisible>) -> Self {
-        let mut runs = Vec::new();
-        let mut first_chunk = 0;
-        for (input, entry) in job.inputs.iter().enumerate() {
-            let mut offset = entry.header_bytes;
-            for &run in &entry.runs {
-                runs.push(PlacedRun { first_chunk, input, offset, run });
-                first_chunk += run.repeat;
-                offset += run.bytes * run.repeat;
-            }
-        }
-        Self { job, runs }
-    }
-
-    /// The chunk's input, and its bytes in that file.
-    pub fn locate(&self, chunk: Chunk) -> Option<(&Input, Range<u64>)> {
-        let after = self.runs.partition_point(|placed| placed.first_chunk <= chunk);
-        let placed = &self.runs[after.checked_sub(1)?];
-        let position = Some(chunk - placed.first_chunk).filter(|&n| n < placed.run.repeat)?;
-        let start = placed.offset + position * placed.run.bytes;
-        Some((&self.job.inputs[placed.input], start..start + placed.run.bytes))
     }
 }
