@@ -18,6 +18,7 @@ const MAX_COUNT: u64 = 1 << 27;
 const MAX_SEATS: u32 = 1 << 20;
 /// Of one partial.
 const MAX_BYTES: u64 = 1 << 44;
+/// Of anything that is timed.
 const LONGEST: Duration = Duration::from_secs(100 * 86_400);
 
 fn cap<'a, T: Ord + Copy + 'a>(most: T, figures: impl IntoIterator<Item = &'a mut T>) {
@@ -80,7 +81,10 @@ impl FromNode {
             Self::Inventory(stocks) => {
                 stocks.values_mut().flat_map(|stock| stock.partials.values_mut()).for_each(bound);
             }
-            Self::Computed { outcome: Ok(computed), .. } => bound(&mut computed.extent),
+            Self::Computed { outcome: Ok(computed), .. } => {
+                bound(&mut computed.extent);
+                cap(LONGEST, [&mut computed.took]);
+            }
             Self::Combined { outcome: Ok(extent), .. } => bound(extent),
             _ => {}
         }

@@ -163,6 +163,14 @@ impl Catalog {
         self.jobs().filter(|(_, entry)| entry.ending.is_none()).map(|(id, entry)| (id, &entry.spec))
     }
 
+    /// Those of them that are divisible.
+    pub fn divisible_jobs(&self) -> impl Iterator<Item = (JobId, &Arc<JobSpec>, &Arc<Divisible>)> {
+        self.open_jobs().filter_map(|(id, spec)| {
+            let Work::Divisible(work) = &spec.work else { return None };
+            Some((id, spec, work))
+        })
+    }
+
     pub fn next_job(&self) -> JobId {
         JobId(self.submitted + 1)
     }

@@ -18,4 +18,4 @@ pub mod scheduler;
 mod view;
 pub mod worker;
 
-pub use view::View;
+use view::View;

@@ -43,8 +43,8 @@ pub enum Response {
     Cluster(Box<ClusterStatus>),
     /// Answers `Submit`, `Status`, `Story`, `Wait` and `Cancel`.
     Job(Box<JobStatus>),
-    /// Answers `Remove` and `Retire`.
     Outputs(Arc<Folder>),
+    /// Answers `Remove` and `Retire`.
     Removed,
     /// This replica does not lead, or has no majority. The request changed nothing.
     Unavailable {

@@ -122,8 +122,6 @@ impl Clerk {
                     tokio::task::spawn_blocking(|| drop(handle));
                 }
             }
-            // The replica sends the keeper's messages itself, and `Collect` closes jobs.
-            Effect::Send(..) | Effect::Close(_) => {}
         }
     }
 }

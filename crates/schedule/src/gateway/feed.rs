@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use gridspan_model::{Chunk, ChunkSet, Peer, Priority, Site, Time, first_chunks, job::Source};
 
-use super::{Effect, job::Context};
+use super::{Effect, context::Context};
 
 /// Fetches at full priority are on their way for this much of the site's links: a long round trip
 /// and the queues on a relayed route. More would only fill the source's memory.

@@ -5,7 +5,8 @@ use std::{cmp::Reverse, ops::Range, time::Duration};
 use gridspan_model::{Chunk, ChunkSet, NodeId, PartialId, Time, status::NoteKind};
 
 use super::{
-    job::{Context, Job},
+    context::Context,
+    job::Job,
     roster::{Grant, LOADING_TIME, Node, Roster},
 };
 use crate::message::{ChunkFault, Computed, FATAL_NODES, ToNode};
@@ -22,7 +23,7 @@ const JITTER: Duration = Duration::from_millis(100);
 
 impl Job {
     pub fn has_work_ready(&self) -> bool {
-        !self.feed.ready().is_empty() && self.hosts.any_ready() && self.record.failure.is_none()
+        !self.feed.ready().is_empty() && self.hosts.any_ready() && !self.record.has_failed()
     }
 
     /// How much of the site the job has, for its weight.
@@ -136,7 +137,7 @@ impl Job {
                 if self.retries.fail(node, chunk, last.clone()) {
                     let text =
                         format!("chunk {chunk} failed on {FATAL_NODES} nodes, last on {last}");
-                    self.record.failure.get_or_insert(text);
+                    self.record.fail(text);
                 }
                 self.record.note(NoteKind::Fault, format!("chunk {chunk} failed on {last}"));
             }
@@ -160,8 +161,7 @@ impl Job {
         if !computed.stderr.is_empty() {
             self.record.note(NoteKind::Output, format!("chunk {chunk}: {}", computed.stderr));
         }
-        self.record.last_computed = Some(cx.site.now);
-        self.record.output_bytes = computed.extent.bytes;
+        self.record.note_output(cx.site.now, computed.extent.bytes);
         self.hold(cx, node, PartialId::leaf(chunk), computed.extent);
     }
 

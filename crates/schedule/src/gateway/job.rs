@@ -7,11 +7,13 @@ use gridspan_model::{
 };
 
 use super::{
-    Effect, ShipFault, SourceFault, Surroundings,
+    ShipFault, SourceFault,
+    context::Context,
     feed::{Demand, Feed},
     hosts::Hosts,
     pace::PaceMeter,
     partials::Partials,
+    record::Record,
     retries::Retries,
     roster::Roster,
     shipping::Economy,
@@ -21,23 +23,8 @@ use crate::message::{CombineFault, FATAL_NODES, Hello, JobReport, Order, Stock, 
 /// How far ahead of its nodes a site fetches at full priority: several of the longest round trips,
 /// and enough to ride out a change of route.
 const LOOKAHEAD: Duration = Duration::from_millis(1500);
-/// Keeps a talkative kernel from swelling the reports.
-const NOTES_PER_REPORT: usize = 8;
-/// How long a complaint about a source stands without being repeated.
-const COMPLAINT_LIFE: Duration = Duration::from_secs(3);
-
-/// What the parts of a job act through.
-pub struct Context<'a> {
-    pub job: JobId,
-    pub site: &'a mut Surroundings,
-    pub roster: &'a mut Roster,
-}
-
-impl Context<'_> {
-    pub fn tell(&mut self, node: NodeId, message: ToNode) {
-        self.site.emit(Effect::Tell(node, message));
-    }
-}
+/// Bounds that in chunks, when they take next to no time.
+const MOST_AHEAD: f64 = 1e6;
 
 pub struct Job {
     pub(super) tree: Tree,
@@ -65,40 +52,11 @@ pub struct Job {
     pub(super) record: Record,
 }
 
-/// What the job only tells the scheduler.
-#[derive(Default)]
-pub struct Record {
-    pub computed: ChunkSet,
-    pub last_computed: Option<Time>,
-    pub output_bytes: u64,
-    pub failure: Option<String>,
-    /// Fades only slowly when the share is taken away, or the site would get the same chunks back.
-    stalled: Duration,
-    reviewed: Time,
-    complaint: Option<(Time, String)>,
-    notes: Vec<(NoteKind, String)>,
-}
-
-impl Record {
-    pub fn note(&mut self, kind: NoteKind, text: String) {
-        if self.notes.len() < NOTES_PER_REPORT * if kind == NoteKind::Output { 1 } else { 2 } {
-            self.notes.push((kind, text));
-        }
-    }
-}
-
 impl Job {
     pub fn new(now: Time, work: &Divisible, parent: Option<JobId>) -> Self {
-        let Divisible { files, kernel, output, .. } = work;
-        let outline = Divisible {
-            inputs: Vec::new(),
-            files: files.clone(),
-            kernel: kernel.clone(),
-            output: *output,
-        };
         Self {
             tree: work.tree(),
-            outline: Arc::new(outline),
+            outline: Arc::new(work.with_inputs(Vec::new())),
             parent,
             chunk_bytes: work.mean_chunk_bytes(),
             weight: 1.0,
@@ -106,7 +64,6 @@ impl Job {
             saved: ChunkSet::default(),
             finish_in: Duration::MAX,
             waiting: ChunkSet::default(),
-
             coming: ChunkSet::default(),
             grants: BTreeMap::new(),
             usable_nodes: 0,
@@ -115,7 +72,7 @@ impl Job {
             partials: Partials::new(work.tree()),
             retries: Retries::default(),
             pace: PaceMeter::default(),
-            record: Record { reviewed: now, ..Record::default() },
+            record: Record::new(now),
         }
     }
 
@@ -153,12 +110,7 @@ impl Job {
         self.feed.review(cx, &self.waiting, expected, buffer_bytes / self.chunk_bytes);
         self.hosts.review(cx, |cx, node| introduce(cx, node, &self.outline, self.tree));
         self.partials.review(cx);
-        let elapsed = now - std::mem::replace(&mut self.record.reviewed, now);
-        self.record.stalled = match (self.grants.is_empty(), self.waiting.is_empty()) {
-            (false, _) => Duration::ZERO,
-            (true, false) => self.record.stalled + elapsed,
-            (true, true) => self.record.stalled.saturating_sub(elapsed / 2),
-        };
+        self.record.review(now, !self.grants.is_empty(), !self.waiting.is_empty());
     }
 
     /// Follows every event.
@@ -182,7 +134,7 @@ impl Job {
         let nodes = self.usable_nodes;
         let rounds = self.pace.pace().map_or(0.0, |pace| LOOKAHEAD.div_duration_f64(pace.mean));
         nodes.saturating_sub(self.grants.len() as u64)
-            + (nodes as f64 * rounds).min(1e6) as u64
+            + (nodes as f64 * rounds).min(MOST_AHEAD) as u64
             + nodes.min(1)
     }
 
@@ -192,7 +144,6 @@ impl Job {
     }
 
     pub fn report(&mut self, now: Time, roster: &Roster) -> JobReport {
-        let complaint = self.record.complaint.clone().filter(|(at, _)| now - *at < COMPLAINT_LIFE);
         JobReport {
             share: self.share.clone(),
             started: self.started(),
@@ -203,17 +154,11 @@ impl Job {
             idle_nodes: roster.nodes().filter(|n| n.is_idle() && self.is_usable(now, n)).count()
                 as u64,
             has_files: self.hosts.any_ready(),
-            stalled: self.record.stalled,
             appetite: self.usable_nodes + self.wanted_soon() + 2 * self.feed.ahead(),
-            computed: self.record.computed.clone(),
-            since_computed: self.record.last_computed.map(|at| now - at),
             pace: self.pace.pace(),
             running_for: self.pace.median_running(),
-            output_bytes: self.record.output_bytes,
             given_up: self.retries.given_up(),
-            failure: self.record.failure.clone(),
-            waiting_for: complaint.map(|(_, text)| text),
-            notes: std::mem::take(&mut self.record.notes),
+            ..self.record.report(now)
         }
     }
 
@@ -242,12 +187,8 @@ impl Job {
         if stock.prepared {
             self.hosts.ready(hello);
         }
-        for chunk in stock
-            .granted
-            .into_iter()
-            .filter(|&chunk| chunk < self.tree.chunks())
-            .collect::<Vec<_>>()
-        {
+        let chunks = self.tree.chunks();
+        for chunk in stock.granted.into_iter().filter(|&chunk| chunk < chunks) {
             self.note_grant(cx, hello.node, chunk);
         }
         for (partial, extent) in stock.partials {
@@ -260,14 +201,14 @@ impl Job {
         match outcome {
             Ok(()) => {
                 if !self.hosts.any_ready() {
-                    self.record.stalled = Duration::ZERO;
+                    self.record.end_stall();
                 }
                 self.hosts.ready(hello);
             }
             Err(why) => {
                 self.hosts.rest(cx.site.now, hello.host);
                 let text = format!("{} cannot take the job's files: {why}", hello.address.ip());
-                self.record.complaint = Some((cx.site.now, text.clone()));
+                self.record.complain(cx.site.now, text.clone());
                 self.record.note(NoteKind::Fault, text);
             }
         }
@@ -282,8 +223,8 @@ impl Job {
 
     pub fn source_failed(&mut self, now: Time, fault: SourceFault) {
         match fault {
-            SourceFault::OutOfReach(why) => self.record.complaint = Some((now, why)),
-            SourceFault::Fatal(why) => drop(self.record.failure.get_or_insert(why)),
+            SourceFault::OutOfReach(why) => self.record.complain(now, why),
+            SourceFault::Fatal(why) => self.record.fail(why),
         }
     }
 
@@ -313,7 +254,7 @@ impl Job {
     ) {
         match outcome {
             Ok(extent) => self.hold(cx, node, target, extent),
-            Err(CombineFault::Mismatch(why)) => drop(self.record.failure.get_or_insert(why)),
+            Err(CombineFault::Mismatch(why)) => self.record.fail(why),
             Err(CombineFault::Unreadable(part)) => {
                 self.partials.abort(cx, node, target, Some(part))
             }

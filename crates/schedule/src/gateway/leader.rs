@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use gridspan_model::{Epoch, JobId, NodeId, Time, job::Work};
 
 use super::{
-    Effect, Event, Surroundings,
-    job::{Context, Job},
+    Effect, Event,
+    context::{Context, Surroundings},
+    job::Job,
     roster::Roster,
 };
 use crate::gang::GangId;

@@ -3,6 +3,7 @@
 //! A leader holds the only copy of nothing. Its share comes from the scheduler, and all else from
 //! asking its nodes, which keep a session with the standby too.
 
+mod context;
 mod feed;
 mod grants;
 mod hosts;
@@ -11,23 +12,21 @@ mod job;
 mod leader;
 mod pace;
 mod partials;
+mod record;
 mod retries;
 mod roster;
 mod shipping;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Network, NodeId, Peer, Role, Site, Time};
+use context::Surroundings;
+use gridspan_model::{NodeId, Peer, Role, Site, Time};
 pub use interface::*;
 use leader::Leader;
 
 use crate::{
     gang::{self, Usher},
-    message::{Directive, Hello, Keepers, Message, Report, Serial},
+    message::{Directive, Hello, Message, Report, Serial},
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -44,49 +43,11 @@ pub struct Gateway {
     usher: Usher,
 }
 
-/// What every part of a gateway can see, and where it puts its effects.
-struct Surroundings {
-    me: Peer,
-    now: Time,
-    buffer_bytes: u64,
-    network: Arc<Network>,
-    leaders: BTreeMap<Site, Peer>,
-    keepers: Keepers,
-    effects: VecDeque<Effect>,
-}
-
-impl Surroundings {
-    fn emit(&mut self, effect: Effect) {
-        self.effects.push_back(effect);
-    }
-
-    /// A gateway through which a site's files can be read just now: its leader, or failing that any.
-    fn gateway_of(&self, site: Site) -> Option<Peer> {
-        if site == self.me.site {
-            return Some(self.me);
-        }
-        let reachable = &self.network.reachable;
-        let leader = self.leaders.get(&site).filter(|leader| reachable.contains(leader));
-        leader
-            .or_else(|| reachable.iter().find(|p| p.site == site && p.role == Role::Gateway))
-            .copied()
-    }
-}
-
 impl Gateway {
     /// `buffer_bytes` bounds the chunks that it fetches ahead of its nodes.
     pub fn new(me: Peer, buffer_bytes: u64) -> Self {
-        let site = Surroundings {
-            me,
-            now: Time::default(),
-            buffer_bytes,
-            network: Arc::default(),
-            leaders: BTreeMap::new(),
-            keepers: Keepers::default(),
-            effects: VecDeque::new(),
-        };
         Self {
-            site,
+            site: Surroundings::new(me, buffer_bytes),
             sessions: BTreeMap::new(),
             scheduler: None,
             obeyed: Serial::default(),
@@ -114,9 +75,7 @@ impl Gateway {
             Event::Tick(network) => {
                 self.site.network = network.clone();
                 let duties = self.usher.expire(now, self.site.me);
-                self.site
-                    .effects
-                    .extend(duties.into_iter().map(|(id, duty)| Effect::Gang(id, duty)));
+                duties.into_iter().for_each(|(id, duty)| self.site.emit(Effect::Gang(id, duty)));
             }
             Event::Gang(gang, standing) => self.usher.note(*gang, standing.clone()),
             Event::Message { from, message: Message::Directive(directive) } => {

@@ -12,12 +12,12 @@ use crate::message::Pace;
 /// The mean is over this many rounds of all the nodes: steady to about 1%, and quick to follow.
 const ROUNDS: u64 = 3;
 const LEAST_SAMPLES: u64 = 48;
+/// A chunk has overrun once it has taken its node's own time, and this many times the site's median.
+const LEEWAY: f64 = 1.25;
 /// A chunk that has overrun is taken to need this many times its overrun yet.
 const OVERRUN: u32 = 3;
 /// Keeps rates finite.
 const SHORTEST: Duration = Duration::from_micros(10);
-/// Keeps sums of times finite, whatever a node claims.
-const LONGEST: Duration = Duration::from_secs(100 * 86_400);
 
 #[derive(Default)]
 pub struct PaceMeter {
@@ -32,7 +32,7 @@ pub struct PaceMeter {
 
 impl PaceMeter {
     pub fn record(&mut self, node: NodeId, took: Duration) {
-        let took = took.clamp(SHORTEST, LONGEST);
+        let took = took.max(SHORTEST);
         self.samples.push_back(took);
         self.of_node.entry(node).and_modify(|mean| *mean = (*mean + took) / 2).or_insert(took);
     }
@@ -77,7 +77,7 @@ impl PaceMeter {
     pub fn time_left(&self, node: NodeId, age: Duration) -> Option<Duration> {
         // With nothing to go by, as long again: a site's nodes may all hang in their first chunks.
         let Some(expected) = self.expected_of(node) else { return Some(age) };
-        let overrun = age.saturating_sub(expected.max(self.median?.mul_f64(1.25)));
+        let overrun = age.saturating_sub(expected.max(self.median?.mul_f64(LEEWAY)));
         Some(expected.saturating_sub(age).max(OVERRUN * overrun))
     }
 }

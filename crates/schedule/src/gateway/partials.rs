@@ -8,7 +8,7 @@ use gridspan_model::{Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tre
 
 use super::{
     Effect, ShipFault,
-    job::Context,
+    context::Context,
     shipping::{Economy, keepers_by_distance},
 };
 use crate::message::{Part, ToNode};
@@ -140,7 +140,9 @@ impl Partials {
     }
 
     pub fn shipped(&mut self, cx: &mut Context, id: PartialId, outcome: Result<(), ShipFault>) {
-        let Some(held) = self.held.values_mut().find(|held| held.id == id) else { return };
+        let Some(held) = self.held.get_mut(&id.first_chunk()).filter(|held| held.id == id) else {
+            return;
+        };
         let State::Shipping { to } = held.state else { return };
         let wait = match outcome {
             Ok(()) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridspan_model::Peer;
 
-use super::Surroundings;
+use super::context::Surroundings;
 use crate::message::Pace;
 
 /// A partial crosses the wide area about this many times, on its way to all the keepers.
@@ -40,7 +40,8 @@ impl Economy {
     }
 }
 
-/// The keepers in reach, nearest first and the reserve last. The others copy from whichever one is sent a partial.
+/// The keepers in reach, nearest first and the reserve last. The others copy from whichever one is
+/// sent a partial.
 pub fn keepers_by_distance(site: &Surroundings) -> Vec<Peer> {
     let mut keepers = site.keepers.needed.clone();
 

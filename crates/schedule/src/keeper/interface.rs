@@ -40,38 +40,22 @@ pub enum Event {
     },
 }
 
+/// What a keeper hands to its replica, which sends the messages along with its own.
+pub(crate) enum Output {
+    Send(Peer, Message),
+    Effect(Effect),
+}
+
 #[derive(Clone, Debug)]
 pub enum Effect {
-    Send(Peer, Message),
     /// Copy a partial from another replica. Replaces a pull of it that is under way.
-    Pull {
-        job: JobId,
-        partial: PartialId,
-        from: Peer,
-        priority: Priority,
-    },
+    Pull { job: JobId, partial: PartialId, from: Peer, priority: Priority },
     /// Make `target` from `parts`, which are ascending, and which stay.
-    Combine {
-        job: JobId,
-        target: PartialId,
-        parts: Vec<PartialId>,
-    },
+    Combine { job: JobId, target: PartialId, parts: Vec<PartialId> },
     /// Combine `parts` into the root, and write that to the vault as the job's result.
-    Finish {
-        job: JobId,
-        parts: Vec<PartialId>,
-    },
+    Finish { job: JobId, parts: Vec<PartialId> },
     /// Take another replica's result: a kernel that is not repeatable has made two.
-    Copy {
-        job: JobId,
-        result: Blob,
-        from: Peer,
-    },
+    Copy { job: JobId, result: Blob, from: Peer },
     /// Remove a partial, and stop any pull of it.
-    Discard {
-        job: JobId,
-        partial: PartialId,
-    },
-    /// The job has ended: stop all work on it, and remove its partials.
-    Close(JobId),
+    Discard { job: JobId, partial: PartialId },
 }

@@ -4,6 +4,7 @@
 //! Each then makes the result for itself, so that saving it costs no transfer at the end.
 
 mod interface;
+mod pulls;
 mod shelf;
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{ChunkSet, JobId, Peer, Role, Time, Tree};
+use gridspan_model::{ChunkSet, JobId, Network, Peer, Role, Time, Tree};
 pub use interface::*;
 use shelf::Shelf;
 
@@ -27,20 +28,30 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// After this long without news, what a replica said that it holds no longer counts.
 const CREDIT: Duration = Duration::from_secs(3);
 
-pub struct Keeper {
+pub(crate) struct Keeper {
     me: Peer,
     keepers: Keepers,
     shelves: BTreeMap<JobId, Shelf>,
     /// What each replica last said, this one included.
     claims: BTreeMap<Peer, (Time, BTreeMap<JobId, Claim>)>,
     next_repeat: Time,
-    effects: VecDeque<Effect>,
+    outputs: VecDeque<Output>,
 }
 
 /// What one replica holds of one job.
-pub struct Claim {
+pub(crate) struct Claim {
     pub holding: Holding,
     pub chunks: ChunkSet,
+}
+
+/// What a shelf decides by.
+#[derive(Clone, Copy)]
+struct Outlook<'a> {
+    now: Time,
+    network: &'a Network,
+    keepers: &'a Keepers,
+    /// On the shelf's job.
+    claims: &'a [(Peer, &'a Claim)],
 }
 
 impl Claim {
@@ -58,12 +69,12 @@ impl Keeper {
             shelves: BTreeMap::new(),
             claims: BTreeMap::new(),
             next_repeat: Time::default(),
-            effects: VecDeque::new(),
+            outputs: VecDeque::new(),
         }
     }
 
-    pub fn poll(&mut self) -> Option<Effect> {
-        self.effects.pop_front()
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
     }
 
     /// Whom the scheduler last named.
@@ -84,9 +95,10 @@ impl Keeper {
             Event::Message { from, message } => self.hear(now, from, message),
             Event::Stored { job, partial, extent } => match shelves.get_mut(&job) {
                 Some(shelf) => shelf.store(partial, extent),
-                None if job < view.catalog.next_job() => self.effects.push_back(Effect::Close(job)),
+                // The job has ended, and its whole folder goes.
+                None if job < view.catalog.next_job() => {}
                 // The job's entry has yet to arrive. Its site sends the partial again.
-                None => self.effects.push_back(Effect::Discard { job, partial }),
+                None => self.outputs.push_back(Output::Effect(Effect::Discard { job, partial })),
             },
             Event::PullFailed { job, partial } => {
                 with(shelves, job, |s| s.pull_failed(now, partial))
@@ -100,15 +112,16 @@ impl Keeper {
         self.announce(now, view);
         for (&job, shelf) in &mut self.shelves {
             let claims = live_claims(&self.claims, now, view, job);
-            shelf.advance(now, view, &self.keepers, &claims, &mut self.effects);
+            let outlook =
+                Outlook { now, network: view.network, keepers: &self.keepers, claims: &claims };
+            self.outputs.extend(shelf.advance(outlook).into_iter().map(Output::Effect));
         }
     }
 
     fn follow_catalog(&mut self, view: View) {
-        let open: BTreeMap<_, _> = view.divisible_jobs().map(|(id, _, work)| (id, work)).collect();
-        for (job, _) in self.shelves.extract_if(.., |job, _| !open.contains_key(job)) {
-            self.effects.push_back(Effect::Close(job));
-        }
+        let open: BTreeMap<_, _> =
+            view.catalog.divisible_jobs().map(|(id, _, work)| (id, work)).collect();
+        self.shelves.retain(|job, _| open.contains_key(job));
         for (job, work) in open {
             self.shelves.entry(job).or_insert_with(|| Shelf::new(self.me, job, work.tree()));
         }
@@ -139,7 +152,7 @@ impl Keeper {
         let holdings: Holdings = self.shelves.iter().map(|(&id, s)| (id, s.holding())).collect();
         for &other in view.network.reachable.iter().filter(|p| p.role == Role::Replica) {
             if other != self.me {
-                self.effects.push_back(Effect::Send(other, Message::Holdings(holdings.clone())));
+                self.outputs.push_back(Output::Send(other, Message::Holdings(holdings.clone())));
             }
         }
         self.note_holdings(now, self.me, holdings);

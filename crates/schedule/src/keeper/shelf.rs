@@ -1,27 +1,14 @@
 //! One job's partials on one replica.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, JobId, Network, PartialId, Peer, Priority, Site, Time, Tree,
-    job::Blob, planted::Bug,
+    Chunk, ChunkSet, Extent, JobId, PartialId, Peer, Time, Tree, job::Blob, planted::Bug,
 };
 
-use super::{Claim, Effect};
-use crate::{
-    View,
-    message::{CombineFault, Holding, Keepers},
-};
+use super::{Claim, Effect, Outlook, pulls::Pulls};
+use crate::message::{CombineFault, Holding};
 
-/// Enough to keep several links busy when a new keeper catches up.
-const MOST_PULLS: usize = 8;
-/// A site's links count as full above this part of their capacity.
-const FULL: f64 = 0.7;
-/// A replica that failed to serve a partial is not asked again for this long.
-const PULL_DELAY: Duration = Duration::from_millis(300);
 /// After a write has failed, the disk is left alone for this long.
 const DISK_DELAY: Duration = Duration::from_secs(2);
 /// Partials are combined ahead of the end only if that shrinks them to this part of their size…
@@ -37,8 +24,7 @@ pub struct Shelf {
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
     /// Files to remove, once no combine can be reading them.
     obsolete: Vec<PartialId>,
-    pulls: BTreeMap<PartialId, (Peer, Priority)>,
-    shunned_until: BTreeMap<Peer, Time>,
+    pulls: Pulls,
     combining: bool,
     finishing: bool,
     disk_rests_until: Time,
@@ -56,8 +42,7 @@ impl Shelf {
             tree,
             partials: BTreeMap::new(),
             obsolete: Vec::new(),
-            pulls: BTreeMap::new(),
-            shunned_until: BTreeMap::new(),
+            pulls: Pulls::new(me, job, tree),
             combining: false,
             finishing: false,
             disk_rests_until: Time::default(),
@@ -90,7 +75,7 @@ impl Shelf {
     }
 
     pub fn store(&mut self, id: PartialId, extent: Extent) {
-        self.pulls.remove(&id);
+        self.pulls.end(id);
         self.obsolete.retain(|&other| other != id);
         if !self.tree.has(id) {
             return self.obsolete.push(id);
@@ -115,7 +100,7 @@ impl Shelf {
     }
 
     pub fn pull_failed(&mut self, now: Time, id: PartialId) {
-        self.shunned_until.extend(self.pulls.remove(&id).map(|(from, _)| (from, now + PULL_DELAY)));
+        self.pulls.fail(now, id);
     }
 
     pub fn combined(
@@ -151,90 +136,48 @@ impl Shelf {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        now: Time,
-        view: View,
-        keepers: &Keepers,
-        claims: &[(Peer, &Claim)],
-        effects: &mut VecDeque<Effect>,
-    ) {
-        let job = self.job;
-        if !(self.combining || self.finishing || Bug::PartialAddedTwice.is_planted()) {
-            for partial in self.obsolete.drain(..) {
-                self.pulls.remove(&partial);
-                effects.push_back(Effect::Discard { job, partial });
-            }
-        }
+    pub(super) fn advance(&mut self, outlook: Outlook) -> Vec<Effect> {
+        let Outlook { now, keepers, claims, .. } = outlook;
+        let mut effects = self.discard_obsolete();
         if self.finishing || self.failure.is_some() || now < self.disk_rests_until {
-            return;
+            return effects;
         }
         let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
         if let Some(mine) = self.result {
-            // Results differ only if the kernel is not repeatable. Then the first replica's stands.
-            let first = claims.iter().find_map(|(peer, c)| Some((*peer, c.holding.result?)));
-            if let Some((from, result)) = first.filter(|&(from, r)| r != mine && from < self.me) {
-                self.finishing = true;
-                effects.push_back(Effect::Copy { job, result, from });
-            }
+            effects.extend(self.give_way(mine, claims));
         } else if held.count() == self.tree.chunks() {
-            self.finishing = true;
-            let again = self.obsolete.iter().filter(|_| Bug::PartialAddedTwice.is_planted());
-            let parts = self.ids().into_iter().chain(again.copied()).collect();
-            effects.push_back(Effect::Finish { job, parts });
+            effects.push(self.finish());
         } else if keepers.needed.contains(&self.me) || keepers.reserve == Some(self.me) {
-            self.pull(now, view, keepers, claims, held.clone(), effects);
+            effects.extend(self.pulls.advance(outlook, held.clone()));
             // Parts that another keeper has yet to copy stay as they are.
             let others = claims.iter().filter(|(peer, _)| keepers.needed.contains(peer));
             let everywhere = others.fold(held, |set, (_, claim)| set.shared_with(&claim.chunks));
             effects.extend(self.combine(&everywhere));
         }
+        effects
     }
 
-    /// Copies what is missing, each partial from the replica with the most room on its link to here.
-    /// A site whose links are full, such as the survey's, sends one copy only: to the first keeper
-    /// that lacks it, from which the rest then take theirs.
-    fn pull(
-        &mut self,
-        now: Time,
-        view: View,
-        keepers: &Keepers,
-        claims: &[(Peer, &Claim)],
-        mut expected: ChunkSet,
-        effects: &mut VecDeque<Effect>,
-    ) {
-        let priority =
-            if keepers.needed.contains(&self.me) { Priority::Urgent } else { Priority::Spare };
-        self.pulls.retain(|_, (from, old)| {
-            *old <= priority && claims.iter().any(|(peer, _)| peer == from)
-        });
-        self.shunned_until.retain(|_, until| now < *until);
-        expected.extend(self.pulls.keys().map(|&id| self.tree.span(id)));
-        let room = |peer: &Peer| match view.network.link(peer.site, self.me.site) {
-            _ if peer.site == self.me.site => f64::INFINITY,
-            Some(link) => link.capacity.bytes_per_second - link.used.bytes_per_second,
-            None => f64::NEG_INFINITY,
-        };
-        let mut offers = claims.to_vec();
-        offers.retain(|(peer, _)| *peer != self.me && !self.shunned_until.contains_key(peer));
-        offers.sort_by(|a, b| room(&b.0).total_cmp(&room(&a.0)));
-        let spares = |peer: &Peer| peer.site != self.me.site && is_full(view.network, peer.site);
-        offers.sort_by_key(|(peer, _)| spares(peer));
-        let ahead =
-            |peer: &Peer| keepers.needed.iter().take_while(|&&k| k != self.me).any(|k| k == peer);
-        let earlier = claims.iter().filter(|(peer, _)| ahead(peer));
-        for (from, claim) in offers {
-            let sparing = spares(&from);
-            for &partial in &claim.holding.partials {
-                let span = self.tree.span(partial);
-                let my_turn = || !sparing || earlier.clone().all(|(_, c)| c.chunks.covers(&span));
-                if self.pulls.len() < MOST_PULLS && !expected.covers(&span) && my_turn() {
-                    expected.insert(span);
-                    self.pulls.insert(partial, (from, priority));
-                    effects.push_back(Effect::Pull { job: self.job, partial, from, priority });
-                }
-            }
+    fn discard_obsolete(&mut self) -> Vec<Effect> {
+        if self.combining || self.finishing || Bug::PartialAddedTwice.is_planted() {
+            return Vec::new();
         }
+        self.obsolete.iter().for_each(|&partial| self.pulls.end(partial));
+        self.obsolete.drain(..).map(|partial| Effect::Discard { job: self.job, partial }).collect()
+    }
+
+    /// Results differ only if the kernel is not repeatable. Then the first replica's stands.
+    fn give_way(&mut self, mine: Blob, claims: &[(Peer, &Claim)]) -> Option<Effect> {
+        let first = claims.iter().find_map(|(peer, claim)| Some((*peer, claim.holding.result?)));
+        let (from, result) = first.filter(|&(from, result)| result != mine && from < self.me)?;
+        self.finishing = true;
+        Some(Effect::Copy { job: self.job, result, from })
+    }
+
+    fn finish(&mut self) -> Effect {
+        self.finishing = true;
+        let again = self.obsolete.iter().filter(|_| Bug::PartialAddedTwice.is_planted());
+        let parts = self.ids().into_iter().chain(again.copied()).collect();
+        Effect::Finish { job: self.job, parts }
     }
 
     /// Looks for a whole subtree that is worth combining, so that the work is done bit by bit
@@ -254,12 +197,6 @@ impl Shelf {
         }
         None
     }
-}
-
-fn is_full(network: &Network, site: Site) -> bool {
-    let links = network.links.iter().filter(|link| link.from == site);
-    let used: f64 = links.map(|link| link.used.bytes_per_second).sum();
-    used > FULL * network.outbound(site).bytes_per_second
 }
 
 /// Judged by how far the stretches of the result that they touch overlap.

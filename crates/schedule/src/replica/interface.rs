@@ -60,7 +60,6 @@ pub enum Effect {
     /// The jobs whose partials are collected, whenever they change. Check what the disk has of a new
     /// one, and say what is `Stored`. Remove the partials of any other job.
     Collect(BTreeMap<JobId, Arc<Divisible>>),
-    /// Never a `Send`.
     Keeper(keeper::Effect),
     Vault(custodian::Effect),
 }

@@ -17,10 +17,7 @@ use std::{
 
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{Durable, Start, Write, WriteNumber};
-use gridspan_model::{
-    JobId, Network, Peer, Role, Site, Time,
-    job::{Divisible, Work},
-};
+use gridspan_model::{JobId, Network, Peer, Role, Site, Time, job::Divisible};
 pub use interface::*;
 pub(crate) use validate::validate_divisible;
 
@@ -175,10 +172,10 @@ impl Replica {
             consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
         }));
-        while let Some(effect) = self.keeper.as_mut().and_then(Keeper::poll) {
-            self.effects.push_back(match effect {
-                keeper::Effect::Send(to, message) => Effect::Send(to, message),
-                other => Effect::Keeper(other),
+        while let Some(output) = self.keeper.as_mut().and_then(Keeper::poll) {
+            self.effects.push_back(match output {
+                keeper::Output::Send(to, message) => Effect::Send(to, message),
+                keeper::Output::Effect(effect) => Effect::Keeper(effect),
             });
         }
         self.effects.extend(std::iter::from_fn(|| self.custodian.poll()).map(Effect::Vault));
@@ -200,7 +197,8 @@ impl Replica {
         }
         self.surroundings.voters = members.voting_peers().collect();
         self.custodian.follow(now, catalog);
-        let jobs = divisible_jobs(catalog);
+        let jobs = catalog.divisible_jobs().map(|(job, _, work)| (job, work.clone()));
+        let jobs: BTreeMap<_, _> = jobs.collect();
         if self.collecting.as_ref().is_none_or(|old| old.keys().ne(jobs.keys())) {
             self.effects.push_back(Effect::Collect(jobs.clone()));
             self.collecting = Some(jobs);
@@ -252,14 +250,4 @@ impl Replica {
     fn respond(&mut self, ticket: Ticket, response: Response) {
         self.effects.push_back(Effect::Respond { ticket, response, last: true });
     }
-}
-
-fn divisible_jobs(catalog: &Catalog) -> BTreeMap<JobId, Arc<Divisible>> {
-    let mut jobs = BTreeMap::new();
-    for (job, spec) in catalog.open_jobs() {
-        if let Work::Divisible(work) = &spec.work {
-            jobs.insert(job, work.clone());
-        }
-    }
-    jobs
 }

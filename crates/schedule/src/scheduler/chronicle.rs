@@ -58,7 +58,8 @@ impl Chronicle {
     }
 
     pub fn attend(&mut self, at_s: f64, site: Site, present: bool) {
-        if if present { self.absent.remove(&site) } else { self.absent.insert(site) } {
+        let changed = if present { self.absent.remove(&site) } else { self.absent.insert(site) };
+        if changed {
             let text = if present { "the site is back" } else { "the site is out of reach" };
             self.note(at_s, Some(site), NoteKind::Fault, text.into());
         }

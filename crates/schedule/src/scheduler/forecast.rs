@@ -13,8 +13,6 @@ use crate::{View, message::Pace};
 
 /// Until some site has timed a chunk, chunks are taken to be slow, so shares go by numbers of nodes.
 const UNKNOWN_PACE: Duration = Duration::from_secs(60);
-/// Keeps sums of times finite, whatever a site reports.
-const LONGEST_PACE: Duration = Duration::from_secs(100 * 86_400);
 /// The last round of a site's chunks ends in about this many partials.
 const LAST_PARTIALS: u32 = 2;
 /// A plan is good for this part of the time that it has to run, within the bound below.
@@ -79,7 +77,7 @@ impl Run {
         let slowest = || self.shares.values().filter_map(|s| s.report.pace).max_by_key(|p| p.mean);
         let unknown = Pace { mean: UNKNOWN_PACE, slow: UNKNOWN_PACE };
         let Pace { mean, slow } = share.report.pace.or_else(slowest).unwrap_or(unknown);
-        let least = share.report.running_for.min(LONGEST_PACE);
+        let least = share.report.running_for;
         Pace { mean: mean.max(least), slow: slow.max(least) }
     }
 

@@ -36,12 +36,12 @@ const ROUND: Duration = Duration::from_millis(150);
 const LEARNING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
-pub enum Effect {
+pub(crate) enum Effect {
     Send(Peer, Message),
     Propose(Command),
 }
 
-pub struct Scheduler {
+pub(crate) struct Scheduler {
     serial: Serial,
     began: Time,
     /// Jobs before this one were there when this scheduler took over.
@@ -88,7 +88,7 @@ impl Scheduler {
 
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
         self.gangs.hear(now, from, std::mem::take(&mut report.gangs));
-        if from.role != Role::Gateway || !self.sites.hear(now, view, from, &report) {
+        if !self.sites.hear(now, view, from, &report) {
             return;
         }
         for (job, report) in report.jobs {
@@ -116,7 +116,8 @@ impl Scheduler {
     /// Whether there is anything that the gateways should hear at once.
     fn follow_catalog(&mut self, now: Time, view: View) -> bool {
         let first_own_job = *self.first_own_job.get_or_insert(view.catalog.next_job());
-        let open: BTreeMap<_, _> = view.divisible_jobs().map(|(id, s, w)| (id, (s, w))).collect();
+        let open: BTreeMap<_, _> =
+            view.catalog.divisible_jobs().map(|(id, s, w)| (id, (s, w))).collect();
         let jobs_changed = !open.keys().eq(self.runs.keys());
         self.runs.retain(|job, _| open.contains_key(job));
         for (job, (spec, work)) in open {

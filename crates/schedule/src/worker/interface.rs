@@ -39,6 +39,8 @@ pub enum Event {
     },
 }
 
+/// Several repeat an order of the leader's. Those come out only once the worker has found that the
+/// order is from the present leader, is about an open job, and is not being carried out already.
 #[derive(Clone, Debug)]
 pub enum Effect {
     /// Dropped if there is no session with that gateway.

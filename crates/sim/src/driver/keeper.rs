@@ -103,9 +103,7 @@ impl World {
                     .remove(&(job, partial))
                     .map(|pull| self.close_stream(pull));
                 self.disk(life).partials.remove(&(job, partial));
-            }
-            // The replica sends the keeper's messages itself, and `Collect` closes jobs.
-            Effect::Send(..) | Effect::Close(_) => {}
+            } // The replica sends the keeper's messages itself, and `Collect` closes jobs.
         }
     }
 

@@ -1,24 +1,18 @@
-//! What the state machines say to each other.
+//! What gateways and replicas say to each other.
 //!
-//! Between sites a message may be lost, late or doubled, so each states a whole situation and is
-//! repeated. Between a gateway and a node, messages arrive in order for as long as the session lasts.
+//! A message may be lost, late or doubled, so each states a whole situation and is repeated.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, ChunkSet, Epoch, Extent, HostId, JobId, NodeId, PartialId, Peer, Site,
-    job::{Blob, Divisible, JobSpec},
-    mpi::Incarnation,
+    Chunk, ChunkSet, JobId, PartialId, Peer, Site,
+    job::{Blob, JobSpec},
     status::NoteKind,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    catalog::Reign,
-    gang::{self, GangId},
-};
+use crate::{catalog::Reign, gang};
 
-/// Between gateways and replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// From the scheduler to a gateway.
@@ -159,130 +153,4 @@ pub struct Holding {
     pub failure: Option<String>,
     /// Why this replica's disk did not take the result. It keeps trying.
     pub disk_trouble: Option<String>,
-}
-
-/// How a node introduces itself when it opens a session with a gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hello {
-    pub node: NodeId,
-    pub host: HostId,
-    /// Where it serves partials, broadcast files and inputs.
-    pub address: SocketAddr,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ToNode {
-    /// This gateway leads now: obey it alone, and tell it what you hold.
-    Lead(Epoch),
-    /// Comes before any other message about the job. It has no list of inputs: nodes need none.
-    Describe {
-        job: JobId,
-        work: Arc<Divisible>,
-        chunks: u64,
-    },
-    /// Bring the job's files to this host, from another node or else from the gateway.
-    Prepare {
-        job: JobId,
-        from: Option<SocketAddr>,
-    },
-    Compute {
-        job: JobId,
-        chunk: Chunk,
-    },
-    Abandon {
-        job: JobId,
-        chunk: Chunk,
-    },
-    Combine {
-        job: JobId,
-        target: PartialId,
-        parts: Vec<Part>,
-    },
-    Discard {
-        job: JobId,
-        partial: PartialId,
-    },
-    Forget(JobId),
-    /// Join this gateway's gang, in place of any other. Its ranks wait for the chunks in hand, except
-    /// those of its `children`: the jobs that it submitted before a restart, which run beside it.
-    Seat {
-        gang: GangId,
-        children: Vec<JobId>,
-    },
-}
-
-/// An ingredient of a combine. A combine lists them in ascending order of chunks.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Part {
-    pub partial: PartialId,
-    /// The node to fetch it from, unless it is at hand.
-    pub from: Option<SocketAddr>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum FromNode {
-    /// The answer to `Lead`.
-    Inventory(BTreeMap<JobId, Stock>),
-    Heartbeat,
-    Unseated(GangId),
-    /// The gateway need no longer keep the chunk.
-    Loaded {
-        job: JobId,
-        chunk: Chunk,
-    },
-    Prepared {
-        job: JobId,
-        outcome: Result<(), String>,
-    },
-    Computed {
-        job: JobId,
-        chunk: Chunk,
-        outcome: Result<Computed, ChunkFault>,
-    },
-    Combined {
-        job: JobId,
-        target: PartialId,
-        outcome: Result<Extent, CombineFault>,
-    },
-}
-
-/// What a node has of one job.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stock {
-    /// The node has ranks of this incarnation of an MPI job.
-    pub seat: Option<Incarnation>,
-    pub prepared: bool,
-    pub granted: Vec<Chunk>,
-    pub partials: BTreeMap<PartialId, Extent>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Computed {
-    pub extent: Extent,
-    /// For how long the chunk kept the node from its next one.
-    pub took: Duration,
-    /// The end of the kernel's standard error.
-    pub stderr: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ChunkFault {
-    /// The kernel crashed, ran out of time or wrote malformed output. Ends with its standard error.
-    Kernel(String),
-    /// The chunk could not be had from the gateway.
-    Input,
-    /// The job's files are no longer on the host.
-    Unprepared,
-    /// The node's own trouble, such as a full disk. It does not count against the chunk.
-    Node(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum CombineFault {
-    /// This part is missing, out of reach or fails its checksum.
-    Unreadable(PartialId),
-    /// The parts are sound and cannot be combined, such as traces of different lengths.
-    Mismatch(String),
-    /// The combined partial could not be written.
-    Disk(String),
 }

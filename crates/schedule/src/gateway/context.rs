@@ -1,0 +1,65 @@
+//! What the parts of a gateway see, and act through.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use gridspan_model::{JobId, Network, NodeId, Peer, Role, Site, Time};
+
+use super::{Effect, roster::Roster};
+use crate::message::{Keepers, ToNode};
+
+/// What every part of a gateway can see, and where it puts its effects.
+pub struct Surroundings {
+    pub me: Peer,
+    pub now: Time,
+    pub buffer_bytes: u64,
+    pub network: Arc<Network>,
+    pub leaders: BTreeMap<Site, Peer>,
+    pub keepers: Keepers,
+    pub effects: VecDeque<Effect>,
+}
+
+impl Surroundings {
+    pub fn new(me: Peer, buffer_bytes: u64) -> Self {
+        Self {
+            me,
+            now: Time::default(),
+            buffer_bytes,
+            network: Arc::default(),
+            leaders: BTreeMap::new(),
+            keepers: Keepers::default(),
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    /// A gateway through which a site's files can be read just now: its leader, or failing that any.
+    pub fn gateway_of(&self, site: Site) -> Option<Peer> {
+        if site == self.me.site {
+            return Some(self.me);
+        }
+        let reachable = &self.network.reachable;
+        let leader = self.leaders.get(&site).filter(|leader| reachable.contains(leader));
+        leader
+            .or_else(|| reachable.iter().find(|p| p.site == site && p.role == Role::Gateway))
+            .copied()
+    }
+}
+
+/// The same for the parts of one job, with the leader's nodes.
+pub struct Context<'a> {
+    pub job: JobId,
+    pub site: &'a mut Surroundings,
+    pub roster: &'a mut Roster,
+}
+
+impl Context<'_> {
+    pub fn tell(&mut self, node: NodeId, message: ToNode) {
+        self.site.emit(Effect::Tell(node, message));
+    }
+}

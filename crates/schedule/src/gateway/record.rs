@@ -1,0 +1,83 @@
+//! What a site keeps of a job only to tell the scheduler.
+
+use std::time::Duration;
+
+use gridspan_model::{ChunkSet, Time, status::NoteKind};
+
+use crate::message::JobReport;
+
+/// Keeps a talkative kernel from swelling the reports. Other notes have as many places again.
+const NOTES_PER_REPORT: usize = 8;
+/// How long a complaint about a source stands without being repeated.
+const COMPLAINT_LIFE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Record {
+    pub computed: ChunkSet,
+    last_computed: Option<Time>,
+    output_bytes: u64,
+    failure: Option<String>,
+    /// Fades only slowly when the share is taken away, or the site would get the same chunks back.
+    stalled: Duration,
+    reviewed: Time,
+    complaint: Option<(Time, String)>,
+    notes: Vec<(NoteKind, String)>,
+}
+
+impl Record {
+    pub fn new(now: Time) -> Self {
+        Self { reviewed: now, ..Self::default() }
+    }
+
+    pub fn note(&mut self, kind: NoteKind, text: String) {
+        if self.notes.len() < NOTES_PER_REPORT * if kind == NoteKind::Output { 1 } else { 2 } {
+            self.notes.push((kind, text));
+        }
+    }
+
+    pub fn note_output(&mut self, now: Time, bytes: u64) {
+        (self.last_computed, self.output_bytes) = (Some(now), bytes);
+    }
+
+    /// Says what the job is waiting for.
+    pub fn complain(&mut self, now: Time, text: String) {
+        self.complaint = Some((now, text));
+    }
+
+    /// The first reason stands.
+    pub fn fail(&mut self, why: String) {
+        self.failure.get_or_insert(why);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn review(&mut self, now: Time, any_granted: bool, any_waiting: bool) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        self.stalled = match (any_granted, any_waiting) {
+            (true, _) => Duration::ZERO,
+            (false, true) => self.stalled + elapsed,
+            (false, false) => self.stalled.saturating_sub(elapsed / 2),
+        };
+    }
+
+    pub fn end_stall(&mut self) {
+        self.stalled = Duration::ZERO;
+    }
+
+    /// Its part of a report. Each note is given once.
+    pub fn report(&mut self, now: Time) -> JobReport {
+        let complaint = self.complaint.clone().filter(|(at, _)| now - *at < COMPLAINT_LIFE);
+        JobReport {
+            stalled: self.stalled,
+            computed: self.computed.clone(),
+            since_computed: self.last_computed.map(|at| now - at),
+            output_bytes: self.output_bytes,
+            failure: self.failure.clone(),
+            waiting_for: complaint.map(|(_, text)| text),
+            notes: std::mem::take(&mut self.notes),
+            ..JobReport::default()
+        }
+    }
+}
