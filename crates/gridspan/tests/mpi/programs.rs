@@ -2,7 +2,7 @@
 
 use gridspan_lab::testing::wait_until;
 
-use crate::{MPIS, User};
+use crate::{MPIS, SOURCES, User};
 
 const MELT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/lammps/melt.in");
 
@@ -23,9 +23,7 @@ link = [
 #[test]
 fn hpcc_passes() {
     let user = User::on(NEAR_SITES, "north");
-    user.run(
-        "sed 's/^1000 /200 /; s/^80 /50 /' /usr/share/doc/hpcc/examples/_hpccinf.txt > hpccinf.txt",
-    );
+    user.run(&format!("cp {SOURCES}/hpccinf.txt ."));
     user.mpirun("-n 4 --send hpccinf.txt hpcc");
     let report = user.read("hpccoutf.txt");
     assert!(report.contains("CommWorldProcs=4") && report.contains("Success=1"), "{report}");
