@@ -21,22 +21,28 @@ impl Client {
     pub async fn fetch_folder(&self, id: &str, folder: &Path) -> Result<(), Error> {
         fs::create_dir_all(folder).map_err(|error| Error::in_file(folder, error))?;
         let done = AtomicUsize::new(0);
-        self.persist(|| async {
-            let (mut line, skip) = (self.gateways.connect().await?, done.load(Relaxed));
-            line.send(&Ask::Outputs { job: id.into(), skip }).await?;
-            for (name, file) in line.answer::<Folder>().await?.into_iter().skip(skip) {
-                if !stays_inside(&name) {
-                    return Err(Error::in_file(
-                        &name,
-                        "the result names a file outside its folder",
-                    ));
-                }
-                receive(&mut line, file, &folder.join(name)).await?;
-                done.fetch_add(1, Relaxed);
+        loop {
+            let before = done.load(Relaxed);
+            match self.persist(|| self.fetch_rest(id, folder, &done)).await {
+                // Patience is for a stream that brings nothing, and not for the whole fetch.
+                Err(Error::Unavailable(_)) if done.load(Relaxed) > before => {}
+                outcome => return outcome,
             }
-            Ok(())
-        })
-        .await
+        }
+    }
+
+    /// Skips the files that are `done`, and counts the others as they come.
+    async fn fetch_rest(&self, id: &str, folder: &Path, done: &AtomicUsize) -> Result<(), Error> {
+        let (mut line, skip) = (self.gateways.connect().await?, done.load(Relaxed));
+        line.send(&Ask::Outputs { job: id.into(), skip }).await?;
+        for (name, file) in line.answer::<Folder>().await?.into_iter().skip(skip) {
+            if !stays_inside(&name) {
+                return Err(Error::in_file(&name, "the result names a file outside its folder"));
+            }
+            receive(&mut line, file, &folder.join(name)).await?;
+            done.fetch_add(1, Relaxed);
+        }
+        Ok(())
     }
 }
 

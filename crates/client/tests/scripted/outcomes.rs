@@ -1,24 +1,17 @@
-//! When a submission is refused and when its outcome is unknown. A real gateway cannot be made to
-//! die at an exact byte, so here one follows a script, over real TLS.
+//! When a submission is refused and when its outcome is unknown.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::sync::Mutex;
 
-use gridspan_client::{Client, Error, JobOptions};
-use gridspan_fabric::{Authority, Fabric, Home, Stream, heartbeat, wire};
-use gridspan_model::{
-    Peer, Role,
-    config::{Config, GatewayConfig, SiteConfig},
-    job::{Input, Run, SiteFile},
-};
+use gridspan_client::{Error, JobOptions};
+use gridspan_fabric::{Stream, heartbeat, wire};
+use gridspan_model::job::{Input, Run, SiteFile};
 use gridspan_schedule::{
-    call::Call,
     desk::{Ask, Trouble},
     request::{Request, Response},
 };
 use tokio::io::AsyncWriteExt;
+
+use crate::with_gateway;
 
 /// Given how many submissions came before this request. `None` hangs up without a word.
 type Script = fn(&Request, usize) -> Option<Response>;
@@ -57,24 +50,12 @@ async fn no_refusal_follows_a_proposal_that_may_have_left() {
 }
 
 async fn submit(script: Script) -> (Error, usize) {
-    let authority = Authority::create().unwrap();
-    let address =
-        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let (_fabric, mut inbox) =
-        Fabric::start(&home(&authority, Role::Gateway, &address)).await.unwrap();
-    let folder = tempfile::tempdir().unwrap();
-    home(&authority, Role::User, &address).save(folder.path()).unwrap();
-    let submissions = Arc::new(Mutex::new(0));
-    let count = submissions.clone();
-    tokio::spawn(async move {
-        while let Some((_, stream)) = inbox.streams.recv().await {
-            let _ = answer(stream, script, &count).await;
-        }
-    });
+    let submissions = Mutex::new(0);
+    let desk = async |stream| answer(stream, script, &submissions).await;
     let words = "--input survey --split file --reduce concat -- cat".split(' ').map(String::from);
     let job = JobOptions::from_words(words).unwrap().check().unwrap();
-    let error = Client::from_home(folder.path()).unwrap().submit(&job).await.unwrap_err();
-    (error, *submissions.lock().unwrap())
+    let error = with_gateway(desk, async |client| client.submit(&job).await).await.unwrap_err();
+    (error, submissions.into_inner().unwrap())
 }
 
 async fn answer(
@@ -82,7 +63,6 @@ async fn answer(
     script: Script,
     submissions: &Mutex<usize>,
 ) -> std::io::Result<()> {
-    wire::read::<Call>(&mut stream).await?;
     match wire::read(&mut stream).await? {
         Ask::Inspect(what) => {
             let file = SiteFile { site: what.site, path: what.pattern, bytes: 1, stamp: 0 };
@@ -98,12 +78,4 @@ async fn answer(
         other => panic!("the client asked {other:?}"),
     }
     stream.shutdown().await
-}
-
-fn home(authority: &Authority, role: Role, gateway: &str) -> Home {
-    let peer = Peer { site: "north".parse().unwrap(), role, name: "one".parse().unwrap() };
-    let gateways = vec![GatewayConfig { name: peer.name, inside: gateway.into(), outside: None }];
-    let sites = vec![SiteConfig { name: peer.site, gateways, replicas: Vec::new() }];
-    let config = Config { listen: Some(gateway.into()), sites, ..Config::default() };
-    Home { config, credentials: authority.issue(peer, Duration::from_secs(3600)).unwrap() }
 }

@@ -1,0 +1,45 @@
+//! A real gateway cannot be made to die at an exact byte, so here one follows a script, over real TLS.
+
+mod folders;
+mod outcomes;
+
+use std::{io, net::TcpListener, time::Duration};
+
+use gridspan_client::Client;
+use gridspan_fabric::{Authority, Fabric, Home, Stream, wire};
+use gridspan_model::{
+    Peer, Role,
+    config::{Config, GatewayConfig, SiteConfig},
+};
+use gridspan_schedule::call::Call;
+
+/// Makes a user's call, while `desk` answers each of its questions in turn.
+async fn with_gateway<T>(
+    desk: impl AsyncFn(Stream) -> io::Result<()>,
+    call: impl AsyncFnOnce(Client) -> T,
+) -> T {
+    let (authority, folder) = (Authority::create().unwrap(), tempfile::tempdir().unwrap());
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (_fabric, mut inbox) =
+        Fabric::start(&home(&authority, Role::Gateway, &address)).await.unwrap();
+    home(&authority, Role::User, &address).save(folder.path()).unwrap();
+    let serve = async {
+        while let Some((_, mut stream)) = inbox.streams.recv().await {
+            if wire::read::<Call>(&mut stream).await.is_ok() {
+                let _ = desk(stream).await;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = call(Client::from_home(folder.path()).unwrap()) => outcome,
+        () = serve => panic!("the gateway has stopped"),
+    }
+}
+
+fn home(authority: &Authority, role: Role, gateway: &str) -> Home {
+    let peer = Peer { site: "north".parse().unwrap(), role, name: "one".parse().unwrap() };
+    let gateways = vec![GatewayConfig { name: peer.name, inside: gateway.into(), outside: None }];
+    let sites = vec![SiteConfig { name: peer.site, gateways, replicas: Vec::new() }];
+    let config = Config { listen: Some(gateway.into()), sites, ..Config::default() };
+    Home { config, credentials: authority.issue(peer, Duration::from_secs(3600)).unwrap() }
+}
