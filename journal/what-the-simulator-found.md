@@ -20,7 +20,7 @@ were written. The split vote and the grown patience have no script that fails wi
 | 5213 | 1 in 8,000 | A straggler waits for a second node, and a site reports stragglers only once little is waiting. So enough stragglers hid themselves from the scheduler. | They no longer count as waiting (44957f7). One run of `bad-night` went from 1.190 to 1.161, which is within its spread. |
 | 22113, 40721, 58688, 82180, 86259, 89703 | 6 in 100,000 | The wait before a delivered partial is sent again grew with every attempt. After dozens had been refused by a full disk, a partial that was then lost stayed unsaved for minutes. | Only deliveries lengthen it (d6b19f2). |
 | 52728 | 1 in 100,000 | A node's session broke as it was told to fetch the model, and was back before the next review. The leader saw nothing changed, and did not tell it again. | A lost node's order is forgotten (d6b19f2). |
-| 58838, 78084 | 2 in 100,000 | The second mend above took a chunk from every site but one, and so from the site that had been asked to help when it hung there. | A chunk that is running stays with its helpers (d6b19f2). |
+| 58838, 78084 | 2 in 100,000 | The second mend above took a chunk from every site but one, and so from the site that had been asked to help when it hung there. | A chunk that is running stays with the sites that stand in for it (d6b19f2). |
 
 ## Faults that are never undone
 
