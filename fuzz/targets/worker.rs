@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use gridspan_fuzz::{CHUNKS, peer, values, work};
-use gridspan_model::{Epoch, Extent, JobId, Role, Time};
+use gridspan_model::{Epoch, Extent, JobId, Role};
 use gridspan_schedule::{
     message::{Computed, ToNode},
     worker::{Effect, Event, Worker},
@@ -15,9 +15,7 @@ enum Step {
     Told(bool, ToNode),
     SessionEnded(bool),
     /// The effects so far come to their ends.
-    Wait {
-        tenths: u8,
-    },
+    Wait,
 }
 
 fn end_of(effect: Effect) -> Option<Event> {
@@ -35,19 +33,18 @@ fn end_of(effect: Effect) -> Option<Event> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (mut worker, mut now) = (Worker::default(), Time::default());
+    let mut worker = Worker::default();
     let describe = ToNode::Describe { job: JobId(1), work: work(), chunks: CHUNKS };
     let opening = [ToNode::Lead(Epoch(1)), describe].map(|told| Step::Told(false, told));
     let gateway = |second: bool| peer(second.into(), Role::Gateway);
     for step in opening.into_iter().chain(values(input)) {
         match step {
-            Step::Told(from, told) => worker.handle(now, Event::Told(gateway(from), told)),
-            Step::SessionEnded(with) => worker.handle(now, Event::SessionEnded(gateway(with))),
-            Step::Wait { tenths } => {
-                now = now + Duration::from_millis(100) * tenths.into();
+            Step::Told(from, told) => worker.handle(Event::Told(gateway(from), told)),
+            Step::SessionEnded(with) => worker.handle(Event::SessionEnded(gateway(with))),
+            Step::Wait => {
                 let ends: Vec<_> =
                     std::iter::from_fn(|| worker.poll()).filter_map(end_of).collect();
-                ends.into_iter().chain([Event::Tick]).for_each(|event| worker.handle(now, event));
+                ends.into_iter().chain([Event::Tick]).for_each(|event| worker.handle(event));
             }
         }
     }

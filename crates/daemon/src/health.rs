@@ -33,7 +33,12 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
     }
 }
 
-pub(crate) fn disk(folder: &Path) -> Option<Disk> {
+/// `None` if the file system does not say.
+pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
+    disk(folder).filter(|disk| disk.bytes > 0).map(|disk| disk.free_bytes)
+}
+
+fn disk(folder: &Path) -> Option<Disk> {
     let found = rustix::fs::statvfs(folder).ok()?;
     Some(Disk {
         folder: folder.display().to_string(),

@@ -155,7 +155,7 @@ impl Page {
         self.reachable.set(network.reachable.len() as i64);
         let expiry = self.fabric.credentials().expires().duration_since(SystemTime::UNIX_EPOCH);
         self.certificate_expiry.set(expiry.unwrap_or_default().as_secs_f64());
-        self.disk_free.set(health::disk(&self.data).map_or(0, |disk| disk.free_bytes) as f64);
+        self.disk_free.set(health::free_bytes(&self.data).unwrap_or(0) as f64);
         for (gauges, reading) in &self.links {
             gauges.reset();
             for link in &network.links {

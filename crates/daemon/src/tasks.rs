@@ -1,10 +1,11 @@
-//! Effects that are under way, by name.
+//! What the drivers need of the runtime: tasks by name, ticks, and threads for work that blocks.
 
-use std::{collections::HashMap, hash::Hash, ops::Deref};
+use std::{collections::HashMap, hash::Hash, ops::Deref, time::Duration};
 
 use tokio::{
     runtime::Handle,
     task::{AbortHandle, JoinSet},
+    time::{Interval, MissedTickBehavior, interval},
 };
 
 /// Only the latest task of a name is heard from, and none after it has been stopped.
@@ -44,6 +45,13 @@ impl<Name: Copy + Eq + Hash + Send + 'static, Outcome: Send + 'static> Tasks<Nam
             }
         }
     }
+}
+
+/// Those that a frozen process has missed are not made up for.
+pub fn ticks(period: Duration) -> Interval {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }
 
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

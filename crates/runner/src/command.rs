@@ -10,6 +10,10 @@ use std::{
 };
 
 use gridspan_model::job::Program;
+use rustix::{
+    fs::{Mode, OFlags},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tokio::{net::unix::pipe, process::Command};
 
 use crate::{Error, Runner, Setup, fence, process::Process, warden};
@@ -80,19 +84,18 @@ fn confine(command: &mut Command, ruleset: Option<&OwnedFd>) {
     let ruleset = ruleset.map(AsRawFd::as_raw_fd);
     // SAFETY: `sysconf` only reads.
     let memory = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) * libc::sysconf(libc::_SC_PAGESIZE) };
-    let limits = [(libc::RLIMIT_CORE, 0), (libc::RLIMIT_DATA, memory as u64)];
+    let limits = [(Resource::Core, 0), (Resource::Data, memory as u64)];
     // SAFETY: only system calls, on memory that the closure owns. The runner keeps the ruleset open.
     unsafe {
         command.pre_exec(move || {
             for (resource, most) in limits {
-                let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-                libc::getrlimit(resource, &mut limit);
-                let most = most.min(limit.rlim_cur);
-                libc::setrlimit(resource, &libc::rlimit { rlim_cur: most, rlim_max: most });
+                let most = Some(most.min(getrlimit(resource).current.unwrap_or(u64::MAX)));
+                let _ = setrlimit(resource, Rlimit { current: most, maximum: most });
             }
-            let score = c"/proc/self/oom_score_adj";
-            let score = libc::open(score.as_ptr(), libc::O_WRONLY | libc::O_CLOEXEC);
-            libc::write(score, c"500".as_ptr().cast(), 3);
+            let flags = OFlags::WRONLY | OFlags::CLOEXEC;
+            if let Ok(score) = rustix::fs::open(c"/proc/self/oom_score_adj", flags, Mode::empty()) {
+                let _ = rustix::io::write(score, b"500");
+            }
             ruleset.map_or(Ok(()), fence::enter)
         });
     }

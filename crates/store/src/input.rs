@@ -8,11 +8,11 @@ use std::{
 
 use gridspan_model::{
     Site,
-    job::{Input, Run, SiteFile, Split, TraceFormat},
+    job::{Input, Run, SiteFile, Split},
 };
 use gridspan_seismic::{By, Format};
 
-use crate::exports;
+use crate::{exports, seismic_format};
 
 /// Keeps a job's description well within one frame. Larger surveys need larger files.
 const MAX_FILES: usize = 100_000;
@@ -65,8 +65,7 @@ impl Shelf {
                 return Ok(divide_by_size(&file, split).expect("it is by size"));
             }
             Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
-            Split::Gathers(TraceFormat::Segy, key) => (Format::Segy, key.parse().map(By::Key)),
-            Split::Gathers(TraceFormat::Su, key) => (Format::Su, key.parse().map(By::Key)),
+            Split::Gathers(format, key) => (seismic_format(*format), key.parse().map(By::Key)),
         };
         let opened = self.open(&file)?;
         let layout = by.and_then(|by| gridspan_seismic::scan(&opened, format, by));
@@ -123,8 +122,8 @@ fn expand(pattern: &Path) -> Result<Vec<PathBuf>, String> {
     let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
     let rest = pattern.strip_prefix(real).map_err(|error| failed(&error))?;
     let escaped = Path::new(&glob::Pattern::escape(&real.to_string_lossy())).join(rest);
-    let options = glob::MatchOptions { require_literal_leading_dot: true, ..Default::default() };
-    let options = glob::MatchOptions { case_sensitive: true, ..options };
+    let options =
+        glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
     let matches = glob::glob_with(&escaped.to_string_lossy(), options).map_err(|e| failed(&e))?;
     let files = matches.filter(|found| !found.as_ref().is_ok_and(|path| path.is_dir()));
     let paths: Vec<_> =

@@ -8,8 +8,11 @@ pub mod vault;
 
 use std::{fs::File, io, path::Path};
 
+use gridspan_model::job::TraceFormat;
+use gridspan_seismic::Format;
+
 /// Makes the names in a folder durable, as syncing a file does for its bytes.
-pub fn sync_folder(folder: &Path) -> io::Result<()> {
+fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
@@ -20,4 +23,11 @@ fn create_synced_folder(folder: &Path) -> io::Result<()> {
     // A folder that may not be read was not made here, so it is durable already.
     let readable = folder.ancestors().map_while(|above| File::open(above).ok());
     readable.take(3).try_for_each(|above| above.sync_all())
+}
+
+fn seismic_format(format: TraceFormat) -> Format {
+    match format {
+        TraceFormat::Segy => Format::Segy,
+        TraceFormat::Su => Format::Su,
+    }
 }

@@ -10,10 +10,7 @@ use std::{
 use gridspan_fabric::{Stream, wire};
 use gridspan_model::{Chunk, Peer, Priority, Route, config::Config};
 use gridspan_schedule::{call::Read, gateway::SourceFault};
-use rustix::{
-    fs::statvfs,
-    process::{Resource, getrlimit},
-};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::AsyncWriteExt,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -22,6 +19,7 @@ use tokio::{
 
 use super::{Context, job::Job};
 use crate::{
+    health,
     reading::{Answer, out_of_reach},
     tasks::Bulky,
     transfer::{self, NEAR_STALL, STEP_BYTES, within},
@@ -37,7 +35,7 @@ pub fn disk_allowance(config: &Config, data: &Path) -> u64 {
     if getrlimit(Resource::Nofile).current.is_some_and(|limit| limit < LEAST_DESCRIPTORS) {
         return 0;
     }
-    let free = statvfs(data).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+    let free = health::free_bytes(data).unwrap_or(0);
     config.read_ahead_bytes().min(free / PARTS_OF_FREE_DISK)
 }
 

@@ -12,7 +12,7 @@ use super::{
     job::{Job, SMALL_BYTES},
     prepare,
 };
-use crate::tasks::blocking;
+use crate::{health, tasks::blocking};
 
 pub async fn compute(
     context: Arc<Context>,
@@ -44,10 +44,8 @@ pub fn own_fault(error: impl Display) -> ChunkFault {
 
 /// A kernel that could not write its output is not at fault.
 fn blame(job: &Job, fault: String) -> ChunkFault {
-    match rustix::fs::statvfs(job.folder.path()) {
-        Ok(disk) if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < SMALL_BYTES => {
-            own_fault(format!("the disk is full, and {fault}"))
-        }
+    match health::free_bytes(job.folder.path()) {
+        Some(free) if free < SMALL_BYTES => own_fault(format!("the disk is full, and {fault}")),
         _ => ChunkFault::Kernel(fault),
     }
 }

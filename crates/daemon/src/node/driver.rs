@@ -3,23 +3,22 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use futures::FutureExt;
-use gridspan_model::{Chunk, JobId, PartialId, Peer, Time, job::Divisible};
+use gridspan_model::{Chunk, JobId, PartialId, Peer, job::Divisible};
 use gridspan_schedule::{
     message::FromNode,
     worker::{Effect, Event, TICK, Worker},
 };
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior, interval},
-};
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Context, combine, compute, job::Job, load, prepare, session::News};
-use crate::{gang::seat, tasks::Tasks};
+use crate::{
+    gang::seat,
+    tasks::{Tasks, ticks},
+};
 
 pub struct Driver {
     context: Arc<Context>,
     worker: Worker,
-    started: Instant,
     sessions: HashMap<Peer, mpsc::Sender<FromNode>>,
     /// Kept apart from the open jobs, so that a job whose folders could not be made is tried again.
     described: HashMap<JobId, (Arc<Divisible>, u64)>,
@@ -41,7 +40,6 @@ impl Driver {
         Self {
             context,
             worker: Worker::default(),
-            started: Instant::now(),
             sessions: HashMap::new(),
             described: HashMap::new(),
             tasks: Tasks::default(),
@@ -50,8 +48,7 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut news: mpsc::Receiver<News>) {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = ticks(TICK);
         loop {
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),
@@ -74,7 +71,7 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         tracing::debug!(?event);
-        self.worker.handle(Time(self.started.elapsed()), event);
+        self.worker.handle(event);
         while let Some(effect) = self.worker.poll() {
             self.carry_out(effect);
         }

@@ -8,8 +8,9 @@ use gridspan_schedule::replica::custodian::{Effect, Event, UPLOAD_LEASE};
 use gridspan_store::vault::VOUCHED_FOR;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 
-use super::{Context, blocking, serve::receive_into};
+use super::{Context, serve::receive_into};
 use crate::{
+    tasks::blocking,
     transfer::{FAR_STALL, within},
     vault,
 };

@@ -37,8 +37,8 @@ pub async fn set_retired(data: &Path, replica: Peer, retired: bool) -> anyhow::R
     wire::read::<Result<(), String>>(&mut stream).await?.map_err(|why| anyhow!(why))
 }
 
-pub fn listen(context: Arc<Context>, data: &Path) -> io::Result<()> {
-    let folder = File::open(data)?;
+pub fn listen(context: Arc<Context>) -> io::Result<()> {
+    let folder = File::open(&context.data)?;
     // It is a dead process's: the log's lock keeps out a live one.
     let _ = fs::remove_file(socket_path(&folder));
     let listener = UnixListener::bind(socket_path(&folder))?;

@@ -14,9 +14,10 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{Context, Input, QUEUED_RESPONSES, blobs, blocking, messages, partials};
+use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials};
 use crate::{
     health,
+    tasks::blocking,
     transfer::{self, FAR_STALL, within},
 };
 

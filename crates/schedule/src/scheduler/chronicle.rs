@@ -165,20 +165,19 @@ impl Run {
     fn site_progress(&self, site: Site, share: &Share, forecast_s: Option<f64>) -> SiteProgress {
         let (started_s, finished_s) =
             self.chronicle.spans_s.get(&site).copied().unwrap_or_default();
-        let (nodes, granted) =
-            if share.present { (share.report.nodes, share.report.granted) } else { (0, 0) };
-        let ahead = granted + self.plan.share(site);
+        let nodes = if share.present { share.report.nodes } else { 0 };
+        let (chunks, planned) = (share.computed.count(), self.expected_of(site));
         SiteProgress {
             site,
             nodes,
-            busy_nodes: granted.min(nodes),
-            chunks: share.computed.count(),
+            busy_nodes: share.granted().min(nodes),
+            chunks,
             unsaved: share.computed.shared_with(&share.report.started).without(&self.saved).count(),
-            planned: share.computed.count() + ahead,
+            planned,
             chunk_s: share.report.pace.map(|pace| pace.mean.as_secs_f64()),
             started_s,
             finished_s,
-            forecast_s: if ahead > 0 { forecast_s } else { finished_s },
+            forecast_s: if planned > chunks { forecast_s } else { finished_s },
         }
     }
 

@@ -77,6 +77,11 @@ impl Share {
         self.chunks.clone().without(&self.report.started)
     }
 
+    /// The chunks in its nodes' hands. An absent site's count as lost.
+    pub fn granted(&self) -> u64 {
+        if self.present { self.report.granted } else { 0 }
+    }
+
     /// Leaves the site what it has started, and no nodes for the plan to count on.
     fn drain(&mut self) {
         self.chunks = self.chunks.shared_with(&self.report.started);
@@ -138,9 +143,8 @@ impl Run {
 
     /// All the chunks that the site has computed, or is likely to.
     pub fn expected_of(&self, site: Site) -> u64 {
-        let so_far =
-            self.shares.get(&site).map_or(0, |share| share.computed.count() + share.report.granted);
-        so_far + self.plan.share(site)
+        let so_far = |share: &Share| share.computed.count() + share.granted();
+        self.shares.get(&site).map_or(0, so_far) + self.plan.share(site)
     }
 
     pub fn applicant(&self) -> Applicant {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, Epoch, Extent, JobId, PartialId, Peer, Time};
+use gridspan_model::{Chunk, Epoch, Extent, JobId, PartialId, Peer};
 pub use interface::*;
 
 use crate::gang::GangId;
@@ -51,7 +51,7 @@ enum Stage {
 }
 
 impl Worker {
-    pub fn handle(&mut self, _now: Time, event: Event) {
+    pub fn handle(&mut self, event: Event) {
         match event {
             Event::Tick => self.say(FromNode::Heartbeat),
             Event::Told(gateway, ToNode::Lead(epoch)) => self.follow(gateway, epoch),
@@ -103,21 +103,18 @@ impl Worker {
         (self.leader, self.epoch) = (Some(gateway), epoch);
         // The gateway that these were coming from may be frozen, or may have let them go.
         self.abandon(|task| task.stage == Stage::Loading);
+        self.say(FromNode::Inventory(self.inventory()));
+    }
+
+    fn inventory(&self) -> BTreeMap<JobId, Stock> {
         let stock = |(&id, job): (&JobId, &Job)| {
             let granted = self.queue.iter().filter(|t| t.job == id).map(|t| t.chunk).collect();
-            (
-                id,
-                Stock {
-                    prepared: job.prepared,
-                    granted,
-                    partials: job.partials.clone(),
-                    seat: None,
-                },
-            )
+            let partials = job.partials.clone();
+            (id, Stock { prepared: job.prepared, granted, partials, seat: None })
         };
         let seat =
             self.seat.map(|it| (it.job, Stock { seat: Some(it.incarnation), ..Stock::default() }));
-        self.say(FromNode::Inventory(self.jobs.iter().map(stock).chain(seat).collect()));
+        self.jobs.iter().map(stock).chain(seat).collect()
     }
 
     fn obey(&mut self, leader: Peer, order: ToNode) {

@@ -94,12 +94,11 @@ impl World {
     }
 
     pub(super) fn tell_worker(&mut self, life: Life, event: Event) {
-        let (now, peer, id) =
-            (self.clock(life), self.processes[life.pid].peer, self.node(life).hello.node);
+        let (peer, id) = (self.processes[life.pid].peer, self.node(life).hello.node);
         if !matches!(event, Event::Tick) {
             self.log(format_args!("{peer} ({id}) < {event:?}"));
         }
-        self.node(life).worker.handle(now, event);
+        self.node(life).worker.handle(event);
         while let Some(effect) = self.node(life).worker.poll() {
             self.serve_worker(life, effect);
         }

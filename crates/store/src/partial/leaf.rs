@@ -9,13 +9,13 @@ use gridspan_model::{
     Chunk,
     job::{Cell, Output, TraceFormat},
 };
-use gridspan_seismic::Format;
 use tempfile::NamedTempFile;
 
 use super::{
     Error, Partials,
     format::{Contents, WINDOW_HEADER_BYTES},
 };
+use crate::seismic_format;
 
 /// Returns the file that is to be sealed, which only for traces is a new one, and what it holds.
 pub fn examine(
@@ -83,11 +83,7 @@ fn traces(
     format: TraceFormat,
     mut leaf: NamedTempFile,
 ) -> Result<(NamedTempFile, Contents), Error> {
-    let format = match format {
-        TraceFormat::Segy => Format::Segy,
-        TraceFormat::Su => Format::Su,
-    };
-    let separated = gridspan_seismic::separate(output.as_file(), format, &mut leaf)
+    let separated = gridspan_seismic::separate(output.as_file(), seismic_format(format), &mut leaf)
         .map_err(|error| seismic_error(error, Error::Malformed))?;
     leaf.write_all(&separated.headers)?;
     Ok((leaf, Contents::bare(separated.samples * Cell::F32.bytes(), 0..separated.samples)))

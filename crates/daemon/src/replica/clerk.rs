@@ -1,0 +1,167 @@
+//! Carries out the keeper's effects, in the folders of the open jobs.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use gridspan_model::{
+    JobId, PartialId, Peer, Priority,
+    job::{Blob, Divisible},
+};
+use gridspan_schedule::{
+    keeper::{Effect, Event},
+    message::CombineFault,
+};
+use gridspan_store::partial::Partials;
+use tokio::{sync::mpsc, task::AbortHandle};
+
+use super::{
+    Context, blobs,
+    partials::{check, partials_of, pull, sync_later},
+};
+use crate::{tasks::blocking, transfer::combine_fault};
+
+pub enum Order {
+    Collect(BTreeMap<JobId, Arc<Divisible>>),
+    Keeper(Effect),
+}
+
+/// Carries out orders in their order. There are no more of them than there are partials.
+pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<Order> {
+    let (orders, mut waiting) = mpsc::unbounded_channel();
+    let folder = context.data.join("partials");
+    let mut clerk = Clerk { context, folder, pulls: BTreeMap::new() };
+    tokio::spawn(async move {
+        while let Some(order) = waiting.recv().await {
+            match order {
+                Order::Collect(jobs) => clerk.collect(jobs).await,
+                Order::Keeper(effect) => clerk.carry_out(effect).await,
+            }
+        }
+    });
+    orders
+}
+
+struct Clerk {
+    context: Arc<Context>,
+    folder: PathBuf,
+    pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
+}
+
+impl Clerk {
+    async fn collect(&mut self, jobs: BTreeMap<JobId, Arc<Divisible>>) {
+        self.context.jobs.send_modify(|open| open.retain(|job, _| jobs.contains_key(job)));
+        self.pulls
+            .extract_if(.., |(job, _), _| !jobs.contains_key(job))
+            .for_each(|(_, p)| p.abort());
+        for (&job, work) in &jobs {
+            if !self.context.jobs.borrow().contains_key(&job) {
+                self.open(job, work.clone()).await;
+            }
+        }
+        let (folder, open) = (self.folder.clone(), jobs.into_keys().collect::<Vec<_>>());
+        let ended = blocking(move || ended_folders(&folder, &open)).await;
+        let mut finishing = self.context.finishing.subscribe();
+        tokio::spawn(async move {
+            let _ = finishing.wait_for(|&results| results == 0).await;
+            blocking(|| ended.into_iter().for_each(|path| drop(fs::remove_dir_all(path)))).await;
+        });
+    }
+
+    async fn open(&self, job: JobId, work: Arc<Divisible>) {
+        let folder = self.folder.join(job.to_string());
+        let opened = blocking(move || {
+            let partials = Partials::new(folder, job, work.tree(), work.output)?;
+            partials.list().map(|found| (partials, found))
+        });
+        let (partials, found) = match opened.await {
+            Ok(opened) => opened,
+            Err(error) => return tracing::error!(%job, %error, "cannot keep the job's partials"),
+        };
+        self.context.jobs.send_modify(|open| drop(open.insert(job, partials.clone())));
+        let context = self.context.clone();
+        tokio::spawn(async move {
+            for partial in found {
+                if let Some(extent) = check(&partials, partial).await {
+                    context.tell_keeper(Event::Stored { job, partial, extent }).await;
+                }
+            }
+        });
+    }
+
+    async fn carry_out(&mut self, effect: Effect) {
+        let context = self.context.clone();
+        match effect {
+            Effect::Pull { job, partial, from, priority } => {
+                self.pulls.retain(|_, pull| !pull.is_finished());
+                let pull = tokio::spawn(pull(context, job, partial, from, priority)).abort_handle();
+                self.pulls.insert((job, partial), pull).inspect(AbortHandle::abort);
+            }
+            Effect::Combine { job, target, parts } => {
+                tokio::spawn(combine(context, job, target, parts));
+            }
+            Effect::Finish { job, parts } => drop(tokio::spawn(finish(context, job, parts))),
+            Effect::Copy { job, result, from } => {
+                drop(tokio::spawn(copy(context, job, result, from)))
+            }
+            Effect::Discard { job, partial } => {
+                self.pulls.remove(&(job, partial)).inspect(AbortHandle::abort);
+                if let Ok(partials) = partials_of(&context, job) {
+                    // The name goes now, in order. The blocks go with the last handle, at leisure.
+                    let unlink =
+                        move || (File::open(partials.path(partial)), partials.remove(partial));
+                    let handle = blocking(unlink).await;
+                    tokio::task::spawn_blocking(|| drop(handle));
+                }
+            }
+        }
+    }
+}
+
+fn ended_folders(folder: &Path, open: &[JobId]) -> Vec<PathBuf> {
+    let is_open =
+        |entry: &fs::DirEntry| open.iter().any(|job| entry.file_name() == *job.to_string());
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter(|entry| !is_open(entry)).map(|entry| entry.path()).collect()
+}
+
+async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Vec<PartialId>) {
+    let partials = partials_of(&context, job);
+    let path = partials.as_ref().ok().map(|partials| partials.path(target));
+    let outcome = blocking(move || partials?.combine(target, &parts)).await.map_err(combine_fault);
+    context.tell_keeper(Event::Combined { job, target, outcome }).await;
+    if let Some(path) = path {
+        sync_later(path).await;
+    }
+}
+
+/// Carries on if the job ends meanwhile: every replica is to have the result.
+async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>) {
+    context.finishing.send_modify(|results| *results += 1);
+    let (partials, vault) = (partials_of(&context, job), context.vault.clone());
+    let started = Instant::now();
+    let outcome = blocking(move || {
+        let partials = partials?;
+        vault.require_room(partials.result_bytes().unwrap_or(0))?;
+        let mut writer = vault.writer()?;
+        partials.finish(&parts, &mut writer)?;
+        Ok(writer.finish(None)?)
+    });
+    let outcome = outcome.await.map_err(combine_fault);
+    match &outcome {
+        Ok(_) => tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), "made the result"),
+        Err(fault) => tracing::warn!(%job, ?fault, "cannot make the result"),
+    }
+    context.tell_keeper(Event::Finished { job, outcome }).await;
+    context.finishing.send_modify(|results| *results -= 1);
+}
+
+async fn copy(context: Arc<Context>, job: JobId, result: Blob, from: Peer) {
+    let copied = blobs::copy(&context, result, &[from], Priority::Urgent).await;
+    let outcome = copied.map(|()| result).map_err(|error| CombineFault::Disk(error.to_string()));
+    context.tell_keeper(Event::Finished { job, outcome }).await;
+}

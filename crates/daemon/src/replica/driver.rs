@@ -1,0 +1,136 @@
+//! Feeds the replica its events, and hands out its effects. All that can block is elsewhere.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use gridspan_model::{Peer, Time};
+use gridspan_schedule::{
+    replica::{Effect, Event, Replica, Start, Ticket},
+    request::Response,
+    scheduler::TICK,
+};
+use tokio::sync::mpsc;
+
+use super::{
+    Context, Input, blobs,
+    clerk::{self, Order},
+    disk::Writes,
+    messages::Courier,
+};
+use crate::tasks::ticks;
+
+/// A replica that has no leader for this long says why, and again whenever the reason changes.
+const QUIET_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) struct Driver {
+    replica: Replica,
+    started: Instant,
+    context: Arc<Context>,
+    writes: Writes,
+    clerk: mpsc::UnboundedSender<Order>,
+    courier: Courier,
+    listeners: BTreeMap<Ticket, mpsc::Sender<Response>>,
+    standing: Standing,
+}
+
+/// What has been logged of this replica's place in the cluster.
+struct Standing {
+    leader: Option<Peer>,
+    since: Instant,
+    reason: Option<String>,
+}
+
+impl Driver {
+    pub fn new(context: Arc<Context>, start: Start, writes: Writes) -> Self {
+        Self {
+            replica: Replica::new(Time::default(), start),
+            started: Instant::now(),
+            writes,
+            clerk: clerk::start(context.clone()),
+            courier: Courier::new(context.fabric.clone()),
+            listeners: BTreeMap::new(),
+            standing: Standing { leader: None, since: Instant::now(), reason: None },
+            context,
+        }
+    }
+
+    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> ! {
+        let mut ticks = ticks(TICK);
+        loop {
+            tokio::select! {
+                Some(input) = inputs.recv() => self.take(input),
+                _ = ticks.tick() => self.tick(),
+            }
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Event(event) => self.handle(event),
+            Input::Request { ticket, user, request, responses } => {
+                self.listeners.insert(ticket, responses);
+                self.handle(Event::Request { ticket, user, request });
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.handle(Event::Tick { network: self.context.fabric.network(), wall_clock });
+        let gone = self.listeners.extract_if(.., |_, responses| responses.is_closed());
+        for (ticket, _) in gone.collect::<Vec<_>>() {
+            self.handle(Event::HungUp(ticket));
+        }
+        self.standing.log(&self.replica);
+        self.context.metrics.observe(self.context.fabric.peer(), &self.replica);
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        self.replica.handle(Time(self.started.elapsed()), event);
+        while let Some(effect) = self.replica.poll() {
+            // Those who take these orders end only with the process.
+            match effect {
+                Effect::Send(to, message) => self.courier.send(to, &message),
+                Effect::Persist(number, write) => drop(self.writes.send((number, write))),
+                Effect::Respond { ticket, response, last } => self.respond(ticket, response, last),
+                Effect::Collect(jobs) => drop(self.clerk.send(Order::Collect(jobs))),
+                Effect::Keeper(effect) => drop(self.clerk.send(Order::Keeper(effect))),
+                Effect::Vault(effect) => {
+                    drop(tokio::spawn(blobs::tend(self.context.clone(), effect)))
+                }
+            }
+        }
+    }
+
+    fn respond(&mut self, ticket: Ticket, response: Response, last: bool) {
+        let listener = self.listeners.get(&ticket);
+        if let Some(listener) = listener.filter(|listener| last || listener.capacity() > 1) {
+            // If it has hung up, the next tick finds out.
+            let _ = listener.try_send(response);
+        }
+        if last {
+            self.listeners.remove(&ticket);
+        }
+    }
+}
+
+impl Standing {
+    fn log(&mut self, replica: &Replica) {
+        if replica.leader() != self.leader {
+            *self = Self { leader: replica.leader(), since: Instant::now(), reason: None };
+            match self.leader {
+                Some(leader) => tracing::info!(%leader, "the replicas have a leader"),
+                None => tracing::info!("lost the leading replica"),
+            }
+        }
+        let waited = self.since.elapsed() > QUIET_WAIT;
+        let reason = waited.then(|| replica.why_waiting()).flatten();
+        if let Some(reason) = reason.filter(|reason| Some(reason) != self.reason.as_ref()) {
+            tracing::warn!("this replica waits: {reason}");
+            self.reason = Some(reason);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Absurd figures from a peer.
+
+use gridspan_model::{Epoch, JobId};
+
+use super::*;
+use crate::{
+    catalog::Reign,
+    gateway::{self, Gateway},
+    message::{Directive, JobReport, Order, Report},
+};
+
+/// Found by fuzzing: sums of a report's counts overflowed.
+#[test]
+fn a_report_of_absurd_counts_does_not_stop_the_scheduler() {
+    let mut cluster = Cluster::new();
+    cluster.ask("ada", Request::Submit(spec("night", |_| {})));
+    let from = peer("a", Role::Gateway, "g");
+    let (nodes, granted) = (u64::MAX, u64::MAX);
+    let job = JobReport {
+        nodes,
+        granted,
+        started: (0..1).into(),
+        computed: (0..1).into(),
+        ..JobReport::default()
+    };
+    for _ in 0..50 {
+        let (serial, jobs) = (cluster.directed, [(JobId(1), job.clone())].into());
+        let message = Message::Report(Report { serial, nodes, jobs, ..Report::default() });
+        cluster.handle(cluster.leader, Event::Message { from, message });
+        cluster.run(2 * TICK);
+    }
+    let Response::Job(status) = cluster.ask("ada", Request::Status("night".into())) else {
+        panic!()
+    };
+    assert_eq!(status.story.progress.computed, 1, "the report was not heard");
+}
+
+/// Found by fuzzing: the gateway built the tree of a job with no chunks.
+#[test]
+fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
+    let me = peer("a", Role::Gateway, "g");
+    let order = Order {
+        job: JobId(1),
+        spec: Some(spec("night", |work| work.inputs.clear())),
+        weight: 1.0,
+        share: None,
+        mix: <_>::default(),
+        finish_in: Duration::ZERO,
+        saved: <_>::default(),
+        computed: <_>::default(),
+    };
+    let message = Message::Directive(Directive {
+        serial: Serial { term: 1, count: 1 },
+        reign: Some(Reign { gateway: me, epoch: Epoch(1) }),
+        leaders: <_>::default(),
+        keepers: <_>::default(),
+        next_job: JobId(2),
+        open: vec![JobId(1)],
+        orders: vec![order],
+        gangs: Vec::new(),
+    });
+    let (mut gateway, from) = (Gateway::new(me, 1 << 20), peer("a", Role::Replica, "r"));
+    gateway.handle(Time::default(), gateway::Event::Message { from, message });
+    assert!(matches!(gateway.poll(), Some(gateway::Effect::Reign(Some(_)))));
+}

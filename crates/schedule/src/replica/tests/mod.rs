@@ -1,0 +1,140 @@
+//! Three replicas, and a small job to give them.
+
+mod bounds;
+mod requests;
+mod vault;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    Network, Peer, Role, Time,
+    job::{Divisible, Input, JobSpec, Kernel, Output, Run, SiteFile, Work},
+};
+
+use super::{Durable, Effect, Event, Replica, Start, Ticket};
+use crate::{
+    message::{Message, Serial},
+    request::{Request, Response},
+    scheduler::TICK,
+};
+
+fn peer(site: &str, role: Role, name: &str) -> Peer {
+    Peer { site: site.parse().unwrap(), role, name: name.parse().unwrap() }
+}
+
+fn user(name: &str) -> Peer {
+    peer("a", Role::User, name)
+}
+
+fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
+    let file = SiteFile { site: user("ada").site, path: "/in".into(), bytes: 100, stamp: 0 };
+    let mut work = Divisible {
+        inputs: vec![Input { file, header_bytes: 0, runs: vec![Run { bytes: 10, repeat: 10 }] }],
+        files: Vec::new(),
+        kernel: Kernel::installed("cat"),
+        output: Output::Concat,
+    };
+    change(&mut work);
+    let (owner, work) = (user("ada"), Work::Divisible(Arc::new(work)));
+    Arc::new(JobSpec {
+        name: name.into(),
+        owner,
+        priority: 0,
+        submitted_at: Duration::ZERO,
+        parent: None,
+        work,
+    })
+}
+
+/// Three replicas with instant links and disks, and no sites.
+struct Cluster {
+    peers: [Peer; 3],
+    replicas: Vec<Replica>,
+    now: Time,
+    leader: usize,
+    leader_cut_off: bool,
+    responses: Vec<(Ticket, Response)>,
+    tickets: u64,
+    /// Of the latest directive to any gateway.
+    directed: Serial,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let (peers, now) =
+            (["a", "b", "c"].map(|site| peer(site, Role::Replica, "r")), Time::default());
+        let start = |(&me, seed)| {
+            let disk = Durable::found(me, peers);
+            Replica::new(now, Start { me, listed: peers.into(), disk, trust_disk: false, seed })
+        };
+        let (replicas, responses) = (peers.iter().zip(0..).map(start).collect(), Vec::new());
+        let mut cluster = Self {
+            peers,
+            replicas,
+            now,
+            leader: 0,
+            leader_cut_off: false,
+            responses,
+            tickets: 0,
+            directed: Serial::default(),
+        };
+        cluster.run(Duration::from_secs(5));
+        cluster.leader =
+            cluster.replicas.iter().position(|replica| replica.lead.is_some()).unwrap();
+        cluster
+    }
+
+    fn run(&mut self, time: Duration) {
+        let (end, wall_clock) = (self.now + time, Duration::ZERO);
+        let reachable = self.peers.into_iter().chain([peer("a", Role::Gateway, "g")]).collect();
+        let network = Arc::new(Network { reachable, ..Network::default() });
+        while self.now < end {
+            self.now = self.now + TICK;
+            (0..3)
+                .for_each(|n| self.handle(n, Event::Tick { network: network.clone(), wall_clock }));
+        }
+    }
+
+    fn handle(&mut self, at: usize, event: Event) {
+        let mut events = VecDeque::from([(at, event)]);
+        while let Some((at, event)) = events.pop_front() {
+            self.replicas[at].handle(self.now, event);
+            while let Some(effect) = self.replicas[at].poll() {
+                match effect {
+                    Effect::Send(_, Message::Directive(directive)) => {
+                        self.directed = directive.serial
+                    }
+                    Effect::Send(to, message) => {
+                        let to = self.peers.iter().position(|&peer| peer == to).unwrap();
+                        if !(self.leader_cut_off && [at, to].contains(&self.leader)) {
+                            events
+                                .push_back((to, Event::Message { from: self.peers[at], message }));
+                        }
+                    }
+                    Effect::Persist(number, _) => events.push_back((at, Event::Persisted(number))),
+                    Effect::Respond { ticket, response, .. } => {
+                        self.responses.push((ticket, response))
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, name: &str, request: Request) -> Ticket {
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        self.handle(self.leader, Event::Request { ticket, user: user(name), request });
+        ticket
+    }
+
+    fn latest(&self, ticket: Ticket) -> Response {
+        self.responses.iter().rfind(|(to, _)| *to == ticket).expect("no response").1.clone()
+    }
+
+    /// No time passes, so the answer cannot have waited for a tick.
+    fn ask(&mut self, name: &str, request: Request) -> Response {
+        let ticket = self.send(name, request);
+        self.latest(ticket)
+    }
+}

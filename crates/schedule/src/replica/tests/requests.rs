@@ -1,0 +1,96 @@
+//! What users are answered.
+
+use gridspan_model::{
+    job::{Cell, Operator, Program},
+    status::Outcome,
+};
+
+use super::*;
+
+#[track_caller]
+fn job(response: Response) -> (u64, Option<Outcome>) {
+    let Response::Job(status) = response else { panic!("{response:?}") };
+    (status.job.0, status.outcome)
+}
+
+#[test]
+fn one_name_is_one_job_until_it_is_removed() {
+    let mut cluster = Cluster::new();
+    let first = spec("night", |_| {});
+    let retry = Arc::new(JobSpec { submitted_at: Duration::MAX, ..JobSpec::clone(&first) });
+    let other = spec("night", |work| work.kernel.arguments.push("-n".into()));
+    assert_eq!(job(cluster.ask("ada", Request::Submit(first))), (1, None));
+    assert_eq!(job(cluster.ask("ada", Request::Submit(retry.clone()))), (1, None));
+    assert!(matches!(cluster.ask("ada", Request::Submit(other.clone())), Response::Rejected(_)));
+    assert!(matches!(cluster.ask("ada", Request::Remove("night".into())), Response::Rejected(_)));
+    cluster.ask("ada", Request::Cancel("night".into()));
+    assert_eq!(job(cluster.ask("ada", Request::Submit(retry))), (1, Some(Outcome::Cancelled)));
+    assert!(matches!(cluster.ask("ada", Request::Remove("night".into())), Response::Removed));
+    assert_eq!(job(cluster.ask("ada", Request::Submit(other))), (2, None));
+}
+
+#[test]
+fn a_waiter_hears_of_the_end_at_once() {
+    let mut cluster = Cluster::new();
+    cluster.ask("ada", Request::Submit(spec("night", |_| {})));
+    let waiter = cluster.send("ada", Request::Wait("night".into()));
+    assert_eq!(job(cluster.latest(waiter)), (1, None));
+    cluster.ask("ada", Request::Cancel("night".into()));
+    assert_eq!(job(cluster.latest(waiter)), (1, Some(Outcome::Cancelled)));
+}
+
+#[test]
+fn a_user_cannot_touch_another_s_job_or_the_replicas() {
+    let mut cluster = Cluster::new();
+    cluster.ask("ada", Request::Submit(spec("night", |_| {})));
+    for request in
+        [Request::Status, Request::Story, Request::Wait, Request::Cancel, Request::Remove]
+    {
+        assert!(matches!(cluster.ask("bob", request("night".into())), Response::NoSuchJob));
+    }
+    let Response::Cluster(status) = cluster.ask("bob", Request::Cluster) else { panic!() };
+    assert_eq!((status.jobs.len(), status.open_jobs), (0, 1));
+    let retire = Request::Retire { replica: cluster.peers[1], retired: true };
+    for request in [Request::Submit(spec("forged", |_| {})), retire] {
+        assert!(matches!(cluster.ask("bob", request), Response::Rejected(_)));
+    }
+}
+
+#[test]
+fn a_leader_without_a_majority_refuses_and_says_unknown_only_after_proposing() {
+    let mut cluster = Cluster::new();
+    cluster.leader_cut_off = true;
+    let refused = cluster.send("ada", Request::Submit(spec("refused", |_| {})));
+    cluster.run(Duration::from_secs(5));
+    assert!(matches!(cluster.latest(refused), Response::Unavailable { .. }));
+
+    let mut cluster = Cluster::new();
+    assert!(matches!(cluster.ask("ada", Request::Confirm), Response::Confirmed));
+    cluster.leader_cut_off = true;
+    let proposed = cluster.send("ada", Request::Submit(spec("proposed", |_| {})));
+    let read = cluster.send("ada", Request::Status("proposed".into()));
+    cluster.run(Duration::from_secs(5));
+    assert!(matches!(cluster.latest(proposed), Response::Unknown));
+    assert!(matches!(cluster.latest(read), Response::Unavailable { .. }));
+}
+
+#[test]
+fn absurd_jobs_are_rejected() {
+    let changes: [fn(&mut Divisible); 7] = [
+        |work| work.inputs.clear(),
+        |work| work.inputs[0].runs[0].repeat = u64::MAX,
+        |work| work.inputs[0].runs[0].bytes = 0,
+        |work| work.inputs[0].header_bytes = u64::MAX,
+        |work| work.inputs[0].file.bytes = u64::MAX,
+        |work| work.kernel.program = Program::Sent("absent".into()),
+        |work| {
+            let (operator, cell) = (Operator::Sum, Cell::F64);
+            work.output = Output::Cells { operator, cell, cells: u64::MAX, windows: false };
+        },
+    ];
+    let mut cluster = Cluster::new();
+    for change in changes {
+        let response = cluster.ask("ada", Request::Submit(spec("bad", change)));
+        assert!(matches!(response, Response::Rejected(_)), "{response:?}");
+    }
+}

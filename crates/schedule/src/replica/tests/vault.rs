@@ -1,0 +1,60 @@
+//! What the custodian keeps, repairs and drops.
+
+use gridspan_model::{Digest, JobId, job::Blob, status::Outcome};
+
+use super::*;
+use crate::{
+    catalog::{Catalog, Command, Ending},
+    replica::custodian::{self, Custodian},
+};
+
+const RESULT: Blob = Blob { digest: Digest([1; 32]), bytes: 1000 };
+
+/// The custodian's effects over some seconds, without its scrubs, which all pass.
+fn chores(
+    custodian: &mut Custodian,
+    now: &mut Time,
+    seconds: u64,
+    in_touch: bool,
+) -> Vec<custodian::Effect> {
+    let (end, mut chores) = (*now + Duration::from_secs(seconds), Vec::new());
+    while *now < end {
+        *now = *now + TICK;
+        custodian.advance(*now, in_touch);
+        while let Some(effect) = custodian.poll() {
+            match effect {
+                custodian::Effect::Scrub(blob) => {
+                    custodian.handle(*now, custodian::Event::Scrubbed(blob))
+                }
+                other => chores.push(other),
+            }
+        }
+    }
+    chores
+}
+
+#[test]
+fn a_result_is_kept_and_repaired_for_as_long_as_its_job_is() {
+    let (mut custodian, mut catalog, mut now) =
+        (Custodian::default(), Catalog::default(), Time::default());
+    catalog.apply(Command::Submit(spec("night", |_| {})));
+    custodian.follow(now, &catalog);
+    custodian.made(now, JobId(1), RESULT);
+    assert_eq!(chores(&mut custodian, &mut now, 3600, true), []);
+
+    let ending = Ending { outcome: Outcome::Saved(RESULT), story: Arc::default() };
+    catalog.apply(Command::End { job: JobId(1), ending });
+    custodian.follow(now, &catalog);
+    assert_eq!(chores(&mut custodian, &mut now, 3600, true), []);
+
+    custodian.handle(now, custodian::Event::Lost(RESULT));
+    for sound in [false, true] {
+        assert_eq!(chores(&mut custodian, &mut now, 10, true), [custodian::Effect::Repair(RESULT)]);
+        custodian.handle(now, custodian::Event::Repaired { blob: RESULT, sound });
+    }
+
+    catalog.apply(Command::Remove(JobId(1)));
+    custodian.follow(now, &catalog);
+    assert_eq!(chores(&mut custodian, &mut now, 3600, false), []);
+    assert_eq!(chores(&mut custodian, &mut now, 10, true), [custodian::Effect::Drop(RESULT)]);
+}
