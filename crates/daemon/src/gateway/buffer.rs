@@ -1,8 +1,7 @@
 //! Chunks on their way from a site's files to this site's nodes.
 
 use std::{
-    fs::File,
-    io::{self, Write},
+    io,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -17,11 +16,10 @@ use tokio::{
     task::block_in_place,
 };
 
-use super::{Context, job::Job};
+use super::{Context, job::Job, spill::Spill};
 use crate::{
     health,
     reading::{Answer, out_of_reach},
-    tasks::Bulky,
     transfer::{self, NEAR_STALL, STEP_BYTES, within},
 };
 
@@ -47,7 +45,7 @@ pub type Kept = OnceLock<Place>;
 
 pub enum Place {
     Memory { bytes: Vec<u8>, _share: OwnedSemaphorePermit },
-    Disk(Bulky<File>),
+    Disk(Spill),
 }
 
 impl Budget {
@@ -98,20 +96,20 @@ async fn receive(
             format!("{} has no room for it: {error}", context.fabric.peer()),
         )
     };
-    let file = Bulky::new(tempfile::tempfile_in(&context.data).map_err(no_room)?);
+    let mut spill = Spill::new(&context.data).map_err(no_room)?;
     for step in transfer::steps(0..length) {
         bytes.clear();
         answer.append(&mut bytes, (step.end - step.start) as usize).await?;
-        block_in_place(|| (&*file).write_all(&bytes)).map_err(no_room)?;
+        block_in_place(|| spill.append(&bytes)).map_err(no_room)?;
     }
-    Ok(Place::Disk(file))
+    Ok(Place::Disk(spill))
 }
 
 pub async fn serve(job: Option<Arc<Job>>, chunk: Chunk, stream: &mut Stream) -> io::Result<()> {
     let kept = job.and_then(|job| job.chunks.lock().unwrap().get(&chunk).cloned());
     match kept.as_deref().and_then(Kept::get) {
         None => transfer::send_file(stream, None, NEAR_STALL).await,
-        Some(Place::Disk(file)) => transfer::send_file(stream, Some(file), NEAR_STALL).await,
+        Some(Place::Disk(spill)) => spill.send(stream).await,
         Some(Place::Memory { bytes, .. }) => {
             within(NEAR_STALL, wire::write(stream, &Some(bytes.len() as u64))).await?;
             for step in bytes.chunks(STEP_BYTES as usize) {

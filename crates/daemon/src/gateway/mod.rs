@@ -9,6 +9,7 @@ mod job;
 mod serve;
 mod session;
 mod ship;
+mod spill;
 mod survey;
 mod turns;
 

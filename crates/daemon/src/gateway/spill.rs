@@ -1,0 +1,72 @@
+//! A chunk that waits on the gateway's disk, perhaps for most of a night, and so has checksums.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use gridspan_fabric::wire;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::{
+    tasks::Bulky,
+    transfer::{NEAR_STALL, within},
+};
+
+pub struct Spill {
+    file: Bulky<File>,
+    /// The length and the checksum of each.
+    steps: Vec<(usize, u32)>,
+}
+
+impl Spill {
+    pub fn new(folder: &Path) -> io::Result<Self> {
+        Ok(Self { file: Bulky::new(tempfile::tempfile_in(folder)?), steps: Vec::new() })
+    }
+
+    pub fn append(&mut self, step: &[u8]) -> io::Result<()> {
+        self.steps.push((step.len(), crc32fast::hash(step)));
+        (&*self.file).write_all(step)
+    }
+
+    /// As a file travels. It stops short of a damaged step, and the chunk is then fetched again.
+    pub async fn send(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let total: u64 = self.steps.iter().map(|&(length, _)| length as u64).sum();
+        within(NEAR_STALL, wire::write(stream, &Some(total))).await?;
+        let (mut step, mut offset) = (Vec::new(), 0);
+        for &(length, checksum) in &self.steps {
+            step.resize(length, 0);
+            self.file.read_exact_at(&mut step, offset)?;
+            if crc32fast::hash(&step) != checksum {
+                tracing::error!("a chunk is damaged on the disk");
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            within(NEAR_STALL, stream.write_all(&step)).await?;
+            offset += length as u64;
+        }
+        within(NEAR_STALL, stream.flush()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transfer::{Broken, receive_file};
+
+    async fn load(spill: &Spill) -> Result<Vec<u8>, Broken> {
+        let (mut stream, mut chunk) = (Vec::new(), Vec::new());
+        let _ = spill.send(&mut stream).await;
+        receive_file(&mut &stream[..], &mut chunk, NEAR_STALL).await.map(|()| chunk)
+    }
+
+    #[tokio::test]
+    async fn a_chunk_that_has_changed_on_the_disk_never_reaches_a_node() {
+        let mut spill = Spill::new(&std::env::temp_dir()).unwrap();
+        [&b"first "[..], b"last"].into_iter().for_each(|step| spill.append(step).unwrap());
+        assert_eq!(load(&spill).await.unwrap(), b"first last");
+        spill.file.write_all_at(b"h", 9).unwrap();
+        assert!(matches!(load(&spill).await, Err(Broken::Source(_))));
+    }
+}
