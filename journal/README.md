@@ -40,6 +40,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 
 - [A partial is a kernel's output with an index behind it](partials-in-the-kernels-own-format.md)
 - [How bytes leave a site's files](reading-exports-and-spreading-files.md)
+- [A model that changes on a disk](a-model-that-changes-on-a-disk.md)
 - [A glob, when a host does not answer](globs-and-silent-hosts.md)
 - [Splitting SEG-Y and SU without a rewrite](seismic-files-without-a-rewrite.md)
 - [A warden and a fence for each kernel](a-warden-for-each-kernel.md)

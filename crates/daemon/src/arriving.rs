@@ -2,6 +2,8 @@
 //!
 //! On a stream, the receiver lists the pieces that it holds. The sender then sends each of the
 //! others as soon as it has it: a `u32` number, and the bytes.
+//!
+//! The links vouch for a piece on its way. On the disk its checksum does, which stays in memory.
 
 use std::{
     fs::File,
@@ -19,6 +21,7 @@ use tokio::{
     sync::watch,
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     tasks::Bulky,
@@ -44,19 +47,23 @@ pub struct Reader {
     file: Arc<Bulky<File>>,
     pieces: Pieces,
     arrivals: watch::Receiver<Arrivals>,
+    /// Set once a piece has not come back from the disk as it was stored.
+    damage: CancellationToken,
 }
 
 struct Arrivals {
     order: Vec<Piece>,
-    held: Vec<bool>,
+    /// Of each piece that is held.
+    checksums: Vec<Option<u32>>,
 }
 
 impl Arriving {
     pub fn create(path: &Path, bytes: u64) -> io::Result<Self> {
         let (writer, pieces) = (File::create(path)?, Pieces::of(bytes));
         let (sender, arrivals) =
-            watch::channel(Arrivals { order: Vec::new(), held: vec![false; pieces.count()] });
-        let reader = Reader { file: Arc::new(Bulky::new(File::open(path)?)), pieces, arrivals };
+            watch::channel(Arrivals { order: Vec::new(), checksums: vec![None; pieces.count()] });
+        let file = Arc::new(Bulky::new(File::open(path)?));
+        let reader = Reader { file, pieces, arrivals, damage: CancellationToken::new() };
         let writer = Mutex::new((bytes > 0).then(|| Arc::new(writer)));
         Ok(Self { writer, arrivals: sender, reader })
     }
@@ -69,22 +76,35 @@ impl Arriving {
         self.writer.lock().unwrap().is_none()
     }
 
+    /// Waits until a read finds the file damaged. It is then of no more use.
+    pub async fn damaged(&self) {
+        self.reader.damage.cancelled().await;
+    }
+
+    /// Reads back all that is held, and blocks meanwhile.
+    pub fn verify(&self) -> io::Result<()> {
+        let (held, mut frame) = (self.arrivals.borrow().order.clone(), Vec::new());
+        held.into_iter().try_for_each(|piece| self.reader.read(piece, &mut frame))
+    }
+
     /// An error is this machine's disk's.
     pub fn store(&self, piece: Piece, bytes: &[u8]) -> io::Result<()> {
         let range = self.reader.pieces.range(piece).expect("the piece has been looked up");
         let Some(writer) = self.writer.lock().unwrap().clone() else { return Ok(()) };
         writer.write_all_at(bytes, range.start)?;
+        let checksum = crc32fast::hash(bytes);
         self.arrivals.send_if_modified(|arrivals| {
-            let is_new = !std::mem::replace(&mut arrivals.held[piece.0 as usize], true);
+            let is_new = arrivals.checksums[piece.0 as usize].replace(checksum).is_none();
             arrivals.order.extend(is_new.then_some(piece));
-            self.writer.lock().unwrap().take_if(|_| arrivals.order.len() == arrivals.held.len());
+            let is_whole = arrivals.order.len() == arrivals.checksums.len();
+            self.writer.lock().unwrap().take_if(|_| is_whole);
             is_new
         });
         Ok(())
     }
 
     pub async fn ask(&self, stream: &mut Stream) -> io::Result<()> {
-        let held = self.arrivals.borrow().held.clone();
+        let held: Vec<_> = self.arrivals.borrow().checksums.iter().map(Option::is_some).collect();
         within(NEAR_STALL, wire::write(stream, &held)).await
     }
 
@@ -125,12 +145,24 @@ impl Reader {
 
     /// Waits for the piece, and puts it in `frame` as it travels.
     pub async fn frame(&mut self, piece: Piece, frame: &mut Vec<u8>) -> io::Result<()> {
-        let range = self.pieces.range(piece).ok_or(io::ErrorKind::InvalidInput)?;
-        let is_held = |arrivals: &Arrivals| arrivals.held[piece.0 as usize];
+        self.pieces.range(piece).ok_or(io::ErrorKind::InvalidInput)?;
+        let is_held = |arrivals: &Arrivals| arrivals.checksums[piece.0 as usize].is_some();
         self.arrivals.wait_for(is_held).await.map_err(io::Error::other)?;
+        self.read(piece, frame)
+    }
+
+    fn read(&self, piece: Piece, frame: &mut Vec<u8>) -> io::Result<()> {
+        let range = self.pieces.range(piece).expect("the piece is held");
+        let checksum = self.arrivals.borrow().checksums[piece.0 as usize];
         frame.resize(NUMBER_BYTES + (range.end - range.start) as usize, 0);
-        frame[..NUMBER_BYTES].copy_from_slice(&piece.0.to_le_bytes());
-        self.file.read_exact_at(&mut frame[NUMBER_BYTES..], range.start)
+        let (number, bytes) = frame.split_at_mut(NUMBER_BYTES);
+        number.copy_from_slice(&piece.0.to_le_bytes());
+        let read = self.file.read_exact_at(bytes, range.start);
+        if read.is_err() || Some(crc32fast::hash(bytes)) != checksum {
+            self.damage.cancel();
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a piece fails its checksum"));
+        }
+        Ok(())
     }
 
     async fn arrival(&mut self, place: usize, stream: &mut Stream) -> io::Result<Piece> {
@@ -144,5 +176,27 @@ impl Reader {
                 Err(_) => within(NEAR_STALL, stream.write_u32_le(NOTHING_YET)).await?,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_piece_that_has_changed_on_the_disk_is_not_passed_on() {
+        let name = tempfile::NamedTempFile::new().unwrap();
+        let file = Arriving::create(name.path(), 4).unwrap();
+        let (mut reader, mut frame) = (file.reader(), Vec::new());
+        file.store(Piece(0), b"good").unwrap();
+        reader.frame(Piece(0), &mut frame).await.unwrap();
+        assert_eq!(frame, b"\0\0\0\0good");
+        assert!(file.verify().is_ok() && file.damaged().now_or_never().is_none());
+
+        name.as_file().write_all_at(b"f", 0).unwrap();
+        assert!(reader.frame(Piece(0), &mut frame).await.is_err());
+        assert!(file.damaged().now_or_never().is_some() && file.verify().is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! Runs the kernel on a loaded chunk, and keeps its output as a leaf of the combine tree.
 
-use std::{fmt::Display, io, path::PathBuf, sync::Arc, time::Instant};
+use std::{fmt::Display, io, path::Path, sync::Arc, time::Instant};
 
 use gridspan_model::Chunk;
 use gridspan_runner::{Runner, Setup, with_stderr};
@@ -9,8 +9,8 @@ use gridspan_store::partial;
 
 use super::{
     Context,
+    copy::is_intact,
     job::{Job, SMALL_BYTES},
-    prepare,
 };
 use crate::{health, tasks::blocking};
 
@@ -21,13 +21,20 @@ pub async fn compute(
 ) -> Result<Computed, ChunkFault> {
     let (began, job) = (Instant::now(), job.map_err(own_fault)?);
     let input = job.take_input(chunk).ok_or(ChunkFault::Input)?;
-    let runner = runner(&context, &job).ok_or(ChunkFault::Unprepared)?;
+    let copy = job.on_host.ready_copy().filter(|copy| is_intact(&job, copy));
+    let copy = copy.ok_or(ChunkFault::Unprepared)?;
+    let runner = runner(&context, &job, &copy);
     let output = job.partials.scratch().map_err(own_fault)?;
     let stderr =
         runner.run(chunk, &input, output.as_file()).await.map_err(|error| match error {
             gridspan_runner::Error::Kernel(fault) => blame(&job, fault),
             gridspan_runner::Error::System(error) => own_fault(error),
         })?;
+    if !is_intact(&job, &copy) {
+        // It counts against the chunk, or a kernel that writes to them would be run for ever.
+        let fault = "the job's files were changed while the kernel ran";
+        return Err(ChunkFault::Kernel(with_stderr(fault, &stderr)));
+    }
     let is_small = output.as_file().metadata().map_err(own_fault)?.len() <= SMALL_BYTES;
     let partials = job.partials.clone();
     let adopt = move || partials.adopt_leaf(chunk, output);
@@ -50,19 +57,18 @@ fn blame(job: &Job, fault: String) -> ChunkFault {
     }
 }
 
-fn runner(context: &Context, job: &Job) -> Option<Arc<Runner>> {
-    let copy = job.on_host.ready_copy().filter(|copy| prepare::is_intact(job, copy))?;
+fn runner(context: &Context, job: &Job, copy: &Path) -> Arc<Runner> {
     let mut slot = job.runner.lock().unwrap();
-    slot.take_if(|(used, _)| *used != copy);
-    let new = || (copy.clone(), Arc::new(Runner::new(setup(context, job, copy))));
-    Some(slot.get_or_insert_with(new).1.clone())
+    slot.take_if(|(used, _)| used != copy);
+    let new = || (copy.to_owned(), Arc::new(Runner::new(setup(context, job, copy))));
+    slot.get_or_insert_with(new).1.clone()
 }
 
-fn setup(context: &Context, job: &Job, copy: PathBuf) -> Setup {
+fn setup(context: &Context, job: &Job, copy: &Path) -> Setup {
     let names = job.work.files.iter().map(|file| file.name.clone());
     Setup {
         kernel: job.work.kernel.clone(),
-        files: names.zip(job.paths_in(&copy)).collect(),
+        files: names.zip(job.paths_in(copy)).collect(),
         chunks: job.chunks,
         site: context.fabric.peer().site,
         scratch: job.folder.path().to_owned(),

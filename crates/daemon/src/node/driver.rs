@@ -71,6 +71,11 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         tracing::debug!(?event);
+        if let Event::Prepared { job, outcome: Ok(()) } = event {
+            let task = prepare::watch(self.job(job));
+            let task = task.map(move |why| Event::Prepared { job, outcome: Err(why) });
+            self.tasks.start((job, Task::Prepare), task);
+        }
         self.worker.handle(event);
         while let Some(effect) = self.worker.poll() {
             self.carry_out(effect);

@@ -16,7 +16,7 @@ use gridspan_runner::Runner;
 use gridspan_store::partial::Partials;
 use tempfile::TempDir;
 
-use super::{Context, host::HostJob, prepare::Copy};
+use super::{Context, copy::HostCopy, host::HostJob};
 use crate::tasks::Bulky;
 
 /// Up to this size, work on a file takes less time than handing it to another thread.
@@ -29,7 +29,7 @@ pub struct Job {
     pub partials: Partials,
     pub inputs: Mutex<HashMap<Chunk, File>>,
     /// The copy of the job's files that this process makes, if it has been asked to.
-    pub copy: Mutex<Option<Arc<Copy>>>,
+    pub copy: Mutex<Option<Arc<HostCopy>>>,
     /// With the copy that its kernels are given.
     pub runner: Mutex<Option<(PathBuf, Arc<Runner>)>>,
     pub folder: Bulky<TempDir>,

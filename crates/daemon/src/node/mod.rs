@@ -2,6 +2,7 @@
 
 mod combine;
 mod compute;
+mod copy;
 mod driver;
 mod host;
 mod job;

@@ -1,10 +1,7 @@
 //! Brings a job's files to this host, down the site's tree.
 
 use std::{
-    fs::{self, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,7 +10,7 @@ use futures::{TryStreamExt, stream};
 use gridspan_schedule::{call::Call, worker::Upstream};
 use tokio::time::sleep;
 
-use super::{Context, job::Job};
+use super::{Context, copy::HostCopy, job::Job};
 use crate::{
     arriving::Arriving,
     transfer::{self, Broken, NEAR_STALL},
@@ -26,57 +23,39 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Small files do not wait for a large one, and many files do not take many connections.
 const CONCURRENT_FILES: usize = 4;
 
-pub struct Copy {
-    folder: PathBuf,
-    pub files: Vec<Arriving>,
-}
-
 pub async fn prepare(
     context: Arc<Context>,
     job: io::Result<Arc<Job>>,
     from: Upstream,
 ) -> Result<(), String> {
     let outcome = async { fill(&context, &*job?, from).await }.await;
-    outcome.map_err(|error| format!("cannot keep the job's files: {error}"))
+    outcome.map_err(describe)
+}
+
+/// Follows a `prepare` that has succeeded, and ends if the copy is then found damaged.
+pub async fn watch(job: io::Result<Arc<Job>>) -> String {
+    let copy = job.ok().and_then(|job| job.copy.lock().unwrap().clone());
+    match copy {
+        Some(copy) => describe(copy.remove_once_damaged().await),
+        None => std::future::pending().await,
+    }
+}
+
+fn describe(error: io::Error) -> String {
+    format!("cannot keep the job's files: {error}")
 }
 
 async fn fill(context: &Context, job: &Job, from: Upstream) -> io::Result<()> {
-    let (copy, began) = (resume(job)?, Instant::now());
+    let (copy, began) = (HostCopy::resume(job)?, Instant::now());
     let files = stream::iter((0..copy.files.len()).map(Ok));
     let fetch = |file| fetch(context, Call::Pieces { job: job.id, file }, from, &copy.files[file]);
-    files.try_for_each_concurrent(CONCURRENT_FILES, fetch).await?;
-    tracing::info!(job = %job.id, seconds = began.elapsed().as_secs_f64(), "the files have arrived");
-    job.on_host.publish(&copy.folder)
-}
-
-fn resume(job: &Job) -> io::Result<Arc<Copy>> {
-    let mut slot = job.copy.lock().unwrap();
-    let is_sound = |copy: &Arc<Copy>| {
-        job.paths_in(&copy.folder).all(|path| path.exists())
-            && (!copy.files.iter().all(Arriving::is_whole) || is_intact(job, &copy.folder))
-    };
-    if let Some(copy) = slot.clone().filter(is_sound) {
-        return Ok(copy);
+    tokio::select! {
+        fetched = files.try_for_each_concurrent(CONCURRENT_FILES, fetch) => fetched?,
+        error = copy.remove_once_damaged() => return Err(error),
     }
-    let folder = job.on_host.new_copy()?;
-    let files = job.paths_in(&folder).zip(&job.work.files);
-    let files =
-        files.map(|(path, file)| create(&path, file.origin.bytes())).collect::<Result<_, _>>();
-    let files = files.inspect_err(|_| drop(fs::remove_dir_all(&folder)))?;
-    Ok(slot.insert(Arc::new(Copy { folder, files })).clone())
-}
-
-pub fn is_intact(job: &Job, copy: &Path) -> bool {
-    let mut files = job.paths_in(copy).zip(&job.work.files);
-    files.all(|(path, file)| path.metadata().is_ok_and(|about| about.len() == file.origin.bytes()))
-}
-
-/// Any of them may be a program, and none is for a kernel to change.
-fn create(path: &Path, bytes: u64) -> io::Result<Arriving> {
-    path.parent().map_or(Ok(()), fs::create_dir)?;
-    let file = Arriving::create(path, bytes)?;
-    fs::set_permissions(path, Permissions::from_mode(0o500))?;
-    Ok(file)
+    tracing::info!(job = %job.id, seconds = began.elapsed().as_secs_f64(), "the files have arrived");
+    copy.seal().await?;
+    job.on_host.publish(&copy.folder)
 }
 
 async fn fetch(context: &Context, call: Call, from: Upstream, file: &Arriving) -> io::Result<()> {

@@ -8,7 +8,7 @@ use gridspan_model::Role;
 use crate::{World, noise};
 
 /// Two nodes a host, and links on which the model takes a few seconds.
-const SLOW_LINKS: &str = r#"
+pub const SLOW_LINKS: &str = r#"
 site = [
   { name = "north", nodes = 4, replicas = 1 },
   { name = "east",  nodes = 4, replicas = 1 },
@@ -21,10 +21,10 @@ link = [
 ]
 "#;
 
-const MODEL_BYTES: u64 = 20_000_000;
+pub const MODEL_BYTES: u64 = 20_000_000;
 
 /// Each kernel checks its model, says where it found it, and goes on until all six hosts have.
-fn submit(world: &World) {
+pub fn submit(world: &World) {
     fs::write(world.exported("model"), noise(MODEL_BYTES as usize)).unwrap();
     fs::write(world.exported("survey"), [0; 600]).unwrap();
     let kernel = "cksum < {m}; cd $OUTSIDE; echo {m} >> $(uname -n); \
@@ -32,7 +32,7 @@ fn submit(world: &World) {
     world.submit("job", "-i survey --split bytes:1 -b m=model --reduce concat", kernel);
 }
 
-fn require_every_host_to_have_had_the_model(world: &World) {
+pub fn require_every_host_to_have_had_the_model(world: &World) {
     let expected = world.lab.run("north", "cksum < model").repeat(600);
     assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
     assert_eq!(fs::read_dir(world.outside.path()).unwrap().count(), 6);

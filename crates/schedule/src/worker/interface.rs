@@ -16,6 +16,7 @@ pub enum Event {
     SessionEnded(Peer),
     /// Ends a `Seat`, unless another has replaced it.
     Unseated(GangId),
+    /// Ends a `Prepare`. A success is followed by a failure if the copy is then found damaged.
     Prepared {
         job: JobId,
         outcome: Result<(), String>,

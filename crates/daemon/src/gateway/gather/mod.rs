@@ -58,25 +58,38 @@ pub fn origin(work: &Divisible, file: usize) -> Site {
 
 /// Goes on serving other sites once the file is whole. Ends only if it can never be had.
 pub async fn run(context: Arc<Context>, job: Arc<Job>, place: usize) -> SourceFault {
-    let file = loop {
-        let bytes = job.work.files[place].origin.bytes();
-        let name = NamedTempFile::new_in(&context.data);
-        match name.and_then(|name| Arriving::create(name.path(), bytes)) {
-            Ok(file) => break Arc::new(file),
-            Err(error) => complain(&context, &job, no_room(&context, &job, place, error)),
+    loop {
+        match spread(&context, &job, place).await {
+            fault @ SourceFault::OutOfReach(_) => complain(&context, &job, fault),
+            fatal => return fatal,
         }
         sleep(RETRY).await;
+    }
+}
+
+/// Takes part in the broadcast with an empty copy, for as long as that copy is sound.
+async fn spread(context: &Arc<Context>, job: &Arc<Job>, place: usize) -> SourceFault {
+    let (me, named) = (context.fabric.peer(), &job.work.files[place]);
+    let name = NamedTempFile::new_in(&context.data);
+    let file = match name.and_then(|name| Arriving::create(name.path(), named.origin.bytes())) {
+        Ok(file) => Arc::new(file),
+        Err(error) => return no_room(context, job, place, error),
     };
     let (sender, happenings) = mpsc::channel(QUEUED_HAPPENINGS);
     let door = Door { reader: file.reader(), file: Arc::downgrade(&file), happenings: sender };
     job.files.send_modify(|files| drop(files.insert(place, door)));
-    let (swarm, mut filling) = (Swarm::new(&context, &job, place, file.reader()), JoinSet::new());
-    if origin(&job.work, place) == context.fabric.peer().site {
+    let (swarm, mut filling) = (Swarm::new(context, job, place, file.reader()), JoinSet::new());
+    if origin(&job.work, place) == me.site {
         let (context, job, file) = (context.clone(), job.clone(), file.clone());
         filling.spawn(async move { source::fill(&context, &job, place, &file).await });
     }
     tokio::select! {
         Some(Ok(Err(fault))) = filling.join_next() => fault,
+        () = file.damaged() => {
+            tracing::error!(job = %job.id, file = named.name, "a file is damaged on the disk");
+            job.files.send_modify(|files| drop(files.remove(&place)));
+            SourceFault::OutOfReach(format!("{me} has a damaged copy of `{}`", named.name))
+        }
         never = swarm.run(happenings) => never,
     }
 }

@@ -1,0 +1,70 @@
+//! A job's files are damaged on a disk while the job runs.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use gridspan_lab::testing::{site, wait_until};
+use gridspan_model::Role;
+
+use crate::{ONE_BUSY_SITE, World, broadcast, noise};
+
+const SCRIBBLE: &str = "chmod u+w {m}; printf damaged | dd of={m} conv=notrunc";
+
+fn submit(world: &World, kernel: &str) {
+    fs::write(world.exported("model"), noise(1_000_000)).unwrap();
+    world.submit("job", "-i letters --split bytes:1 -b m=model --reduce concat", kernel);
+}
+
+#[test]
+fn a_host_s_copy_that_is_written_to_is_replaced_and_nothing_made_from_it_counts() {
+    let world = World::new(ONE_BUSY_SITE);
+    submit(&world, &format!("if mkdir $OUTSIDE/once; then {SCRIBBLE}; fi; cksum < {{m}}"));
+    let expected = world.lab.run("north", "cksum < model").repeat(16);
+    assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
+}
+
+#[test]
+fn a_kernel_that_always_writes_to_the_model_fails_its_job() {
+    let world = World::new(ONE_BUSY_SITE);
+    submit(&world, SCRIBBLE);
+    let failure = world.failure("job");
+    assert!(failure.contains("files were changed"), "{failure}");
+}
+
+#[test]
+fn a_gateway_whose_copy_rots_passes_none_of_the_damage_on() {
+    let world = World::new(broadcast::SLOW_LINKS);
+    let set_links = |mbit| {
+        for other in ["east", "west"] {
+            let between = format!(r#"between = ["north", "{other}"]"#);
+            world.lab.event(&format!(r#"{{ do = "link", {between}, mbit = {mbit} }}"#));
+        }
+    };
+    set_links(1);
+    broadcast::submit(&world);
+    let north_has_it = || fs::read_dir(world.outside.path()).unwrap().next().is_some();
+    wait_until("a host at the origin has the model", north_has_it);
+    let [copy] = &copies_at_north(&world)[..] else { panic!("only the leader has a copy") };
+    let zeros = vec![0; broadcast::MODEL_BYTES as usize];
+    File::options().write(true).open(copy).unwrap().write_all_at(&zeros, 0).unwrap();
+    set_links(30);
+    broadcast::require_every_host_to_have_had_the_model(&world);
+}
+
+/// A gateway's copy has no name, so it is reached through the gateway's descriptors.
+fn copies_at_north(world: &World) -> Vec<PathBuf> {
+    let members = world.lab.processes().unwrap().into_iter().map(|process| process.member);
+    let gateways =
+        members.filter(|it| (it.peer.site, it.peer.role) == (site("north"), Role::Gateway));
+    let folders: Vec<_> = gateways.map(|gateway| world.lab.folder().data(&gateway)).collect();
+    let is_copy = |path: &PathBuf| {
+        path.read_link().is_ok_and(|target| folders.iter().any(|it| target.starts_with(it)))
+            && path.metadata().is_ok_and(|about| about.len() == broadcast::MODEL_BYTES)
+    };
+    let processes = fs::read_dir("/proc").unwrap().flatten();
+    let open = processes.flat_map(|process| fs::read_dir(process.path().join("fd"))).flatten();
+    open.flatten().map(|entry| entry.path()).filter(is_copy).collect()
+}
