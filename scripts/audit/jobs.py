@@ -130,7 +130,10 @@ class Broadcast(Job):
         return {self.name: b"".join(self.chunks), self.path: self.model}
 
     def options(self):
-        return ["--split", "bytes:8", "--broadcast", f"model={self.path}", "--reduce", "concat"]
+        return ["--split=bytes:8", f"--broadcast=model={self.path}", "--reduce", *self.reduce()]
+
+    def reduce(self):
+        return ["concat"]
 
     def result(self):
         return b"".join(chunk + self.model for chunk in self.chunks)
@@ -138,6 +141,25 @@ class Broadcast(Job):
 
 class Large(Broadcast):
     model_bytes, chunk_counts = (8_000_000, 12_000_000), (12, 20)
+
+
+class Dense(Large):
+    """Every chunk adds the whole model to the result. Its cells are too small to overflow."""
+
+    kernel = ["cat", "{model}"]
+    model_bytes, chunk_counts = (40_000_000, 40_000_000), (5, 12)
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.model = bytearray(self.model)
+        self.model[3::4] = bytes(len(self.model) // 4)
+
+    def reduce(self):
+        return ["sum:u32", "--cells", str(len(self.model) // 4)]
+
+    def result(self):
+        total = int.from_bytes(self.model, "little") * len(self.chunks)
+        return total.to_bytes(len(self.model), "little")
 
 
 class Seismic(Job):
@@ -200,6 +222,7 @@ KINDS = {
     "missing": Missing,
     "broadcast": Broadcast,
     "large": Large,
+    "dense": Dense,
     "seismic": Seismic,
     "scattered": Scattered,
 }
