@@ -137,8 +137,8 @@ fn list_gateway(
     addresses: Option<(String, Option<String>)>,
 ) -> Result<()> {
     let Some((inside, outside)) = addresses else {
-        let mut listed = charter.sites.iter().flat_map(SiteConfig::gateway_peers);
-        ensure!(listed.any(|(it, _)| it == peer), "{peer} is new: write {peer}=HOST:PORT");
+        let is_listed = charter.gateways().any(|(it, _)| it == peer);
+        ensure!(is_listed, "{peer} is new: write {peer}=HOST:PORT");
         return Ok(());
     };
     if charter.site(peer.site).is_none() {

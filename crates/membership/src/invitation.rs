@@ -65,7 +65,7 @@ impl Terms {
 }
 
 impl Application {
-    pub fn is_genuine(&self, authority: &Authority) -> bool {
+    pub(crate) fn is_genuine(&self, authority: &Authority) -> bool {
         // A `Hash` compares in constant time.
         proof(&self.terms.secret(authority), self.host, &self.key) == self.proof
     }

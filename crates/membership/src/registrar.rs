@@ -149,7 +149,7 @@ fn next(charter: Charter) -> Charter {
 
 /// A gateway may be its site's first, so it is also told of other sites: the registrar's first.
 fn doors(charter: &Charter, terms: &Terms) -> Vec<String> {
-    let mut gateways: Vec<_> = charter.sites.iter().flat_map(|site| site.gateway_peers()).collect();
+    let mut gateways: Vec<_> = charter.gateways().collect();
     gateways.sort_by_key(|&(peer, _)| {
         (peer != charter.registrar, charter.member(peer).is_none(), peer.site != terms.site)
     });

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Peer, Role, Site, config::SiteConfig};
+use crate::{
+    Name, Peer, Role, Site,
+    config::{GatewayConfig, SiteConfig},
+};
 
 /// Rises with every change. Certificates and invitations bear the version under which they were
 /// made, so no clock decides whether one came before a revocation.
@@ -98,6 +101,10 @@ impl Charter {
 
     pub fn site(&self, site: Site) -> Option<&SiteConfig> {
         self.sites.iter().find(|entry| entry.name == site)
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = (Peer, &GatewayConfig)> {
+        self.sites.iter().flat_map(SiteConfig::gateway_peers)
     }
 
     pub fn replicas(&self) -> Vec<Peer> {

@@ -3,7 +3,7 @@
 mod command;
 pub mod fence;
 mod process;
-pub mod warden;
+mod warden;
 
 use std::{
     fs::File,

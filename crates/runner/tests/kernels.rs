@@ -19,11 +19,9 @@ fn setup(folder: &Path, script: &str) -> Setup {
     fs::write(folder.join("model"), "velocities").unwrap();
     Setup {
         kernel: Kernel {
-            program: Program::Installed("sh".into()),
             arguments: vec!["-c".into(), script.into()],
             environment: vec![("FOLDER".into(), folder.to_str().unwrap().into())],
-            timeout: None,
-            long_lived: false,
+            ..Kernel::installed("sh")
         },
         files: vec![("model".into(), folder.join("model"))],
         chunks: 9,

@@ -56,13 +56,7 @@ pub fn describe(
     Arc::new(Divisible {
         inputs: inputs.collect(),
         files: Vec::from_iter(model.map(|origin| NamedFile { name: "model".into(), origin })),
-        kernel: Kernel {
-            program: Program::Installed(index.to_string()),
-            arguments: Vec::new(),
-            environment: Vec::new(),
-            timeout,
-            long_lived: false,
-        },
+        kernel: Kernel { timeout, ..Kernel::installed(&index.to_string()) },
         output: Output::Concat,
     })
 }

@@ -81,7 +81,7 @@ impl Topology {
         self.sites.iter().position(|site| site.name == name)
     }
 
-    pub fn link(&self, one: Site, other: Site) -> Option<&LinkSpec> {
+    pub(super) fn link(&self, one: Site, other: Site) -> Option<&LinkSpec> {
         self.links.iter().find(|link| link.between == [one, other] || link.between == [other, one])
     }
 

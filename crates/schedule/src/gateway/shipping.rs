@@ -15,6 +15,8 @@ const PART_OF_INPUT: f64 = 0.025;
 const PART_OF_TIME: f64 = 0.02;
 /// Less of a site's work than this is not worth a trip, however small the partial.
 const LEAST_WORK: Duration = Duration::from_millis(500);
+/// Keeps the time of a partial's work from overflowing.
+const MOST_ROUNDS: f64 = 1e3;
 
 /// What a site stands to lose, and what saving costs it.
 pub struct Economy {
@@ -28,7 +30,7 @@ impl Economy {
     /// site's work, or a straggler has held it up; and in either case it is cheap to send.
     pub fn is_ripe(&self, site: &Surroundings, chunks: u64, bytes: u64, age: Duration) -> bool {
         let Some(pace) = self.pace else { return false };
-        let work = pace.mean.mul_f64((chunks as f64 / self.nodes as f64).min(1e3));
+        let work = pace.mean.mul_f64((chunks as f64 / self.nodes as f64).min(MOST_ROUNDS));
         let large = 2 * chunks + 2 > self.nodes && work >= LEAST_WORK;
         let held_up = age > 2 * pace.slow + 2 * LEAST_WORK;
         if !(large || held_up) {

@@ -58,7 +58,7 @@ pub enum Effect {
 }
 
 #[derive(Default)]
-pub struct Custodian {
+pub(super) struct Custodian {
     named: BTreeSet<Blob>,
     /// Results that the scheduler may be counting on, though the catalog does not name them yet.
     made: BTreeSet<(JobId, Blob)>,
