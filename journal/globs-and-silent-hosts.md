@@ -9,10 +9,36 @@ the gateway's list. It is not: a frozen node keeps its session, so that its work
 it wakes. That version also let the gateway alone decide that a path was not exported, and hosts of
 one site turned out to export different folders.
 
-**Chosen.** If every host that did answer sees the same files, the folder is taken to be shared, and the
-silent host is passed over after 2 s. If they differ, or none sees anything, the call is refused and
-names the host. A plain path stops at the first host that has it, which is usually the gateway itself.
+**The second version was wrong.** It passed over a silent host if all the others saw the same files,
+and did not know of dead hosts at all: "no rule can know of files that nobody can see". The audit got a
+partial image with exit 0 in 3 of 3 tries. A wait of 3 s after a gateway's start only hid it for quick
+restarts. The site's other gateway was never asked either. The wrong guess was that the files must be
+known. It is enough to know *where nobody is looking*.
 
-**The limit.** A host that is down is in nobody's list, and one with private files among shared ones can
-be passed over. No rule can know of files that nobody can see. The guide says to list such files by
-name, and a name that is not found is always an error.
+| option | why not |
+| --- | --- |
+| Gateways remember hosts on their disks | A gateway may return with an empty or old disk |
+| The charter lists them | Every member gets the charter at each change, and a Slurm allocation is a change of hundreds |
+| The log remembers every host, and all must answer | One dead node in 500 stops every glob |
+| The log remembers hosts that were seen to have files | A file may arrive just before the host dies, or while only its node is down. The test does the latter |
+| Warn, and go on | A nightly script reads only the exit code |
+| **The log remembers each host's exported folders, and what storage is behind each** | chosen |
+
+Only the last was built: the others fail by argument, and speed does not come into it.
+
+**Chosen.** A daemon names the storage behind each export, and each mount inside one: by the server
+for a network file system, and else by the running kernel, device and inode. (A file system's own id
+would not do: nodes are cloned from one image.) The gateway has the log commit this before it gives
+the node work. A glob is put to all who are up, and meanwhile the scheduler is asked for the site's
+list. Each listed folder that the pattern can reach must be spoken for, by its own host or by one with
+the same storage. Otherwise the answer is 3. A node that is stopped withdraws its empty folders, and
+`gridspan forget` does it for a host that is gone.
+
+**The price.** A glob, or a path that is not found, costs a round trip to the scheduler, beside the
+search. A node with exports that starts on the minority side of a partition is idle until it heals. A
+host that crashed with an *empty* disk of its own under the pattern still holds the glob up: nobody can
+know that it is still empty. Every lab host has such a disk, so there `SITE:relative*` waits for all.
+
+**The limit.** A host that has never joined is unknown. So is a mount made after its daemon started,
+and a link from a shared export into a host's own. A host that answers is believed, even if its disk
+has been wiped. Network file systems were tested only as lines of a mount table.

@@ -23,7 +23,7 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
     });
     Health {
         peer: me,
-        host: fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into(),
+        host: host_name(),
         version: env!("CARGO_PKG_VERSION").into(),
         certificate_life: holder.expires.duration_since(holder.issued).unwrap_or_default(),
         certificate_left: holder.expires.duration_since(SystemTime::now()).unwrap_or_default(),
@@ -38,7 +38,11 @@ pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
     disk(folder).filter(|disk| disk.bytes > 0).map(|disk| disk.free_bytes)
 }
 
-fn disk(folder: &Path) -> Option<Disk> {
+pub(crate) fn host_name() -> String {
+    fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into()
+}
+
+pub(crate) fn disk(folder: &Path) -> Option<Disk> {
     let found = rustix::fs::statvfs(folder).ok()?;
     Some(Disk {
         folder: folder.display().to_string(),

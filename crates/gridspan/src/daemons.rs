@@ -8,6 +8,7 @@ use std::{
 use gridspan_daemon::{gateway, node, replica};
 use gridspan_fabric::Home;
 use gridspan_model::{Peer, Role, charter::majority_site};
+use gridspan_schedule::exports::Exports;
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -91,7 +92,9 @@ impl Command {
                     data: folders.data,
                     kernel_environment: kernel_env,
                 };
-                until_stopped(one_thread(), node::run(home, options))
+                let mut exports = Exports::new();
+                until_stopped(one_thread(), node::run(home.clone(), options, &mut exports))?;
+                take_leave(&home, exports)
             }
         }
     }
@@ -111,6 +114,16 @@ impl ReplicaArguments {
             until_stopped(many_threads(), replica::run(home, options))
         }
     }
+}
+
+/// Heeds no further signal: Slurm sends several.
+fn take_leave(home: &Home, exports: Exports) -> anyhow::Result<()> {
+    let runtime = one_thread().enable_all().build()?;
+    if let Err(error) = runtime.block_on(node::withdraw_empty(home, exports)) {
+        tracing::warn!(%error, "no gateway has heard which exports are empty");
+    }
+    runtime.shutdown_background();
+    Ok(())
 }
 
 fn replica_named(text: &str) -> anyhow::Result<Peer> {

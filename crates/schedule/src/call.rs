@@ -10,19 +10,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     desk::{Inspection, Look},
+    exports::Place,
     gang::{GangCall, GangId},
-    message::Hello,
+    message::Greeting,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// A node's session with a gateway: `FromNode` one way, `ToNode` the other.
-    Session(Hello),
+    Session(Greeting),
     /// A user's call on a gateway. One [`Ask`](crate::desk::Ask) follows.
     Desk,
     /// Asks a gateway about files at its own site.
     Inspect(Inspection),
-    /// Asks a node about the files that its host can see.
+    /// Asks a node, or the site's other gateway, about the files that its host can see.
     Look(Look),
     /// Asks a gateway for a chunk that it has granted.
     Chunk { job: JobId, chunk: Chunk },
@@ -61,6 +62,11 @@ pub enum Call {
     SiteSurvey,
     /// Asks a gateway for the health of all the gateways, replicas and hosts that it can reach.
     Survey,
+    /// Tells a gateway that a node is leaving, and that these exports of its host are empty.
+    Withdraw(Vec<Place>),
+    /// An operator's word that the host of this name is gone for good. Answered with a
+    /// `Result<(), Trouble>`.
+    Forget(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,10 +82,11 @@ impl Call {
         use Role::*;
         let near = caller.site == callee.site;
         match (self, caller.role, callee.role) {
-            (Self::Session(_) | Self::Chunk { .. }, Node, Gateway) => near,
+            (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => near,
             (Self::Desk, User, Gateway) => true,
             (Self::Inspect(_), Gateway, Gateway) => true,
-            (Self::Look(_), Gateway, Node) => near,
+            (Self::Look(_), Gateway, Gateway | Node) => near,
+            (Self::Forget(_), Gateway, Gateway) => near,
             (Self::Pieces { .. }, Node, Gateway | Node) => near,
             (Self::SwarmTalk { .. } | Self::SwarmPieces { .. }, Gateway, Gateway) => true,
             (Self::Read(_), Gateway, Gateway) => true,

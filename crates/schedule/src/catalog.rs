@@ -1,4 +1,5 @@
-//! The replicated state: which jobs exist, how they ended, and who leads each site.
+//! The replicated state: which jobs exist, how they ended, who leads each site, and what its
+//! hosts export.
 //!
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
@@ -15,7 +16,10 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::gang::{self, GangId};
+use crate::{
+    exports::{Changes, Register},
+    gang::{self, GangId},
+};
 
 /// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
 /// the whole catalog, so older ones keep only their figures.
@@ -33,6 +37,7 @@ pub enum Command {
     /// Forgets a job that has ended.
     Remove(JobId),
     Gang(GangId, gang::Step),
+    AmendExports(Site, Changes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +76,7 @@ pub struct Catalog {
     jobs: BTreeMap<JobId, Entry>,
     reigns: BTreeMap<Site, Reign>,
     submitted: u64,
+    exports: Register,
 }
 
 impl gridspan_consensus::Machine for Catalog {
@@ -104,6 +110,7 @@ impl Catalog {
                     entry.gang.apply(gang.incarnation, step);
                 }
             }
+            Command::AmendExports(site, changes) => self.exports.amend(site, changes),
             Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
         }
     }
@@ -173,6 +180,10 @@ impl Catalog {
 
     pub fn next_job(&self) -> JobId {
         JobId(self.submitted + 1)
+    }
+
+    pub fn exports(&self) -> &Register {
+        &self.exports
     }
 
     pub fn reigns(&self) -> impl Iterator<Item = Reign> {

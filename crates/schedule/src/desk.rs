@@ -11,6 +11,7 @@ use gridspan_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    exports::Exports,
     gang::{Console, GangId},
     request::Request,
 };
@@ -47,10 +48,19 @@ pub struct Inspection {
 /// A gateway's question to one host of its site.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Look {
-    /// Answered with a `Vec<SiteFile>`, or `None` if the host exports no such place.
+    /// Answered with a [`Sight`].
     Find(PathBuf),
     /// Answered with an `Input`.
     Divide(SiteFile, Split),
+}
+
+/// What one host sees of a pattern.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sight {
+    /// `None` if the host exports no such place.
+    pub files: Option<Vec<SiteFile>>,
+    /// The folders that it speaks for.
+    pub exports: Exports,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

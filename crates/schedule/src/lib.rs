@@ -7,6 +7,7 @@ mod bounds;
 pub mod call;
 pub mod catalog;
 pub mod desk;
+pub mod exports;
 pub mod gang;
 pub mod gateway;
 pub mod health;

@@ -10,6 +10,8 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::exports::{Changes, Exports};
+
 /// Every request may be repeated, at any replica. A job is named as its owner named it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -35,6 +37,10 @@ pub enum Request {
         replica: Peer,
         retired: bool,
     },
+    /// What the hosts of the asking gateway's site export.
+    Exports,
+    /// Answered with `Confirmed` once the log has it. Only a gateway may ask, for its own site.
+    AmendExports(Changes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +63,7 @@ pub enum Response {
     NoSuchJob,
     /// The request is wrong, and changed nothing.
     Rejected(String),
+    Exports(Exports),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

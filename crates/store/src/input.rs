@@ -37,7 +37,7 @@ impl Shelf {
         self.exports.iter().any(|export| match export.canonicalize() {
             _ if path.is_relative() => true,
             Ok(export) => real.iter().any(|real| real.starts_with(&export)),
-            Err(_) => path.starts_with(export) && !path.iter().any(|part| part == ".."),
+            Err(_) => path.starts_with(export) && !climbs(path),
         })
     }
 
@@ -105,6 +105,27 @@ impl Shelf {
 
 pub fn is_glob(pattern: &Path) -> bool {
     pattern.to_string_lossy().contains(['*', '?', '['])
+}
+
+/// Whether the pattern could match a file in that folder, judged by their names alone.
+pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
+    if pattern.is_relative() || climbs(pattern) {
+        return true;
+    }
+    let mut parts = pattern.iter().map(|part| part.to_string_lossy());
+    for name in folder.iter().map(|name| name.to_string_lossy()) {
+        match parts.next() {
+            Some(part) if part == "**" => return true,
+            Some(part) if part == name => {}
+            Some(part) if glob::Pattern::new(&part).is_ok_and(|it| it.matches(&name)) => {}
+            _ => return false,
+        }
+    }
+    parts.next().is_some()
+}
+
+pub fn climbs(path: &Path) -> bool {
+    path.iter().any(|part| part == "..")
 }
 
 /// The message for a pattern that names no file.

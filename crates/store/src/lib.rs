@@ -5,6 +5,7 @@ pub mod input;
 pub mod log;
 pub mod partial;
 pub mod vault;
+pub mod volumes;
 
 use std::{fs::File, io, path::Path};
 

@@ -82,7 +82,6 @@ impl Driver {
         match news {
             News::Joined(id, hello, queue) => {
                 self.sessions.insert(id.node, (id, Some(queue)));
-                self.context.nodes.lock().unwrap().insert(id.node, hello);
                 self.handle(Event::NodeJoined(hello));
             }
             News::Said(id, message) if self.is_current(id) => {
@@ -90,7 +89,6 @@ impl Driver {
             }
             News::Left(id) if self.is_current(id) => {
                 self.sessions.remove(&id.node);
-                self.context.nodes.lock().unwrap().remove(&id.node);
                 self.handle(Event::NodeLeft(id.node));
             }
             News::Said(..) | News::Left(_) => {}

@@ -1,17 +1,17 @@
 //! Serves this site's exported files to any gateway: from here, or through a machine that sees them.
 
-use std::{collections::HashMap, io, net::SocketAddr, path::PathBuf, sync::Mutex};
+use std::{collections::HashMap, io, path::PathBuf, sync::Mutex};
 
 use futures::{StreamExt, stream};
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{Peer, Priority, Route};
+use gridspan_model::{Peer, Priority};
 use gridspan_schedule::{
     call::{Call, Read},
     gateway::SourceFault,
 };
 use tokio::io::AsyncWriteExt;
 
-use super::Context;
+use super::{Context, hosts::Machine};
 use crate::{
     reading::{self, Opened, PATIENCE, Refusal, Verdict, fatal, out_of_reach},
     transfer::{self, NEAR_STALL, within},
@@ -35,12 +35,6 @@ pub struct Finder {
 enum Reader {
     Here,
     Other(Machine),
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Machine {
-    Gateway(Peer),
-    Node(SocketAddr),
 }
 
 impl Finder {
@@ -117,7 +111,7 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
         let nothing = Read { header_bytes: 0, range: 0..0, ..request.clone() };
         (machine, ask(context, machine, nothing).await)
     };
-    let answers = stream::iter(other_machines(context)).map(question);
+    let answers = stream::iter(context.other_machines()).map(question);
     let (mut answers, mut objector) = (answers.buffer_unordered(CONCURRENT_QUESTIONS), None);
     while let Some((machine, answer)) = answers.next().await {
         match answer {
@@ -132,23 +126,10 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
     objector
 }
 
-fn other_machines(context: &Context) -> Vec<Machine> {
-    let (me, network) = (context.fabric.peer(), context.fabric.network());
-    let is_partner = |peer: &Peer| (peer.site, peer.role) == (me.site, me.role) && *peer != me;
-    let partners = network.reachable.iter().copied().filter(is_partner).map(Machine::Gateway);
-    partners.chain(context.hosts().into_iter().map(Machine::Node)).collect()
-}
-
 async fn ask(context: &Context, machine: Machine, request: Read) -> Result<Stream, Refusal> {
     let (file, call) = (request.file.clone(), Call::Read(request));
     let exchange = async {
-        let mut stream = match machine {
-            Machine::Node(address) => context.dial_node(address, &call).await?,
-            Machine::Gateway(gateway) => {
-                let mut stream = context.fabric.open(gateway, Priority::Feed, Route::Any)?;
-                wire::write(&mut stream, &call).await.map(|()| stream)?
-            }
-        };
+        let mut stream = context.call(machine, Priority::Feed, &call).await?;
         let verdict: Verdict = wire::read(&mut stream).await?;
         Ok(verdict.map(|()| stream))
     };

@@ -5,6 +5,7 @@ pub mod desk;
 mod driver;
 mod exports;
 mod gather;
+mod hosts;
 mod job;
 mod serve;
 mod session;
@@ -18,24 +19,29 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::Arc,
 };
 
-use gridspan_fabric::{Fabric, Home, Stream};
+use gridspan_fabric::{Fabric, Home, Stream, wire};
 use gridspan_membership::Office;
-use gridspan_model::{JobId, NodeId, Peer, Site};
+use gridspan_model::{JobId, Peer, Priority, Role, Route, Site};
 use gridspan_schedule::{
     call::Call,
     gang::{GangId, Standing},
     gateway::Gateway,
-    message::Hello,
 };
-use rand::seq::SliceRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{mpsc, watch};
 
-use self::{buffer::Budget, driver::Driver, exports::Finder, job::Job, turns::Turns};
-use crate::{gang::hub::Hubs, metrics, scratch, transfer};
+use self::{
+    buffer::Budget,
+    driver::Driver,
+    exports::Finder,
+    hosts::{Hosts, Machine},
+    job::Job,
+    turns::Turns,
+};
+use crate::{gang::hub::Hubs, look::Lookout, metrics, scratch, transfer};
 
 /// How far a site reads ahead. It is a little more than the chunks' part of memory, and the rest waits
 /// on disk.
@@ -55,12 +61,12 @@ pub struct Context {
     metrics: metrics::OfGateway,
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
-    nodes: Mutex<HashMap<NodeId, Hello>>,
+    hosts: Hosts,
+    lookout: Lookout,
     jobs: watch::Sender<HashMap<JobId, Arc<Job>>>,
     budget: Budget,
     turns: Turns,
     finder: Finder,
-    started: tokio::time::Instant,
     news: mpsc::Sender<driver::News>,
 }
 
@@ -76,6 +82,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let gateway =
         Gateway::new(fabric.peer(), buffer_bytes + buffer::disk_allowance(&home.config, &data));
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
+    let lookout = Lookout::new(&home, &fabric)?;
+    let (hosts, amendments) = Hosts::new(lookout.exports.clone());
     let context = Arc::new(Context {
         office: Office::open(fabric.clone(), inbox.applicants)?,
         metrics: metrics::OfGateway::serve(&fabric, &data).await?,
@@ -85,14 +93,15 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         hubs: Hubs::default(),
         scheduler: watch::Sender::default(),
         leaders: watch::Sender::default(),
-        nodes: Mutex::default(),
+        hosts,
+        lookout,
         jobs: watch::Sender::default(),
         budget: Budget::new(memory.chunks_bytes()),
         turns: Turns::new(memory),
         finder: Finder::default(),
-        started: tokio::time::Instant::now(),
         news: sender,
     });
+    tokio::spawn(hosts::keep_register(context.clone(), amendments));
     tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
     // As a task it shares its threads with the tasks that wake it.
     Ok(tokio::spawn(Driver::new(context, gateway).run(news, inbox.messages)).await?)
@@ -107,12 +116,27 @@ impl Context {
         self.leaders.borrow().get(&site).copied()
     }
 
-    /// A node of each of the site's hosts, drawn afresh so that a frozen one is not asked for ever.
-    pub fn hosts(&self) -> Vec<SocketAddr> {
-        let mut nodes: Vec<Hello> = self.nodes.lock().unwrap().values().copied().collect();
-        nodes.shuffle(&mut rand::rng());
-        let hosts: HashMap<_, _> = nodes.iter().map(|hello| (hello.host, hello.address)).collect();
-        hosts.into_values().collect()
+    /// The site's other gateways that are in reach.
+    fn partners(&self) -> Vec<Peer> {
+        let (me, network) = (self.fabric.peer(), self.fabric.network());
+        let is_partner = |it: &Peer| it.site == me.site && it.role == Role::Gateway && *it != me;
+        network.reachable.iter().copied().filter(is_partner).collect()
+    }
+
+    /// All the site's machines that may see inputs, but for this one.
+    fn other_machines(&self) -> Vec<Machine> {
+        let nodes = self.hosts.addresses().into_iter().map(Machine::Node);
+        self.partners().into_iter().map(Machine::Gateway).chain(nodes).collect()
+    }
+
+    async fn call(&self, machine: Machine, priority: Priority, call: &Call) -> io::Result<Stream> {
+        match machine {
+            Machine::Node(address) => self.dial_node(address, call).await,
+            Machine::Gateway(gateway) => {
+                let mut stream = self.fabric.open(gateway, priority, Route::Any)?;
+                wire::write(&mut stream, call).await.map(|()| stream)
+            }
+        }
     }
 
     pub async fn dial_node(&self, address: SocketAddr, call: &Call) -> io::Result<Stream> {

@@ -7,7 +7,7 @@ use gridspan_model::Peer;
 use gridspan_schedule::call::Call;
 use tokio::io::AsyncWriteExt;
 
-use super::{Context, buffer, desk, exports, gather, session, survey};
+use super::{Context, buffer, desk, exports, gather, hosts, session, survey};
 use crate::{health, transfer};
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -20,7 +20,15 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
     }
     let door = |job, file| gather::Door::find(&context, job, file);
     match call {
-        Call::Session(hello) => session::hold(&context, hello, stream).await,
+        Call::Session(greeting) => session::hold(&context, greeting, stream).await,
+        Call::Withdraw(places) => {
+            // The node is in a hurry, and could do nothing about a failure.
+            let (_, heard) =
+                tokio::join!(context.hosts.withdraw(places), health::reply(stream, &()));
+            heard
+        }
+        Call::Forget(host) => health::reply(stream, &hosts::forget(&context, &host).await).await,
+        Call::Look(question) => context.lookout.serve(question, &mut stream).await,
         Call::Desk => desk::serve(&context, caller, None, &mut stream).await,
         Call::Inspect(what) => {
             heartbeat::answer(&mut stream, desk::inspect_here(&context, what)).await?;

@@ -48,7 +48,7 @@ pub async fn hosts(context: &Context) -> Vec<Health> {
     let ask = |address| async move {
         wire::read::<Health>(&mut context.dial_node(address, &Call::Health).await?).await
     };
-    let answers = stream::iter(context.hosts()).map(ask).buffer_unordered(HOSTS_AT_ONCE);
+    let answers = stream::iter(context.hosts.addresses()).map(ask).buffer_unordered(HOSTS_AT_ONCE);
     let answers: Vec<_> = answers.take_until(sleep(HOSTS_PATIENCE)).collect().await;
     answers.into_iter().flatten().collect()
 }

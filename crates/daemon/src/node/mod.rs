@@ -1,11 +1,13 @@
 //! The node: it runs kernels, combines their outputs, and feeds its neighbours.
 
+mod aside;
 mod combine;
 mod compute;
 mod copy;
 mod driver;
 mod host;
 mod job;
+mod leave;
 mod load;
 mod prepare;
 mod serve;
@@ -21,11 +23,12 @@ use std::{
 use anyhow::Context as _;
 use gridspan_fabric::{Fabric, Home, Stream};
 use gridspan_model::{JobId, NodeId, Peer, Role};
-use gridspan_schedule::{call::Call, message::Hello};
-use tokio::sync::{Notify, Semaphore};
+use gridspan_schedule::{call::Call, exports::Exports, message::Hello};
+use tokio::sync::{Semaphore, watch};
 
+pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::Job};
-use crate::{scratch, transfer};
+use crate::{look::Lookout, scratch, transfer};
 
 /// A small combine need not wait for a large one, and a thread is left for the kernel's output.
 const CONCURRENT_COMBINES: usize = 2;
@@ -44,8 +47,9 @@ pub struct Context {
     pub options: Options,
     pub scratch: PathBuf,
     pub hello: Hello,
-    /// Ends the node's sessions for a while, so that it is given no work.
-    pub stand_aside: Notify,
+    /// Set when its disk is full, so that it is given no work.
+    pub is_aside: watch::Sender<bool>,
+    lookout: Lookout,
     host: Host,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
     /// Chunks come one after another over one connection: a handshake costs more than a small chunk.
@@ -53,7 +57,8 @@ pub struct Context {
     combines: Semaphore,
 }
 
-pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
+/// `exports` is set to what the node has announced, for [`withdraw_empty`] once it has stopped.
+pub async fn run(home: Home, options: Options, exports: &mut Exports) -> anyhow::Result<()> {
     let scratch = scratch::wipe(&options.data)?;
     let host = Host::open(&options.host_data)
         .with_context(|| format!("cannot prepare {}", options.host_data.display()))?;
@@ -62,20 +67,24 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let address = fabric.local_address().parse()?;
     let hello = Hello { node: NodeId(rand::random()), host: host.id, address };
     tracing::info!(node = %hello.node, host = %hello.host, %address, "started");
+    let lookout = Lookout::new(&home, &fabric)?;
+    exports.clone_from(&lookout.exports);
     let context = Arc::new(Context {
         fabric,
         home,
         options,
         scratch,
         hello,
-        stand_aside: Notify::new(),
+        is_aside: watch::Sender::new(false),
+        lookout,
         host,
         jobs: Mutex::default(),
         feed: tokio::sync::Mutex::default(),
         combines: Semaphore::new(CONCURRENT_COMBINES),
     });
     tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
-    let news = session::keep_all(&context, hello);
+    tokio::spawn(aside::return_when_fit(context.clone()));
+    let news = session::keep_all(&context);
     Driver::new(context).run(news).await;
     Ok(())
 }

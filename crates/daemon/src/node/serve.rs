@@ -5,12 +5,11 @@ use std::{io, sync::Arc};
 use gridspan_fabric::Stream;
 use gridspan_model::Peer;
 use gridspan_schedule::call::Call;
-use gridspan_store::input::Shelf;
 use tokio::io::AsyncWriteExt;
 
 use super::Context;
 use crate::{
-    health, look, reading,
+    health, reading,
     transfer::{self, FAR_STALL, within},
 };
 
@@ -30,10 +29,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Read(request) => {
             reading::serve_here(&context.home.config.exports, &request, stream).await
         }
-        Call::Look(question) => {
-            let (site, exports) = (context.fabric.peer().site, context.home.config.exports.clone());
-            look::serve(Shelf { site, exports }, question, &mut stream).await
-        }
+        Call::Look(question) => context.lookout.serve(question, &mut stream).await,
         Call::Health => {
             health::reply(stream, &health::of(&context.fabric, &context.scratch).await).await
         }

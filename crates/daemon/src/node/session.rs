@@ -6,7 +6,7 @@ use gridspan_fabric::{Stream, wire};
 use gridspan_model::Peer;
 use gridspan_schedule::{
     call::Call,
-    message::{FromNode, Hello, ToNode},
+    message::{FromNode, Greeting, ToNode},
 };
 use tokio::{
     io::BufReader,
@@ -21,9 +21,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// A gateway that comes back has all its nodes within this time.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// Long enough for a job to restart on other nodes.
-const ASIDE: Duration = Duration::from_secs(60);
-
 /// The driver never waits, so this only evens out bursts.
 const QUEUED_NEWS: usize = 64;
 
@@ -33,7 +30,7 @@ pub enum News {
     Ended(Peer),
 }
 
-pub fn keep_all(context: &Arc<Context>, hello: Hello) -> mpsc::Receiver<News> {
+pub fn keep_all(context: &Arc<Context>) -> mpsc::Receiver<News> {
     let (sender, receiver) = mpsc::channel(QUEUED_NEWS);
     let (context, mut kept) = (context.clone(), BTreeSet::new());
     let (here, mut configs) = (context.fabric.peer().site, context.fabric.configs());
@@ -42,7 +39,7 @@ pub fn keep_all(context: &Arc<Context>, hello: Hello) -> mpsc::Receiver<News> {
         while configs.changed().await.is_ok() {
             for (gateway, _) in context.fabric.config().gateways() {
                 if gateway.site == here && kept.insert(gateway) {
-                    tokio::spawn(keep(context.clone(), gateway, hello, sender.clone()));
+                    tokio::spawn(keep(context.clone(), gateway, sender.clone()));
                 }
             }
         }
@@ -50,20 +47,22 @@ pub fn keep_all(context: &Arc<Context>, hello: Hello) -> mpsc::Receiver<News> {
     receiver
 }
 
-async fn keep(context: Arc<Context>, gateway: Peer, hello: Hello, news: mpsc::Sender<News>) {
+async fn keep(context: Arc<Context>, gateway: Peer, news: mpsc::Sender<News>) {
     let (mut pause, mut last_trouble) = (FIRST_PAUSE, None);
+    let mut aside = context.is_aside.subscribe();
     loop {
-        match context.call_gateway(gateway, &Call::Session(hello)).await {
+        let (is_aside, exports) = (*aside.borrow(), context.lookout.exports.clone());
+        let greeting = Greeting { hello: context.hello, exports, is_aside };
+        match context.call_gateway(gateway, &Call::Session(greeting)).await {
             Ok(stream) => {
                 let began = Instant::now();
                 tracing::info!(%gateway, "joined");
-                let (error, absence) = tokio::select! {
-                    outcome = hold(gateway, stream, &news) => (outcome.err(), Duration::ZERO),
-                    () = context.stand_aside.notified() => (None, ASIDE),
+                let error = tokio::select! {
+                    outcome = hold(gateway, stream, &news) => outcome.err(),
+                    _ = aside.wait_for(|&now| now != is_aside) => None,
                 };
                 tracing::info!(%gateway, ?error, "the session ended");
                 let _ = news.send(News::Ended(gateway)).await;
-                sleep(absence).await;
                 if began.elapsed() > LONGEST_PAUSE {
                     (pause, last_trouble) = (FIRST_PAUSE, None);
                 }

@@ -39,6 +39,9 @@ pub enum Command {
         after_help = "Examples:\n  gridspan dismiss oslo/replica/r0\n  gridspan dismiss oslo"
     )]
     Dismiss(orders::Dismiss),
+    /// Stop waiting for the inputs of a host at this site that is gone for good
+    #[command(after_help = "Example:\n  gridspan forget node17")]
+    Forget(orders::Forget),
     /// Examine this host and the whole consortium, and name each trouble and its remedy
     Doctor(doctor::Doctor),
     /// Print each link's measured rate, use and round trip
@@ -64,6 +67,7 @@ impl Command {
                 Self::Revoke(command) => command.run().await?,
                 Self::Drain(command) => command.run().await?,
                 Self::Dismiss(command) => command.run().await?,
+                Self::Forget(command) => command.run().await?,
                 Self::Doctor(command) => return command.run().await,
                 Self::Links(command) => command.run().await?,
             }

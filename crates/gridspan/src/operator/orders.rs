@@ -8,6 +8,7 @@ use gridspan_membership::{self as membership, Invitee, Order};
 use gridspan_model::{Peer, Role, Site, charter::Whom};
 use gridspan_schedule::{
     call::Call,
+    desk::Trouble,
     health::{Health, Overview},
 };
 
@@ -68,6 +69,28 @@ pub struct Dismiss {
     at: AtHome,
     /// SITE, SITE/gateway/NAME or SITE/replica/NAME
     whom: Whom,
+}
+
+#[derive(clap::Args)]
+pub struct Forget {
+    #[command(flatten)]
+    at: AtHome,
+    /// As a refused job names it
+    #[arg(required = true)]
+    hosts: Vec<String>,
+}
+
+impl Forget {
+    pub async fn run(self) -> Result<()> {
+        let home = self.at.load()?;
+        ensure!(home.credentials.peer().role == Role::Gateway, "this takes a gateway's home");
+        for host in self.hosts {
+            let outcome: Result<(), Trouble> = ask(&home, Call::Forget(host.clone())).await?;
+            outcome.map_err(|(Trouble::Invalid(why) | Trouble::Unavailable(why))| anyhow!(why))?;
+            println!("Globs now go ahead without the files of {host}, until it joins again.");
+        }
+        Ok(())
+    }
 }
 
 impl Invite {

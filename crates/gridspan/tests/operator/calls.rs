@@ -13,7 +13,7 @@ use gridspan_schedule::{
     call::{Call, Read},
     desk::{Inspection, Look},
     gang::{Console, GangCall, GangId},
-    message::Hello,
+    message::{Greeting, Hello},
     request::{Request, Response},
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,10 +31,12 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let split = Split::File;
     let inspection = Inspection { site, pattern: "*".into(), split, skips_silent_hosts: true };
     vec![
-        (Call::Session(hello), "n>g"),
+        (Call::Session(Greeting { hello, exports: [].into(), is_aside: false }), "n>g"),
+        (Call::Withdraw(vec![]), "n>g"),
+        (Call::Forget("host".into()), "g>g"),
         (Call::Desk, "u>g"),
         (Call::Inspect(inspection), "*g>g"),
-        (Call::Look(Look::Find("*".into())), "g>n"),
+        (Call::Look(Look::Find("*".into())), "g>n g>g"),
         (Call::Chunk { job, chunk: 0 }, "n>g"),
         (Call::Pieces { job, file: 0 }, "n>g n>n"),
         (Call::SwarmTalk { job, file: 0 }, "*g>g"),

@@ -3,6 +3,7 @@
 mod broadcast;
 mod damage;
 mod exports;
+mod holders;
 mod kernels;
 mod memory;
 

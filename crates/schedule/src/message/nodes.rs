@@ -7,7 +7,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::gang::GangId;
+use crate::{exports::Exports, gang::GangId};
 
 /// How a node introduces itself when it opens a session with a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,15 @@ pub struct Hello {
     pub host: HostId,
     /// Where it serves partials, broadcast files and inputs.
     pub address: SocketAddr,
+}
+
+/// What opens a session. The gateway's decisions need only the `hello`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub hello: Hello,
+    pub exports: Exports,
+    /// It serves its host's inputs, and takes no work.
+    pub is_aside: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_consensus::{Confirmation, Consensus, Index};
-use gridspan_model::{JobId, Peer, Role, Time, job::JobSpec, status::Outcome};
+use gridspan_model::{JobId, Peer, Role, Site, Time, job::JobSpec, status::Outcome};
 
 use super::{Effect, Replica, Ticket, responses::Knowledge, validate::validate};
 use crate::{
     catalog::{Catalog, Command, Ending, fingerprint},
+    exports::{Changes, MOST_FOLDERS_A_SITE},
     request::{Request, Response},
 };
 
@@ -121,6 +122,7 @@ impl Turn<'_> {
             // Whatever it was to bring about now holds, so acting again finds the answer.
             Stage::Proposed(index) if self.log.applied() >= index => match open.request {
                 Request::Remove(_) | Request::Retire { .. } => Step::End(Response::Removed),
+                Request::AmendExports(_) => Step::End(Response::Confirmed),
                 _ => self.act(open),
             },
             Stage::Watching { job, next_word } => self.watch(job, next_word),
@@ -151,6 +153,16 @@ impl Turn<'_> {
             &Request::Retire { replica, retired } => {
                 return self.retire(open.user, replica, retired);
             }
+            Request::Exports | Request::AmendExports(_) if open.user.role != Role::Gateway => {
+                return Step::End(Response::Rejected(
+                    "only a gateway may ask about exports".into(),
+                ));
+            }
+            Request::Exports => {
+                let exports = self.catalog().exports().of(open.user.site);
+                return Step::End(Response::Exports(exports.clone()));
+            }
+            Request::AmendExports(changes) => return self.amend_exports(open.user.site, changes),
             Request::Story(name) => (name, true),
             Request::Status(name)
             | Request::Wait(name)
@@ -209,6 +221,19 @@ impl Turn<'_> {
         match refusal {
             Some(why) => Step::End(Response::Rejected(why.into())),
             None => proposed(self.log.set_retired(replica, retired)),
+        }
+    }
+
+    fn amend_exports(&mut self, site: Site, changes: &Changes) -> Step {
+        let (known, news) =
+            (self.catalog().exports().of(site), self.catalog().exports().news(site, changes));
+        let added = news.keys().filter(|place| !known.contains_key(place)).count();
+        if news.is_empty() {
+            Step::End(Response::Confirmed)
+        } else if added > 0 && known.len() + added > MOST_FOLDERS_A_SITE {
+            Step::End(Response::Rejected(format!("{site} has too many: `forget` its old hosts")))
+        } else {
+            self.propose(Command::AmendExports(site, news))
         }
     }
 

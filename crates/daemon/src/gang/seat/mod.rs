@@ -190,7 +190,7 @@ impl Seat {
         let why = format!("at {} ({}): {error:#}", self.site(), self.address);
         if is_disk_full(&error) {
             self.say(FromSeat::Lost(why)).await;
-            self.node.stand_aside.notify_waiters();
+            self.node.is_aside.send_replace(true);
         } else {
             self.fail(1, why).await;
         }

@@ -1,11 +1,9 @@
 //! Finds a job's files and divides them, at whichever site and host can see them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
-    net::SocketAddr,
-    path::PathBuf,
-    time::Duration,
+    path::{Path, PathBuf},
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,14 +14,18 @@ use gridspan_model::{
 };
 use gridspan_schedule::{
     call::Call,
-    desk::{Inspection, Look, Trouble},
+    desk::{Inspection, Look, Sight, Trouble},
+    exports::Exports,
 };
-use gridspan_store::input::{self, Shelf};
+use gridspan_store::input;
 use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 
-use super::{Context, unavailable};
-use crate::{look, transfer::within};
+use super::{Context, unavailable, unseen};
+use crate::{
+    gateway::hosts::{self, Machine},
+    transfer::within,
+};
 
 /// Each question holds a connection, and each scan reads a whole file's headers.
 const HOSTS_AT_ONCE: usize = 64;
@@ -32,11 +34,8 @@ const SCANS_AT_ONCE: usize = 16;
 /// A few are enough to spread the scans over, and to stand in for one that has died.
 const HOSTS_A_FILE: usize = 8;
 
-/// Until its nodes have had time to join, a new gateway would take their files for missing.
-const REJOINING_TIME: Duration = Duration::from_secs(3);
-
-/// A node's address, or `None` for this gateway's own machine.
-type Host = Option<SocketAddr>;
+/// `None` for this gateway's own machine.
+type Host = Option<Machine>;
 
 /// Files in the order of their paths, and who sees each.
 type Sightings = BTreeMap<PathBuf, (SiteFile, Vec<Host>)>;
@@ -81,42 +80,62 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Vec<Input>, Tro
     stream::iter(divisions.collect::<Vec<_>>()).buffered(SCANS_AT_ONCE).try_collect().await
 }
 
-/// A glob is put to every host, since each may have files of its own. A plain path is not.
+/// Refuses if a host that is down or silent could have any of the files.
 async fn find(context: &Context, what: &Inspection) -> Result<Sightings, Trouble> {
-    tokio::time::sleep_until(context.started + REJOINING_TIME).await;
-    let pattern = &what.pattern;
-    let (mut found, mut is_exported, mut silent) = (Sightings::new(), false, None);
-    let mut counts = BTreeSet::new();
-    let own = (None, look::find(shelf(context), pattern.clone()).await);
-    let questions = context.hosts().into_iter().map(|host| {
-        let question = Look::Find(pattern.clone());
+    let (pattern, is_glob) = (&what.pattern, input::is_glob(&what.pattern));
+    // A plain path is usually found, and then the scheduler need not be asked.
+    let early = async { if is_glob { Some(hosts::registered(context).await) } else { None } };
+    let (canvass, early) = tokio::join!(canvass(context, pattern), early);
+    let Canvass { found, is_exported, seen } = canvass?;
+    if (is_glob || found.is_empty()) && !what.skips_silent_hosts {
+        let registered = match early {
+            Some(registered) => registered?,
+            None => hosts::registered(context).await?,
+        };
+        let first = found.keys().next().map(PathBuf::as_path);
+        let unseen = unseen::places(pattern, first, &registered, &seen);
+        if let Some(why) = unseen::explain(what.site, pattern, &unseen) {
+            return Err(Trouble::Unavailable(why));
+        }
+    }
+    match (found.is_empty(), is_exported) {
+        (false, _) => Ok(found),
+        (true, true) => Err(Trouble::Invalid(input::no_match(pattern))),
+        (true, false) => Err(Trouble::Invalid(context.lookout.shelf.not_exported(pattern))),
+    }
+}
+
+/// What the hosts that answer know of a pattern.
+#[derive(Default)]
+struct Canvass {
+    found: Sightings,
+    is_exported: bool,
+    seen: Exports,
+}
+
+/// A glob is put to every host, since each may have files of its own. A plain path is not.
+async fn canvass(context: &Context, pattern: &Path) -> Result<Canvass, Trouble> {
+    let mut canvass = Canvass::default();
+    let own = (None, context.lookout.find(pattern.into()).await);
+    let questions = context.other_machines().into_iter().map(|host| {
+        let question = Look::Find(pattern.into());
         async move { (Some(host), ask(context, host, question).await) }
     });
     let others = stream::iter(questions.collect::<Vec<_>>()).buffer_unordered(HOSTS_AT_ONCE);
     let mut answers = stream::iter([own]).chain(others);
     while let Some((host, answer)) = answers.next().await {
-        match answer {
-            Ok(files) => {
-                is_exported |= files.is_some();
-                let files = files.unwrap_or_default();
-                counts.insert(files.len());
-                note(&mut found, host, files);
-            }
-            Err(Trouble::Invalid(why)) => return Err(Trouble::Invalid(why)),
-            Err(trouble) => silent = Some(trouble).filter(|_| !what.skips_silent_hosts),
-        }
-        if !found.is_empty() && !input::is_glob(pattern) {
-            return Ok(found);
+        let Sight { files, exports } = match answer {
+            Err(Trouble::Unavailable(_)) => continue,
+            other => other?,
+        };
+        canvass.is_exported |= files.is_some();
+        canvass.seen.extend(exports);
+        note(&mut canvass.found, host, files.unwrap_or_default());
+        if !canvass.found.is_empty() && !input::is_glob(pattern) {
+            break;
         }
     }
-    // A silent host may hold part of the survey, unless the others show that the folder is shared.
-    let is_shared = !found.is_empty() && counts == [found.len()].into();
-    match silent.filter(|_| !is_shared) {
-        Some(trouble) => Err(trouble),
-        None if !found.is_empty() => Ok(found),
-        None if is_exported => Err(Trouble::Invalid(input::no_match(pattern))),
-        None => Err(Trouble::Invalid(shelf(context).not_exported(pattern))),
-    }
+    Ok(canvass)
 }
 
 fn note(found: &mut Sightings, host: Host, files: Vec<SiteFile>) {
@@ -141,7 +160,7 @@ async fn divide(
     let mut outcome = Err(Trouble::Invalid(input::no_match(&file.path)));
     for host in hosts {
         outcome = match host {
-            None => look::divide(shelf(context), file.clone(), split.clone()).await,
+            None => context.lookout.divide(file.clone(), split.clone()).await,
             Some(host) => ask(context, host, Look::Divide(file.clone(), split.clone())).await,
         };
         if !matches!(outcome, Err(Trouble::Unavailable(_))) {
@@ -153,18 +172,13 @@ async fn divide(
 
 async fn ask<T: DeserializeOwned>(
     context: &Context,
-    host: SocketAddr,
+    host: Machine,
     question: Look,
 ) -> Result<T, Trouble> {
     let asking = async {
         let call = Call::Look(question);
-        let mut stream = within(heartbeat::SILENCE, context.dial_node(host, &call)).await?;
-        heartbeat::listen(&mut stream).await
+        let calling = context.call(host, Priority::Interactive, &call);
+        heartbeat::listen(&mut within(heartbeat::SILENCE, calling).await?).await
     };
-    let who = || format!("the host at {} does not say which inputs it has", host.ip());
-    asking.await.map_err(|error| unavailable(who(), error))?
-}
-
-fn shelf(context: &Context) -> Shelf {
-    Shelf { site: context.fabric.peer().site, exports: context.home.config.exports.clone() }
+    asking.await.map_err(|error| unavailable("a host that has the input does not answer", error))?
 }

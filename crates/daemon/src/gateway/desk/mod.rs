@@ -3,6 +3,7 @@
 mod inspect;
 mod mpi;
 mod relay;
+mod unseen;
 mod vault;
 
 use std::{fmt::Display, io};

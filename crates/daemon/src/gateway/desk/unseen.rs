@@ -1,0 +1,99 @@
+//! Whether a pattern could match files that nobody who answered can see.
+//!
+//! It goes by folders and not by the files once seen in them: files may have been put on a host just
+//! before it died, or while only its node was down.
+
+use std::{collections::BTreeSet, path::Path};
+
+use gridspan_model::Site;
+use gridspan_schedule::exports::{Exports, Place};
+use gridspan_store::input;
+
+/// Enough to show whether it is one host or a rack.
+const HOSTS_NAMED: usize = 8;
+
+/// `found` is one of the pattern's matches so far. `seen` is what those who answered export.
+pub fn places<'a>(
+    pattern: &Path,
+    found: Option<&Path>,
+    registered: &'a Exports,
+    seen: &Exports,
+) -> Vec<&'a Place> {
+    let volumes: BTreeSet<_> = seen.values().collect();
+    let is_exported = |path: &Path| seen.keys().any(|place| path.starts_with(&place.folder));
+    // By way of a link from outside the exports, it could lead into any of them.
+    let is_oblique = found.is_some_and(|path| !is_exported(path));
+    let is_reached = |place: &Place| {
+        input::may_lead_into(pattern, &place.folder) && !is_covered(place, pattern, registered)
+    };
+    let unseen = registered.iter().filter(|(place, volume)| {
+        !seen.contains_key(place) && !volumes.contains(volume) && (is_oblique || is_reached(place))
+    });
+    unseen.map(|(place, _)| place).collect()
+}
+
+/// Whether all that the pattern can match in the folder lies in another that is mounted inside it.
+fn is_covered(place: &Place, pattern: &Path, registered: &Exports) -> bool {
+    let deeper = pattern.ancestors().take_while(|above| *above != place.folder);
+    let deeper = deeper.filter(|above| above.starts_with(&place.folder));
+    let mut deeper = deeper.map(|above| Place { folder: above.into(), ..place.clone() });
+    !input::climbs(pattern) && deeper.any(|inner| registered.contains_key(&inner))
+}
+
+/// The refusal, with the ways out.
+pub fn explain(site: Site, pattern: &Path, unseen: &[&Place]) -> Option<String> {
+    let Place { host, folder, .. } = unseen.first()?;
+    let others: BTreeSet<_> = unseen.iter().map(|it| &*it.host).filter(|it| it != host).collect();
+    let names = others.iter().take(HOSTS_NAMED).copied().collect::<Vec<_>>().join(", ");
+    let others = match others.len() {
+        0 => String::new(),
+        count => format!(" (nor do {count} more, such as {names})"),
+    };
+    Some(format!(
+        "{site}:{}: input may lie in {} on {host}, a host that does not say which inputs it has\
+         {others}. Wait for it, name the files one by one, or give the full path of a folder that the hosts \
+         share. If it is gone for good, an operator at {site} can run `gridspan forget {host}`",
+        pattern.display(),
+        folder.display(),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::Digest;
+    use gridspan_schedule::exports::Volume;
+
+    use super::*;
+
+    fn host(name: &str, folders: &[(&str, u8)]) -> Exports {
+        let export = |&(folder, volume): &(&str, u8)| {
+            let place = Place { host: name.into(), address: name.into(), folder: folder.into() };
+            (place, Volume(Digest([volume; 32])))
+        };
+        folders.iter().map(export).collect()
+    }
+
+    #[test]
+    fn a_dead_host_matters_only_to_patterns_that_can_reach_storage_of_its_own() {
+        let up = host("up", &[("/nfs", 1), ("/nfs/tmp", 2), ("/disk", 3), ("/disk/nfs", 4)]);
+        let mut all = host("down", &[("/nfs", 1), ("/nfs/tmp", 5), ("/disk", 6), ("/disk/nfs", 4)]);
+        all.extend(up.clone());
+        let unseen = |pattern: &str, found: Option<&str>| {
+            let unseen = places(Path::new(pattern), found.map(Path::new), &all, &up);
+            unseen.iter().map(|place| place.folder.to_str().unwrap()).collect::<Vec<_>>().join(" ")
+        };
+        for harmless in
+            ["/nfs/a*", "/nfs/*", "/nfs/in/*/a", "/disk/nfs/a*", "/etc/*", "/diskette/*"]
+        {
+            assert_eq!(unseen(harmless, None), "", "{harmless}");
+        }
+        assert_eq!(unseen("/disk/a*", Some("/disk/a1")), "/disk");
+        assert_eq!(unseen("/disk/a", None), "/disk");
+        assert_eq!(unseen("/nfs/t*/a", None), "/nfs/tmp");
+        assert_eq!(unseen("/nfs/**/a", None), "/nfs/tmp");
+        for anywhere in ["a*", "/disk/nfs/../a*"] {
+            assert_eq!(unseen(anywhere, None), "/disk /nfs/tmp", "{anywhere}");
+        }
+        assert_eq!(unseen("/link/a*", Some("/link/a1")), "/disk /nfs/tmp");
+    }
+}

@@ -1,0 +1,146 @@
+//! The site's hosts: which are here now, and keeping the log's register of what they export.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use gridspan_model::Peer;
+use gridspan_schedule::{
+    desk::Trouble,
+    exports::{Changes, Exports, Place},
+    message::{Greeting, Hello},
+    request::{Request, Response},
+};
+use rand::seq::SliceRandom;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
+
+use super::{Context, desk, session::SessionId};
+
+/// A site's nodes all join at once after a power cut, and one entry of the log serves so many.
+const AMENDMENTS_AT_ONCE: usize = 1024;
+
+/// While there is no scheduler.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// For the end of a leaving node's session to be noticed, and those of its host's other nodes.
+const LEAVING_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Machine {
+    Gateway(Peer),
+    Node(SocketAddr),
+}
+
+type Amendment = (Changes, oneshot::Sender<()>);
+
+pub struct Hosts {
+    /// This gateway's.
+    own: Exports,
+    present: Mutex<HashMap<SessionId, (Hello, Exports)>>,
+    /// One queue, so that a host's return is never overtaken by its leaving.
+    amendments: mpsc::Sender<Amendment>,
+}
+
+impl Hosts {
+    pub fn new(own: Exports) -> (Self, mpsc::Receiver<Amendment>) {
+        let (amendments, queue) = mpsc::channel(AMENDMENTS_AT_ONCE);
+        (Self { own, present: Mutex::default(), amendments }, queue)
+    }
+
+    /// A node of each host, drawn afresh so that a frozen one is not asked for ever.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let mut nodes: Vec<_> = self.present.lock().unwrap().values().map(|it| it.0).collect();
+        nodes.shuffle(&mut rand::rng());
+        let hosts: HashMap<_, _> = nodes.iter().map(|hello| (hello.host, hello.address)).collect();
+        hosts.into_values().collect()
+    }
+
+    pub fn arrive(&self, id: SessionId, greeting: &Greeting) {
+        let mut present = self.present.lock().unwrap();
+        present.retain(|earlier, _| earlier.node != id.node);
+        present.insert(id, (greeting.hello, greeting.exports.clone()));
+    }
+
+    pub fn leave(&self, id: SessionId) {
+        self.present.lock().unwrap().remove(&id);
+    }
+
+    /// Returns once the log has them, which takes as long as there is no majority.
+    pub async fn record(&self, exports: &Exports) {
+        self.amend(exports.iter().map(|(place, &it)| (place.clone(), Some(it))).collect()).await;
+    }
+
+    /// Those that a running node exports stay.
+    pub async fn withdraw(&self, places: Vec<Place>) {
+        sleep(LEAVING_TIME).await;
+        self.amend(places.into_iter().map(|place| (place, None)).collect()).await;
+    }
+
+    async fn amend(&self, changes: Changes) {
+        let (done, committed) = oneshot::channel();
+        if !changes.is_empty() && self.amendments.send((changes, done)).await.is_ok() {
+            let _ = committed.await;
+        }
+    }
+
+    fn is_present(&self, place: &Place) -> bool {
+        let present = self.present.lock().unwrap();
+        self.own.contains_key(place) || present.values().any(|(_, it)| it.contains_key(place))
+    }
+}
+
+pub async fn keep_register(context: Arc<Context>, mut queue: mpsc::Receiver<Amendment>) {
+    let (hosts, mut batch) = (&context.hosts, Vec::new());
+    let own = hosts.own.iter().map(|(place, &volume)| (place.clone(), Some(volume)));
+    commit(&context, own.collect()).await;
+    while queue.recv_many(&mut batch, AMENDMENTS_AT_ONCE).await > 0 {
+        let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let changes = changes.into_iter().flatten();
+        let due = changes.filter(|(place, volume)| volume.is_some() || !hosts.is_present(place));
+        commit(&context, due.collect()).await;
+        waiting.into_iter().for_each(|done| _ = done.send(()));
+    }
+}
+
+async fn commit(context: &Context, changes: Changes) {
+    while !changes.is_empty() {
+        match ask(context, Request::AmendExports(changes.clone())).await {
+            Response::Confirmed => return,
+            Response::Rejected(why) => return tracing::error!(why, "exports are not recorded"),
+            _ => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+/// What the site's hosts export, whether or not they are up.
+pub async fn registered(context: &Context) -> Result<Exports, Trouble> {
+    let why = match ask(context, Request::Exports).await {
+        Response::Exports(exports) => return Ok(exports),
+        Response::Unavailable { why, .. } => why,
+        _ => "the scheduler does not answer".into(),
+    };
+    Err(Trouble::Unavailable(format!("no majority says which hosts have inputs: {why}")))
+}
+
+/// An operator's word that a host's files are gone for good.
+pub async fn forget(context: &Context, host: &str) -> Result<(), Trouble> {
+    let places = registered(context).await?.into_keys();
+    let is_gone = |place: &Place| place.host == host && !context.hosts.is_present(place);
+    let gone: Changes = places.filter(is_gone).map(|place| (place, None)).collect();
+    if gone.is_empty() {
+        let site = context.fabric.peer().site;
+        return Err(Trouble::Invalid(format!("{site} misses no exports of a host named {host}")));
+    }
+    context.hosts.amend(gone).await;
+    Ok(())
+}
+
+async fn ask(context: &Context, request: Request) -> Response {
+    desk::ask_scheduler(context, context.fabric.peer(), request).await
+}

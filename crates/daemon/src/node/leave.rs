@@ -1,0 +1,39 @@
+//! A node that is told to stop says which of its exports are empty, so that no glob waits for them.
+
+use std::{io, path::Path, time::Duration};
+
+use gridspan_fabric::Home;
+use gridspan_schedule::{call::Call, exports::Exports};
+use tokio::{io::AsyncWriteExt, task::spawn_blocking};
+use walkdir::WalkDir;
+
+use crate::transfer::within;
+
+/// Slurm kills what lingers. If the word is lost, the host is only remembered for too long.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn withdraw_empty(home: &Home, exports: Exports) -> io::Result<()> {
+    let telling = async {
+        let empty = exports.into_keys().filter(|place| holds_no_file(&place.folder));
+        let empty: Vec<_> = spawn_blocking(|| empty.collect()).await?;
+        if empty.is_empty() {
+            return Ok(());
+        }
+        let call = Call::Withdraw(empty);
+        let mut stream = gridspan_membership::call_gateway(&home.credentials, &call).await?;
+        stream.flush().await?;
+        gridspan_fabric::wire::read(&mut stream).await
+    };
+    within(PATIENCE, telling).await
+}
+
+fn holds_no_file(folder: &Path) -> bool {
+    let mut entries = WalkDir::new(folder).into_iter();
+    matches!(folder.try_exists(), Ok(false))
+        || entries.all(|entry| entry.is_ok_and(|entry| entry.path().is_dir() && !is_link(&entry)))
+}
+
+/// The export itself may be a link, which is followed.
+fn is_link(entry: &walkdir::DirEntry) -> bool {
+    entry.depth() > 0 && entry.path_is_symlink()
+}

@@ -1,0 +1,122 @@
+//! No job runs on part of its input, whoever is down when it is submitted.
+
+use std::fs;
+
+use gridspan_lab::testing::wait_until;
+
+use crate::{ONE_BUSY_SITE, World};
+
+const KILL_NODES: &str = r#"{ do = "kill", what = "nodes", site = "north", fraction = 1.0 }"#;
+const PAUSE_NODES: &str = r#"{ do = "pause", what = "nodes", site = "north", fraction = 1.0 }"#;
+
+impl World {
+    fn put_on(&self, host: &str, name: &str, text: &str) {
+        fs::write(self.lab.folder().host_export(&self.host(host)).join(name), text).unwrap();
+    }
+
+    /// The exit code, and the result or else the complaint. Other sites have no nodes.
+    fn copy(&self, input: &str) -> (i32, String) {
+        let job = format!("gridspan run -i '{input}' --split file --reduce concat -o out -- cat");
+        let output = self.lab.attempt("east", &format!("timeout 100 {job} >/dev/null && cat out"));
+        let said = if output.status.success() { output.stdout } else { output.stderr };
+        (output.status.code().unwrap(), String::from_utf8(said).unwrap())
+    }
+
+    /// The exit code and the complaint of a submit, which needs no node.
+    fn offer(&self, input: &str) -> (i32, String) {
+        let job = format!("gridspan submit -i '{input}' --split file --reduce concat -- cat");
+        let output = self.lab.attempt("east", &job);
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self, input: &str, host: &str) {
+        let mut said = String::new();
+        // It may first be refused for another reason, but never accepted.
+        wait_until("the refusal names the host", || {
+            let code;
+            (code, said) = self.offer(input);
+            assert_eq!(code, 3, "{input}: {said}");
+            said.contains(host)
+        });
+        assert!(said.contains("gridspan forget"), "{said}");
+    }
+
+    fn forget(&self, hosts: &str) -> bool {
+        let gateway = self.host("gateway0");
+        let mut command = self.lab.exec_on(gateway.site, gateway.name, "sh");
+        let home = self.lab.folder().home(&gateway);
+        let script = format!("gridspan forget --home {} {hosts}", home.display());
+        command.args(["-c", &script]).status().unwrap().success()
+    }
+}
+
+#[test]
+fn a_dead_hosts_files_are_missed_through_every_restart_until_it_is_forgotten() {
+    let world = World::new(ONE_BUSY_SITE);
+    fs::write(world.exported("part-1"), "a").unwrap();
+    world.lab.event(KILL_NODES);
+    // No daemon has ever seen this file.
+    world.put_on("host1", "part-2", "b");
+    world.expect_refusal("north:part-*", "north-host1");
+    world.expect_refusal("north:part-2", "north-host1");
+    world.lab.event(r#"{ do = "kill", what = "all", for_s = 0.1 }"#);
+    world.expect_refusal("north:part-*", "north-host1");
+    for what in ["gateway", "leader"] {
+        let event = r#"do = "kill", site = "north", disk = "empty", for_s = 0.1"#;
+        world.lab.event(&format!(r#"{{ what = "{what}", {event} }}"#));
+    }
+    world.expect_refusal("north:part-*", "north-host1");
+
+    let shared = format!("north:{}", world.exported("part-*").display());
+    assert_eq!(world.offer(&shared).0, 0);
+    assert_eq!(world.offer(&shared.replace("part-*", "absent")).0, 2);
+    assert_eq!(world.offer("north:part-1").0, 0);
+
+    assert!(!world.forget("north-gateway0"));
+    assert!(world.forget("north-host0 north-host1"));
+    assert_eq!(world.offer("north:part-*").0, 0);
+    world.lab.event(r#"{ do = "heal" }"#);
+    world.lab.wait_until_whole().unwrap();
+    assert_eq!(world.copy("north:part-*"), (0, "ab".into()));
+    world.lab.event(KILL_NODES);
+    world.expect_refusal("north:part-*", "north-host1");
+}
+
+#[test]
+fn a_glob_has_the_files_of_both_gateways_and_of_a_frozen_host_or_is_refused() {
+    let world = World::new(ONE_BUSY_SITE);
+    world.put_on("gateway0", "part-1", "a");
+    world.put_on("gateway1", "part-2", "b");
+    assert_eq!(world.copy("north:part-*"), (0, "ab".into()));
+    let dead = world.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#)[0];
+    world.expect_refusal("north:part-*", &format!("north-{}", dead.name));
+    world.lab.event(r#"{ do = "heal" }"#);
+
+    fs::write(world.exported("mixed-1"), "a").unwrap();
+    world.put_on("host1", "mixed-2", "b");
+    world.lab.event(PAUSE_NODES);
+    world.expect_refusal("north:mixed-*", "north-host1");
+}
+
+#[test]
+fn a_host_that_is_stopped_is_missed_only_if_it_had_files() {
+    let world = World::new(ONE_BUSY_SITE);
+    fs::write(world.exported("part-1"), "a").unwrap();
+    world.put_on("host1", "part-2", "b");
+    // The lab starts again what ends by itself, unless it takes it for paused.
+    world.lab.event(PAUSE_NODES);
+    let stop = r#"cd /proc; for pid in [0-9]*; do
+        if grep -qszx node $pid/cmdline && grep -qx gridspan $pid/comm; then
+            kill -TERM $pid && kill -CONT $pid
+        fi
+    done"#;
+    for host in ["host0", "host1"].map(|name| world.host(name)) {
+        let mut shell = world.lab.exec_on(host.site, host.name, "sh");
+        assert!(shell.args(["-c", stop]).status().unwrap().success());
+    }
+    wait_until("only the host with a file is missed", || {
+        let (_, said) = world.offer("north:part-*");
+        said.contains("north-host1") && !said.contains("north-host0")
+    });
+}

@@ -1,0 +1,81 @@
+//! Tells storage that hosts share from storage that each has to itself. In doubt, it is a host's own.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use gridspan_model::Digest;
+use procfs::process::{MountInfo, Process};
+
+/// File systems whose source names the same files on every host that mounts it.
+const NETWORKED: [&str; 10] = [
+    "beegfs",
+    "ceph",
+    "cifs",
+    "fuse.glusterfs",
+    "gpfs",
+    "lustre",
+    "nfs",
+    "nfs4",
+    "panfs",
+    "wekafs",
+];
+
+/// The exports, under their given and their real names, and the mounts inside them. Each has a
+/// digest that another host gets only if it sees the same files there.
+pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf, Digest>> {
+    if exports.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let mounts = Process::myself().and_then(|me| me.mountinfo()).map_err(io::Error::other)?.0;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let real: Vec<_> = exports.iter().flat_map(fs::canonicalize).collect();
+    let points = mounts.iter().map(|mount| &mount.mount_point);
+    let inner = points.filter(|point| real.iter().any(|export| point.starts_with(export)));
+    let identified = exports.iter().chain(&real).chain(inner).map(|folder| {
+        let storage = storage(folder, &mounts, &boot).unwrap_or_else(|_| format!("{boot} {host}"));
+        let hash = blake3::hash(format!("{storage} {folder:?}").as_bytes());
+        (folder.clone(), Digest(hash.into()))
+    });
+    Ok(identified.collect())
+}
+
+/// A local folder is named by the running kernel too: cloned disks have the same numbers, while
+/// containers on one machine do share it.
+fn storage(folder: &Path, mounts: &[MountInfo], boot: &str) -> io::Result<String> {
+    let (real, metadata) = (folder.canonicalize()?, folder.metadata()?);
+    let local = || format!("{boot} {} {}", metadata.dev(), metadata.ino());
+    Ok(networked(&real, mounts).unwrap_or_else(local))
+}
+
+fn networked(real: &Path, mounts: &[MountInfo]) -> Option<String> {
+    let above = mounts.iter().filter(|mount| real.starts_with(&mount.mount_point));
+    let MountInfo { fs_type, mount_source, root, mount_point, .. } =
+        above.max_by_key(|mount| mount.mount_point.as_os_str().len())?;
+    let within = Path::new(root).join(real.strip_prefix(mount_point).ok()?);
+    let source = mount_source.as_ref().filter(|_| NETWORKED.contains(&fs_type.as_str()))?;
+    Some(format!("{source} {within:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_same_folder_of_the_same_server_is_shared_between_machines() {
+        let on = |mount: &str| {
+            let lines = ["1 0 8:1 / / rw - ext4 /dev/sda1 rw", mount];
+            networked(Path::new("/data/in"), &lines.map(|it| MountInfo::from_line(it).unwrap()))
+        };
+        let shared = on("7 1 0:50 / /data rw - nfs4 filer:/surveys rw");
+        assert!(shared.is_some());
+        assert_eq!(shared, on("9 1 0:61 / /data ro - nfs filer:/surveys ro"));
+        assert_ne!(shared, on("7 1 0:50 / /data rw - nfs4 other:/surveys rw"));
+        assert_ne!(shared, on("7 1 0:50 /host7 /data rw - nfs4 filer:/surveys rw"));
+        assert_eq!(on("7 1 8:2 / /data rw - xfs /dev/sdb rw"), None);
+        assert_eq!(on("7 1 0:50 / /home rw - nfs4 filer:/surveys rw"), None);
+    }
+}
