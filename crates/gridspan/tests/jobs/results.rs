@@ -159,5 +159,7 @@ fn files_that_only_one_host_can_see_are_found_and_read_there() {
     desk.lab.event(r#"{ do = "pause", what = "nodes", site = "east", fraction = 0.5 }"#);
     let job = "--split file --reduce concat -o out -- cat";
     desk.fails(&format!("gridspan run -i 'east:*.su' {job}"), 3, &["does not say which inputs"]);
-    assert_eq!(desk.run(&format!("gridspan run --id plus -i 'east:sh*' {job}; cat out")), "+");
+    desk.fails(&format!("gridspan run -i 'east:sh*' {job}"), 3, &["does not say which inputs"]);
+    let shared = format!("'east:{}/sh*'", desk.lab.dir(site("east")).display());
+    assert_eq!(desk.run(&format!("gridspan run --id plus -i {shared} {job}; cat out")), "+");
 }
