@@ -183,12 +183,16 @@ impl Run {
 
     fn waiting_for(&self) -> Option<String> {
         let complaint = self.present().find_map(|(_, share)| share.report.waiting_for.clone());
+        let out_of_reach = |site: Site| format!("the input at {site} is out of reach");
+        if !self.is_admitted() {
+            let why = self.stall.lost_source.map(out_of_reach);
+            return why.or(Some("earlier jobs are still running".into()));
+        }
         match self.plan.stranded.first() {
-            _ if !self.is_admitted() => Some("earlier jobs are still running".into()),
             Some(_) if self.present().all(|(_, share)| share.report.nodes == 0) => {
                 complaint.or(Some("no site has a node that can run it".into()))
             }
-            Some(site) => Some(format!("the input at {site} is out of reach")),
+            Some(&site) => Some(out_of_reach(site)),
             None => complaint,
         }
     }

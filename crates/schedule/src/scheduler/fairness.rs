@@ -6,6 +6,8 @@ use gridspan_model::{JobId, Peer};
 
 /// Every running job keeps its files on every host, so only so many run at once.
 const MOST_RUNNING: usize = 32;
+/// So many more may be stalled, and keep their files but not their places.
+const MOST_STALLED: usize = 96;
 /// A user's next large job runs beside the first, to fill its tail; further ones wait.
 const LARGE_JOBS_EACH: usize = 2;
 /// The claim of that next job, against the first one's.
@@ -19,6 +21,9 @@ pub struct Applicant {
     pub chunks: u64,
     pub admitted: bool,
     pub has_work_left: bool,
+    pub is_stalled: bool,
+    /// Some of its input is at a site that is out of reach, so it need not begin yet.
+    pub lacks_a_site: bool,
 }
 
 /// A job's weight, and the total of all the jobs that want nodes.
@@ -39,7 +44,9 @@ impl Portion {
 pub fn weigh(applicants: impl Iterator<Item = Applicant>, nodes: u64) -> BTreeMap<JobId, f64> {
     let mut applicants: Vec<Applicant> = applicants.collect();
     applicants.sort_by_key(|applicant| (Reverse(applicant.priority), applicant.job));
-    let mut room = MOST_RUNNING.saturating_sub(applicants.iter().filter(|a| a.admitted).count());
+    let admitted = || applicants.iter().filter(|applicant| applicant.admitted);
+    let stalled = admitted().filter(|applicant| applicant.is_stalled).count();
+    let mut room = (MOST_RUNNING + stalled.min(MOST_STALLED)).saturating_sub(admitted().count());
     let mut large_jobs: BTreeMap<Peer, usize> = BTreeMap::new();
     let mut totals: BTreeMap<Peer, f64> = BTreeMap::new();
     let mut running = Vec::new();
@@ -47,7 +54,7 @@ pub fn weigh(applicants: impl Iterator<Item = Applicant>, nodes: u64) -> BTreeMa
         let large = applicant.chunks > nodes && applicant.has_work_left;
         let ahead = large_jobs.entry(applicant.owner).or_default();
         if !applicant.admitted {
-            if room == 0 || (large && *ahead >= LARGE_JOBS_EACH) {
+            if room == 0 || applicant.lacks_a_site || (large && *ahead >= LARGE_JOBS_EACH) {
                 continue;
             }
             room -= 1;

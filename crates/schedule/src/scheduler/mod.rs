@@ -11,6 +11,7 @@ mod forecast;
 mod keepers;
 mod run;
 mod sites;
+mod stalls;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -134,11 +135,12 @@ impl Scheduler {
 
     fn revise(&mut self, now: Time, view: View, keeper: &Keeper) {
         let crews = self.sites.crews(now, view);
+        self.runs.values_mut().for_each(|run| run.note_stall(now, &crews));
         let weights = fairness::weigh(self.runs.values().map(Run::applicant), crews.values().sum());
         let total: f64 = self
             .runs
             .values()
-            .filter(|run| run.has_work_left())
+            .filter(|run| run.has_work_left() && !run.stall.is_lasting)
             .filter_map(|run| weights.get(&run.job()))
             .sum();
         self.choose_keepers(now, view, keeper, &crews);

@@ -13,6 +13,7 @@ use super::{
     chronicle::Chronicle,
     fairness::{Applicant, Portion},
     keepers,
+    stalls::Stall,
 };
 use crate::{
     View,
@@ -48,6 +49,7 @@ pub struct Run {
     pub(super) chronicle: Chronicle,
     /// Since when some chunk has failed on every node that is in touch.
     pub(super) no_node_left_since: Option<Time>,
+    pub(super) stall: Stall,
     weight: Option<f64>,
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     learning: bool,
@@ -115,6 +117,7 @@ impl Run {
             planned_at: now,
             chronicle: Chronicle::new(work.chunks(), inherited),
             no_node_left_since: None,
+            stall: Stall::default(),
             weight: None,
             learning: inherited,
             failure: None,
@@ -154,7 +157,9 @@ impl Run {
             priority: self.spec.priority,
             chunks: self.tree.chunks(),
             admitted: self.is_admitted() || !self.shares.is_empty(),
-            has_work_left: self.has_work_left(),
+            has_work_left: self.has_work_left() && !self.stall.is_lasting,
+            is_stalled: self.stall.is_lasting,
+            lacks_a_site: self.stall.lost_source.is_some(),
         }
     }
 

@@ -15,7 +15,7 @@ use super::{ENDING_LIMIT, REPAIR_LIMIT, is_whole};
 use crate::{
     faults::Moment,
     job::{Job, Outputs, describe},
-    process::Death,
+    process::{Death, Program},
     world::{Shape, Trace, World},
 };
 
@@ -52,13 +52,19 @@ fn outcome(mut world: World, doomed: &[u64]) -> Outcome {
 }
 
 fn submit(world: &mut World, doomed: &[u64]) {
+    submit_from(world, 0, "job", CHUNKS, doomed);
+}
+
+/// At the first site, with its input at the `source`th.
+fn submit_from(world: &mut World, source: usize, name: &str, chunks: u64, doomed: &[u64]) {
+    let survey = [(world.topology.sites[source].name, chunks)];
     let job = Job {
-        name: "job".into(),
+        name: name.into(),
         priority: 0,
-        work: describe(0, [(world.topology.sites[0].name, CHUNKS)], 1000, None, None),
+        work: describe(world.jobs.len(), survey, 1000, None, None),
         compute: Compute { node_seconds_per_gb: 2e5, spread: 0.0, hot: Vec::new() },
         outputs: Outputs::Exact {
-            job: gridspan_check::Job::counting("job", CHUNKS as usize),
+            job: gridspan_check::Job::counting(name, chunks as usize),
             cell_bytes: 8,
         },
         doomed: BTreeSet::from_iter(doomed.iter().copied()),
@@ -159,5 +165,31 @@ fn a_copy_that_rots_before_the_job_is_done_is_repaired() {
         held.choose(&mut world.random).unwrap().sound = false;
         assert!(matches!(await_outcome(&mut world), Outcome::Saved(_)), "seed {seed}");
         assert!(world.run_until(REPAIR_LIMIT, is_whole), "seed {seed}");
+    }
+}
+
+#[test]
+fn jobs_whose_input_is_out_of_reach_yield_their_places() {
+    // Small jobs fill every place, and two large ones all of their owner's.
+    for (jobs, chunks, site_dies) in [(40, 1, true), (40, 1, false), (9, 40, true), (9, 40, false)] {
+        let mut world = consortium([2, 2, 2]);
+        world.faults.exports_away.insert(2);
+        (0..jobs).for_each(|it| submit_from(&mut world, 2, &format!("stuck{it}"), chunks, &[]));
+        world.run_for(Duration::from_secs(2));
+        if site_dies {
+            let victims = world.victims(Victim::Site, Some(world.topology.sites[2].name), None);
+            world.kill_all(victims, Death::PowerCut, None, None);
+        }
+        submit(&mut world, &[]);
+        assert!(matches!(await_outcome(&mut world), Outcome::Saved(_)));
+
+        let open = world.processes.iter().filter_map(|process| match &process.program {
+            Program::Gateway(gateway) => Some(gateway.jobs.len()),
+            _ => None,
+        });
+        assert!(!site_dies || open.max() < Some(jobs), "a lost site let all its jobs begin");
+        world.faults.exports_away.clear();
+        world.heal();
+        assert!(world.run_until(ENDING_LIMIT, |world| world.desks.results().count() > jobs));
     }
 }
