@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Digest, Epoch, JobId, Peer, Site,
+    ChunkSet, Digest, Epoch, JobId, Peer, Site,
     job::{Blob, Divisible, Input, JobSpec, Origin, Run, Work},
     status::{Outcome, Story},
 };
@@ -38,7 +38,11 @@ pub enum Command {
     Remove(JobId),
     Gang(GangId, gang::Step),
     AmendExports(Site, Changes),
+    /// Who has computed what since the last such entry. Only users' reports depend on it.
+    Credit(BTreeMap<JobId, Credits>),
 }
+
+pub type Credits = BTreeMap<Site, ChunkSet>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reign {
@@ -61,6 +65,8 @@ pub struct Entry {
     pub ending: Option<Ending>,
     /// Empty but for an MPI job.
     pub gang: gang::Record,
+    /// Empty once the job has ended, since its story has the counts.
+    pub credits: Credits,
 }
 
 impl Entry {
@@ -93,7 +99,8 @@ impl Catalog {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
                     let fingerprint = fingerprint(&spec.work);
-                    let entry = Entry { spec, fingerprint, ending: None, gang: <_>::default() };
+                    let (gang, credits) = Default::default();
+                    let entry = Entry { spec, fingerprint, ending: None, gang, credits };
                     self.jobs.insert(self.next_job(), entry);
                     self.submitted += 1;
                 }
@@ -111,7 +118,19 @@ impl Catalog {
                 }
             }
             Command::AmendExports(site, changes) => self.exports.amend(site, changes),
+            Command::Credit(jobs) => jobs.into_iter().for_each(|(job, new)| self.credit(job, new)),
             Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
+        }
+    }
+
+    /// A chunk that was computed again counts for the later site.
+    fn credit(&mut self, job: JobId, credits: Credits) {
+        let Some(entry) = self.jobs.get_mut(&job).filter(|entry| entry.ending.is_none()) else {
+            return;
+        };
+        for (site, chunks) in credits {
+            entry.credits.values_mut().for_each(|it| *it = std::mem::take(it).without(&chunks));
+            entry.credits.entry(site).or_default().extend(chunks.ranges());
         }
     }
 
@@ -121,6 +140,7 @@ impl Catalog {
         };
         (entry.spec, entry.ending) = (condensed(&entry.spec), Some(ending));
         entry.gang.close();
+        entry.credits.clear();
         let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
         for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_STORIES) {
             if !(old.story.samples.is_empty() && old.story.notes.is_empty()) {

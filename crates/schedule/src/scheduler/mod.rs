@@ -1,9 +1,10 @@
 //! The leading replica's decisions: who leads each site, each site's share, and what is saved.
 //!
-//! It sees sites and ranges of chunks, never nodes. Nothing here is in the log: a new scheduler
-//! learns it all again from one round of reports.
+//! It sees sites and ranges of chunks, never nodes. No share is in the log: a new scheduler
+//! learns them all again from one round of reports.
 
 mod chronicle;
+mod credits;
 mod dealing;
 mod failures;
 mod fairness;
@@ -48,6 +49,7 @@ pub(crate) struct Scheduler {
     /// Jobs before this one were there when this scheduler took over.
     first_own_job: Option<JobId>,
     next_round: Time,
+    next_credits: Time,
     sites: Sites,
     selection: keepers::Selection,
     runs: BTreeMap<JobId, Run>,
@@ -62,6 +64,7 @@ impl Scheduler {
             began: now,
             first_own_job: None,
             next_round: now,
+            next_credits: now + credits::INTERVAL,
             sites: Sites::new(now),
             selection: keepers::Selection::default(),
             runs: BTreeMap::new(),
@@ -107,6 +110,10 @@ impl Scheduler {
         }
         self.effects.extend(self.gangs.advance(now, view).into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.elect(now, view).into_iter().map(Effect::Propose));
+        if now >= self.next_credits {
+            self.next_credits = now + credits::INTERVAL;
+            self.effects.extend(credits::unlogged(view, &self.runs).map(Effect::Propose));
+        }
         if news || now >= self.next_round {
             self.next_round = now + ROUND;
             self.revise(now, view, keeper);
@@ -124,7 +131,10 @@ impl Scheduler {
         for (job, (spec, work)) in open {
             self.runs
                 .entry(job)
-                .or_insert_with(|| Run::new(now, job, spec, work, job < first_own_job));
+                .or_insert_with(|| {
+                let entry = view.catalog.job(job).expect("it is open");
+                Run::new(now, job, spec, work, job < first_own_job).with_credits(now, &entry.credits)
+            });
         }
         let changes = self.sites.follow_reigns(view);
         for (site, text) in &changes {

@@ -193,3 +193,21 @@ fn jobs_whose_input_is_out_of_reach_yield_their_places() {
         assert!(world.run_until(ENDING_LIMIT, |world| world.desks.results().count() > jobs));
     }
 }
+
+#[test]
+fn a_site_keeps_its_count_though_the_scheduler_and_the_site_are_lost() {
+    let mut world = consortium([2, 2, 2]);
+    let lost = world.topology.sites[2].name;
+    submit_from(&mut world, 0, "job", 600, &[]);
+    world.run_for(Duration::from_secs(8));
+    let nodes = world.victims(Victim::Nodes, Some(lost), None);
+    world.kill_all(nodes, Death::PowerCut, None, None);
+    world.run_for(Duration::from_secs(3));
+    // The others' leaders outlive the scheduler, and tell the next one what they have done.
+    let mut victims = world.at(2, Role::Gateway);
+    victims.extend(world.victims(Victim::Scheduler, None, None));
+    world.kill_all(victims, Death::PowerCut, None, Some(Duration::from_secs(1)));
+    assert!(matches!(await_outcome(&mut world), Outcome::Saved(_)));
+    let sites = &world.desks.story.progress.sites;
+    assert_eq!(sites.iter().map(|site| site.chunks).sum::<u64>(), 600, "{sites:?}");
+}

@@ -1,0 +1,41 @@
+//! Which site computed which chunks, kept in the log now and then. A new scheduler would otherwise
+//! know it only of the sites whose leaders outlived the old one. Nothing waits for these entries.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridspan_model::{JobId, Time};
+
+use super::run::{Run, Share};
+use crate::{
+    View,
+    catalog::{Command, Credits},
+};
+
+/// One small entry for all the jobs. `drain` waits longer, so a site that leaves keeps its count.
+pub const INTERVAL: Duration = Duration::from_secs(2);
+
+pub fn unlogged(view: View, runs: &BTreeMap<JobId, Run>) -> Option<Command> {
+    let news = runs.iter().filter_map(|(&job, run)| {
+        let credits = run.credits_beyond(&view.catalog.job(job)?.credits);
+        (!credits.is_empty()).then_some((job, credits))
+    });
+    Some(BTreeMap::from_iter(news)).filter(|news| !news.is_empty()).map(Command::Credit)
+}
+
+impl Run {
+    /// Each site is taken to be present until attendance is first taken, as for a new job.
+    pub(super) fn with_credits(mut self, now: Time, credits: &Credits) -> Self {
+        for (&site, chunks) in credits {
+            let share = Share { heard: now, present: true, ..Share::default() };
+            self.shares.insert(site, Share { computed: chunks.clone(), ..share });
+        }
+        self
+    }
+
+    fn credits_beyond(&self, logged: &Credits) -> Credits {
+        let news = self.shares.iter().map(|(&site, share)| {
+            (site, logged.get(&site).into_iter().fold(share.computed.clone(), |a, b| a.without(b)))
+        });
+        news.filter(|(_, chunks)| !chunks.is_empty()).collect()
+    }
+}
