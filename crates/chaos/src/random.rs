@@ -137,7 +137,9 @@ impl Storm<'_> {
             keys += &format!(", disk = '{disk}'");
         }
         let restarts = kills && (has_log || what == "all");
-        let returning = if spoils { Returning::WithoutLog } else { Returning::WithLogs };
+        // An old disk still has its log. Only one is spoilt in a trial, so its identity is alive.
+        let loses_log = spoils && disk != "old";
+        let returning = if loses_log { Returning::WithoutLog } else { Returning::WithLogs };
         let has_waited = restarts && self.make_way_for(returning)?;
         let for_s = self.random.random_range(0.2..6.0);
         self.strike(&keys, for_s, leaders.filter(|_| !has_waited))

@@ -50,6 +50,8 @@ pub struct Faults {
     pub backups: Vec<BTreeMap<Pid, Disk>>,
     /// The replica whose disk has lied and that is not yet whole again. The model allows one.
     pub convalescent: Option<(Pid, workload::Disk)>,
+    /// Somebody will mend what three replicas cannot, so no fault is held back for their sake.
+    pub has_operator: bool,
     undoings: BTreeMap<u64, Step>,
     on_links: BTreeMap<u64, Action>,
 }
@@ -204,24 +206,40 @@ impl World {
     /// identity with its disk and has not been replaced yet, only an operator can help.
     pub fn may_restart(&self, pid: Pid) -> bool {
         let waits_for_ever = |(other, disk)| other != pid && disk != workload::Disk::Old;
-        !(self.disks.len() == 3
+        !(self.could_reach_impasse()
             && self.disks.contains_key(&pid)
             && self.faults.convalescent.is_some_and(waits_for_ever))
     }
 
-    fn may_spoil(&self, pid: Pid, disk: workload::Disk) -> bool {
+    fn could_reach_impasse(&self) -> bool {
+        self.disks.len() == 3 && !self.faults.has_operator
+    }
+
+    fn may_lose_identity(&self, pid: Pid) -> bool {
         let has_caught_up = |other: &Pid| match &self.processes[*other].program {
             Program::Replica(driver) => driver.replica.catalog().is_some(),
             _ => *other == pid,
         };
-        let era = self.disks[&pid].era;
-        let survivable = (disk == workload::Disk::Old && era == 0)
-            || self.disks.len() > 3
-            || self.disks.keys().all(has_caught_up);
+        !self.could_reach_impasse() || self.disks.keys().all(has_caught_up)
+    }
+
+    /// One that holds the replica's present identity may be restored at any time.
+    fn restorable_backups(&self, pid: Pid) -> Vec<Disk> {
+        let (era, any) = (self.disks[&pid].era, self.may_lose_identity(pid));
+        let backups = self.faults.backups.iter().map(|disks| &disks[&pid]);
+        backups.filter(|backup| any || backup.era == era).cloned().collect()
+    }
+
+    fn may_spoil(&self, pid: Pid, disk: workload::Disk) -> bool {
+        let survivable = match disk {
+            workload::Disk::Old => !self.restorable_backups(pid).is_empty(),
+            _ => self.may_lose_identity(pid),
+        };
         self.faults.convalescent.is_none() && survivable
     }
 
     fn spoil(&mut self, pid: Pid, how: workload::Disk) {
+        let backups = self.restorable_backups(pid);
         let disk = self.disks.get_mut(&pid).expect("every replica has a disk");
         let (era, mut how) = (disk.era, how);
         let kind = match how {
@@ -230,9 +248,7 @@ impl World {
                 "disk: a replica's comes back empty"
             }
             workload::Disk::Old => {
-                disk.clone_from(
-                    &self.faults.backups.choose(&mut self.random).expect("one is made first")[&pid],
-                );
+                disk.clone_from(backups.choose(&mut self.random).expect("one is made first"));
                 // The identity on it has been replaced since, so it is of no more use than an empty one.
                 if disk.era != era {
                     how = workload::Disk::Empty;

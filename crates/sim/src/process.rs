@@ -48,6 +48,8 @@ pub struct Machine {
     /// Kernels take this many times as long.
     pub slowness: Option<f64>,
     pub kernels_fail: bool,
+    /// A replica that starts here is given `--trust-disk`.
+    pub is_vouched_for: bool,
     pub disk_is_full: bool,
     pub extra_sync_time: Duration,
     pub clock_error_s: f64,

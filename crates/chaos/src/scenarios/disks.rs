@@ -71,6 +71,10 @@ pub fn full_disks_lose_nothing(trial: &Trial) -> Result<()> {
     fill(trial, &at_one_site)?;
     on_disks(trial, &at_one_site, r#"truncate -s -3M "$0""#)?;
     let job = Watched::submit(trial, Phase::Broadcast)?;
+    wait_until("the job's model has met a full disk", || {
+        let status = trial.user(HOME).report(&["status", &job.recipe.id])?;
+        Ok(status["waiting_for"].as_str().is_some_and(|why| why.contains("No space left")))
+    })?;
     job.open_gate()?;
     job.finish_at(HOME).context("after one site's disks filled up in the broadcast")?;
     trial.heal()?;

@@ -38,30 +38,26 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     wait_for_voters(&world, json!(["a", "b", "c", "d"]));
 
     world.run("c/gateway/g0", "timeout 100 gridspan drain c");
-    let drained_at = world.runs_at("c");
+    let drained_at = (world.runs_at("c"), world.chunks_at("c"));
     (0..3).for_each(|_| world.wait_for_work_at("d"));
-    assert_eq!(world.runs_at("c"), drained_at);
+    assert_eq!((world.runs_at("c"), world.chunks_at("c")), drained_at);
     world.run("c/gateway/g0", "gridspan drain c --undo");
     world.wait_for_work_at("c");
     world.run(REGISTRAR, "timeout 100 gridspan drain c");
-    let drained_at = world.runs_at("c");
+    let (drained_at, credited) = (world.runs_at("c"), world.chunks_at("c"));
 
     world.fails(REGISTRAR, "gridspan dismiss c", "dismiss c/replica/r0 first");
     world.run(REGISTRAR, "gridspan dismiss c/replica/r0; gridspan dismiss c");
     wait_for_voters(&world, json!(["a", "b", "d"]));
     world.wait_for_nodes(3);
-    world.finish_job();
-    assert_eq!(world.runs_at("c"), drained_at);
-    let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
-    assert!(drained_at.iter().all(|chunk| !elsewhere.contains(chunk)), "its work was done again");
-
-    world.run(USER, "gridspan remove job");
-    world.begin_job("a");
-    world.wait_for_work_at("d");
     // From here on there is no majority, for the log or for an upload, without the new replica.
     world.kill("b/replica/r0");
     world.fails(REGISTRAR, "gridspan dismiss d/replica/r0", "");
     world.finish_job();
+    assert_eq!(world.chunks_at("c"), credited);
+    assert_eq!(world.runs_at("c"), drained_at);
+    let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
+    assert!(drained_at.iter().all(|chunk| !elsewhere.contains(chunk)), "its work was done again");
     // `result` is outside the exports, so it is uploaded to the replicas.
     let upload = "--input a:input --split bytes:1000000 --broadcast copy=result --reduce concat";
     world.run(USER, &format!("gridspan run {upload} -o again -- cat {{copy}}; cmp again result"));

@@ -207,7 +207,7 @@ impl World {
         runs.lines().filter_map(chunk).collect()
     }
 
-    fn chunks_at(&self, site: &str) -> u64 {
+    pub fn chunks_at(&self, site: &str) -> u64 {
         let status = self.status("job");
         let mut sites = status["sites"].as_array().into_iter().flatten();
         sites.find(|it| it["site"] == site).and_then(|it| it["chunks"].as_u64()).unwrap_or(0)

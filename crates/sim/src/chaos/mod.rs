@@ -1,6 +1,8 @@
 //! One seed: a small consortium under faults, which is then healed and must finish its jobs.
 
 mod campaign;
+#[cfg(test)]
+mod impasse;
 mod lasting;
 mod menu;
 mod scenario;
