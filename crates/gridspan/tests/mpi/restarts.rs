@@ -2,10 +2,11 @@
 
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, TestLab, wait_until};
 use gridspan_model::Role;
+use serde_json::Value;
 
-use crate::{Running, User, signal};
+use crate::{BINARY, Running, User, signal};
 
 const RANKS: u64 = 6;
 const STEPS: u64 = 20;
@@ -65,19 +66,57 @@ fn a_killed_rank_node_or_gateway_costs_a_restart_each() {
     finish(job, 3);
 }
 
+/// Rank 3's copies of checkpoints now lie on a disk with no room for a file. Returns its host's name.
+fn fail_next_checkpoint(job: &Running) -> String {
+    let rank = job.processes("GRIDSPAN_RANK=3")[0];
+    let enter = format!("nsenter -t {rank} --all --preserve-credentials");
+    let fill = format!(
+        "own=$(tr '\\0' '\\n' </proc/{rank}/environ | sed -n 's/^GRIDSPAN_CHECKPOINT=//p') && \
+         {enter} mount -t tmpfs -o nr_inodes=1 full \"$(dirname \"$own\")/copies\" && {enter} uname -n"
+    );
+    let output = Command::new("sh").args(["-c", &fill]).output().unwrap();
+    assert!(output.status.success());
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
 #[test]
 fn a_node_whose_disk_is_full_costs_one_restart() {
     let user = User::at("north");
     let job = half_way(&user, "mpich", "call", "--outage-limit 600");
-    let rank = job.processes("GRIDSPAN_RANK=3")[0];
-    // The node's copies of checkpoints now lie on a disk with no room for a file.
-    let fill = format!(
-        "own=$(tr '\\0' '\\n' </proc/{rank}/environ | sed -n 's/^GRIDSPAN_CHECKPOINT=//p') && \
-         nsenter -t {rank} --all --preserve-credentials \
-         mount -t tmpfs -o nr_inodes=1 full \"$(dirname \"$own\")/copies\""
-    );
-    assert!(Command::new("sh").args(["-c", &fill]).status().unwrap().success());
+    fail_next_checkpoint(&job);
     finish(job, 1);
+}
+
+#[test]
+fn a_node_whose_disk_is_full_serves_its_inputs_and_returns_only_when_it_has_room() {
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
+    let user = User { lab, at: "north", shared: tempfile::tempdir().unwrap() };
+    let job = half_way(&user, "mpich", "call", "--outage-limit 600");
+    let name = fail_next_checkpoint(&job);
+    let host = user.lab.options().all_hosts().find(|host| host.hostname() == name).unwrap();
+    let on_disk = |script: &str| {
+        let mut shell = user.lab.exec_on(host.site, host.name, "sh");
+        shell.args(["-c", script]).arg(user.lab.folder().small_disk(&host).join("ballast"));
+        assert!(shell.status().unwrap().success(), "{script}");
+    };
+    let nodes = || {
+        let status: Value = serde_json::from_str(&user.run("gridspan status --json")).unwrap();
+        status["sites"].as_array().unwrap().iter().flat_map(|it| it["nodes"].as_u64()).sum::<u64>()
+    };
+    finish(job, 1);
+    on_disk(r#"cat /dev/zero 2>&1 >>"$0" | grep -q 'No space left'"#);
+
+    fs::write(user.lab.folder().host_export(&host).join("part-1"), "a").unwrap();
+    fs::write(user.lab.dir(host.site).join("part-2"), "b").unwrap();
+    user.run(
+        "timeout 100 gridspan run -i 'east:part-*' --split file --reduce concat -o both -- cat",
+    );
+    assert_eq!(user.read("both").len(), 2);
+    // Past the least time for which a node stands aside.
+    thread::sleep(Duration::from_secs(65));
+    assert_eq!(nodes(), RANKS - 1);
+    on_disk(r#"rm "$0""#);
+    wait_until("the node is back", || nodes() == RANKS);
 }
 
 #[test]

@@ -129,11 +129,10 @@ impl Scheduler {
         let jobs_changed = !open.keys().eq(self.runs.keys());
         self.runs.retain(|job, _| open.contains_key(job));
         for (job, (spec, work)) in open {
-            self.runs
-                .entry(job)
-                .or_insert_with(|| {
+            self.runs.entry(job).or_insert_with(|| {
                 let entry = view.catalog.job(job).expect("it is open");
-                Run::new(now, job, spec, work, job < first_own_job).with_credits(now, &entry.credits)
+                Run::new(now, job, spec, work, job < first_own_job)
+                    .with_credits(now, &entry.credits)
             });
         }
         let changes = self.sites.follow_reigns(view);

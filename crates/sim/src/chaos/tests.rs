@@ -171,7 +171,8 @@ fn a_copy_that_rots_before_the_job_is_done_is_repaired() {
 #[test]
 fn jobs_whose_input_is_out_of_reach_yield_their_places() {
     // Small jobs fill every place, and two large ones all of their owner's.
-    for (jobs, chunks, site_dies) in [(40, 1, true), (40, 1, false), (9, 40, true), (9, 40, false)] {
+    for (jobs, chunks, site_dies) in [(40, 1, true), (40, 1, false), (9, 40, true), (9, 40, false)]
+    {
         let mut world = consortium([2, 2, 2]);
         world.faults.exports_away.insert(2);
         (0..jobs).for_each(|it| submit_from(&mut world, 2, &format!("stuck{it}"), chunks, &[]));

@@ -55,8 +55,7 @@ impl World {
         let (me, listed) = (self.processes[life.pid].peer, self.replica_peers());
         let (disk, seed) = (self.disk(life).log.clone(), self.random.random());
         let trust_disk = self.processes[life.pid].machine.is_vouched_for;
-        let replica =
-            Replica::new(self.clock(life), Start { me, listed, disk, trust_disk, seed });
+        let replica = Replica::new(self.clock(life), Start { me, listed, disk, trust_disk, seed });
         let (jobs, pulls, writes) = Default::default();
         self.processes[life.pid].program =
             Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, writes }));
