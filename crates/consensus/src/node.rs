@@ -84,7 +84,12 @@ impl<M: Machine> Consensus<M> {
         let random = ChaCha8Rng::seed_from_u64(seed);
         let mut context = Context { me, now, network, outbox, random, listed };
         let stage = match disk.filter(|durable| durable.log.end().index > 0) {
-            Some(durable) => {
+            Some(mut durable) => {
+                if trust_disk {
+                    // A life that only waited was never written down. Were the others to hold it
+                    // for the later one, this replica would be sent back to waiting.
+                    durable.header.lives.begin(durable.identity, 0);
+                }
                 let recovery = Recovery::new(durable, context.random.random());
                 match trust_disk || Bug::RolledBackReplicaVotes.is_planted() {
                     true => Stage::running(recovery.durable, &mut context),
