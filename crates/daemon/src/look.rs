@@ -12,7 +12,7 @@ use gridspan_schedule::{
 use gridspan_store::{input::Shelf, volumes};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::health;
+use crate::{health, tasks::blocking};
 
 #[derive(Clone)]
 pub struct Lookout {
@@ -48,18 +48,11 @@ impl Lookout {
         let Self { shelf, exports } = self.clone();
         let files =
             blocking(move || shelf.covers(&pattern).then(|| shelf.find(&pattern)).transpose());
-        Ok(Sight { files: files.await?, exports })
+        Ok(Sight { files: files.await.map_err(Trouble::Invalid)?, exports })
     }
 
     pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Input, Trouble> {
         let shelf = self.shelf.clone();
-        blocking(move || shelf.divide(file, &split)).await
+        blocking(move || shelf.divide(file, &split)).await.map_err(Trouble::Invalid)
     }
-}
-
-async fn blocking<T: Send + 'static>(
-    step: impl FnOnce() -> Result<T, String> + Send + 'static,
-) -> Result<T, Trouble> {
-    let outcome = tokio::task::spawn_blocking(step).await;
-    outcome.map_err(|error| Trouble::Unavailable(error.to_string()))?.map_err(Trouble::Invalid)
 }

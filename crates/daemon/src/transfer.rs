@@ -1,27 +1,21 @@
-//! Calls, and bulk bytes on a stream. Every wait here is bounded, since a peer may be frozen.
+//! Bulk bytes on a stream. Every wait here is bounded, since a peer may be frozen.
 //!
 //! A file travels as an `Option<u64>`, which is its length if the sender has it, and then its bytes.
 
 use std::{
     fs::File,
     io::{self, Write},
-    net::SocketAddr,
     ops::Range,
     os::unix::fs::FileExt,
-    sync::Arc,
     time::Duration,
 };
 
 use bytes::BytesMut;
-use futures::{FutureExt, TryFutureExt};
-use gridspan_fabric::{Fabric, Stream, wire};
-use gridspan_model::{Peer, Role};
-use gridspan_schedule::{call::Call, message::CombineFault};
+use futures::FutureExt;
+use gridspan_fabric::{Stream, wire};
+use gridspan_schedule::message::CombineFault;
 use gridspan_store::partial;
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::mpsc,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// How long a transfer inside a site may stand still. A loaded machine stalls for a second or so.
 pub const NEAR_STALL: Duration = Duration::from_secs(5);
@@ -37,40 +31,6 @@ pub async fn within<T>(
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     tokio::time::timeout(limit, step).await?
-}
-
-/// Reads the call that opens a stream, and refuses one that the caller may not make.
-pub async fn accept(
-    stream: &mut (impl AsyncRead + Unpin),
-    caller: Peer,
-    callee: Peer,
-) -> io::Result<Call> {
-    let call: Call = within(FAR_STALL, wire::read(stream)).await?;
-    if !call.is_allowed(caller, callee) {
-        tracing::warn!(%caller, "refused a call that the caller's role does not allow");
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    Ok(call)
-}
-
-/// Calls on a node of this site.
-pub async fn call_node(fabric: &Fabric, address: SocketAddr, call: &Call) -> io::Result<Stream> {
-    call_near(fabric, &address.to_string(), Role::Node, call).await
-}
-
-/// Calls on whoever listens at `address`, provided that it has that role in this site.
-pub async fn call_near(
-    fabric: &Fabric,
-    address: &str,
-    role: Role,
-    call: &Call,
-) -> io::Result<Stream> {
-    let (callee, mut stream) = within(NEAR_STALL, fabric.dial(address)).await?;
-    if (callee.site, callee.role) != (fabric.peer().site, role) {
-        return Err(io::Error::other(format!("{callee} answered at {address}, not a {role}")));
-    }
-    within(NEAR_STALL, wire::write(&mut stream, call)).await?;
-    Ok(stream)
 }
 
 /// Sends a whole file, or word that there is none.
@@ -185,21 +145,5 @@ pub fn combine_fault(error: partial::Error) -> CombineFault {
         partial::Error::Unreadable(id) => CombineFault::Unreadable(id),
         partial::Error::Disk(error) => CombineFault::Disk(error.to_string()),
         other => CombineFault::Mismatch(other.to_string()),
-    }
-}
-
-/// Answers each incoming stream in a task of its own.
-pub async fn answer_all<C, F>(
-    context: Arc<C>,
-    mut streams: mpsc::Receiver<(Peer, Stream)>,
-    answer: impl Fn(Arc<C>, Peer, Stream) -> F,
-) where
-    F: Future<Output = io::Result<()>> + Send + 'static,
-{
-    while let Some((caller, stream)) = streams.recv().await {
-        let answering = answer(context.clone(), caller, stream);
-        tokio::spawn(answering.inspect_err(move |error| {
-            tracing::debug!(%caller, %error, "a call ended early");
-        }));
     }
 }

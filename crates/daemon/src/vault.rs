@@ -5,12 +5,15 @@ use std::{collections::BTreeSet, fs::File, io, path::Path, time::Duration};
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_fabric::{Fabric, Stream, wire};
-use gridspan_model::{Peer, Priority, Rate, Route, job::Blob};
+use gridspan_model::{Peer, Priority, Rate, job::Blob};
 use gridspan_schedule::{call::Call, replica::custodian::UPLOAD_LEASE};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 
-use crate::transfer::{FAR_STALL, STEP_BYTES, receive_length, send_range, within};
+use crate::{
+    calls,
+    transfer::{FAR_STALL, STEP_BYTES, receive_length, send_range, within},
+};
 
 /// A replica that is silent for this long may be frozen, so another is tried. A load that finds
 /// them all so waits four times as long in its next round, in case the links are only full.
@@ -73,8 +76,8 @@ async fn offer(
     file: &File,
     lease: Duration,
 ) -> io::Result<()> {
-    let mut stream = fabric.open(to, Priority::Urgent, Route::Any)?;
-    within(FAR_STALL, wire::write(&mut stream, &Call::Save { blob, lease })).await?;
+    let mut stream =
+        calls::call_far(fabric, to, Priority::Urgent, &Call::Save { blob, lease }).await?;
     if within(FAR_STALL, wire::read(&mut stream)).await? {
         return Ok(());
     }
@@ -139,8 +142,9 @@ impl Load {
             Some(stream) => stream,
             None => {
                 let source = self.sources[self.turn % self.sources.len()];
-                let mut stream = self.fabric.open(source, self.priority, Route::Any)?;
-                wire::write(&mut stream, &Call::Blob { blob, range }).await?;
+                let call = Call::Blob { blob, range };
+                let mut stream =
+                    calls::call_far(&self.fabric, source, self.priority, &call).await?;
                 receive_length(&mut stream, FAR_STALL).await?;
                 self.stream.insert(stream)
             }

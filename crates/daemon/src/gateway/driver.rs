@@ -13,11 +13,14 @@ use gridspan_schedule::{
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::{Instant, MissedTickBehavior, interval},
+    time::Instant,
 };
 
 use super::{Context, buffer, gather, job::Job, session::SessionId, ship};
-use crate::{gang::hub::Hubs, tasks::Tasks};
+use crate::{
+    gang::hub::Hubs,
+    tasks::{Tasks, ticks},
+};
 
 pub enum News {
     Joined(SessionId, Hello, mpsc::Sender<ToNode>),
@@ -54,8 +57,7 @@ impl Driver {
         mut news: mpsc::Receiver<News>,
         mut messages: mpsc::Receiver<(Peer, Bytes)>,
     ) {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = ticks(TICK);
         loop {
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),

@@ -1,7 +1,7 @@
 //! The gateway: a site's door to the wide area, and perhaps its leader.
 
 mod buffer;
-pub mod desk;
+pub(crate) mod desk;
 mod driver;
 mod exports;
 mod gather;
@@ -22,9 +22,9 @@ use std::{
     sync::Arc,
 };
 
-use gridspan_fabric::{Fabric, Home, Stream, wire};
+use gridspan_fabric::{Fabric, Home, Stream};
 use gridspan_membership::Office;
-use gridspan_model::{JobId, Peer, Priority, Role, Route, Site};
+use gridspan_model::{JobId, Peer, Priority, Role, Site};
 use gridspan_schedule::{
     call::Call,
     gang::{GangId, Standing},
@@ -41,7 +41,7 @@ use self::{
     job::Job,
     turns::Turns,
 };
-use crate::{gang::hub::Hubs, look::Lookout, metrics, scratch, transfer};
+use crate::{calls, gang::hub::Hubs, look::Lookout, metrics, scratch};
 
 /// How far a site reads ahead. It is a little more than the chunks' part of memory, and the rest waits
 /// on disk.
@@ -102,7 +102,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         news: sender,
     });
     tokio::spawn(hosts::keep_register(context.clone(), amendments));
-    tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
+    tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     // As a task it shares its threads with the tasks that wake it.
     Ok(tokio::spawn(Driver::new(context, gateway).run(news, inbox.messages)).await?)
 }
@@ -133,14 +133,13 @@ impl Context {
         match machine {
             Machine::Node(address) => self.dial_node(address, call).await,
             Machine::Gateway(gateway) => {
-                let mut stream = self.fabric.open(gateway, priority, Route::Any)?;
-                wire::write(&mut stream, call).await.map(|()| stream)
+                calls::call_far(&self.fabric, gateway, priority, call).await
             }
         }
     }
 
     pub async fn dial_node(&self, address: SocketAddr, call: &Call) -> io::Result<Stream> {
-        transfer::call_node(&self.fabric, address, call).await
+        calls::call_node(&self.fabric, address, call).await
     }
 
     pub(crate) async fn report_gang(&self, gang: GangId, standing: Standing) {

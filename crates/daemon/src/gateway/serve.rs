@@ -8,15 +8,15 @@ use gridspan_schedule::call::Call;
 use tokio::io::AsyncWriteExt;
 
 use super::{Context, buffer, desk, exports, gather, hosts, session, survey};
-use crate::{health, transfer};
+use crate::{calls, health};
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
-    let mut call = transfer::accept(&mut stream, caller, me).await?;
+    let mut call = calls::accept(&mut stream, caller, me).await?;
     // A node asks for chunk after chunk on one connection.
     while let Call::Chunk { job, chunk } = call {
         buffer::serve(context.job(job), chunk, &mut stream).await?;
-        call = transfer::accept(&mut stream, caller, me).await?;
+        call = calls::accept(&mut stream, caller, me).await?;
     }
     let door = |job, file| gather::Door::find(&context, job, file);
     match call {

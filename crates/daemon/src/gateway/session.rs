@@ -2,16 +2,13 @@
 
 use std::io;
 
-use gridspan_fabric::{Stream, wire};
+use gridspan_fabric::Stream;
 use gridspan_model::NodeId;
 use gridspan_schedule::message::{Greeting, Hello};
-use tokio::{
-    io::{AsyncReadExt, BufReader},
-    sync::mpsc,
-};
+use tokio::io::AsyncReadExt;
 
 use super::{Context, driver::News};
-use crate::session::{self, QUEUED_MESSAGES};
+use crate::session;
 
 /// Tells a session from an earlier one of the same node, whose end may be noticed later.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,19 +32,8 @@ pub async fn hold(context: &Context, greeting: Greeting, mut stream: Stream) -> 
 }
 
 async fn employ(context: &Context, id: SessionId, hello: Hello, stream: Stream) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    let (sender, queue) = mpsc::channel(QUEUED_MESSAGES);
-    let listen = async {
-        let (mut reader, mut next) = (BufReader::new(reader), News::Joined(id, hello, sender));
-        while context.news.send(next).await.is_ok() {
-            next = News::Said(id, wire::read(&mut reader).await?);
-        }
-        Ok(())
-    };
-    let outcome = tokio::select! {
-        outcome = listen => outcome,
-        outcome = session::write_all(writer, queue) => outcome,
-    };
+    let began = |queue| News::Joined(id, hello, queue);
+    let outcome = session::hold(stream, &context.news, began, |said| News::Said(id, said)).await;
     let _ = context.news.send(News::Left(id)).await;
     outcome
 }

@@ -3,11 +3,14 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use gridspan_fabric::wire;
-use gridspan_model::{JobId, PartialId, Peer, Priority, Route};
+use gridspan_model::{JobId, PartialId, Peer, Priority};
 use gridspan_schedule::{call::Call, gateway::ShipFault};
 
 use super::Context;
-use crate::transfer::{self, Broken, FAR_STALL, NEAR_STALL, within};
+use crate::{
+    calls,
+    transfer::{self, Broken, FAR_STALL, NEAR_STALL, within},
+};
 
 pub async fn ship(
     context: Arc<Context>,
@@ -37,8 +40,8 @@ async fn carry(
     let mut node = node.map_err(Broken::Source)?;
     let bytes = transfer::receive_length(&mut node, NEAR_STALL).await.map_err(Broken::Source)?;
     let begin = async {
-        let mut replica = context.fabric.open(to, Priority::Urgent, Route::Any)?;
-        wire::write(&mut replica, &Call::Store { job, partial }).await?;
+        let call = Call::Store { job, partial };
+        let mut replica = calls::call_far(&context.fabric, to, Priority::Urgent, &call).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(FAR_STALL, begin).await.map_err(Broken::Sink)?;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use gridspan_fabric::wire;
-use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_model::{Peer, Priority, Role};
 use gridspan_schedule::{
     call::Call,
     health::{Health, Overview},
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use super::{Context, desk};
-use crate::transfer::within;
+use crate::{calls, transfer::within};
 
 /// A member takes up to five seconds to find that a link is blocked.
 const HOSTS_PATIENCE: Duration = Duration::from_secs(10);
@@ -54,7 +54,7 @@ pub async fn hosts(context: &Context) -> Vec<Health> {
 }
 
 async fn ask<T: DeserializeOwned>(context: &Context, peer: Peer, call: Call) -> io::Result<T> {
-    let mut stream = context.fabric.open(peer, Priority::Interactive, Route::Any)?;
-    within(MEMBER_PATIENCE, wire::write(&mut stream, &call)).await?;
+    let calling = calls::call_far(&context.fabric, peer, Priority::Interactive, &call);
+    let mut stream = within(MEMBER_PATIENCE, calling).await?;
     within(MEMBER_PATIENCE, wire::read(&mut stream)).await
 }

@@ -11,6 +11,7 @@ use gridspan_schedule::{
 
 use super::{Context, job::Job};
 use crate::{
+    calls,
     tasks::blocking,
     transfer::{self, Broken, NEAR_STALL, combine_fault},
 };
@@ -44,7 +45,7 @@ async fn obtain(
     let mut file = tempfile::tempfile_in(job.folder.path()).map_err(disk_fault)?;
     let fetch = async {
         let call = Call::Partial { job: job.id, partial };
-        let stream = transfer::call_node(&context.fabric, address, &call).await;
+        let stream = calls::call_node(&context.fabric, address, &call).await;
         transfer::receive_file(&mut stream.map_err(Broken::Source)?, &mut file, NEAR_STALL).await
     };
     match fetch.await {

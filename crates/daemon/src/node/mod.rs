@@ -28,7 +28,7 @@ use tokio::sync::{Semaphore, watch};
 
 pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::Job};
-use crate::{look::Lookout, scratch, transfer};
+use crate::{calls, look::Lookout, scratch};
 
 /// A small combine need not wait for a large one, and a thread is left for the kernel's output.
 const CONCURRENT_COMBINES: usize = 2;
@@ -82,7 +82,7 @@ pub async fn run(home: Home, options: Options, exports: &mut Exports) -> anyhow:
         feed: tokio::sync::Mutex::default(),
         combines: Semaphore::new(CONCURRENT_COMBINES),
     });
-    tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
+    tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::spawn(aside::return_when_fit(context.clone()));
     let news = session::keep_all(&context);
     Driver::new(context).run(news).await;
@@ -94,7 +94,7 @@ impl Context {
         let config = self.fabric.config();
         let address = config.address(self.fabric.peer().site, gateway);
         let address = address.ok_or(io::ErrorKind::NotFound)?;
-        transfer::call_near(&self.fabric, address, Role::Gateway, call).await
+        calls::call_near(&self.fabric, address, Role::Gateway, call).await
     }
 
     /// What users' programs may not read.

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 use super::{Context, copy::HostCopy, job::Job};
 use crate::{
     arriving::Arriving,
-    transfer::{self, Broken, NEAR_STALL},
+    calls,
+    transfer::{Broken, NEAR_STALL},
 };
 
 /// The upstream is usually told of the job in the same instant, so the first retry is quick.
@@ -82,7 +83,7 @@ async fn take_pieces(
 ) -> Result<(), Broken> {
     let stream = match from {
         Upstream::Gateway(gateway) => context.call_gateway(gateway, call).await,
-        Upstream::Node(address) => transfer::call_node(&context.fabric, address, call).await,
+        Upstream::Node(address) => calls::call_node(&context.fabric, address, call).await,
     };
     let (mut stream, mut bytes) = (stream.map_err(Broken::Source)?, Vec::new());
     file.ask(&mut stream).await.map_err(Broken::Source)?;

@@ -9,12 +9,12 @@ use tokio::io::AsyncWriteExt;
 
 use super::Context;
 use crate::{
-    health, reading,
+    calls, health, reading,
     transfer::{self, FAR_STALL, within},
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
-    match transfer::accept(&mut stream, caller, context.fabric.peer()).await? {
+    match calls::accept(&mut stream, caller, context.fabric.peer()).await? {
         Call::Partial { job, partial } => {
             let file = context.job(job).and_then(|job| job.partials.file(partial).ok());
             // A gateway takes it only as fast as the wide area does.

@@ -2,20 +2,19 @@
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use gridspan_fabric::{Stream, wire};
+use gridspan_fabric::Stream;
 use gridspan_model::Peer;
 use gridspan_schedule::{
     call::Call,
     message::{FromNode, Greeting, ToNode},
 };
 use tokio::{
-    io::BufReader,
     sync::mpsc,
     time::{Instant, sleep},
 };
 
 use super::Context;
-use crate::session::{self, QUEUED_MESSAGES};
+use crate::session;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// A gateway that comes back has all its nodes within this time.
@@ -78,17 +77,6 @@ async fn keep(context: Arc<Context>, gateway: Peer, news: mpsc::Sender<News>) {
 }
 
 async fn hold(gateway: Peer, stream: Stream, news: &mpsc::Sender<News>) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    let (sender, queue) = mpsc::channel(QUEUED_MESSAGES);
-    let listen = async {
-        let (mut reader, mut next) = (BufReader::new(reader), News::Began(gateway, sender));
-        while news.send(next).await.is_ok() {
-            next = News::Told(gateway, wire::read(&mut reader).await?);
-        }
-        Ok(())
-    };
-    tokio::select! {
-        outcome = listen => outcome,
-        outcome = session::write_all(writer, queue) => outcome,
-    }
+    let began = |queue| News::Began(gateway, queue);
+    session::hold(stream, news, began, |order| News::Told(gateway, order)).await
 }

@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_fabric::{Fabric, Stream, wire};
-use gridspan_model::{Peer, Priority, Route};
+use gridspan_model::{Peer, Priority};
 use gridspan_schedule::{call::Call, message::Message, replica::Event};
 use tokio::{io::AsyncWriteExt, sync::mpsc, task::JoinHandle};
 
 use super::Context;
-use crate::transfer::{FAR_STALL, STEP_BYTES, receive_bytes, within};
+use crate::{
+    calls,
+    transfer::{FAR_STALL, STEP_BYTES, receive_bytes, within},
+};
 
 /// Ten milliseconds of a slow link: anything larger would hold up the heartbeats behind it.
 const CONTROL_BYTES: usize = 64 << 10;
@@ -39,9 +42,8 @@ impl Courier {
 }
 
 async fn send_parcel(fabric: Fabric, to: Peer, bytes: Bytes) -> io::Result<()> {
-    let mut stream = fabric.open(to, Priority::Urgent, Route::Any)?;
     let call = Call::Parcel { bytes: bytes.len() as u64 };
-    within(FAR_STALL, wire::write(&mut stream, &call)).await?;
+    let mut stream = calls::call_far(&fabric, to, Priority::Urgent, &call).await?;
     for step in bytes.chunks(STEP_BYTES as usize) {
         within(FAR_STALL, stream.write_all(step)).await?;
     }

@@ -29,7 +29,7 @@ pub use operator::set_retired;
 use tokio::sync::{mpsc, watch};
 
 use self::driver::Driver;
-use crate::{metrics, transfer};
+use crate::{calls, metrics};
 
 /// The loop takes microseconds over each, so this fills only if the process is being starved.
 const QUEUED_INPUTS: usize = 1024;
@@ -97,7 +97,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     }
     tokio::spawn(operator::obey_charter(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
-    tokio::spawn(transfer::answer_all(context.clone(), inbox.streams, serve::answer));
+    tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::select! {
         never = driver.run(received) => never,
         error = disk_failure => {

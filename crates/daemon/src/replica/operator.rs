@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context as _, anyhow};
 use gridspan_fabric::wire;
-use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_model::{Peer, Priority, Role};
 use gridspan_schedule::{
     call::Call,
     replica::Event,
@@ -22,7 +22,10 @@ use gridspan_schedule::{
 use tokio::net::{UnixListener, UnixStream};
 
 use super::Context;
-use crate::transfer::{NEAR_STALL, within};
+use crate::{
+    calls,
+    transfer::{NEAR_STALL, within},
+};
 
 /// With `RETRY_AFTER`, enough for a leader that is being retired to hand over.
 const ROUNDS: usize = 20;
@@ -94,7 +97,7 @@ async fn change(context: &Context, request: Request) -> Option<Result<(), String
 }
 
 async fn ask(context: &Context, replica: Peer, request: Request) -> io::Result<Response> {
-    let mut stream = context.fabric.open(replica, Priority::Interactive, Route::Any)?;
-    wire::write(&mut stream, &Call::Ask { user: context.fabric.peer(), request }).await?;
-    wire::read(&mut stream).await
+    let call = Call::Ask { user: context.fabric.peer(), request };
+    wire::read(&mut calls::call_far(&context.fabric, replica, Priority::Interactive, &call).await?)
+        .await
 }

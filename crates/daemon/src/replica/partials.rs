@@ -3,13 +3,14 @@
 use std::{fs::File, io, path::PathBuf, sync::Arc, time::Duration};
 
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{Extent, JobId, PartialId, Peer, Priority, Route};
+use gridspan_model::{Extent, JobId, PartialId, Peer, Priority};
 use gridspan_schedule::{call::Call, gateway::ShipFault, keeper::Event};
 use gridspan_store::partial::{self, Partials};
 use tokio::io::AsyncWriteExt;
 
 use super::{Context, serve::receive_into};
 use crate::{
+    calls,
     tasks::blocking,
     transfer::{FAR_STALL, NEAR_STALL, receive_length, send_file, within},
 };
@@ -71,8 +72,8 @@ pub async fn pull(
     priority: Priority,
 ) {
     let attempt = async {
-        let mut stream = context.fabric.open(from, priority, Route::Any)?;
-        within(FAR_STALL, wire::write(&mut stream, &Call::Partial { job, partial })).await?;
+        let call = Call::Partial { job, partial };
+        let mut stream = calls::call_far(&context.fabric, from, priority, &call).await?;
         let outcome = receive(&context, job, partial, &mut stream).await;
         let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
         tokio::spawn(within(NEAR_STALL, async move {

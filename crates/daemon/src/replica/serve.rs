@@ -16,15 +16,15 @@ use tokio::{
 
 use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials};
 use crate::{
-    health,
+    calls, health,
     tasks::blocking,
-    transfer::{self, FAR_STALL, within},
+    transfer::{FAR_STALL, within},
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let context = &*context;
     let stream = &mut stream;
-    match transfer::accept(stream, caller, context.fabric.peer()).await? {
+    match calls::accept(stream, caller, context.fabric.peer()).await? {
         Call::Ask { user, request } => ask(context, caller, user, request, stream).await?,
         Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
         Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,

@@ -1,0 +1,73 @@
+//! Making and answering the [`Call`] with which every stream begins.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use futures::TryFutureExt;
+use gridspan_fabric::{Fabric, Stream, wire};
+use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_schedule::call::Call;
+use tokio::{io::AsyncRead, sync::mpsc};
+
+use crate::transfer::{FAR_STALL, NEAR_STALL, within};
+
+/// Reads the call that opens a stream, and refuses one that the caller may not make.
+pub async fn accept(
+    stream: &mut (impl AsyncRead + Unpin),
+    caller: Peer,
+    callee: Peer,
+) -> io::Result<Call> {
+    let call: Call = within(FAR_STALL, wire::read(stream)).await?;
+    if !call.is_allowed(caller, callee) {
+        tracing::warn!(%caller, "refused a call that the caller's role does not allow");
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    Ok(call)
+}
+
+/// Calls on a gateway or a replica, through the fabric.
+pub async fn call_far(
+    fabric: &Fabric,
+    callee: Peer,
+    priority: Priority,
+    call: &Call,
+) -> io::Result<Stream> {
+    let mut stream = fabric.open(callee, priority, Route::Any)?;
+    within(FAR_STALL, wire::write(&mut stream, call)).await?;
+    Ok(stream)
+}
+
+/// Calls on a node of this site.
+pub async fn call_node(fabric: &Fabric, address: SocketAddr, call: &Call) -> io::Result<Stream> {
+    call_near(fabric, &address.to_string(), Role::Node, call).await
+}
+
+/// Calls on whoever listens at `address`, provided that it has that role in this site.
+pub async fn call_near(
+    fabric: &Fabric,
+    address: &str,
+    role: Role,
+    call: &Call,
+) -> io::Result<Stream> {
+    let (callee, mut stream) = within(NEAR_STALL, fabric.dial(address)).await?;
+    if (callee.site, callee.role) != (fabric.peer().site, role) {
+        return Err(io::Error::other(format!("{callee} answered at {address}, not a {role}")));
+    }
+    within(NEAR_STALL, wire::write(&mut stream, call)).await?;
+    Ok(stream)
+}
+
+/// Answers each incoming stream in a task of its own.
+pub async fn answer_all<C, F>(
+    context: Arc<C>,
+    mut streams: mpsc::Receiver<(Peer, Stream)>,
+    answer: impl Fn(Arc<C>, Peer, Stream) -> F,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    while let Some((caller, stream)) = streams.recv().await {
+        let answering = answer(context.clone(), caller, stream);
+        tokio::spawn(answering.inspect_err(move |error| {
+            tracing::debug!(%caller, %error, "a call ended early");
+        }));
+    }
+}
