@@ -93,6 +93,10 @@ id! {
     JobId(u64)
 }
 id! {
+    /// A file's place in its job's list.
+    FileId(usize)
+}
+id! {
     /// One life of a node process: drawn at random at each start.
     NodeId(u64)
 }

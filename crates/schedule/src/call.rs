@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use gridspan_model::{
-    Chunk, JobId, PartialId, Peer, Role,
+    Chunk, FileId, JobId, PartialId, Peer, Role,
     job::{Blob, SiteFile},
 };
 use serde::{Deserialize, Serialize};
@@ -28,11 +28,11 @@ pub enum Call {
     /// Asks a gateway for a chunk that it has granted.
     Chunk { job: JobId, chunk: Chunk },
     /// Asks a gateway or a node for the pieces that the caller lacks of one of a job's files.
-    Pieces { job: JobId, file: usize },
+    Pieces { job: JobId, file: FileId },
     /// Tells another site's leader which pieces of a file the caller holds and wants.
-    SwarmTalk { job: JobId, file: usize },
+    SwarmTalk { job: JobId, file: FileId },
     /// Brings another site's leader pieces of a file.
-    SwarmPieces { job: JobId, file: usize },
+    SwarmPieces { job: JobId, file: FileId },
     /// Asks for a range of an exported file, with the file's headers in front.
     Read(Read),
     /// Asks a node or a replica for a partial.

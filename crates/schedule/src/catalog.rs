@@ -72,7 +72,7 @@ pub struct Entry {
 impl Entry {
     /// A user's name holds across the consortium, whose authority gives it out. So a result can be
     /// fetched from another site when the one that submitted the job is gone.
-    pub fn belongs_to(&self, user: Peer) -> bool {
+    pub(crate) fn belongs_to(&self, user: Peer) -> bool {
         self.spec.owner.is_same_user(user)
     }
 }
@@ -94,7 +94,7 @@ impl gridspan_consensus::Machine for Catalog {
 }
 
 impl Catalog {
-    pub fn apply(&mut self, command: Command) {
+    pub(crate) fn apply(&mut self, command: Command) {
         match command {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
@@ -173,15 +173,15 @@ impl Catalog {
         blobs
     }
 
-    pub fn job(&self, job: JobId) -> Option<&Entry> {
+    pub(crate) fn job(&self, job: JobId) -> Option<&Entry> {
         self.jobs.get(&job)
     }
 
-    pub fn named(&self, owner: Peer, name: &str) -> Option<JobId> {
+    pub(crate) fn named(&self, owner: Peer, name: &str) -> Option<JobId> {
         self.jobs().find(|(_, e)| e.belongs_to(owner) && e.spec.name == name).map(|(id, _)| id)
     }
 
-    pub fn jobs(&self) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {
+    pub(crate) fn jobs(&self) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {
         self.jobs.iter().map(|(&id, entry)| (id, entry))
     }
 
@@ -191,14 +191,16 @@ impl Catalog {
     }
 
     /// Those of them that are divisible.
-    pub fn divisible_jobs(&self) -> impl Iterator<Item = (JobId, &Arc<JobSpec>, &Arc<Divisible>)> {
+    pub(crate) fn divisible_jobs(
+        &self,
+    ) -> impl Iterator<Item = (JobId, &Arc<JobSpec>, &Arc<Divisible>)> {
         self.open_jobs().filter_map(|(id, spec)| {
             let Work::Divisible(work) = &spec.work else { return None };
             Some((id, spec, work))
         })
     }
 
-    pub fn next_job(&self) -> JobId {
+    pub(crate) fn next_job(&self) -> JobId {
         JobId(self.submitted + 1)
     }
 
@@ -206,22 +208,22 @@ impl Catalog {
         &self.exports
     }
 
-    pub fn reigns(&self) -> impl Iterator<Item = Reign> {
+    pub(crate) fn reigns(&self) -> impl Iterator<Item = Reign> {
         self.reigns.values().copied()
     }
 
-    pub fn reign(&self, site: Site) -> Option<Reign> {
+    pub(crate) fn reign(&self, site: Site) -> Option<Reign> {
         self.reigns.get(&site).copied()
     }
 }
 
-pub fn fingerprint(work: &Work) -> Digest {
+pub(crate) fn fingerprint(work: &Work) -> Digest {
     let bytes = postcard::to_stdvec(work).expect("Gridspan's own types can all be encoded");
     Digest(blake3::hash(&bytes).into())
 }
 
 /// The same job with its inputs as one run of chunks of the mean size, under the first one's name.
-pub fn condensed(spec: &Arc<JobSpec>) -> Arc<JobSpec> {
+pub(crate) fn condensed(spec: &Arc<JobSpec>) -> Arc<JobSpec> {
     let Work::Divisible(work) = &spec.work else { return spec.clone() };
     let Some(first) = work.inputs.first() else { return spec.clone() };
     let mut file = first.file.clone();

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use gridspan_fabric::wire;
-use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer, Time};
+use gridspan_model::{Chunk, FileId, JobId, NodeId, PartialId, Peer, Time};
 use gridspan_schedule::{
     gang::{GangId, Standing},
     gateway::{Effect, Event, Gateway, SourceFault, TICK},
@@ -41,7 +41,7 @@ pub struct Driver {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Task {
-    Gather(usize),
+    Gather(FileId),
     Fetch(Chunk),
     Ship(PartialId),
 }
@@ -164,7 +164,7 @@ impl Driver {
     /// Starts the broadcast of the files that come from this site, or joins that of the others.
     fn gather(&mut self, id: JobId, from_here: bool) {
         let (job, here) = (self.job(id), self.context.fabric.peer().site);
-        for file in 0..job.work.files.len() {
+        for file in job.work.file_ids() {
             if (gather::origin(&job.work, file) == here) == from_here {
                 let task = gather::run(self.context.clone(), job.clone(), file);
                 let task = task.map(move |fault| Event::GatherFailed { job: id, fault });

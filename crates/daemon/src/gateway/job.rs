@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Chunk, JobId,
+    Chunk, FileId, JobId,
     job::{ChunkIndex, Divisible},
 };
 use tokio::sync::watch;
@@ -19,8 +19,8 @@ pub struct Job {
     pub index: ChunkIndex,
     /// A chunk has its place from when its fetch begins, so a fetch that is stopped leaves nothing.
     pub chunks: Mutex<HashMap<Chunk, Arc<Kept>>>,
-    /// By their place in the job's list: the files whose broadcast this site has joined.
-    pub files: watch::Sender<HashMap<usize, Door>>,
+    /// The files whose broadcast this site has joined.
+    pub files: watch::Sender<HashMap<FileId, Door>>,
 }
 
 impl Job {

@@ -48,8 +48,9 @@ fn describe(error: io::Error) -> String {
 
 async fn fill(context: &Context, job: &Job, from: Upstream) -> io::Result<()> {
     let (copy, began) = (HostCopy::resume(job)?, Instant::now());
-    let files = stream::iter((0..copy.files.len()).map(Ok));
-    let fetch = |file| fetch(context, Call::Pieces { job: job.id, file }, from, &copy.files[file]);
+    let files = stream::iter(job.work.file_ids().zip(&copy.files).map(Ok));
+    let fetch =
+        |(file, arriving)| fetch(context, Call::Pieces { job: job.id, file }, from, arriving);
     tokio::select! {
         fetched = files.try_for_each_concurrent(CONCURRENT_FILES, fetch) => fetched?,
         error = copy.remove_once_damaged() => return Err(error),

@@ -23,7 +23,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::Pieces { job, file } => {
             let copy = context.job(job).and_then(|job| job.copy.lock().unwrap().clone());
-            let reader = copy.and_then(|copy| Some(copy.files.get(file)?.reader()));
+            let reader = copy.and_then(|copy| Some(copy.files.get(file.0)?.reader()));
             reader.ok_or(io::ErrorKind::NotFound)?.serve(stream).await
         }
         Call::Read(request) => {

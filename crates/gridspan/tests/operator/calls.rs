@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridspan_fabric::{Credentials, dial, knock, wire};
 use gridspan_membership::Invitation;
 use gridspan_model::{
-    Digest, HostId, JobId, NodeId, PartialId, Peer,
+    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
 };
@@ -38,9 +38,9 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Inspect(inspection), "*g>g"),
         (Call::Look(Look::Find("*".into())), "g>n g>g"),
         (Call::Chunk { job, chunk: 0 }, "n>g"),
-        (Call::Pieces { job, file: 0 }, "n>g n>n"),
-        (Call::SwarmTalk { job, file: 0 }, "*g>g"),
-        (Call::SwarmPieces { job, file: 0 }, "*g>g"),
+        (Call::Pieces { job, file: FileId(0) }, "n>g n>n"),
+        (Call::SwarmTalk { job, file: FileId(0) }, "*g>g"),
+        (Call::SwarmPieces { job, file: FileId(0) }, "*g>g"),
         (Call::Read(Read { file, header_bytes: 0, range: 0..1 }), "*g>g g>n"),
         (Call::Partial { job, partial }, "g>n n>n *r>r"),
         (Call::Store { job, partial }, "*g>r"),

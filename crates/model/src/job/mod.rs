@@ -7,7 +7,7 @@ use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 pub use index::ChunkIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSet, Digest, JobId, Peer, Site, Tree, mpi::Mpi};
+use crate::{ChunkSet, Digest, FileId, JobId, Peer, Site, Tree, mpi::Mpi};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -210,6 +210,15 @@ impl Divisible {
 
     pub fn mean_chunk_bytes(&self) -> u64 {
         (self.inputs.iter().map(|input| input.file.bytes).sum::<u64>() / self.chunks()).max(1)
+    }
+
+    pub fn file_ids(&self) -> impl Iterator<Item = FileId> + use<> {
+        (0..self.files.len()).map(FileId)
+    }
+
+    /// Panics unless it is one of `file_ids`.
+    pub fn file(&self, id: FileId) -> &NamedFile {
+        &self.files[id.0]
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -13,7 +13,7 @@ use std::{
 use gridspan_collective::broadcast::{Message, Piece};
 use gridspan_fabric::{Stream, wire};
 use gridspan_model::{
-    JobId, Site,
+    FileId, JobId, Site,
     job::{Divisible, Origin},
 };
 use gridspan_schedule::gateway::SourceFault;
@@ -49,17 +49,17 @@ pub struct Door {
 }
 
 /// The site that starts the file's broadcast. For one in the vault, any that the job needs will do.
-pub fn origin(work: &Divisible, file: usize) -> Site {
-    match &work.files[file].origin {
+pub fn origin(work: &Divisible, file: FileId) -> Site {
+    match &work.file(file).origin {
         Origin::Exported(exported) => exported.site,
         Origin::Uploaded(_) => work.inputs[0].file.site,
     }
 }
 
 /// Goes on serving other sites once the file is whole. Ends only if it can never be had.
-pub async fn run(context: Arc<Context>, job: Arc<Job>, place: usize) -> SourceFault {
+pub async fn run(context: Arc<Context>, job: Arc<Job>, file_id: FileId) -> SourceFault {
     loop {
-        match spread(&context, &job, place).await {
+        match spread(&context, &job, file_id).await {
             fault @ SourceFault::OutOfReach(_) => complain(&context, &job, fault),
             fatal => return fatal,
         }
@@ -68,26 +68,26 @@ pub async fn run(context: Arc<Context>, job: Arc<Job>, place: usize) -> SourceFa
 }
 
 /// Takes part in the broadcast with an empty copy, for as long as that copy is sound.
-async fn spread(context: &Arc<Context>, job: &Arc<Job>, place: usize) -> SourceFault {
-    let (me, named) = (context.fabric.peer(), &job.work.files[place]);
+async fn spread(context: &Arc<Context>, job: &Arc<Job>, file_id: FileId) -> SourceFault {
+    let (me, named) = (context.fabric.peer(), job.work.file(file_id));
     let name = NamedTempFile::new_in(&context.data);
     let file = match name.and_then(|name| Arriving::create(name.path(), named.origin.bytes())) {
         Ok(file) => Arc::new(file),
-        Err(error) => return no_room(context, job, place, error),
+        Err(error) => return no_room(context, job, file_id, error),
     };
     let (sender, happenings) = mpsc::channel(QUEUED_HAPPENINGS);
     let door = Door { reader: file.reader(), file: Arc::downgrade(&file), happenings: sender };
-    job.files.send_modify(|files| drop(files.insert(place, door)));
-    let (swarm, mut filling) = (Swarm::new(context, job, place, file.reader()), JoinSet::new());
-    if origin(&job.work, place) == me.site {
+    job.files.send_modify(|files| drop(files.insert(file_id, door)));
+    let (swarm, mut filling) = (Swarm::new(context, job, file_id, file.reader()), JoinSet::new());
+    if origin(&job.work, file_id) == me.site {
         let (context, job, file) = (context.clone(), job.clone(), file.clone());
-        filling.spawn(async move { source::fill(&context, &job, place, &file).await });
+        filling.spawn(async move { source::fill(&context, &job, file_id, &file).await });
     }
     tokio::select! {
         Some(Ok(Err(fault))) = filling.join_next() => fault,
         () = file.damaged() => {
             tracing::error!(job = %job.id, file = named.name, "a file is damaged on the disk");
-            job.files.send_modify(|files| drop(files.remove(&place)));
+            job.files.send_modify(|files| drop(files.remove(&file_id)));
             SourceFault::OutOfReach(format!("{me} has a damaged copy of `{}`", named.name))
         }
         never = swarm.run(happenings) => never,
@@ -99,14 +99,14 @@ fn complain(context: &Context, job: &Job, fault: SourceFault) {
     let _ = context.news.try_send(News::GatherFailed(job.id, fault));
 }
 
-fn no_room(context: &Context, job: &Job, place: usize, error: io::Error) -> SourceFault {
-    let (me, name) = (context.fabric.peer(), &job.work.files[place].name);
+fn no_room(context: &Context, job: &Job, file_id: FileId, error: io::Error) -> SourceFault {
+    let (me, name) = (context.fabric.peer(), &job.work.file(file_id).name);
     SourceFault::OutOfReach(format!("{me} has no room for `{name}`: {error}"))
 }
 
 impl Door {
     /// Waits, since a caller may have heard of the job before this gateway has.
-    pub async fn find(context: &Context, job: JobId, file: usize) -> io::Result<Self> {
+    pub async fn find(context: &Context, job: JobId, file: FileId) -> io::Result<Self> {
         let search = async {
             let mut jobs = context.jobs.subscribe();
             let open = jobs.wait_for(|jobs| jobs.contains_key(&job));

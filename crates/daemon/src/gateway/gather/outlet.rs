@@ -6,7 +6,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use gridspan_collective::broadcast::{Message, Piece};
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{JobId, Peer, Priority, Route, Site};
+use gridspan_model::{FileId, JobId, Peer, Priority, Route, Site};
 use gridspan_schedule::call::Call;
 use tokio::{io::AsyncWriteExt, sync::mpsc, task::JoinSet, time::sleep};
 
@@ -47,7 +47,13 @@ struct Pieces {
 }
 
 impl Outlet {
-    pub fn start(context: &Arc<Context>, job: JobId, file: usize, to: Site, from: &Reader) -> Self {
+    pub fn start(
+        context: &Arc<Context>,
+        job: JobId,
+        file: FileId,
+        to: Site,
+        from: &Reader,
+    ) -> Self {
         let mut tasks = JoinSet::new();
         let (messages, queue) = mpsc::channel(QUEUED_ITEMS);
         tasks.spawn(keep(context.clone(), to, Talk(Call::SwarmTalk { job, file }), queue));

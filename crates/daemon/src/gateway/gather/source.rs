@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_collective::broadcast::{Piece, Pieces};
 use gridspan_model::{
-    Priority, Route,
+    FileId, Priority, Route,
     job::{Blob, Origin, SiteFile},
 };
 use gridspan_schedule::{call::Read, gateway::SourceFault};
@@ -32,7 +32,7 @@ const SPELL: Duration = Duration::from_millis(50);
 struct Filling<'a> {
     context: &'a Context,
     job: &'a Job,
-    place: usize,
+    file_id: FileId,
     file: &'a Arriving,
     lacking: VecDeque<(Piece, Range<u64>)>,
 }
@@ -41,13 +41,13 @@ struct Filling<'a> {
 pub async fn fill(
     context: &Context,
     job: &Job,
-    place: usize,
+    file_id: FileId,
     file: &Arriving,
 ) -> Result<(), SourceFault> {
-    let origin = &job.work.files[place].origin;
+    let origin = &job.work.file(file_id).origin;
     let (pieces, began) = (Pieces::of(origin.bytes()), Instant::now());
     let lacking = pieces.all().filter_map(|piece| Some((piece, pieces.range(piece)?))).collect();
-    let mut filling = Filling { context, job, place, file, lacking };
+    let mut filling = Filling { context, job, file_id, file, lacking };
     while let Some((_, Range { start, .. })) = filling.lacking.front() {
         let outcome = match origin {
             Origin::Exported(exported) => filling.read_export(exported, *start).await,
@@ -60,7 +60,7 @@ pub async fn fill(
             outcome?;
         }
     }
-    tracing::info!(job = %job.id, file = job.work.files[place].name, seconds = began.elapsed().as_secs_f64(), "a file has been read");
+    tracing::info!(job = %job.id, file = job.work.file(file_id).name, seconds = began.elapsed().as_secs_f64(), "a file has been read");
     Ok(())
 }
 
@@ -106,7 +106,7 @@ impl Filling<'_> {
         while let Some(length) = self.next_length() {
             bytes.resize(length, 0);
             within(FAR_STALL, source.read_exact(&mut bytes)).await.map_err(|error| {
-                let name = &self.job.work.files[self.place].name;
+                let name = &self.job.work.file(self.file_id).name;
                 SourceFault::OutOfReach(format!("`{name}`, on the replicas: {error}"))
             })?;
             self.store(&bytes)?;
@@ -120,7 +120,7 @@ impl Filling<'_> {
 
     fn store(&mut self, bytes: &[u8]) -> Result<(), SourceFault> {
         let stored = self.file.store(self.lacking[0].0, bytes);
-        stored.map_err(|error| no_room(self.context, self.job, self.place, error))?;
+        stored.map_err(|error| no_room(self.context, self.job, self.file_id, error))?;
         self.lacking.pop_front();
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridspan_collective::broadcast::{Broadcast, Effect, Pieces, Plan, TICK};
-use gridspan_model::{Site, Time};
+use gridspan_model::{FileId, Site, Time};
 use gridspan_schedule::gateway::SourceFault;
 use tokio::{
     sync::mpsc,
@@ -28,7 +28,7 @@ const STARVED: Duration = Duration::from_secs(5);
 pub struct Swarm<'a> {
     context: &'a Arc<Context>,
     job: &'a Job,
-    place: usize,
+    file_id: FileId,
     file: Reader,
     plan: Plan,
     broadcast: Broadcast,
@@ -41,18 +41,18 @@ pub struct Swarm<'a> {
 }
 
 impl<'a> Swarm<'a> {
-    pub fn new(context: &'a Arc<Context>, job: &'a Job, place: usize, file: Reader) -> Self {
+    pub fn new(context: &'a Arc<Context>, job: &'a Job, file_id: FileId, file: Reader) -> Self {
         let (me, now) = (context.fabric.peer().site, Instant::now());
         let plan = Plan {
-            origin: origin(&job.work, place),
-            bytes: job.work.files[place].origin.bytes(),
+            origin: origin(&job.work, file_id),
+            bytes: job.work.file(file_id).origin.bytes(),
             members: sites(context),
         };
-        let outlet = |&site: &Site| (site, Outlet::start(context, job.id, place, site, &file));
+        let outlet = |&site: &Site| (site, Outlet::start(context, job.id, file_id, site, &file));
         Self {
             context,
             job,
-            place,
+            file_id,
             broadcast: Broadcast::new(Time::default(), me, &plan),
             pieces: Pieces::of(plan.bytes),
             bytes_from: BTreeMap::new(),
@@ -88,7 +88,7 @@ impl<'a> Swarm<'a> {
         }
         self.outlets.retain(|site, _| members.contains(site));
         for &site in members.difference(&self.plan.members) {
-            let outlet = Outlet::start(self.context, self.job.id, self.place, site, &self.file);
+            let outlet = Outlet::start(self.context, self.job.id, self.file_id, site, &self.file);
             self.outlets.insert(site, outlet);
         }
         self.plan.members = members;
@@ -114,7 +114,7 @@ impl<'a> Swarm<'a> {
                 }
             }
             Happening::NoRoom(error) => {
-                self.complain(no_room(self.context, self.job, self.place, error));
+                self.complain(no_room(self.context, self.job, self.file_id, error));
             }
         }
     }
@@ -128,7 +128,7 @@ impl<'a> Swarm<'a> {
             };
         }
         if !self.broadcast.complete() && Instant::now() > self.next_complaint {
-            let (name, origin) = (self.name(), origin(&self.job.work, self.place));
+            let (name, origin) = (self.name(), origin(&self.job.work, self.file_id));
             self.complain(SourceFault::OutOfReach(format!(
                 "`{name}` is not arriving from {origin}"
             )));
@@ -141,7 +141,7 @@ impl<'a> Swarm<'a> {
     }
 
     fn name(&self) -> &str {
-        &self.job.work.files[self.place].name
+        &self.job.work.file(self.file_id).name
     }
 
     fn now(&self) -> Time {
