@@ -7,6 +7,8 @@ import struct
 
 FORMATS = {"f32": "f", "f64": "d", "i32": "i", "i64": "q", "u32": "I", "u64": "Q"}
 RANKS, STEPS = 6, 30
+# In a record, in place of an exit code: the job waits, and says that its input is out of reach.
+MISSES_INPUT = "no input"
 
 
 def digest(data):
