@@ -42,6 +42,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [How bytes leave a site's files](reading-exports-and-spreading-files.md)
 - [A model that changes on a disk](a-model-that-changes-on-a-disk.md)
 - [A glob, when a host does not answer](globs-and-silent-hosts.md)
+- [Stalled jobs, and sites' counts under a new scheduler](stalled-jobs-and-lost-counts.md)
 - [Splitting SEG-Y and SU without a rewrite](seismic-files-without-a-rewrite.md)
 - [A warden and a fence for each kernel](a-warden-for-each-kernel.md)
 - [What a chunk costs a kernel that stays alive](long-lived-kernels-from-c-and-python.md)

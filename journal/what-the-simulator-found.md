@@ -29,6 +29,14 @@ also stayed dead. After the first three mends it passed 9,999 of 10,000 seeds. B
 a system that merely waits. So half of the seeds now end with a job that meets one permanent fault.
 That found the two bugs about hanging nodes within 11,000 seeds.
 
+## The remedy that had never been simulated
+
+Three replicas wait for an operator if one restarts while another has lost its disk, so the seeds
+avoided that. Seeds that seek it out, and then apply `--trust-disk`, failed at the first try. A replica
+that only waits does not write its new life down, so its next start has the same count, and a random
+number decides which is the later. When the dead life won, the replica went back to waiting. A trusted
+start now skips a count. Then 394 seeds passed, of which 339 needed the operator. No answer was wrong.
+
 ## Where the simulator was wrong
 
 Seven of the first 3,200 seeds failed because it went beyond the fault model.
