@@ -73,8 +73,8 @@ pub enum FromSeat {
     Stopped,
 }
 
-/// A folder's inode, and its time of birth or failing that its host's address.
-pub type FolderId = (u64, u128);
+/// Equal only for folders that are surely one.
+pub type FolderId = gridspan_model::Digest;
 
 /// What some seats bring to a fence. The first fence comes before any rank is started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -147,3 +147,14 @@ fn the_tunnel_joins_only_the_ranks_of_one_job() {
     user.open_gate();
     first.expect_exit(0);
 }
+
+/// Fresh disks give the same inodes to folders that are made in the same tick of the clock.
+#[test]
+fn hosts_whose_disks_are_alike_each_deliver_their_outputs() {
+    let user = User::with_small_disks("north");
+    let program = "sh -c 'echo >$GRIDSPAN_OUTPUT/$GRIDSPAN_RANK'";
+    for out in (0..10).map(|turn| format!("out{turn}")) {
+        user.mpirun(&format!("-n 6 --output-dir {out} {program}"));
+        assert_eq!(user.run(&format!("ls {out} | xargs")), "0 1 2 3 4 5\n");
+    }
+}

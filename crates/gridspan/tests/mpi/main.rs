@@ -42,6 +42,12 @@ impl User {
         Self { lab: TestLab::up(BINARY, topology), at, shared: tempfile::tempdir().unwrap() }
     }
 
+    /// Each host has a file system of its own, which can be filled.
+    fn with_small_disks(at: &'static str) -> Self {
+        let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
+        Self { lab, at, shared: tempfile::tempdir().unwrap() }
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.lab.dir(site(self.at)).join(name)
     }

@@ -2,11 +2,11 @@
 
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, wait_until};
+use gridspan_lab::testing::wait_until;
 use gridspan_model::Role;
 use serde_json::Value;
 
-use crate::{BINARY, Running, User, signal};
+use crate::{Running, User, signal};
 
 const RANKS: u64 = 6;
 const STEPS: u64 = 20;
@@ -89,8 +89,7 @@ fn a_node_whose_disk_is_full_costs_one_restart() {
 
 #[test]
 fn a_node_whose_disk_is_full_serves_its_inputs_and_returns_only_when_it_has_room() {
-    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
-    let user = User { lab, at: "north", shared: tempfile::tempdir().unwrap() };
+    let user = User::with_small_disks("north");
     let job = half_way(&user, "mpich", "call", "--outage-limit 600");
     let name = fail_next_checkpoint(&job);
     let host = user.lab.options().all_hosts().find(|host| host.hostname() == name).unwrap();

@@ -5,7 +5,7 @@ use std::{
     net::Ipv4Addr,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::fs::{MetadataExt, PermissionsExt},
+        unix::fs::PermissionsExt,
     },
     path::{Path, PathBuf},
     process::Stdio,
@@ -22,6 +22,7 @@ use gridspan_model::{
 use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, SOCKET_VARIABLE};
 use gridspan_runner::fence;
 use gridspan_schedule::gang::GangId;
+use gridspan_store::volumes;
 use tempfile::TempDir;
 use tokio::{process::Command, task::spawn_blocking};
 
@@ -74,11 +75,9 @@ impl Scratch {
         self.root.path().join("work")
     }
 
-    pub fn output_id(&self, address: Ipv4Addr) -> Option<FolderId> {
-        let folder = self.output.get()?.metadata().ok()?;
-        let born =
-            folder.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Some((folder.ino(), born.map_or(address.to_bits().into(), |at| at.as_nanos())))
+    pub fn output_id(&self, address: Ipv4Addr) -> io::Result<Option<FolderId>> {
+        let Some(folder) = self.output.get().filter(|it| it.exists()) else { return Ok(None) };
+        Ok(volumes::identify(&address.to_string(), std::slice::from_ref(folder))?.remove(folder))
     }
 }
 
