@@ -104,8 +104,9 @@ fn describe(post: &Post) -> Vec<Info> {
         (c"pmix.nsdir", Value::text(post.scratch.display())),
         (c"pmix.tdir.rmclean", Value::Flag(true)),
     ];
-    // PMIx 4.2 fails on a rank of which it knows nothing at all.
-    let ranks = (0..post.world_size).map(|rank| {
+    // PMIx 4.2 skips the ranks of which it knows nothing, but fails if the last is one of them.
+    let last = Some(post.world_size - 1).filter(|last| !post.ranks.contains(last));
+    let ranks = post.ranks.iter().copied().chain(last).map(|rank| {
         let mut facts = vec![
             Info::new(c"pmix.rank", Value::Rank(rank)),
             Info::new(c"pmix.appnum", Value::Long(0)),
