@@ -56,6 +56,11 @@ impl World {
         Self::new(halvard(), "bergen", bytes)
     }
 
+    fn reliable(self) -> Self {
+        let sites = self.sites.into_iter().map(|(name, site)| (name, site.reliable())).collect();
+        Self { sites, ..self }
+    }
+
     fn step(&mut self) {
         while let Some(due) = self.flying.first_entry().filter(|due| due.key().0 <= self.now) {
             match due.remove() {
@@ -178,6 +183,31 @@ fn a_link_that_collapses_unnoticed_does_not_hold_the_end() {
     let into_luanda = (site("delft"), site("luanda"));
     let link = world.real.links.iter_mut().find(|link| (link.from, link.to) == into_luanda);
     link.unwrap().capacity = Rate::from_mbit(1.0);
+    let (seconds, copies) = world.finish();
+    assert!(seconds < 4.0 && copies < 1.05);
+}
+
+#[test]
+fn over_reliable_streams_a_stalled_host_costs_no_extra_copies() {
+    let mut world = World::halvard(8 * MB).reliable();
+    world.run_for(100);
+    let is_from_delft = |_: &_, (from, _): &mut (Site, Effect)| *from == site("delft");
+    let held_up: Vec<_> = world.flying.extract_if(.., is_from_delft).collect();
+    assert!(held_up.iter().any(|(_, (_, effect))| matches!(effect, Effect::Send(..))));
+    world.run_for(5000);
+    world.flying.extend(held_up);
+    assert_eq!(world.finish().1, 1.0);
+}
+
+#[test]
+fn over_reliable_streams_a_collapsed_link_is_left_once_it_is_measured() {
+    let mut world = World::halvard(100 * MB).reliable();
+    world.run_for(1000);
+    let into_luanda = (site("delft"), site("luanda"));
+    let link = world.real.links.iter_mut().find(|link| (link.from, link.to) == into_luanda);
+    link.unwrap().capacity = Rate::from_mbit(1.0);
+    world.run_for(1000);
+    world.believed = world.real.clone();
     let (seconds, copies) = world.finish();
     assert!(seconds < 4.0 && copies < 1.05);
 }

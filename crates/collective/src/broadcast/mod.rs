@@ -62,6 +62,7 @@ pub struct Broadcast {
     duplicates: usize,
     last_arrival: Time,
     starved: bool,
+    reliable: bool,
     effects: VecDeque<Effect>,
 }
 
@@ -85,8 +86,15 @@ impl Broadcast {
             duplicates: 0,
             last_arrival: now,
             starved: false,
+            reliable: false,
             effects: VecDeque::new(),
         }
+    }
+
+    /// For a transport that loses nothing, between members that all stay. A late piece is then
+    /// awaited, unless its link is measured to have slowed: a busy host is not helped by more work.
+    pub fn reliable(self) -> Self {
+        Self { reliable: true, ..self }
     }
 
     pub fn has(&self, piece: Piece) -> bool {
@@ -153,12 +161,8 @@ impl Broadcast {
 
     /// Acts on all that has happened. Call it after a batch of events, and every [`TICK`].
     pub fn advance(&mut self, now: Time, network: &Network) {
-        for neighbour in &mut self.neighbours {
-            neighbour.gifts.expire(now);
-            if neighbour.inbound.expire(now) {
-                // It may be dead. If it is not, its next summary says what it holds.
-                neighbour.held.clear();
-            }
+        if !self.reliable {
+            self.neighbours.iter_mut().for_each(|neighbour| neighbour.expire(now));
         }
         if !self.unseeded.is_empty() {
             self.seed(now, network);

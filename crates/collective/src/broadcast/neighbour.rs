@@ -51,6 +51,15 @@ impl Neighbour {
         }
     }
 
+    /// Gives up the pieces that seem lost.
+    pub fn expire(&mut self, now: Time) {
+        self.gifts.expire(now);
+        if self.inbound.expire(now) {
+            // It may be dead. If it is not, its next summary says what it holds.
+            self.held.clear();
+        }
+    }
+
     /// The message that is due, from a site that holds `mine`.
     pub fn message(&mut self, now: Time, mine: &FixedBitSet) -> Option<Message> {
         // A complete site only answers: those that lack pieces keep calling.

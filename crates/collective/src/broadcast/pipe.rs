@@ -25,6 +25,8 @@ pub(super) struct Flight {
     pub overdue: Time,
     /// When it was started, or last moved up the queue.
     progressed: Time,
+    /// What a piece took on the link, as measured when this one was started.
+    piece_time: Duration,
 }
 
 #[derive(Debug)]
@@ -58,6 +60,11 @@ impl Pipe {
         self.flights.iter()
     }
 
+    /// Whether the link has lost half its measured rate since the flight was started.
+    pub fn has_slowed(&self, flight: &Flight) -> bool {
+        self.piece_time >= flight.piece_time * 2
+    }
+
     /// A link that is late with most of its pieces gets no more, whatever its measured rate.
     pub fn has_room(&self, now: Time) -> bool {
         let span = self.round_trip.mul_f64(1.5) + WINDOW_SLACK;
@@ -81,7 +88,8 @@ impl Pipe {
 
     pub fn start(&mut self, now: Time, piece: Piece, number: u64) {
         let overdue = now + self.wait() * 2 + OVERDUE_SLACK;
-        self.flights.push_back(Flight { piece, number, overdue, progressed: now });
+        let piece_time = self.piece_time;
+        self.flights.push_back(Flight { piece, number, overdue, progressed: now, piece_time });
     }
 
     pub fn delivered(&mut self, now: Time, piece: Piece) {

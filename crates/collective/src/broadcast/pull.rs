@@ -82,7 +82,10 @@ impl Broadcast {
         let grace = if spent { STUCK_AFTER } else { Duration::ZERO };
         let flights = || self.neighbours.iter().flat_map(|neighbour| neighbour.inbound.flights());
         let others = (self.neighbours.iter().enumerate()).filter(|&(other, _)| other != at);
-        (others.flat_map(|(_, neighbour)| neighbour.inbound.flights()))
+        let doubtful = others.map(|(_, neighbour)| &neighbour.inbound).flat_map(|pipe| {
+            pipe.flights().filter(|flight| !self.reliable || pipe.has_slowed(flight))
+        });
+        doubtful
             .filter(|flight| flight.overdue + grace <= now && !self.has(flight.piece))
             .filter(|flight| self.neighbours[at].held[flight.piece.index()])
             .filter(|flight| flights().filter(|other| other.piece == flight.piece).count() == 1)
