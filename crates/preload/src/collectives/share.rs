@@ -134,7 +134,7 @@ impl<'a> Spreading<'a> {
                 bytes: part.range.len() as u64,
                 members: teams.iter().map(|team| team.site).collect(),
             };
-            Broadcast::new(Time::default(), teams[far.me].site, &plan)
+            Broadcast::new(Time::default(), teams[far.me].site, &plan).reliable()
         };
         let mine = parts.iter().filter(|part| part.team == far.me);
         let fresh = mine.flat_map(|part| part.pieces().all().filter_map(|piece| part.place(piece)));
@@ -215,17 +215,20 @@ impl<'a> Spreading<'a> {
         Some(())
     }
 
-    /// Never waits for the site's ranks, so that a slow one does not hold up other sites.
+    /// Never waits for the site's ranks, so that a slow one does not hold up other sites. Only the
+    /// last batch may be short, since each wakes every rank of the site.
     fn descend(&mut self) {
         if self.call.near.size == 1 {
             self.fresh.clear();
         }
         self.descending.retain_mut(|sending| !sending.is_finished());
+        let is_complete = self.machines.iter().all(Broadcast::complete);
         while self.descending.len() < BATCHES_UNDER_WAY
             && let Some(first) = self.fresh.front()
+            && let count = (BATCH_BYTES / first.len()).max(1)
+            && (count <= self.fresh.len() || is_complete)
         {
-            let count = (BATCH_BYTES / first.len()).clamp(1, self.fresh.len());
-            let batch = self.image.batch(self.fresh.drain(..count));
+            let batch = self.image.batch(self.fresh.drain(..count.min(self.fresh.len())));
             self.descending.push(self.call.near.pass_down(batch));
         }
     }
