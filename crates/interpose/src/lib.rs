@@ -17,6 +17,7 @@ mod abi;
 mod calls;
 mod checkpoint;
 mod patience;
+mod pmi;
 mod sockets;
 mod spinning;
 mod ucx;
@@ -57,6 +58,7 @@ unsafe extern "C" fn on_load(_count: c_int, arguments: *const *const c_char) {
     // SAFETY: the loader passes `main`'s arguments, before any thread has started.
     unsafe { abi::start_again_if_mistaken(arguments) };
     checkpoint::arm();
+    pmi::arm();
 }
 
 fn world() -> Option<&'static World> {

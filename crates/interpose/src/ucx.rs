@@ -3,10 +3,10 @@
 
 use std::{
     env,
-    ffi::{c_int, c_void},
+    ffi::c_int,
     sync::{
         OnceLock,
-        atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -20,13 +20,11 @@ const LAZY: Word = 1;
 const ONLY_AN_ADDRESS: u64 = 1;
 /// Room for all of `ucp_ep_params_t`, of which UCX reads only the fields in the mask.
 const PARAMETER_WORDS: usize = 32;
-const NO_DESCRIPTOR: c_int = -1;
 
 static WORKER: AtomicUsize = AtomicUsize::new(0);
 /// Zero unless every worker's address is as long as this one's.
 static ADDRESS_BYTES: AtomicUsize = AtomicUsize::new(0);
-/// The launcher's descriptor, while in `MPI_Finalize`.
-static AWAITED: AtomicI32 = AtomicI32::new(NO_DESCRIPTOR);
+static FINALIZING: AtomicBool = AtomicBool::new(false);
 
 #[repr(C)]
 struct Parameters {
@@ -124,22 +122,19 @@ unsafe extern "C" fn ucp_worker_destroy(worker: Word) {
 }
 
 pub fn finalizing(call: impl FnOnce() -> c_int) -> c_int {
-    let launcher = env::var("PMI_FD").ok().and_then(|number| number.parse().ok());
-    AWAITED.store(launcher.unwrap_or(NO_DESCRIPTOR), Relaxed);
+    FINALIZING.store(true, Relaxed);
     let code = call();
-    AWAITED.store(NO_DESCRIPTOR, Relaxed);
+    FINALIZING.store(false, Relaxed);
     code
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, bytes: usize) -> isize {
-    type Read = unsafe extern "C" fn(c_int, *mut c_void, usize) -> isize;
-    if descriptor == AWAITED.load(Relaxed) {
-        let mut launcher = libc::pollfd { fd: descriptor, events: libc::POLLIN, revents: 0 };
-        // Both steps sleep, for longer each time, since `MPI_Finalize` is a waiting call.
-        while WORKER.load(Relaxed) != 0 && unsafe { libc::poll(&mut launcher, 1, 0) } == 0 {
-            unsafe { ucp_worker_progress(WORKER.load(Relaxed)) };
-        }
+/// Returns at once outside `MPI_Finalize`.
+pub fn progress_until_readable(launcher: c_int) {
+    let mut launcher = libc::pollfd { fd: launcher, events: libc::POLLIN, revents: 0 };
+    let has_peers = || FINALIZING.load(Relaxed) && WORKER.load(Relaxed) != 0;
+    // SAFETY: the worker is alive. Both steps sleep, for longer each time, since `MPI_Finalize` is a
+    // waiting call.
+    while has_peers() && unsafe { libc::poll(&mut launcher, 1, 0) } == 0 {
+        unsafe { ucp_worker_progress(WORKER.load(Relaxed)) };
     }
-    unsafe { next!("read", Read)(descriptor, buffer, bytes) }
 }

@@ -13,7 +13,7 @@ pub use launcher::{Launcher, Post};
 pub use linkage::{Build, Linkage, locate};
 #[cfg(feature = "fuzzing")]
 pub use pmi::Server as PmiServer;
-pub use process::Process;
+pub use process::{Family, Process};
 use tokio::sync::{mpsc, oneshot};
 
 /// What the ranks' MPI asks of its launcher.

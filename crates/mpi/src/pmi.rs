@@ -1,13 +1,16 @@
-//! PMI-1, through which MPICH finds its peers: lines of text on an inherited socket.
+//! PMI-1, through which MPICH finds its peers: lines of text on an inherited socket. One command is
+//! Gridspan's own, with which the preloaded library fetches all values at once.
 
 use std::{
-    collections::HashMap,
     io,
     sync::{Arc, Mutex},
 };
 
-use bytes::Bytes;
 use gridspan_model::mpi::Rank;
+use gridspan_rank::{
+    protocol,
+    values::{self, Values},
+};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
@@ -29,17 +32,17 @@ pub struct Server {
 
 #[derive(Default)]
 struct Store {
-    /// Lines of `key value`, put since the last barrier.
-    fresh: String,
-    /// Slices of the fences' data.
-    values: HashMap<Bytes, Bytes>,
+    /// Put since the last barrier.
+    fresh: Values,
+    /// Put before it, by any rank.
+    shared: Values,
 }
 
 impl Server {
     pub fn new(world_size: u32, local_ranks: usize, requests: Requests) -> Arc<Self> {
         let mut store = Store::default();
         // Each rank is told that it has a node to itself: a wait for shared memory cannot sleep.
-        store.learn(format!("PMI_process_mapping (vector,(0,{world_size},1))").into());
+        store.shared.put("PMI_process_mapping", &format!("(vector,(0,{world_size},1))"));
         let local_ranks = Barrier::new(local_ranks);
         Arc::new(Self { world_size, requests, local_ranks, store: Mutex::new(store) })
     }
@@ -47,7 +50,10 @@ impl Server {
     pub async fn serve(self: Arc<Self>, rank: Rank, socket: UnixStream) -> io::Result<()> {
         let (mut socket, mut line) = (BufReader::new(socket), String::new());
         while (&mut socket).take(MAX_LINE_BYTES).read_line(&mut line).await? > 0 {
-            if let Some(answer) = self.answer(rank, &line).await {
+            if line == values::GET_ALL {
+                let frame = protocol::frame(&self.store().shared)?;
+                socket.write_all(&frame).await?;
+            } else if let Some(answer) = self.answer(rank, &line).await {
                 socket.write_all(format!("cmd={answer}\n").as_bytes()).await?;
             }
             line.clear();
@@ -61,12 +67,9 @@ impl Server {
             fields.find(|&(key, _)| key == name).map_or("", |(_, value)| value)
         };
         Some(match field("cmd") {
-            "get" => match self.store().values.get(field("key").as_bytes()) {
-                Some(value) => format!("get_result rc=0 value={}", String::from_utf8_lossy(value)),
-                None => "get_result rc=-1 msg=not_found".into(),
-            },
+            "get" => values::answer_to_get(self.store().shared.get(field("key"))),
             "put" => {
-                self.store().fresh += &format!("{} {}\n", field("key"), field("value"));
+                self.store().fresh.put(field("key"), field("value"));
                 "put_result rc=0".into()
             }
             "barrier_in" => self.barrier().await.map(|()| "barrier_out".into())?,
@@ -93,10 +96,10 @@ impl Server {
     async fn barrier(&self) -> Option<()> {
         if self.local_ranks.wait().await.is_leader() {
             let (answer, everyones) = oneshot::channel();
-            let data = std::mem::take(&mut self.store().fresh).into();
+            let data = std::mem::take(&mut self.store().fresh).into_text().into();
             self.requests.send(Request::Fence { data, answer }).ok()?;
             let everyones = everyones.await.ok()?;
-            self.store().learn(everyones);
+            self.store().shared.extend(&String::from_utf8_lossy(&everyones));
         }
         self.local_ranks.wait().await;
         Some(())
@@ -104,16 +107,5 @@ impl Server {
 
     fn store(&self) -> std::sync::MutexGuard<'_, Store> {
         self.store.lock().expect("a panic ends the process")
-    }
-}
-
-impl Store {
-    fn learn(&mut self, lines: Bytes) {
-        for line in lines.split(|&byte| byte == b'\n') {
-            if let Some(space) = memchr::memchr(b' ', line) {
-                let (key, value) = (&line[..space], &line[space + 1..]);
-                self.values.insert(lines.slice_ref(key), lines.slice_ref(value));
-            }
-        }
     }
 }

@@ -10,6 +10,7 @@ use nix::{
     pty,
     sys::{stat::Mode, termios},
 };
+use procfs::{FromRead, process::Stat};
 use tokio::{
     net::unix::pipe,
     process::{Child, Command},
@@ -19,7 +20,8 @@ pub struct Process {
     pub child: Child,
     /// Its standard output and its standard error.
     pub outputs: Option<[pipe::Receiver; 2]>,
-    /// It leads a session and a process group of this number.
+    /// It leads a process group of this number. Not a session, since Linux may share the cores among
+    /// sessions first: every rank would then count for as much as all the rest of its machine.
     group: libc::pid_t,
     /// When this closes, however the node has ended, the kernel kills the rank's process group.
     _lifeline: PipeWriter,
@@ -33,7 +35,8 @@ impl Process {
         // SAFETY: only system calls are made between the fork and the exec.
         unsafe {
             command.pre_exec(move || {
-                libc::setsid();
+                libc::setpgid(0, 0);
+                leave_terminal();
                 gridspan_rank::kill_on_close(held_number, -libc::getpid());
                 for number in [Some(held_number), inherited_number].into_iter().flatten() {
                     libc::fcntl(number, libc::F_SETFD, 0);
@@ -56,8 +59,8 @@ impl Process {
         Ok(Self { child, outputs: Some([stdout, stderr]), group, _lifeline: lifeline })
     }
 
-    pub fn session(&self) -> libc::pid_t {
-        self.group
+    pub fn family(&self) -> Family {
+        Family(self.group)
     }
 
     pub fn kill(&self) {
@@ -70,9 +73,31 @@ impl Process {
 
     /// Whether a signal has stopped it.
     pub fn is_paused(&self) -> bool {
-        let status = std::fs::read_to_string(format!("/proc/{}/stat", self.group));
-        status
-            .is_ok_and(|text| text.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
+        stat_of(self.group).is_some_and(|stat| stat.state == 'T')
+    }
+}
+
+/// A rank's process and its descendants.
+#[derive(Clone, Copy)]
+pub struct Family(libc::pid_t);
+
+impl Family {
+    pub fn includes(self, process: libc::pid_t) -> bool {
+        let mut lineage = std::iter::successors(Some(process), |&it| Some(stat_of(it)?.ppid));
+        // The first test saves reading the parent of a rank that has no wrapper.
+        process == self.0 || lineage.any(|ancestor| ancestor == self.0)
+    }
+}
+
+fn stat_of(process: libc::pid_t) -> Option<Stat> {
+    Stat::from_file(format!("/proc/{process}/stat")).ok()
+}
+
+/// The node may have been started from one. Only system calls are made.
+fn leave_terminal() {
+    if let Ok(terminal) = open(c"/dev/tty", OFlag::O_RDWR | OFlag::O_CLOEXEC, Mode::empty()) {
+        // SAFETY: the request takes no argument.
+        unsafe { libc::ioctl(terminal.as_raw_fd(), libc::TIOCNOTTY) };
     }
 }
 

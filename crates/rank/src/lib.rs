@@ -2,6 +2,7 @@
 //! thread.
 
 pub mod protocol;
+pub mod values;
 
 use std::{
     io,

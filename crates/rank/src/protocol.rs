@@ -19,8 +19,8 @@ pub const EACH_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_EACH";
 /// The pattern of `--checkpoint-on`, for rank 0 alone.
 pub const ON_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_ON";
 
-/// The largest answer is a [`World`](crate::World), at a few bytes a rank.
-const MAX_VALUE_BYTES: u64 = 16 << 20;
+/// The largest answer is all [`Values`](crate::values::Values), at a few hundred bytes a rank.
+const MAX_VALUE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -67,11 +67,15 @@ pub fn standing_in_for(address: Ipv4Addr) -> Option<Rank> {
 }
 
 /// A little-endian `u32` length and then postcard, as on the fabric.
-pub fn write<T: Serialize>(mut stream: impl Write, value: &T) -> io::Result<()> {
+pub fn frame<T: Serialize>(value: &T) -> io::Result<Vec<u8>> {
     let mut frame = postcard::to_extend(value, vec![0; 4]).map_err(io::Error::other)?;
     let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
     frame[..4].copy_from_slice(&length.to_le_bytes());
-    stream.write_all(&frame)
+    Ok(frame)
+}
+
+pub fn write<T: Serialize>(mut stream: impl Write, value: &T) -> io::Result<()> {
+    stream.write_all(&frame(value)?)
 }
 
 /// Reads one value and not a byte more.

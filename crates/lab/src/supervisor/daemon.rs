@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use gridspan_model::{Role, workload::Disk};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, setsid};
 
 use super::{machine::Machine, search_path, tree};
 use crate::{Folder, Member, Options, ProcessReport, State, Usage};
@@ -93,7 +93,14 @@ impl Daemon {
         command.env_remove(Folder::VARIABLE).env("PATH", search_path(&options.binary)?);
         // Thousands of ranks that each explore the one real machine start eight times slower.
         command.env("HWLOC_SYNTHETIC", "pu:32");
-        command.envs(options.environment.iter().cloned()).process_group(0);
+        command.envs(options.environment.iter().cloned());
+        if peer.role == Role::Node {
+            command.process_group(0);
+        } else {
+            // Linux may share the cores among sessions first. All nodes together are then one.
+            // SAFETY: one system call, which touches no memory.
+            unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }

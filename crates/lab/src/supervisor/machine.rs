@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use gridspan_model::Role;
 use nix::{
     mount::{MsFlags, mount},
     sched::{CloneFlags, unshare},
@@ -26,6 +27,10 @@ use super::{
     network::Router,
 };
 use crate::{Folder, Host, Options};
+
+/// With this many nodes for each core, a thread may wait a tenth of a second for its turn.
+const CROWD: usize = 32;
+const LOWEST_PRIORITY: libc::c_int = 19;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -64,6 +69,7 @@ impl Machine {
             router.plug_in(&host, &options)?;
             unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWUTS | CloneFlags::CLONE_NEWIPC)?;
             sethostname(host.hostname())?;
+            give_way_in_a_crowd(&host, &options);
             hide_other_hosts(&host, &folder).context("cannot mount a host's folders")?;
             if let Some(mib) = options.disk_mib {
                 mount_small_disk(&host, &folder, &options, mib)?;
@@ -81,6 +87,17 @@ impl Machine {
 
     pub(super) fn run(&self, mut command: Command) -> io::Result<std::process::ExitStatus> {
         self.begin(move || command.status())()
+    }
+}
+
+/// Real gateways and replicas have machines of their own. Among thousands of busy ranks they would
+/// wait seconds for a core, and be taken for dead.
+fn give_way_in_a_crowd(host: &Host, options: &Options) {
+    let nodes: usize = options.topology.sites.iter().map(|site| site.nodes as usize).sum();
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    if host.role == Role::Node && nodes >= cores * CROWD {
+        // SAFETY: touches no memory. On Linux it applies to this thread, and to what it starts.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, LOWEST_PRIORITY) };
     }
 }
 

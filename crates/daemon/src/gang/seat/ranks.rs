@@ -83,7 +83,7 @@ async fn live<'a>(
         let socket = service::bind(seat, rank)?;
         let command = workplace.command(seat, rank);
         let mut process = launcher.start(rank, command).context("a rank could not be started")?;
-        seat.spawn(service::answer_rank(seat.clone(), rank, socket, process.session()));
+        seat.spawn(service::answer_rank(seat.clone(), rank, socket, process.family()));
         if let Some(input) = process.child.stdin.take() {
             let _ = seat.input.set(Mutex::new(Some(input)));
         }

@@ -9,6 +9,7 @@ use std::{
 
 use gridspan_fabric::wire;
 use gridspan_model::{Network, Priority, Route, mpi::Rank};
+use gridspan_mpi::Family;
 use gridspan_rank::{
     Arrival, World,
     protocol::{Request, stand_in},
@@ -55,17 +56,15 @@ pub fn bind(seat: &Seat, rank: Rank) -> io::Result<UnixListener> {
     UnixListener::from_std(listener)
 }
 
-/// Anybody on the host can see the socket's name, so only the rank's own session is answered.
-pub async fn answer_rank(seat: Arc<Seat>, rank: Rank, socket: UnixListener, session: i32) {
+/// Anybody on the host can see the socket's name, so only the rank's family is answered.
+pub async fn answer_rank(seat: Arc<Seat>, rank: Rank, socket: UnixListener, family: Family) {
     let error = loop {
         let stream = match socket.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => break error,
         };
         let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
-        // SAFETY: touches no memory.
-        if process.is_some_and(|process| process > 0 && unsafe { libc::getsid(process) } == session)
-        {
+        if process.is_some_and(|process| family.includes(process)) {
             let serving = seat.clone();
             seat.spawn(async move { insist(&serving, serve(&serving, rank, stream).await).await });
         }
