@@ -6,7 +6,7 @@ use std::{borrow::Cow, ffi::c_int, ops::Range, ptr, sync::Mutex};
 use crate::{process::Process, vendor::*};
 
 /// MPI counts bytes in an `int`, so larger buffers go in batches of this size.
-pub const BATCH_BYTES: usize = 1 << 30;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Copy)]
 pub struct Datatype {
@@ -102,7 +102,7 @@ impl Buffer {
 
     fn batches(&self) -> impl Iterator<Item = (Self, Range<usize>)> {
         let each = self.datatype.bytes;
-        let step = (BATCH_BYTES / each).max(1);
+        let step = (MAX_MESSAGE_BYTES / each).max(1);
         (0..self.count).step_by(step).map(move |start| {
             let end = self.count.min(start + step);
             (self.slice(start..end), start * each..end * each)
@@ -115,7 +115,7 @@ impl Buffer {
 
     /// `MPI_Pack` cannot take one element of over 2 GiB, nor everywhere `MPI_BOTTOM`.
     fn can_pack(&self) -> bool {
-        self.bytes() <= BATCH_BYTES && !self.address.is_null()
+        self.bytes() <= MAX_MESSAGE_BYTES && !self.address.is_null()
     }
 
     fn pack(&self, packed: &mut [u8]) {
@@ -164,11 +164,12 @@ impl Target {
 type Typed = (*mut u8, c_int, Handle);
 
 fn as_one_element(packed: *mut u8, bytes: usize, action: impl FnOnce(Typed)) {
-    let (batches, rest) = (bytes / BATCH_BYTES, bytes % BATCH_BYTES);
+    let (batches, rest) = (bytes / MAX_MESSAGE_BYTES, bytes % MAX_MESSAGE_BYTES);
     let (counts, offsets) = ([batches as c_int, rest as c_int], [0, (bytes - rest) as isize]);
     // SAFETY: each array holds two entries.
     unsafe {
-        let mut batch = output(|new| PMPI_Type_contiguous(BATCH_BYTES as c_int, MPI.packed, new));
+        let mut batch =
+            output(|new| PMPI_Type_contiguous(MAX_MESSAGE_BYTES as c_int, MPI.packed, new));
         let types = [batch, MPI.packed];
         let mut whole = output(|new| {
             PMPI_Type_create_struct(2, counts.as_ptr(), offsets.as_ptr(), types.as_ptr(), new)

@@ -5,7 +5,7 @@ use std::{ffi::c_int, ops::Range};
 
 use bytes::Bytes;
 
-use crate::{buffer::BATCH_BYTES, communicator::Communicator, vendor::*};
+use crate::{buffer::MAX_MESSAGE_BYTES, communicator::Communicator, vendor::*};
 
 pub const LEADER: usize = 0;
 /// Children of a rank on the way down. Four leave a quarter of a site's 10 Gb/s, which is more
@@ -64,7 +64,7 @@ impl<'a> Near<'a> {
                 let end = bytes.spare_capacity_mut().as_mut_ptr().cast();
                 must(PMPI_Recv(end, length as _, MPI.byte, from, self.tag, site, MPI.no_status));
                 bytes.set_len(bytes.len() + length);
-                if length < BATCH_BYTES {
+                if length < MAX_MESSAGE_BYTES {
                     return bytes;
                 }
             }
@@ -179,7 +179,9 @@ impl Drop for Sending {
 }
 
 fn batches(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.chunks(BATCH_BYTES).chain(bytes.len().is_multiple_of(BATCH_BYTES).then_some(&bytes[..0]))
+    bytes
+        .chunks(MAX_MESSAGE_BYTES)
+        .chain(bytes.len().is_multiple_of(MAX_MESSAGE_BYTES).then_some(&bytes[..0]))
 }
 
 fn length_in(status: &Status) -> usize {
