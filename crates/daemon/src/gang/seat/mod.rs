@@ -110,7 +110,11 @@ async fn sit(
         }
     };
     tokio::select! {
-        outcome = listen(&seat, &mut reader, fences) => Ok(outcome?),
+        outcome = listen(&seat, &mut reader, fences) => match outcome {
+            // That is how the hub ends a gang.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+            outcome => Ok(outcome?),
+        },
         outcome = speak(&mut writer, to_say) => Ok(outcome?),
         () = accept => Ok(()),
         never = ranks::run(&seat, drained, completed) => match never {},
