@@ -6,11 +6,12 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Command, Stdio},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use gridspan_lab::{Folder, Lab, Options, RankOrder};
-use gridspan_model::Site;
+use gridspan_model::{Site, mpi::Abi};
 
 use crate::{Contender, stock::compile};
 
@@ -28,6 +29,8 @@ pub struct Row<'a> {
     case: &'a Case,
     contender: Contender,
     order: RankOrder,
+    /// From the launcher's start until all ranks have made their first, untimed call.
+    ready_after: Duration,
     seconds: Vec<f64>,
     /// By the lab's own counters, in each run.
     most_bytes_into_a_site: Vec<u64>,
@@ -37,12 +40,13 @@ pub struct Row<'a> {
 pub fn time(
     options: Options,
     contender: Contender,
+    mpi: Abi,
     cases: &[Case],
     runs: u32,
     mut report: impl FnMut(Row),
 ) -> Result<()> {
     let (root, stock) = (tempfile::tempdir()?, contender == Contender::StockMpi);
-    let program = compile(root.path(), SOURCE)?;
+    let program = compile(root.path(), SOURCE, mpi)?;
     let options = Options { open: stock, bare: stock, ..options };
     let lab = Lab::start(Folder::new(root.path().join("lab"))?, options)?;
     if !stock {
@@ -52,8 +56,14 @@ pub fn time(
         for order in [RankOrder::Site, RankOrder::RoundRobin] {
             let mut mpirun = launcher(&lab, contender, order, &program)?;
             mpirun.args([case.call.clone(), case.bytes.to_string(), runs.to_string()]);
-            let mut row =
-                Row { case, contender, order, seconds: vec![], most_bytes_into_a_site: Vec::new() };
+            let mut row = Row {
+                case,
+                contender,
+                order,
+                ready_after: Duration::ZERO,
+                seconds: Vec::new(),
+                most_bytes_into_a_site: Vec::new(),
+            };
             row.fill(&lab, mpirun)?;
             report(row);
         }
@@ -88,15 +98,17 @@ fn bytes_into_sites(lab: &Lab) -> Result<BTreeMap<Site, u64>> {
 
 impl Row<'_> {
     pub const HEADING: &'static str = "\
-        | call | bytes | under | order | median s | all runs | most into a site, over the size |\n\
-        | --- | ---: | --- | --- | ---: | --- | ---: |";
+        | call | bytes | under | order | ready after s | median s | all runs | most into a site, over the size |\n\
+        | --- | ---: | --- | --- | ---: | ---: | --- | ---: |";
 
     fn fill(&mut self, lab: &Lab, mut mpirun: Command) -> Result<()> {
-        let mut mpirun = mpirun.stdout(Stdio::piped()).spawn()?;
+        let (launched, mut mpirun) = (Instant::now(), mpirun.stdout(Stdio::piped()).spawn()?);
         let mut before = BTreeMap::new();
         for line in BufReader::new(mpirun.stdout.take().expect("piped")).lines() {
             let (line, after) = (line?, bytes_into_sites(lab)?);
-            if line != "ready" {
+            if line == "ready" {
+                self.ready_after = launched.elapsed();
+            } else {
                 self.seconds.push(line.parse().with_context(|| format!("MPI said `{line}`"))?);
                 let entered = before.iter().map(|(site, bytes)| after[site] - bytes);
                 self.most_bytes_into_a_site.extend(entered.max());
@@ -116,7 +128,8 @@ impl fmt::Display for Row<'_> {
         sorted.sort_by(f64::total_cmp);
         let (order, median) = (name_of(self.order), sorted[sorted.len() / 2]);
         let runs = Vec::from_iter(self.seconds.iter().map(|run| format!("{run:.3}"))).join(", ");
-        write!(f, "| {call} | {bytes} | {under} | {order} | {median:.3} | {runs} | ")?;
+        let ready = self.ready_after.as_secs_f64();
+        write!(f, "| {call} | {bytes} | {under} | {order} | {ready:.1} | {median:.3} | {runs} | ")?;
         match call.as_str() {
             "Bcast" => {
                 let copies = self.most_bytes_into_a_site.iter().map(|&n| n as f64 / *bytes as f64);

@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use gridspan_lab::{Lab, RankOrder};
-use gridspan_model::workload::{Action, Workload};
+use gridspan_model::{
+    mpi::Abi,
+    workload::{Action, Workload},
+};
 
 use crate::{
     Night,
@@ -48,7 +51,8 @@ pub(crate) fn run(lab: &Lab, night: &Night, timeout: Duration) -> Result<Observa
     let root = root.context("the stock MPI needs a node at the model's site")?;
     let masters = holders.iter().map(|&site| lab.options().nodes(site, 0..1)[0].host);
     let ranks: Vec<_> = masters.chain(workers).collect();
-    let mut mpirun = lab.stock_mpirun(&ranks, &[], compile(build.path(), SOURCE)?.as_os_str())?;
+    let mut mpirun =
+        lab.stock_mpirun(&ranks, &[], compile(build.path(), SOURCE, Abi::OpenMpi)?.as_os_str())?;
     let survey = &workload.survey;
     let numbers = [holders.len() as u64, root as u64, survey.chunks(), survey.chunk_bytes()];
     mpirun.arg(RESULT_FILE).args(numbers.map(|number| number.to_string()));
@@ -71,12 +75,16 @@ pub(crate) fn run(lab: &Lab, night: &Night, timeout: Duration) -> Result<Observa
     observation
 }
 
-pub(crate) fn compile(folder: &Path, text: &str) -> Result<PathBuf> {
+pub(crate) fn compile(folder: &Path, text: &str, mpi: Abi) -> Result<PathBuf> {
     let (source, program) = (folder.join("program.c"), folder.join("program"));
     fs::write(&source, text)?;
-    let mut compiler = Command::new("mpicc.openmpi");
+    let (compiler, packages) = match mpi {
+        Abi::OpenMpi => ("mpicc.openmpi", "openmpi-bin, libopenmpi-dev and libxxhash-dev"),
+        Abi::Mpich => ("mpicc.mpich", "mpich and libmpich-dev"),
+    };
+    let mut compiler = Command::new(compiler);
     compiler.args(["-O3", "-march=native", "-o"]).args([&program, &source]).arg("-lm");
     let built = compiler.status().is_ok_and(|status| status.success());
-    ensure!(built, "this needs the packages openmpi-bin, libopenmpi-dev and libxxhash-dev");
+    ensure!(built, "this needs the packages {packages}");
     Ok(program)
 }

@@ -8,6 +8,7 @@ use gridspan_bench::{
     Contender,
     collectives::{self, Case, Row},
 };
+use gridspan_model::mpi::Abi;
 
 use crate::{
     input::{or_exit_2, read_topology},
@@ -31,6 +32,9 @@ pub struct Command {
     /// Of each case, in each order of ranks
     #[arg(long, default_value_t = 3)]
     runs: u32,
+    /// Run MPICH under Gridspan, and not Open MPI
+    #[arg(long)]
+    mpich: bool,
     /// Then time the stock Open MPI on the same links, with this many runs
     #[arg(long, value_name = "RUNS", default_value_t = 0)]
     stock_mpi: u32,
@@ -45,12 +49,15 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let topology = or_exit_2(read_topology(&self.topology)).thin(self.thin);
         println!("{}", Row::HEADING);
-        for (contender, runs) in
-            [(Contender::Gridspan, self.runs), (Contender::StockMpi, self.stock_mpi)]
-        {
+        let ours = if self.mpich { Abi::Mpich } else { Abi::OpenMpi };
+        for (contender, mpi, runs) in [
+            (Contender::Gridspan, ours, self.runs),
+            (Contender::StockMpi, Abi::OpenMpi, self.stock_mpi),
+        ] {
             if runs > 0 {
                 let options = self.hosts.options(topology.clone())?;
-                collectives::time(options, contender, &self.cases, runs, |row| println!("{row}"))?;
+                let print = |row: Row| println!("{row}");
+                collectives::time(options, contender, mpi, &self.cases, runs, print)?;
             }
         }
         Ok(())
