@@ -18,6 +18,9 @@ fn both_mpis_make_one_world_of_three_sites() {
         let wrapped =
             user.mpirun("-np 4 --map-by round-robin --send trials sh -c './trials hello'");
         assert_eq!(wrapped, hellos(["north", "east", "west", "north"]));
+        // Its node knows a rank by descent, whatever group or session a wrapper has moved it to.
+        let moved = "-n 4 --send trials sh -c 'timeout 200 setsid -w ./trials hello; exit $?'";
+        assert_eq!(user.mpirun(moved), hellos(["north", "north", "east", "east"]));
 
         let crossed = || ["north", "west"].map(|from| user.lab.bytes_between(from, "east"));
         let before: u64 = crossed().iter().sum();
