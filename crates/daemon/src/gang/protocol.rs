@@ -73,8 +73,9 @@ pub enum FromSeat {
     Stopped,
 }
 
-/// Equal only for folders that are surely one.
-pub type FolderId = gridspan_model::Digest;
+/// Drawn at random by the first seat to finish in a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FolderId(pub u128);
 
 /// What some seats bring to a fence. The first fence comes before any rank is started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -102,7 +102,7 @@ async fn live<'a>(
         }
         crew.check_attendance().await;
     }
-    seat.say(FromSeat::Finished(seat.scratch.output_id(seat.address)?)).await;
+    seat.say(FromSeat::Finished(seat.scratch.mark_output())).await;
     Ok(())
 }
 

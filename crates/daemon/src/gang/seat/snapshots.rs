@@ -138,6 +138,7 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
 
 async fn list_outputs(seat: &Seat) -> Result<Folders> {
     let rank = lock(&seat.directory).world.rank;
+    seat.scratch.unmark_output();
     let files = seat.scratch.output.get().map(|root| files_under(root)).transpose()?;
     let is_new = |path: &Path| {
         path.metadata().and_then(|file| file.modified()).is_ok_and(|at| at >= seat.scratch.began)

@@ -2,10 +2,9 @@
 
 use std::{
     env, fs, io,
-    net::Ipv4Addr,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::fs::PermissionsExt,
+        unix::fs::{PermissionsExt, symlink},
     },
     path::{Path, PathBuf},
     process::Stdio,
@@ -22,7 +21,6 @@ use gridspan_model::{
 use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, SOCKET_VARIABLE};
 use gridspan_runner::fence;
 use gridspan_schedule::gang::GangId;
-use gridspan_store::volumes;
 use tempfile::TempDir;
 use tokio::{process::Command, task::spawn_blocking};
 
@@ -43,6 +41,8 @@ pub struct Scratch {
     /// The user's files, fetched once for all the seats of this host.
     shared: PathBuf,
     pub output: OnceLock<PathBuf>,
+    /// The name of the mark in the output folder.
+    mark: String,
     pub began: SystemTime,
 }
 
@@ -52,7 +52,8 @@ impl Scratch {
         let shared = node.options.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
         // By the file system's own clock, which is coarser than the system's.
         let began = root.path().metadata()?.modified()?;
-        let scratch = Self { root, shared, output: OnceLock::new(), began };
+        let mark = format!(".gridspan-{}-{}", gang.job, gang.incarnation);
+        let scratch = Self { root, shared, output: OnceLock::new(), mark, began };
         for folder in [scratch.temporary(), scratch.copies(), scratch.directory()] {
             fs::create_dir(folder)?;
         }
@@ -75,15 +76,26 @@ impl Scratch {
         self.root.path().join("work")
     }
 
-    pub fn output_id(&self, address: Ipv4Addr) -> io::Result<Option<FolderId>> {
-        let Some(folder) = self.output.get().filter(|it| it.exists()) else { return Ok(None) };
-        Ok(volumes::identify(&address.to_string(), std::slice::from_ref(folder))?.remove(folder))
+    /// Seats learn that they share the folder from a mark in it. Its inode and its time of birth would
+    /// not do: machines that are alike make folders that are alike.
+    pub fn mark_output(&self) -> Option<FolderId> {
+        let (folder, drawn) = (self.output.get().filter(|it| it.is_dir())?, rand::random::<u128>());
+        // A link is made whole or not at all, on a network file system too.
+        let mark = folder.join(&self.mark);
+        let _ = symlink(drawn.to_string(), &mark);
+        let found = mark.read_link().ok().and_then(|target| target.to_str()?.parse().ok());
+        Some(FolderId(found.unwrap_or(drawn)))
+    }
+
+    pub fn unmark_output(&self) {
+        let _ = self.output.get().map(|folder| fs::remove_file(folder.join(&self.mark)));
     }
 }
 
 impl Drop for Scratch {
     fn drop(&mut self) {
         let _ = fs::remove_dir_all(&self.shared);
+        self.unmark_output();
     }
 }
 
