@@ -4,7 +4,7 @@
 gives() {
     local said code=0
     said=$("${@:3}" 2>&1 </dev/null) || code=$?
-    if [[ $code == $1 ]]; then echo "kept: $2"; else echo "BREACH: $2: $code: ${said: -600}"; fi
+    if [[ $code == $1 ]]; then echo "kept: $2"; else echo "BREACH: $2: $code: $(tail -c 600 <<<"$said")"; fi
 }
 
 says() { "${@:2}" 2>&1 | grep -q "$1"; }
