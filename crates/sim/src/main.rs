@@ -46,6 +46,8 @@ enum Command {
     Random {
         #[arg(default_value_t = 200)]
         count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
         #[command(flatten)]
         scale: Scale,
     },
@@ -92,7 +94,7 @@ fn main() -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::Random { count, scale } => random(count, scale),
+        Command::Random { count, first, scale } => random(first, count, scale),
     }
 }
 
@@ -113,10 +115,11 @@ impl Scale {
 }
 
 /// Prints them from the best to the worst.
-fn random(count: u64, scale: Scale) -> anyhow::Result<()> {
+fn random(first: u64, count: u64, scale: Scale) -> anyhow::Result<()> {
     let simulate = |number: u64| (number, scale.simulate(&number.to_string(), false));
     let mut nights = Vec::new();
-    for (number, night) in (0..count).into_par_iter().map(simulate).collect::<Vec<_>>() {
+    for (number, night) in (first..first + count).into_par_iter().map(simulate).collect::<Vec<_>>()
+    {
         match night {
             Ok(night) => nights.push((number, night)),
             Err(error) => println!("workload {number}: {error}"),
