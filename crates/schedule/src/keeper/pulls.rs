@@ -7,7 +7,7 @@ use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Site, 
 use super::{Claim, Effect, Outlook};
 
 /// Enough to keep several links busy when a new keeper catches up.
-const MOST_PULLS: usize = 8;
+pub const MOST_PULLS: usize = 8;
 /// A site's links count as full above this part of their capacity.
 const FULL: f64 = 0.7;
 /// A replica that failed to serve a partial is not asked again for this long.

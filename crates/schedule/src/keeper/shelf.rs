@@ -6,7 +6,10 @@ use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, PartialId, Peer, Time, Tree, job::Blob, planted::Bug,
 };
 
-use super::{Claim, Effect, Outlook, pulls::Pulls};
+use super::{
+    Claim, Effect, Outlook,
+    pulls::{MOST_PULLS, Pulls},
+};
 use crate::message::{CombineFault, Holding};
 
 /// After a write has failed, the disk is left alone for this long.
@@ -149,12 +152,27 @@ impl Shelf {
             effects.push(self.finish());
         } else if keepers.needed.contains(&self.me) || keepers.reserve == Some(self.me) {
             effects.extend(self.pulls.advance(outlook, held.clone()));
-            // Parts that another keeper has yet to copy stay as they are.
-            let others = claims.iter().filter(|(peer, _)| keepers.needed.contains(peer));
-            let everywhere = others.fold(held, |set, (_, claim)| set.shared_with(&claim.chunks));
-            effects.extend(self.combine(&everywhere));
+            let needed = claims.iter().filter(|(peer, _)| keepers.needed.contains(peer));
+            let settled = self.settled(held, needed.map(|(_, claim)| &claim.chunks));
+            effects.extend(settled.iter().find_map(|among| self.combine(among)));
         }
         effects
+    }
+
+    /// The sets of chunks within which partials can be combined without spoiling a copy. Each keeper
+    /// has all of a set, or none of it and a full load of earlier partials to copy first. A keeper
+    /// that is so far behind has much less to copy once they are combined.
+    fn settled<'a>(
+        &self,
+        held: ChunkSet,
+        keepers: impl Iterator<Item = &'a ChunkSet>,
+    ) -> Vec<ChunkSet> {
+        keepers.fold(vec![held], |sets, theirs| {
+            let spans = self.partials.values().map(|(id, _)| self.tree.span(*id));
+            let backlog = spans.filter(|span| !theirs.touches(span)).skip(MOST_PULLS).collect();
+            let split = |set: &ChunkSet| [set.shared_with(theirs), set.shared_with(&backlog)];
+            sets.iter().flat_map(split).filter(|set| !set.is_empty()).collect()
+        })
     }
 
     fn discard_obsolete(&mut self) -> Vec<Effect> {
