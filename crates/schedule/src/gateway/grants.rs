@@ -16,6 +16,9 @@ const LONGEST_RUN: u64 = 16;
 /// A node is given no chunk that it would finish after the job's planned end, unless it takes no
 /// more than this many times the site's median.
 const SLOW: f64 = 1.6;
+/// A chunk that has run this many times as long as the site's slow chunks is likelier to be on a bad
+/// node than to be costly.
+const STUCK: u32 = 4;
 /// Bounds a report.
 const MOST_LAGGING: usize = 64;
 /// Less than this is the noise of a busy machine, not a straggler.
@@ -171,17 +174,22 @@ impl Job {
         nodes.map(|node| node.busy_for(now)).collect()
     }
 
-    /// Once little else waits: the running chunks, those that should take longest yet first.
+    /// The running chunks, those that should take longest yet first. Until little else waits, only
+    /// those that are stuck and would outlast the job: a second run of a costly one must start early.
     pub(super) fn lagging(&self, now: Time, roster: &Roster) -> Vec<(Chunk, Duration)> {
         // Stragglers wait too, for a second node, and must not hide themselves from the scheduler.
         let mut unstarted =
             self.waiting.ranges().flatten().filter(|c| !self.grants.contains_key(c));
         let ending = unstarted.nth(self.usable_nodes as usize / 4).is_none();
-        let running = self.grants.iter().filter(|_| ending).filter_map(|(&chunk, nodes)| {
+        let limit = self.pace.pace().map_or(Duration::MAX, |pace| pace.slow * STUCK);
+        let is_stuck = |&node: &NodeId| roster.get(node).is_some_and(|n| n.busy_for(now) > limit);
+        let suspects = self.grants.iter().filter(|(_, nodes)| ending || nodes.iter().all(is_stuck));
+        let running = suspects.filter_map(|(&chunk, nodes)| {
             let left = |&node: &NodeId| self.pace.time_left(node, roster.get(node)?.busy_for(now));
             Some((chunk, nodes.iter().filter_map(left).min()?.saturating_sub(JITTER)))
         });
-        let mut running: Vec<_> = running.collect();
+        let mut running: Vec<_> =
+            running.filter(|&(_, left)| ending || left > self.finish_in).collect();
         running.sort_by_key(|&(_, left)| Reverse(left));
         running.truncate(MOST_LAGGING);
         running

@@ -61,17 +61,18 @@ impl Node {
     }
 
     /// The next chunk is bound as late as will surely have it loaded in time, and not at all to a
-    /// node that is running late.
+    /// node that is running late with its present chunk.
     fn wants_work(&self) -> Range<Time> {
         let total: Option<Duration> = self.queue.iter().map(|grant| grant.expected).sum();
-        match (total, self.queue.last().and_then(|grant| grant.expected)) {
-            _ if self.is_idle() => Time::default()..NEVER,
-            (Some(total), Some(last)) => {
-                let early = total.saturating_sub(last * 2 / 5 + LOADING_TIME);
-                self.since + early..self.since + total + last / 2 + LOADING_TIME
-            }
-            _ => NEVER..NEVER,
-        }
+        let (Some(first), Some(last)) = (self.queue.first(), self.queue.last()) else {
+            return Time::default()..NEVER;
+        };
+        let (Some(first), Some(last), Some(total)) = (first.expected, last.expected, total) else {
+            return NEVER..NEVER;
+        };
+        let early = total.saturating_sub(last * 2 / 5 + LOADING_TIME);
+        let late = first * 3 / 2 + LOADING_TIME;
+        if early < late { self.since + early..self.since + late } else { NEVER..NEVER }
     }
 
     fn turn(&self) -> Turn {
@@ -186,5 +187,29 @@ impl Roster {
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);
         let due = self.wanting.range((from, Bound::Unbounded)).take_while(|(at, _)| *at <= now);
         due.map(|turn| (*turn, &self.nodes[&turn.1])).find(|(_, n)| n.wants_work().contains(&now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::HostId;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_overruns_is_bound_one_more_chunk_and_no_more() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let hello = Hello { node: NodeId(1), host: HostId(1), address };
+        let mut roster = Roster::default();
+        roster.admit(Time::default(), hello, BTreeSet::new());
+        let mut granted = 0;
+        for now in (0..100).map(|tenths| Time(Duration::from_millis(100 * tenths))) {
+            if roster.next_wanting(now, None).is_some() {
+                let expected = Some(Duration::from_secs(1));
+                roster.grant(now, hello.node, Grant { job: JobId(1), chunk: granted, expected });
+                granted += 1;
+            }
+        }
+        assert_eq!(granted, 2);
     }
 }

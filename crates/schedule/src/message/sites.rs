@@ -95,7 +95,7 @@ pub struct JobReport {
     pub started: ChunkSet,
     /// Not started, and already at the site.
     pub buffered: ChunkSet,
-    /// Once little else waits: the chunks that will take longest yet, and about how long.
+    /// The chunks that may hold up the job's end, and about how long they will take yet.
     pub lagging: Vec<(Chunk, Duration)>,
     /// Nodes that can work on the job, or will once its files have arrived.
     pub nodes: u64,
