@@ -30,6 +30,11 @@ fn chunks_that_wait_for_a_second_node_are_still_offered_to_other_sites() {
 }
 
 #[test]
+fn a_site_whose_nodes_have_either_failed_a_chunk_or_hung_is_not_waited_for() {
+    pass(&[5421]);
+}
+
+#[test]
 fn a_split_vote_is_not_repeated() {
     pass(&[5009]);
 }

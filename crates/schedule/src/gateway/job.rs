@@ -1,6 +1,10 @@
 //! A site's part in one divisible job. Granting chunks is in `grants`.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree, job::Divisible, status::NoteKind,
@@ -110,7 +114,14 @@ impl Job {
         self.feed.review(cx, &self.waiting, expected, buffer_bytes / self.chunk_bytes);
         self.hosts.review(cx, |cx, node| introduce(cx, node, &self.outline, self.tree));
         self.partials.review(cx);
-        self.record.review(now, !self.grants.is_empty(), !self.waiting.is_empty());
+        self.record.review(now, self.is_working(now, cx.roster), !self.waiting.is_empty());
+    }
+
+    /// Nodes that have failed a chunk wait for another to try it, and the few others may have hung.
+    fn is_working(&self, now: Time, roster: &Roster) -> bool {
+        let suspects: BTreeSet<NodeId> = self.retries.suspects().collect();
+        let nodes = suspects.into_iter().filter_map(|node| roster.get(node));
+        self.grants.len() > nodes.filter(|n| n.is_idle() && self.is_usable(now, n)).count()
     }
 
     /// Follows every event.

@@ -37,6 +37,7 @@ impl Record {
 
     pub fn note_output(&mut self, now: Time, bytes: u64) {
         (self.last_computed, self.output_bytes) = (Some(now), bytes);
+        self.end_stall();
     }
 
     /// Says what the job is waiting for.
@@ -53,9 +54,9 @@ impl Record {
         self.failure.is_some()
     }
 
-    pub fn review(&mut self, now: Time, any_granted: bool, any_waiting: bool) {
+    pub fn review(&mut self, now: Time, is_working: bool, any_waiting: bool) {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
-        self.stalled = match (any_granted, any_waiting) {
+        self.stalled = match (is_working, any_waiting) {
             (true, _) => Duration::ZERO,
             (false, true) => self.stalled + elapsed,
             (false, false) => self.stalled.saturating_sub(elapsed / 2),

@@ -62,13 +62,18 @@ impl Retries {
     pub fn allows(&self, node: NodeId, chunk: Chunk, trying_new: impl Fn() -> bool) -> bool {
         let proven = self.proven.contains(&node);
         let Some(failed) = self.failures.get(&chunk) else {
-            return proven
-                || !self.failures.values().any(|f| !f.has_left && f.nodes.contains(&node));
+            return proven || self.suspects().all(|suspect| suspect != node);
         };
         if failed.nodes.contains(&node) {
             return failed.on_all && failed.nodes.len() < ATTEMPTS;
         }
         proven || (self.proven.iter().all(|other| failed.nodes.contains(other)) && !trying_new())
+    }
+
+    /// The nodes with a failure unexplained. One may be named more than once.
+    pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        let failed = self.failures.values().filter(|f| !f.has_left).flat_map(|f| &f.nodes);
+        failed.copied().filter(|node| !self.proven.contains(node))
     }
 
     /// Whether that fails the job.

@@ -103,7 +103,8 @@ pub struct JobReport {
     /// Those of the nodes that have nothing in hand, of this job or of any other.
     pub idle_nodes: u64,
     pub has_files: bool,
-    /// For how long the site has had chunks to compute, and none in a node's hands.
+    /// For how long the site has had chunks to compute, and none in a node's hands, or no more
+    /// than it has nodes that a failure keeps idle.
     pub stalled: Duration,
     /// How many chunks the site would hold ahead of its nodes.
     pub appetite: u64,

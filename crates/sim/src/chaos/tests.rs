@@ -212,3 +212,14 @@ fn a_site_keeps_its_count_though_the_scheduler_and_the_site_are_lost() {
     let sites = &world.desks.story.progress.sites;
     assert_eq!(sites.iter().map(|site| site.chunks).sum::<u64>(), 600, "{sites:?}");
 }
+
+/// The nodes that failed it get nothing new until that is explained, and the last one never comes to it.
+#[test]
+fn a_failed_chunk_does_not_wait_for_a_node_that_hangs() {
+    for (nodes, doomed) in [2, 3].into_iter().flat_map(|nodes| (0..4).map(move |c| (nodes, c))) {
+        let mut world = consortium([nodes, 3, 3]);
+        let hung = world.at(0, Role::Node)[0];
+        world.processes[hung].machine.slowness = Some(1e6);
+        assert!(matches!(outcome(world, &[doomed]), Outcome::Failed(_)));
+    }
+}
