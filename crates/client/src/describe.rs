@@ -65,7 +65,7 @@ impl Client {
         let pattern = location.path.clone();
         let ask =
             Ask::Inspect(Inspection { site, pattern, split: split.clone(), skips_silent_hosts });
-        self.persist(|| self.gateways.ask(&ask)).await
+        self.redo(|| self.gateways.ask(&ask)).await
     }
 
     pub(crate) async fn upload(&self, file: SiteFile) -> Result<Blob, Error> {
@@ -74,7 +74,7 @@ impl Client {
         let digest = hashed.expect("hashing does not panic");
         let digest = digest.map_err(|error| Error::in_file(&file.path, error))?;
         let blob = Blob { digest, bytes: file.bytes };
-        self.persist(|| self.upload_once(&file, blob)).await?;
+        self.redo(|| self.upload_once(&file, blob)).await?;
         Ok(blob)
     }
 

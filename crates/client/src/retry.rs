@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridspan_fabric::heartbeat;
 use gridspan_schedule::{
     desk::Ask,
     request::{Request, Response},
@@ -15,6 +16,13 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 
 /// Between attempts, so that a dead gateway is not hammered.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A gateway that is dead or frozen cannot hold an attempt for this long: one silence each to dial,
+/// to ask and to listen.
+const WORKED_FOR: Duration = heartbeat::SILENCE.saturating_mul(3);
+
+/// Work that always fails at its end, as on full disks, is not done again for ever.
+const FRESH_STARTS: u32 = 4;
 
 impl Client {
     pub(crate) async fn confirm(&self) -> Result<(), Error> {
@@ -75,20 +83,37 @@ impl Client {
         Err(last)
     }
 
-    /// Repeats long work that changes nothing, until it has been failing for too long.
-    pub(crate) async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    /// Repeats long work that changes nothing, and that begins afresh each time.
+    pub(crate) async fn redo<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let mut first_failure = None;
+        let mut starts = 0..FRESH_STARTS;
+        self.persist(attempt, |lasted| lasted > WORKED_FOR && starts.next().is_some()).await
+    }
+
+    /// Repeats long work that changes nothing, until it has been failing for too long. That time
+    /// begins again whenever an attempt `got_somewhere`, which is told how long it lasted.
+    pub(crate) async fn persist<T, F>(
+        &self,
+        attempt: impl Fn() -> F,
+        mut got_somewhere: impl FnMut(Duration) -> bool,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut failing_since = None;
         loop {
-            match attempt().await {
-                Err(Error::Unavailable(why) | Error::Unknown(why)) => {
-                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
-                        return Err(Error::Unavailable(why));
-                    }
-                }
+            let began = Instant::now();
+            let why = match attempt().await {
+                Err(Error::Unavailable(why) | Error::Unknown(why)) => why,
                 other => return other,
+            };
+            if got_somewhere(began.elapsed()) {
+                failing_since = None;
+            }
+            if failing_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
+                return Err(Error::Unavailable(why));
             }
             self.step_back().await;
         }

@@ -20,15 +20,9 @@ impl Client {
     /// Each file appears in `folder` once it is whole and checked.
     pub async fn fetch_folder(&self, id: &str, folder: &Path) -> Result<(), Error> {
         fs::create_dir_all(folder).map_err(|error| Error::in_file(folder, error))?;
-        let done = AtomicUsize::new(0);
-        loop {
-            let before = done.load(Relaxed);
-            match self.persist(|| self.fetch_rest(id, folder, &done)).await {
-                // Patience is for a stream that brings nothing, and not for the whole fetch.
-                Err(Error::Unavailable(_)) if done.load(Relaxed) > before => {}
-                outcome => return outcome,
-            }
-        }
+        let (done, mut done_before) = (AtomicUsize::new(0), 0);
+        let got_more = |_| std::mem::replace(&mut done_before, done.load(Relaxed)) < done_before;
+        self.persist(|| self.fetch_rest(id, folder, &done), got_more).await
     }
 
     /// Skips the files that are `done`, and counts the others as they come.

@@ -12,12 +12,10 @@ use gridspan_model::{
 use gridspan_schedule::desk::{Ask, Trouble};
 use tokio::{io::AsyncWriteExt, time::sleep};
 
-use crate::with_gateway;
+use crate::{LONG, with_gateway};
 
 /// Each file holds its own name.
 const NAMES: [&str; 3] = ["a", "b", "c"];
-/// More than the client waits for a gateway that brings nothing.
-const LONG: Duration = Duration::from_secs(9);
 
 #[tokio::test]
 async fn a_fetch_that_makes_progress_outlasts_breaks_that_are_far_apart() {

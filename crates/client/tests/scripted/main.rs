@@ -1,6 +1,7 @@
 //! A real gateway cannot be made to die at an exact byte, so here one follows a script, over real TLS.
 
 mod folders;
+mod inspections;
 mod outcomes;
 
 use std::{io, net::TcpListener, time::Duration};
@@ -12,6 +13,9 @@ use gridspan_model::{
     config::{Config, GatewayConfig, SiteConfig},
 };
 use gridspan_schedule::call::Call;
+
+/// More than the client waits for a gateway that brings nothing.
+const LONG: Duration = Duration::from_secs(9);
 
 /// Makes a user's call, while `desk` answers each of its questions in turn.
 async fn with_gateway<T>(
