@@ -1,5 +1,8 @@
 //! Carries out the keeper's effects, in the folders of the open jobs.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -34,12 +37,18 @@ pub enum Order {
 pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<Order> {
     let (orders, mut waiting) = mpsc::unbounded_channel();
     let folder = context.data.join("partials");
-    let mut clerk = Clerk { context, folder, pulls: BTreeMap::new() };
+    let mut finishing = context.finishing.subscribe();
+    let mut clerk = Clerk { context, folder, pulls: BTreeMap::new(), sweep_all_but: None };
     tokio::spawn(async move {
-        while let Some(order) = waiting.recv().await {
-            match order {
-                Order::Collect(jobs) => clerk.collect(jobs).await,
-                Order::Keeper(effect) => clerk.carry_out(effect).await,
+        loop {
+            let none_finishing = async { drop(finishing.wait_for(|&results| results == 0).await) };
+            tokio::select! {
+                order = waiting.recv() => match order {
+                    Some(Order::Collect(jobs)) => clerk.collect(jobs).await,
+                    Some(Order::Keeper(effect)) => clerk.carry_out(effect).await,
+                    None => return,
+                },
+                () = none_finishing, if clerk.sweep_all_but.is_some() => clerk.sweep().await,
             }
         }
     });
@@ -50,6 +59,8 @@ struct Clerk {
     context: Arc<Context>,
     folder: PathBuf,
     pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
+    /// The open jobs, while the others' folders wait for the results that are being made of them.
+    sweep_all_but: Option<Vec<JobId>>,
 }
 
 impl Clerk {
@@ -63,12 +74,15 @@ impl Clerk {
                 self.open(job, work.clone()).await;
             }
         }
-        let (folder, open) = (self.folder.clone(), jobs.into_keys().collect::<Vec<_>>());
-        let ended = blocking(move || ended_folders(&folder, &open)).await;
-        let mut finishing = self.context.finishing.subscribe();
-        tokio::spawn(async move {
-            let _ = finishing.wait_for(|&results| results == 0).await;
-            blocking(|| ended.into_iter().for_each(|path| drop(fs::remove_dir_all(path)))).await;
+        self.sweep_all_but = Some(jobs.into_keys().collect());
+    }
+
+    /// The names go now, in order, since a job may be opened again. The files go at leisure.
+    async fn sweep(&mut self) {
+        let (folder, Some(open)) = (self.folder.clone(), self.sweep_all_but.take()) else { return };
+        let ended = blocking(move || set_aside_ended(&folder, &open)).await;
+        tokio::task::spawn_blocking(|| {
+            ended.into_iter().for_each(|it| drop(fs::remove_dir_all(it)))
         });
     }
 
@@ -104,7 +118,10 @@ impl Clerk {
             Effect::Combine { job, target, parts } => {
                 tokio::spawn(combine(context, job, target, parts));
             }
-            Effect::Finish { job, parts } => drop(tokio::spawn(finish(context, job, parts))),
+            Effect::Finish { job, parts } => {
+                context.finishing.send_modify(|results| *results += 1);
+                tokio::spawn(finish(context, job, parts));
+            }
             Effect::Copy { job, result, from } => {
                 drop(tokio::spawn(copy(context, job, result, from)))
             }
@@ -122,11 +139,20 @@ impl Clerk {
     }
 }
 
-fn ended_folders(folder: &Path, open: &[JobId]) -> Vec<PathBuf> {
+/// Returns their new names. One that cannot be renamed, as on a full disk, is removed at once.
+fn set_aside_ended(folder: &Path, open: &[JobId]) -> Vec<PathBuf> {
     let is_open =
         |entry: &fs::DirEntry| open.iter().any(|job| entry.file_name() == *job.to_string());
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter(|entry| !is_open(entry)).map(|entry| entry.path()).collect()
+    let ended: Vec<_> = entries.filter(|entry| !is_open(entry)).map(|entry| entry.path()).collect();
+    let set_aside = |path: &PathBuf| {
+        let aside = folder.join(format!("ended-{:016x}", rand::random::<u64>()));
+        fs::rename(path, &aside)
+            .inspect_err(|_| drop(fs::remove_dir_all(path)))
+            .ok()
+            .map(|()| aside)
+    };
+    ended.iter().filter_map(set_aside).collect()
 }
 
 async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Vec<PartialId>) {
@@ -141,7 +167,6 @@ async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Ve
 
 /// Carries on if the job ends meanwhile: every replica is to have the result.
 async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>) {
-    context.finishing.send_modify(|results| *results += 1);
     let (partials, vault) = (partials_of(&context, job), context.vault.clone());
     let started = Instant::now();
     let outcome = blocking(move || {

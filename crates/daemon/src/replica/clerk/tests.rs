@@ -1,0 +1,64 @@
+use std::time::Duration;
+
+use gridspan_fabric::{Authority, Fabric, Home};
+use gridspan_model::{
+    Role,
+    config::{Config, GatewayConfig, SiteConfig},
+    job::{Input, Kernel, Output, Run, SiteFile},
+};
+use gridspan_store::vault::Vault;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::metrics;
+
+async fn context(data: &Path) -> Arc<Context> {
+    let (site, name) = ("north".parse().unwrap(), "one".parse().unwrap());
+    let gateways = vec![GatewayConfig { name, inside: "127.0.0.1:1".into(), outside: None }];
+    let sites = vec![SiteConfig { name: site, gateways, replicas: Vec::new() }];
+    let any_port = || Some("127.0.0.1:0".into());
+    let config = Config { listen: any_port(), metrics: any_port(), sites, ..Config::default() };
+    let me = Peer { site, role: Role::Replica, name };
+    let credentials = Authority::create().unwrap().issue(me, Duration::MAX).unwrap();
+    let (fabric, _) = Fabric::start(&Home { config, credentials }).await.unwrap();
+    let metrics = metrics::OfReplica::serve(&fabric, data).await.unwrap();
+    let (vault, inputs) = (Vault::open(&data.join("vault")).unwrap(), mpsc::channel(1).0);
+    let ((jobs, finishing, tickets), data) = (Default::default(), data.into());
+    Arc::new(Context { fabric, data, metrics, vault, jobs, finishing, tickets, inputs })
+}
+
+fn collect(jobs: &[u64]) -> Order {
+    let file = SiteFile { site: "north".parse().unwrap(), path: "/in".into(), bytes: 1, stamp: 0 };
+    let inputs = vec![Input { file, header_bytes: 0, runs: vec![Run { bytes: 1, repeat: 1 }] }];
+    let kernel = Kernel::installed("cat");
+    let work = Arc::new(Divisible { inputs, files: Vec::new(), kernel, output: Output::Concat });
+    Order::Collect(jobs.iter().map(|&job| (JobId(job), work.clone())).collect())
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let waiting = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), waiting).await.expect("it never happens");
+}
+
+/// A replica that finds its log stale closes every job, and opens them again once it has caught up.
+#[tokio::test]
+async fn a_job_that_is_opened_again_while_a_result_is_being_made_keeps_its_folder() {
+    let data = tempfile::tempdir().unwrap();
+    let context = context(data.path()).await;
+    let folder = data.path().join("partials");
+    let has_folder = |job| folder.join(JobId(job).to_string()).exists();
+    context.finishing.send_replace(1);
+    let orders = start(context.clone());
+    for jobs in [&[1, 2][..], &[], &[1, 3]] {
+        orders.send(collect(jobs)).unwrap();
+    }
+    until(|| has_folder(3)).await;
+    assert!(has_folder(2), "its result may be the one that is being made");
+    context.finishing.send_replace(0);
+    until(|| fs::read_dir(&folder).unwrap().count() <= 2).await;
+    assert_eq!([1, 2, 3].map(has_folder), [true, false, true]);
+}
