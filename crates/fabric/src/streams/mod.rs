@@ -9,9 +9,11 @@ mod local;
 mod receiving;
 mod remote;
 mod sending;
+#[cfg(test)]
+mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     task::Waker,
     time::Duration,
@@ -87,9 +89,12 @@ struct Conversation {
     life: Option<Life>,
     dead: bool,
     handles: HashMap<StreamId, Handle>,
+    /// Never starts again: a life that seemed to be over may return, with its streams still open.
     next_number: u64,
     /// The streams that the peer has opened, so that a late duplicate cannot open one again.
     seen: RangeSet<u64>,
+    /// The same for its last few other lives, latest first.
+    seen_before: VecDeque<(Life, RangeSet<u64>)>,
     /// What the peer last allowed.
     window_bytes: u64,
     acks_due: BTreeSet<Handle>,
@@ -104,6 +109,7 @@ impl Default for Conversation {
             handles: HashMap::default(),
             next_number: 0,
             seen: RangeSet::new(),
+            seen_before: VecDeque::new(),
             window_bytes: MAX_WINDOW_BYTES,
             acks_due: BTreeSet::new(),
             resets_due: Vec::new(),

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use gridspan_model::{Peer, Time};
 
 use super::{
-    FIRST_RESEND, Failure, Handle, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Streams, sending::Piece,
+    Conversation, FIRST_RESEND, Failure, Handle, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Streams,
+    sending::Piece,
 };
 use crate::frame::{Ack, Feedback, Life, Segment, StreamId};
 
@@ -15,6 +16,10 @@ const BATCH: usize = 4096;
 
 /// A dropped stream that makes no progress for this long is given up.
 const LINGER: Duration = Duration::from_secs(600);
+
+/// After a peer's clock was set back, the adverts of its earlier lives can displace its own for a
+/// moment. It would have to have restarted this often, unheard, for its own to be forgotten.
+const LIVES_REMEMBERED: usize = 16;
 
 impl Streams {
     /// Returns the stream's handle if this segment opened it.
@@ -134,14 +139,8 @@ impl Streams {
     /// Fails the streams with a process that has died or been replaced.
     pub fn note_life(&mut self, peer: Peer, life: Life, dead: bool) {
         let conversation = self.conversation(peer);
-        let replaced = conversation.life.replace(life).is_some_and(|former| former != life);
+        let replaced = conversation.turn_to(life);
         conversation.dead = dead;
-        if replaced {
-            conversation.seen.clear();
-            conversation.resets_due.clear();
-            conversation.next_number = 0;
-            conversation.window_bytes = MAX_WINDOW_BYTES;
-        }
         if replaced || dead {
             let handles: Vec<Handle> = conversation.handles.values().copied().collect();
             handles.into_iter().for_each(|handle| self.fail(handle, Failure::Died(peer)));
@@ -167,5 +166,22 @@ impl Streams {
                 }
             });
         }
+    }
+}
+
+impl Conversation {
+    /// Returns whether the life takes the place of another.
+    fn turn_to(&mut self, life: Life) -> bool {
+        let Some(former) = self.life.replace(life).filter(|&former| former != life) else {
+            return false;
+        };
+        let place = self.seen_before.iter().position(|(known, _)| *known == life);
+        let (_, seen) = place.and_then(|place| self.seen_before.remove(place)).unzip();
+        let seen_of_former = std::mem::replace(&mut self.seen, seen.unwrap_or_default());
+        self.seen_before.push_front((former, seen_of_former));
+        self.seen_before.truncate(LIVES_REMEMBERED);
+        self.resets_due.clear();
+        self.window_bytes = MAX_WINDOW_BYTES;
+        true
     }
 }

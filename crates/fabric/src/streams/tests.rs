@@ -1,0 +1,85 @@
+//! Two members' streams, with segments carried by hand.
+
+use std::task::Poll;
+
+use bytes::{Bytes, BytesMut};
+use gridspan_model::{Priority, Role, Route};
+
+use super::*;
+use crate::frame::Segment;
+
+const NOW: Time = Time(Duration::ZERO);
+const TERMS: Terms = Terms { priority: Priority::Feed, route: Route::Any, message: false };
+
+/// What each of the two calls the other.
+fn other() -> Peer {
+    Peer { site: "north".parse().unwrap(), role: Role::Gateway, name: "one".parse().unwrap() }
+}
+
+fn acquainted() -> Streams {
+    let mut streams = Streams::default();
+    streams.note_life(other(), Life(2), false);
+    streams
+}
+
+/// An advert of the other's former life arrives late. It wins if the other's clock was set back in
+/// between, until the other hears of it and outbids it. The other notices no change.
+fn mistake_for_former_life(streams: &mut Streams) {
+    streams.note_life(other(), Life(1), false);
+    streams.note_life(other(), Life(2), false);
+}
+
+fn open(streams: &mut Streams) -> Handle {
+    streams.open(NOW, other(), TERMS).unwrap()
+}
+
+fn say(streams: &mut Streams, handle: Handle, text: &str) -> (Segment, Bytes) {
+    streams.write(handle, BytesMut::from(text));
+    streams.take(NOW, handle, u64::MAX, [].into())
+}
+
+fn hear(streams: &mut Streams, (segment, payload): (Segment, Bytes)) -> Option<Handle> {
+    streams.receive(NOW, other(), segment, payload)
+}
+
+fn read(streams: &mut Streams, handle: Handle) -> String {
+    let mut text = String::new();
+    while let Poll::Ready(Ok(Some(bytes))) = streams.poll_read(handle, Waker::noop()) {
+        text += str::from_utf8(&bytes).unwrap();
+    }
+    text
+}
+
+#[test]
+fn a_new_stream_never_continues_an_old_one_after_a_life_was_mistaken() {
+    let (mut near, mut far) = (acquainted(), acquainted());
+    let old = open(&mut near);
+    let old = hear(&mut far, say(&mut near, old, "old")).unwrap();
+    mistake_for_former_life(&mut near);
+    let new = open(&mut near);
+    let opened = hear(&mut far, say(&mut near, new, "ne"));
+    hear(&mut far, say(&mut near, new, "w"));
+    assert_eq!(read(&mut far, old), "old");
+    assert_eq!(read(&mut far, opened.unwrap()), "new");
+}
+
+#[test]
+fn a_stream_never_arrives_twice_after_a_life_was_mistaken() {
+    let (mut near, mut far) = (acquainted(), acquainted());
+    let handle = open(&mut near);
+    let segment = say(&mut near, handle, "once");
+    assert!(hear(&mut far, segment.clone()).is_some());
+    mistake_for_former_life(&mut far);
+    assert_eq!(hear(&mut far, segment), None);
+}
+
+#[test]
+fn a_restarted_peer_may_use_the_same_numbers_again() {
+    let mut far = acquainted();
+    for life in 3..100 {
+        let mut near = acquainted();
+        let handle = open(&mut near);
+        assert!(hear(&mut far, say(&mut near, handle, "first")).is_some());
+        far.note_life(other(), Life(life), false);
+    }
+}
