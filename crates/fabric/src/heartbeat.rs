@@ -3,13 +3,19 @@
 //! Until it has the answer the peer keeps writing `None`, so silence means trouble and slow work
 //! does not.
 
-use std::{io, pin::pin, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     time::timeout,
 };
+use tokio_util::io::InspectReader;
 
 use crate::wire;
 
@@ -46,8 +52,53 @@ pub async fn listen<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin + ?Sized),
 ) -> io::Result<T> {
     loop {
-        if let Some(answer) = timeout(SILENCE, wire::read(stream)).await?? {
+        if let Some(answer) = read_unless_silent(stream).await? {
             return Ok(answer);
         }
+    }
+}
+
+/// A large value may take any time on a slow link, as long as some of it keeps coming.
+async fn read_unless_silent<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin + ?Sized),
+) -> io::Result<T> {
+    let heard = AtomicBool::new(false);
+    let mut stream = InspectReader::new(stream, |_| heard.store(true, Relaxed));
+    let mut reading = pin!(wire::read(&mut stream));
+    loop {
+        match timeout(SILENCE, &mut reading).await {
+            Err(_) if heard.swap(false, Relaxed) => {}
+            outcome => return outcome?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncWriteExt, duplex},
+        time::sleep,
+    };
+
+    use super::*;
+
+    /// Listens to a peer that sends the first `bytes` of its answer, one at each beat.
+    async fn listen_to_trickle(answer: &str, bytes: usize) -> io::Result<String> {
+        let ((mut near, mut far), mut value) = (duplex(1024), Vec::new());
+        wire::write(&mut value, &Some(answer)).await?;
+        let trickle = async {
+            for &byte in value.iter().take(bytes) {
+                far.write_u8(byte).await.unwrap();
+                sleep(BEAT).await;
+            }
+        };
+        tokio::join!(trickle, listen(&mut near)).1
+    }
+
+    #[tokio::test]
+    async fn a_long_answer_on_a_slow_link_is_not_silence_unless_it_stops() {
+        assert_eq!(listen_to_trickle("slowly", usize::MAX).await.unwrap(), "slowly");
+        let stopped = listen_to_trickle("slowly", 7).await;
+        assert_eq!(stopped.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }
