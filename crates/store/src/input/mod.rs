@@ -1,5 +1,7 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
+mod pattern;
+
 use std::{
     fs::File,
     io,
@@ -12,10 +14,9 @@ use gridspan_model::{
 };
 use gridspan_seismic::{By, Format};
 
+use self::pattern::expand;
+pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
 use crate::{exports, seismic_format};
-
-/// Keeps a job's description well within one frame. Larger surveys need larger files.
-const MAX_FILES: usize = 100_000;
 
 /// A machine's view of the folders that its site exports.
 #[derive(Clone, Debug)]
@@ -101,58 +102,6 @@ impl Shelf {
         let folders = if folders.is_empty() { "none".into() } else { folders.join(", ") };
         format!("{}: not under a folder that {} exports ({folders})", path.display(), self.site)
     }
-}
-
-pub fn is_glob(pattern: &Path) -> bool {
-    pattern.to_string_lossy().contains(['*', '?', '['])
-}
-
-/// Whether the pattern could match a file in that folder, judged by their names alone.
-pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
-    if pattern.is_relative() || climbs(pattern) {
-        return true;
-    }
-    let mut parts = pattern.iter().map(|part| part.to_string_lossy());
-    for name in folder.iter().map(|name| name.to_string_lossy()) {
-        match parts.next() {
-            Some(part) if part == "**" => return true,
-            Some(part) if part == name => {}
-            Some(part) if glob::Pattern::new(&part).is_ok_and(|it| it.matches(&name)) => {}
-            _ => return false,
-        }
-    }
-    parts.next().is_some()
-}
-
-pub fn climbs(path: &Path) -> bool {
-    path.iter().any(|part| part == "..")
-}
-
-/// The message for a pattern that names no file.
-pub fn no_match(pattern: &Path) -> String {
-    let reason = if is_glob(pattern) { "no file matches" } else { "no such file" };
-    format!("{}: {reason}", pattern.display())
-}
-
-/// As a shell would, except that whatever exists under its literal name is no pattern.
-fn expand(pattern: &Path) -> Result<Vec<PathBuf>, String> {
-    let Some(real) = pattern.ancestors().find(|above| above.exists()) else { return Ok(vec![]) };
-    if real == pattern {
-        return Ok(vec![pattern.to_owned()]);
-    }
-    let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
-    let rest = pattern.strip_prefix(real).map_err(|error| failed(&error))?;
-    let escaped = Path::new(&glob::Pattern::escape(&real.to_string_lossy())).join(rest);
-    let options =
-        glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
-    let matches = glob::glob_with(&escaped.to_string_lossy(), options).map_err(|e| failed(&e))?;
-    let files = matches.filter(|found| !found.as_ref().is_ok_and(|path| path.is_dir()));
-    let paths: Vec<_> =
-        files.take(MAX_FILES + 1).collect::<Result<_, _>>().map_err(|e| failed(&e))?;
-    if paths.len() > MAX_FILES {
-        return Err(failed(&format!("more than {MAX_FILES} files match")));
-    }
-    Ok(paths)
 }
 
 /// The file's chunks, if they follow from its size alone.

@@ -1,0 +1,154 @@
+//! What a path or a glob can name.
+//!
+//! The `glob` crate matches the names, but does not walk the folders: its walk panics at a name that
+//! is not UTF-8, and under `**` finds a file again at each turn of a loop of links.
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsString,
+    fs::{self, Metadata},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use glob::{MatchOptions, Pattern};
+
+/// Keeps a job's description well within one frame. Larger surveys need larger files.
+const MAX_FILES: usize = 100_000;
+
+const ANY_DEPTH: &str = "**";
+
+const AS_A_SHELL: MatchOptions = MatchOptions {
+    case_sensitive: true,
+    require_literal_separator: true,
+    require_literal_leading_dot: true,
+};
+
+pub fn is_glob(pattern: &Path) -> bool {
+    pattern.to_string_lossy().contains(['*', '?', '['])
+}
+
+/// Whether the pattern could match a file in that folder, judged by their names alone.
+pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
+    if pattern.is_relative() || climbs(pattern) {
+        return true;
+    }
+    let mut parts = pattern.iter().map(|part| part.to_string_lossy());
+    for name in folder.iter().map(|name| name.to_string_lossy()) {
+        match parts.next() {
+            Some(part) if part == ANY_DEPTH => return true,
+            Some(part) if part == name => {}
+            Some(part) if Pattern::new(&part).is_ok_and(|it| it.matches(&name)) => {}
+            _ => return false,
+        }
+    }
+    parts.next().is_some()
+}
+
+pub fn climbs(path: &Path) -> bool {
+    path.iter().any(|part| part == "..")
+}
+
+/// The message for a pattern that names no file.
+pub fn no_match(pattern: &Path) -> String {
+    let reason = if is_glob(pattern) { "no file matches" } else { "no such file" };
+    format!("{}: {reason}", pattern.display())
+}
+
+/// As a shell would, except that whatever exists under its literal name is no pattern.
+pub fn expand(pattern: &Path) -> Result<BTreeSet<PathBuf>, String> {
+    let Some(real) = pattern.ancestors().find(|above| above.exists()) else { return Ok([].into()) };
+    if real == pattern {
+        return Ok([pattern.to_owned()].into());
+    }
+    let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
+    let parts = pattern.components().skip(real.components().count());
+    let parts: Result<Vec<_>, _> =
+        parts.map(|part| Pattern::new(&part.as_os_str().to_string_lossy())).collect();
+    let mut walk = Walk::default();
+    walk.follow(real, &parts.map_err(|error| failed(&error))?).map_err(|error| failed(&error))?;
+    Ok(walk.files)
+}
+
+#[derive(Default)]
+struct Walk {
+    files: BTreeSet<PathBuf>,
+    /// The device and inode of each folder that the present `**` is inside.
+    inside: Vec<(u64, u64)>,
+}
+
+impl Walk {
+    fn follow(&mut self, path: &Path, parts: &[Pattern]) -> io::Result<()> {
+        let folder = look_at(path, fs::metadata)?.filter(Metadata::is_dir);
+        match (folder, parts) {
+            (None, []) => self.add(path),
+            (None, _) | (Some(_), []) => Ok(()),
+            (Some(folder), [part, ..]) if part.as_str() == ANY_DEPTH => {
+                self.descend(path, &folder, parts)
+            }
+            (Some(_), [part, rest @ ..]) if is_glob(part.as_str().as_ref()) => {
+                let is_match = |name: &str| part.matches_with(name, AS_A_SHELL);
+                entries(path, is_match)?.iter().try_for_each(|entry| self.follow(entry, rest))
+            }
+            (Some(_), [part, rest @ ..]) => {
+                let path = path.join(part.as_str());
+                look_at(&path, fs::symlink_metadata)?.map_or(Ok(()), |_| self.follow(&path, rest))
+            }
+        }
+    }
+
+    /// `parts` begin with `**`.
+    fn descend(&mut self, path: &Path, folder: &Metadata, parts: &[Pattern]) -> io::Result<()> {
+        let identity = (folder.dev(), folder.ino());
+        if self.inside.contains(&identity) {
+            return Ok(());
+        }
+        let above = std::mem::take(&mut self.inside);
+        self.follow(path, &parts[1..])?;
+        self.inside = above;
+        self.inside.push(identity);
+        let below = entries(path, |name| !name.starts_with('.'))?;
+        below.iter().try_for_each(|entry| self.follow(entry, parts))?;
+        self.inside.pop();
+        Ok(())
+    }
+
+    /// A link that leads nowhere counts, so that it is reported and not left out.
+    fn add(&mut self, path: &Path) -> io::Result<()> {
+        if path.to_str().is_none() {
+            return Err(at(path, io::Error::other("its name is not UTF-8")));
+        }
+        self.files.insert(path.to_owned());
+        if self.files.len() > MAX_FILES {
+            return Err(io::Error::other(format!("more than {MAX_FILES} files match")));
+        }
+        Ok(())
+    }
+}
+
+fn entries(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let names = || fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect();
+    let names: io::Result<Vec<OsString>> = names();
+    let names = names.map_err(|error| at(folder, error))?.into_iter();
+    Ok(names.filter(|name| is_wanted(&name.to_string_lossy())).map(|it| folder.join(it)).collect())
+}
+
+/// None where there is nothing, or nothing that this user may know of. A failing disk is an error.
+fn look_at<'a>(
+    path: &'a Path,
+    look: fn(&'a Path) -> io::Result<Metadata>,
+) -> io::Result<Option<Metadata>> {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    match look(path) {
+        Ok(metadata) => Ok(Some(metadata)),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => {
+            Ok(None)
+        }
+        Err(error) => Err(at(path, error)),
+    }
+}
+
+fn at(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

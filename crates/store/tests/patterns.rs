@@ -1,0 +1,66 @@
+//! A glob names every file that it should, once, or is refused.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    path::Path,
+};
+
+use gridspan_store::input::Shelf;
+use tempfile::TempDir;
+
+fn export_with(names: &[&[u8]]) -> TempDir {
+    let export = TempDir::new().unwrap();
+    for name in names {
+        let path = export.path().join(OsStr::from_bytes(name));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "x").unwrap();
+    }
+    export
+}
+
+fn find(export: &TempDir, pattern: &str) -> Result<String, String> {
+    let shelf = Shelf { site: "north".parse().unwrap(), exports: vec![export.path().into()] };
+    let name = |path: &Path| path.strip_prefix(export).unwrap().display().to_string();
+    let names: Vec<_> = shelf.find(Path::new(pattern))?.iter().map(|it| name(&it.path)).collect();
+    Ok(names.join(" "))
+}
+
+#[test]
+fn a_glob_is_expanded_as_a_shell_would() {
+    let export = export_with(&[b"a1", b"a2", b".a3", b"a4/a5", b"b/c/a6", b".d/a7", b"e[1]/a8"]);
+    for (pattern, expected) in [
+        ("*", "a1 a2"),
+        (".a?", ".a3"),
+        ("a[!1]", "a2"),
+        ("*/a5", "a4/a5"),
+        ("*/*", "a4/a5 e[1]/a8"),
+        ("**/a*", "a1 a2 a4/a5 b/c/a6 e[1]/a8"),
+        ("**/**/a6", "b/c/a6"),
+        ("e[1]/*", "e[1]/a8"),
+        ("b/*/../../a1", "b/c/../../a1"),
+        ("absent/*", ""),
+        ("absent", ""),
+    ] {
+        assert_eq!(find(&export, pattern).as_deref(), Ok(expected), "{pattern}");
+    }
+    assert!(find(&export, "absent/a[").is_err());
+}
+
+#[test]
+fn a_name_that_is_not_text_is_refused_if_it_matches_and_else_does_no_harm() {
+    let export = export_with(&[b"shot-1", b"shot-\xe9", b"notes", b"\xe9/part"]);
+    assert_eq!(find(&export, "n*").unwrap(), "notes");
+    for pattern in ["shot-*", "*/part", "**/part"] {
+        assert!(find(&export, pattern).unwrap_err().contains("UTF-8"), "{pattern}");
+    }
+}
+
+#[test]
+fn a_link_back_to_a_folder_above_doubles_no_file() {
+    let export = export_with(&[b"in/shot", b"other/shot"]);
+    symlink(export.path().join("in"), export.path().join("in/again")).unwrap();
+    symlink(export.path().join("other"), export.path().join("in/more")).unwrap();
+    assert_eq!(find(&export, "in/**/shot").unwrap(), "in/more/shot in/shot");
+}
