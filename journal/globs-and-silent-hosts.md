@@ -34,11 +34,15 @@ list. Each listed folder that the pattern can reach must be spoken for, by its o
 the same storage. Otherwise the answer is 3. A node that is stopped withdraws its empty folders, and
 `gridspan forget` does it for a host that is gone.
 
+**The third version had a hole too,** which the audit found in ten minutes: a host that was up spoke for
+its folder even when the disk was not mounted. So each answer now says whether the folder is absent, on
+the root file system or on a mount, and counts only if that is no less than the log has.
+
 **The price.** A glob, or a path that is not found, costs a round trip to the scheduler, beside the
 search. A node with exports that starts on the minority side of a partition is idle until it heals. A
 host that crashed with an *empty* disk of its own under the pattern still holds the glob up: nobody can
 know that it is still empty. Every lab host has such a disk, so there `SITE:relative*` waits for all.
 
 **The limit.** A host that has never joined is unknown. So is a mount made after its daemon started,
-and a link from a shared export into a host's own. A host that answers is believed, even if its disk
-has been wiped. Network file systems were tested only as lines of a mount table.
+and a link from a shared export into a host's own. A host that answers is believed, even if its
+folder has been emptied. Network file systems were tested only as lines of a mount table.

@@ -2,12 +2,11 @@
 
 use std::{io, path::PathBuf};
 
-use anyhow::Context;
 use gridspan_fabric::{Fabric, Home, heartbeat};
 use gridspan_model::job::{Input, SiteFile, Split};
 use gridspan_schedule::{
     desk::{Look, Sight, Trouble},
-    exports::{Exports, Place, Volume},
+    exports::{Exports, Place},
 };
 use gridspan_store::{input::Shelf, volumes};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -17,19 +16,27 @@ use crate::{health, tasks::blocking};
 #[derive(Clone)]
 pub struct Lookout {
     pub shelf: Shelf,
-    /// As they were when the daemon started.
-    pub exports: Exports,
+    host: String,
+    address: String,
 }
 
 impl Lookout {
-    pub fn new(home: &Home, fabric: &Fabric) -> anyhow::Result<Self> {
+    pub fn new(home: &Home, fabric: &Fabric) -> Self {
         let shelf = Shelf { site: fabric.peer().site, exports: home.config.exports.clone() };
-        let (host, listening) = (health::host_name(), fabric.local_address());
-        let address = listening.rsplit_once(':').map_or("", |(address, _port)| address);
-        let place = |folder| Place { host: host.clone(), address: address.into(), folder };
-        let volumes = volumes::identify(&host, &shelf.exports).context("cannot list the mounts")?;
-        let export = |(folder, digest)| (place(folder), Volume(digest));
-        Ok(Self { shelf, exports: volumes.into_iter().map(export).collect() })
+        let listening = fabric.local_address();
+        let address = listening.rsplit_once(':').map_or("", |(address, _port)| address).into();
+        Self { shelf, host: health::host_name(), address }
+    }
+
+    /// As they are just now.
+    pub async fn exports(&self) -> io::Result<Exports> {
+        let Self { shelf, host, address } = self.clone();
+        let identify = move || {
+            let volumes = volumes::identify(&host, &shelf.exports)?.into_iter();
+            let place = |folder| Place { host: host.clone(), address: address.clone(), folder };
+            Ok(volumes.map(|(folder, volume)| (place(folder), volume)).collect())
+        };
+        tokio::task::spawn_blocking(identify).await?
     }
 
     pub async fn serve(
@@ -45,10 +52,13 @@ impl Lookout {
     }
 
     pub async fn find(&self, pattern: PathBuf) -> Result<Sight, Trouble> {
-        let Self { shelf, exports } = self.clone();
+        let shelf = self.shelf.clone();
         let files =
             blocking(move || shelf.covers(&pattern).then(|| shelf.find(&pattern)).transpose());
-        Ok(Sight { files: files.await.map_err(Trouble::Invalid)?, exports })
+        let files = files.await.map_err(Trouble::Invalid)?;
+        let exports =
+            self.exports().await.map_err(|error| Trouble::Unavailable(error.to_string()))?;
+        Ok(Sight { files, exports })
     }
 
     pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Input, Trouble> {

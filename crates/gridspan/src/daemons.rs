@@ -8,7 +8,6 @@ use std::{
 use gridspan_daemon::{gateway, node, replica};
 use gridspan_fabric::Home;
 use gridspan_model::{Peer, Role, charter::majority_site};
-use gridspan_schedule::exports::Exports;
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -92,9 +91,9 @@ impl Command {
                     data: folders.data,
                     kernel_environment: kernel_env,
                 };
-                let mut exports = Exports::new();
-                until_stopped(one_thread(), node::run(home.clone(), options, &mut exports))?;
-                take_leave(&home, exports)
+                let mut lookout = None;
+                until_stopped(one_thread(), node::run(home.clone(), options, &mut lookout))?;
+                lookout.map_or(Ok(()), |lookout| take_leave(&home, lookout))
             }
         }
     }
@@ -117,9 +116,9 @@ impl ReplicaArguments {
 }
 
 /// Heeds no further signal: Slurm sends several.
-fn take_leave(home: &Home, exports: Exports) -> anyhow::Result<()> {
+fn take_leave(home: &Home, lookout: node::Lookout) -> anyhow::Result<()> {
     let runtime = one_thread().enable_all().build()?;
-    if let Err(error) = runtime.block_on(node::withdraw_empty(home, exports)) {
+    if let Err(error) = runtime.block_on(node::withdraw_empty(home, lookout)) {
         tracing::warn!(%error, "no gateway has heard which exports are empty");
     }
     runtime.shutdown_background();

@@ -13,6 +13,7 @@ pub mod planted;
 pub mod status;
 mod tree;
 mod units;
+pub mod volume;
 pub mod workload;
 
 pub use chunks::*;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     desk::{Inspection, Look},
-    exports::Place,
+    exports::Exports,
     gang::{GangCall, GangId},
     message::Greeting,
 };
@@ -63,7 +63,7 @@ pub enum Call {
     /// Asks a gateway for the health of all the gateways, replicas and hosts that it can reach.
     Survey,
     /// Tells a gateway that a node is leaving, and that these exports of its host are empty.
-    Withdraw(Vec<Place>),
+    Withdraw(Exports),
     /// An operator's word that the host of this name is gone for good. Answered with a
     /// `Result<(), Trouble>`.
     Forget(String),

@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use gridspan_model::{Digest, Site};
+use gridspan_model::{
+    Site,
+    volume::{Footing, Volume},
+};
 use serde::{Deserialize, Serialize};
 
 /// Ten folders on each of 5,000 hosts. It bounds what one site can add to every snapshot.
@@ -18,14 +21,32 @@ pub struct Place {
     pub folder: PathBuf,
 }
 
-/// Equal for two hosts only if they see the same files in a folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Volume(pub Digest);
-
 pub type Exports = BTreeMap<Place, Volume>;
 
-/// For each place, what is there now, or `None` to forget it.
-pub type Changes = BTreeMap<Place, Option<Volume>>;
+pub type Changes = BTreeMap<Place, Change>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// A daemon has started, and found this there.
+    Announce(Volume),
+    /// A daemon has stopped, and found no file there.
+    Withdraw(Footing),
+    /// An operator gives up what was there. This is there now, if the host is up.
+    Overrule(Option<Volume>),
+}
+
+impl Change {
+    /// A host that lacks its disk has no say over what was on it.
+    fn applied_to(self, known: Option<Volume>) -> Option<Volume> {
+        let has_a_say = |footing| known.is_none_or(|known| footing >= known.footing);
+        match self {
+            Self::Announce(volume) if has_a_say(volume.footing) => Some(volume),
+            Self::Withdraw(footing) if has_a_say(footing) => None,
+            Self::Announce(_) | Self::Withdraw(_) => known,
+            Self::Overrule(volume) => volume,
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Register(BTreeMap<Site, Exports>);
@@ -39,17 +60,18 @@ impl Register {
     /// Those of the changes that would change something.
     pub fn news(&self, site: Site, changes: &Changes) -> Changes {
         let known = self.of(site);
-        let news = changes.iter().filter(|(place, volume)| known.get(place) != volume.as_ref());
-        news.map(|(place, &volume)| (place.clone(), volume)).collect()
+        let news = changes.iter().filter(|(place, change)| {
+            let before = known.get(place).copied();
+            change.applied_to(before) != before
+        });
+        news.map(|(place, &change)| (place.clone(), change)).collect()
     }
 
     pub fn amend(&mut self, site: Site, changes: Changes) {
         let known = self.0.entry(site).or_default();
-        for (place, volume) in changes {
-            match volume {
-                Some(volume) => known.insert(place, volume),
-                None => known.remove(&place),
-            };
+        for (place, change) in changes {
+            let after = change.applied_to(known.remove(&place));
+            known.extend(after.map(|volume| (place, volume)));
         }
     }
 }

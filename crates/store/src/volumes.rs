@@ -7,7 +7,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::Digest;
+use gridspan_model::{
+    Digest,
+    volume::{Footing, Volume},
+};
 use procfs::process::{MountInfo, Process};
 
 /// File systems whose source names the same files on every host that mounts it.
@@ -24,9 +27,8 @@ const NETWORKED: [&str; 10] = [
     "wekafs",
 ];
 
-/// The exports, under their given and their real names, and the mounts inside them. Each has a
-/// digest that another host gets only if it sees the same files there.
-pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf, Digest>> {
+/// The exports, under their given and their real names, and the mounts inside them.
+pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf, Volume>> {
     if exports.is_empty() {
         return Ok(BTreeMap::new());
     }
@@ -36,19 +38,23 @@ pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf,
     let points = mounts.iter().map(|mount| &mount.mount_point);
     let inner = points.filter(|point| real.iter().any(|export| point.starts_with(export)));
     let identified = exports.iter().chain(&real).chain(inner).map(|folder| {
-        let storage = storage(folder, &mounts, &boot).unwrap_or_else(|_| format!("{boot} {host}"));
+        let absent = |_| (format!("{boot} {host}"), Footing::Absent);
+        let (storage, footing) = storage(folder, &mounts, &boot).unwrap_or_else(absent);
         let hash = blake3::hash(format!("{storage} {folder:?}").as_bytes());
-        (folder.clone(), Digest(hash.into()))
+        (folder.clone(), Volume { identity: Digest(hash.into()), footing })
     });
     Ok(identified.collect())
 }
 
 /// A local folder is named by the running kernel too: cloned disks have the same numbers, while
 /// containers on one machine do share it.
-fn storage(folder: &Path, mounts: &[MountInfo], boot: &str) -> io::Result<String> {
+fn storage(folder: &Path, mounts: &[MountInfo], boot: &str) -> io::Result<(String, Footing)> {
     let (real, metadata) = (folder.canonicalize()?, folder.metadata()?);
     let local = || format!("{boot} {} {}", metadata.dev(), metadata.ino());
-    Ok(networked(&real, mounts).unwrap_or_else(local))
+    let mut points = mounts.iter().map(|mount| &mount.mount_point);
+    let is_mounted = points.any(|point| point.parent().is_some() && real.starts_with(point));
+    let footing = if is_mounted { Footing::Mounted } else { Footing::Plain };
+    Ok((networked(&real, mounts).unwrap_or_else(local), footing))
 }
 
 fn networked(real: &Path, mounts: &[MountInfo]) -> Option<String> {

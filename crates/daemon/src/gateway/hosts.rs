@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::Peer;
+use gridspan_model::{Peer, volume::Volume};
 use gridspan_schedule::{
     desk::Trouble,
-    exports::{Changes, Exports, Place},
+    exports::{Change, Changes, Exports, Place},
     message::{Greeting, Hello},
     request::{Request, Response},
 };
@@ -73,13 +73,15 @@ impl Hosts {
 
     /// Returns once the log has them, which takes as long as there is no majority.
     pub async fn record(&self, exports: &Exports) {
-        self.amend(exports.iter().map(|(place, &it)| (place.clone(), Some(it))).collect()).await;
+        self.amend(announcement(exports)).await;
     }
 
     /// Those that a running node exports stay.
-    pub async fn withdraw(&self, places: Vec<Place>) {
+    pub async fn withdraw(&self, empty: Exports) {
         sleep(LEAVING_TIME).await;
-        self.amend(places.into_iter().map(|place| (place, None)).collect()).await;
+        let withdrawals =
+            empty.into_iter().map(|(place, it)| (place, Change::Withdraw(it.footing)));
+        self.amend(withdrawals.collect()).await;
     }
 
     async fn amend(&self, changes: Changes) {
@@ -89,20 +91,26 @@ impl Hosts {
         }
     }
 
-    fn is_present(&self, place: &Place) -> bool {
+    /// What a daemon that is running found there when it started.
+    fn announced(&self, place: &Place) -> Option<Volume> {
         let present = self.present.lock().unwrap();
-        self.own.contains_key(place) || present.values().any(|(_, it)| it.contains_key(place))
+        let all = present.values().map(|(_, exports)| exports).chain([&self.own]);
+        all.filter_map(|exports| exports.get(place).copied()).min_by_key(|volume| volume.footing)
     }
+}
+
+fn announcement(exports: &Exports) -> Changes {
+    exports.iter().map(|(place, &volume)| (place.clone(), Change::Announce(volume))).collect()
 }
 
 pub async fn keep_register(context: Arc<Context>, mut queue: mpsc::Receiver<Amendment>) {
     let (hosts, mut batch) = (&context.hosts, Vec::new());
-    let own = hosts.own.iter().map(|(place, &volume)| (place.clone(), Some(volume)));
-    commit(&context, own.collect()).await;
+    commit(&context, announcement(&hosts.own)).await;
     while queue.recv_many(&mut batch, AMENDMENTS_AT_ONCE).await > 0 {
         let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        let changes = changes.into_iter().flatten();
-        let due = changes.filter(|(place, volume)| volume.is_some() || !hosts.is_present(place));
+        let due = changes.into_iter().flatten().filter(|(place, change)| {
+            !matches!(change, Change::Withdraw(_)) || hosts.announced(place).is_none()
+        });
         commit(&context, due.collect()).await;
         waiting.into_iter().for_each(|done| _ = done.send(()));
     }
@@ -130,12 +138,17 @@ pub async fn registered(context: &Context) -> Result<Exports, Trouble> {
 
 /// An operator's word that a host's files are gone for good.
 pub async fn forget(context: &Context, host: &str) -> Result<(), Trouble> {
-    let places = registered(context).await?.into_keys();
-    let is_gone = |place: &Place| place.host == host && !context.hosts.is_present(place);
-    let gone: Changes = places.filter(is_gone).map(|place| (place, None)).collect();
+    let places = registered(context).await?.into_iter().filter(|(place, _)| place.host == host);
+    let gone = places.filter_map(|(place, known)| {
+        let now = context.hosts.announced(&place);
+        now.is_none_or(|now| now.footing < known.footing).then_some((place, Change::Overrule(now)))
+    });
+    let gone: Changes = gone.collect();
     if gone.is_empty() {
         let site = context.fabric.peer().site;
-        return Err(Trouble::Invalid(format!("{site} misses no exports of a host named {host}")));
+        return Err(Trouble::Invalid(format!(
+            "{site} misses no exports of a host named {host}. If it has lost one, restart its daemons first"
+        )));
     }
     context.hosts.amend(gone).await;
     Ok(())

@@ -82,8 +82,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let gateway =
         Gateway::new(fabric.peer(), buffer_bytes + buffer::disk_allowance(&home.config, &data));
     let (sender, news) = mpsc::channel(QUEUED_NEWS);
-    let lookout = Lookout::new(&home, &fabric)?;
-    let (hosts, amendments) = Hosts::new(lookout.exports.clone());
+    let lookout = Lookout::new(&home, &fabric);
+    let (hosts, amendments) = Hosts::new(lookout.exports().await?);
     let context = Arc::new(Context {
         office: Office::open(fabric.clone(), inbox.applicants)?,
         metrics: metrics::OfGateway::serve(&fabric, &data).await?,

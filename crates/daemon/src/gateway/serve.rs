@@ -21,10 +21,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
     let door = |job, file| gather::Door::find(&context, job, file);
     match call {
         Call::Session(greeting) => session::hold(&context, greeting, stream).await,
-        Call::Withdraw(places) => {
+        Call::Withdraw(empty) => {
             // The node is in a hurry, and could do nothing about a failure.
             let (_, heard) =
-                tokio::join!(context.hosts.withdraw(places), health::reply(stream, &()));
+                tokio::join!(context.hosts.withdraw(empty), health::reply(stream, &()));
             heard
         }
         Call::Forget(host) => health::reply(stream, &hosts::forget(&context, &host).await).await,

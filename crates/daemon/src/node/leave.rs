@@ -7,15 +7,16 @@ use gridspan_schedule::{call::Call, exports::Exports};
 use tokio::{io::AsyncWriteExt, task::spawn_blocking};
 use walkdir::WalkDir;
 
-use crate::transfer::within;
+use crate::{look::Lookout, transfer::within};
 
 /// Slurm kills what lingers. If the word is lost, the host is only remembered for too long.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn withdraw_empty(home: &Home, exports: Exports) -> io::Result<()> {
+pub async fn withdraw_empty(home: &Home, lookout: Lookout) -> io::Result<()> {
     let telling = async {
-        let empty = exports.into_keys().filter(|place| holds_no_file(&place.folder));
-        let empty: Vec<_> = spawn_blocking(|| empty.collect()).await?;
+        let empty =
+            lookout.exports().await?.into_iter().filter(|(place, _)| holds_no_file(&place.folder));
+        let empty: Exports = spawn_blocking(|| empty.collect()).await?;
         if empty.is_empty() {
             return Ok(());
         }

@@ -28,7 +28,8 @@ use tokio::sync::{Semaphore, watch};
 
 pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::Job};
-use crate::{calls, look::Lookout, scratch};
+pub use crate::look::Lookout;
+use crate::{calls, scratch};
 
 /// A small combine need not wait for a large one, and a thread is left for the kernel's output.
 const CONCURRENT_COMBINES: usize = 2;
@@ -50,6 +51,8 @@ pub struct Context {
     /// Set when its disk is full, so that it is given no work.
     pub is_aside: watch::Sender<bool>,
     lookout: Lookout,
+    /// As they were when the node started.
+    exports: Exports,
     host: Host,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
     /// Chunks come one after another over one connection: a handshake costs more than a small chunk.
@@ -57,8 +60,12 @@ pub struct Context {
     combines: Semaphore,
 }
 
-/// `exports` is set to what the node has announced, for [`withdraw_empty`] once it has stopped.
-pub async fn run(home: Home, options: Options, exports: &mut Exports) -> anyhow::Result<()> {
+/// `farewell` is set once the node has started, for [`withdraw_empty`] once it has stopped.
+pub async fn run(
+    home: Home,
+    options: Options,
+    farewell: &mut Option<Lookout>,
+) -> anyhow::Result<()> {
     let scratch = scratch::wipe(&options.data)?;
     let host = Host::open(&options.host_data)
         .with_context(|| format!("cannot prepare {}", options.host_data.display()))?;
@@ -67,8 +74,8 @@ pub async fn run(home: Home, options: Options, exports: &mut Exports) -> anyhow:
     let address = fabric.local_address().parse()?;
     let hello = Hello { node: NodeId(rand::random()), host: host.id, address };
     tracing::info!(node = %hello.node, host = %hello.host, %address, "started");
-    let lookout = Lookout::new(&home, &fabric)?;
-    exports.clone_from(&lookout.exports);
+    let lookout = Lookout::new(&home, &fabric);
+    *farewell = Some(lookout.clone());
     let context = Arc::new(Context {
         fabric,
         home,
@@ -76,6 +83,7 @@ pub async fn run(home: Home, options: Options, exports: &mut Exports) -> anyhow:
         scratch,
         hello,
         is_aside: watch::Sender::new(false),
+        exports: lookout.exports().await?,
         lookout,
         host,
         jobs: Mutex::default(),

@@ -32,7 +32,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let inspection = Inspection { site, pattern: "*".into(), split, skips_silent_hosts: true };
     vec![
         (Call::Session(Greeting { hello, exports: [].into(), is_aside: false }), "n>g"),
-        (Call::Withdraw(vec![]), "n>g"),
+        (Call::Withdraw([].into()), "n>g"),
         (Call::Forget("host".into()), "g>g"),
         (Call::Desk, "u>g"),
         (Call::Inspect(inspection), "*g>g"),

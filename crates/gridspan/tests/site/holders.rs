@@ -120,3 +120,22 @@ fn a_host_that_is_stopped_is_missed_only_if_it_had_files() {
         said.contains("north-host1") && !said.contains("north-host0")
     });
 }
+
+#[test]
+fn a_host_that_has_lost_its_exported_folder_does_not_speak_for_it() {
+    let world = World::new(ONE_BUSY_SITE);
+    fs::write(world.exported("part-1"), "a").unwrap();
+    world.put_on("host1", "part-2", "b");
+    let folder = world.lab.folder().host_export(&world.host("host1"));
+    fs::rename(&folder, folder.with_extension("away")).unwrap();
+    world.expect_refusal("north:part-*", "north-host1");
+    world.lab.event(KILL_NODES);
+    world.lab.event(r#"{ do = "heal" }"#);
+    wait_until("a job runs", || world.copy("north:part-1").0 == 0);
+    world.lab.wait_until_whole().unwrap();
+    world.expect_refusal("north:part-*", "north-host1");
+    assert!(world.forget("north-host1"));
+    assert_eq!(world.copy("north:part-*"), (0, "a".into()));
+    fs::rename(folder.with_extension("away"), &folder).unwrap();
+    assert_eq!(world.copy("north:part-*"), (0, "ab".into()));
+}

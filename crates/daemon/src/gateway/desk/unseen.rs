@@ -19,7 +19,7 @@ pub fn places<'a>(
     registered: &'a Exports,
     seen: &Exports,
 ) -> Vec<&'a Place> {
-    let volumes: BTreeSet<_> = seen.values().collect();
+    let volumes: BTreeSet<_> = seen.values().map(|volume| volume.identity).collect();
     let is_exported = |path: &Path| seen.keys().any(|place| path.starts_with(&place.folder));
     // By way of a link from outside the exports, it could lead into any of them.
     let is_oblique = found.is_some_and(|path| !is_exported(path));
@@ -27,7 +27,8 @@ pub fn places<'a>(
         input::may_lead_into(pattern, &place.folder) && !is_covered(place, pattern, registered)
     };
     let unseen = registered.iter().filter(|(place, volume)| {
-        !seen.contains_key(place) && !volumes.contains(volume) && (is_oblique || is_reached(place))
+        let has_answered = seen.get(place).is_some_and(|now| now.footing >= volume.footing);
+        !has_answered && !volumes.contains(&volume.identity) && (is_oblique || is_reached(place))
     });
     unseen.map(|(place, _)| place).collect()
 }
@@ -50,8 +51,8 @@ pub fn explain(site: Site, pattern: &Path, unseen: &[&Place]) -> Option<String> 
         count => format!(" (nor do {count} more, such as {names})"),
     };
     Some(format!(
-        "{site}:{}: input may lie in {} on {host}, a host that does not say which inputs it has\
-         {others}. Wait for it, name the files one by one, or give the full path of a folder that the hosts \
+        "{site}:{}: input may lie in {} on {host}, a host that does not say which inputs it has \
+         there, being down or without that disk{others}. Wait for it, name the files one by one, or give the full path of a folder that the hosts \
          share. If it is gone for good, an operator at {site} can run `gridspan forget {host}`",
         pattern.display(),
         folder.display(),
@@ -60,15 +61,17 @@ pub fn explain(site: Site, pattern: &Path, unseen: &[&Place]) -> Option<String> 
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::Digest;
-    use gridspan_schedule::exports::Volume;
+    use gridspan_model::{
+        Digest,
+        volume::{Footing, Volume},
+    };
 
     use super::*;
 
     fn host(name: &str, folders: &[(&str, u8)]) -> Exports {
         let export = |&(folder, volume): &(&str, u8)| {
             let place = Place { host: name.into(), address: name.into(), folder: folder.into() };
-            (place, Volume(Digest([volume; 32])))
+            (place, Volume { identity: Digest([volume; 32]), footing: Footing::Mounted })
         };
         folders.iter().map(export).collect()
     }
