@@ -11,6 +11,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [Shares are not in the log, and keepers make the result themselves](shares-outside-the-log.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
 - [Which chunks are left for the end](the-last-chunks.md)
+- [Where the worst nights lose their time](the-worst-nights.md)
 - [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)
 - [A broadcast travels on many trees](many-broadcast-trees.md)
 - [Saving a result quickly](saving-a-result-quickly.md)

@@ -34,4 +34,4 @@ since a site looked fresh again as soon as its share was taken. Its stall now fa
 
 **What is left.** The worst nights have a costly stretch at the end of a source, or at a holder behind a thin
 link, where the plan mistakes costly chunks for slow nodes. Next would be to sample the whole survey
-early, learn where it is costly, and start there.
+early, learn where it is costly, and start there. [A closer look](the-worst-nights.md) found this mostly wrong.

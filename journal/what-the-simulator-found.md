@@ -21,6 +21,7 @@ were written. The split vote and the grown patience have no script that fails wi
 | 22113, 40721, 58688, 82180, 86259, 89703 | 6 in 100,000 | The wait before a delivered partial is sent again grew with every attempt. After dozens had been refused by a full disk, a partial that was then lost stayed unsaved for minutes. | Only deliveries lengthen it (d6b19f2). |
 | 52728 | 1 in 100,000 | A node's session broke as it was told to fetch the model, and was back before the next review. The leader saw nothing changed, and did not tell it again. | A lost node's order is forgotten (d6b19f2). |
 | 58838, 78084 | 2 in 100,000 | The second mend above took a chunk from every site but one, and so from the site that had been asked to help when it hung there. | A chunk that is running stays with the sites that stand in for it (d6b19f2). |
+| 5421 | 1 in 10,000 | A chunk failed on two of a site's three nodes, which get nothing new until another has tried it. The third had hung. With a chunk in hand the site did not count as stalled, and kept its share for ever. An unrelated change led the seed there; the script failed without that change too. | A site is stalled while failures keep as many nodes idle as it has chunks in hand (2222e08). By reading, such a job still waits for the hung node, or its kernel's timeout, if no other site can settle the chunk. |
 
 ## Faults that are never undone
 
