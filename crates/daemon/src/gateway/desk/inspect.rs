@@ -1,7 +1,6 @@
 //! Finds a job's files and divides them, at whichever site and host can see them.
 
 use std::{
-    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
 };
@@ -14,14 +13,17 @@ use gridspan_model::{
 };
 use gridspan_schedule::{
     call::Call,
-    desk::{Inspection, Look, Sight, Trouble},
-    exports::Exports,
+    desk::{Inspection, Look, Trouble},
 };
 use gridspan_store::input;
 use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 
-use super::{Context, unavailable, unseen};
+use super::{
+    Context,
+    canvass::{Canvass, Host, Sightings},
+    unavailable, unseen,
+};
 use crate::{
     gateway::hosts::{self, Machine},
     transfer::within,
@@ -30,15 +32,6 @@ use crate::{
 /// Each question holds a connection, and each scan reads a whole file's headers.
 const HOSTS_AT_ONCE: usize = 64;
 const SCANS_AT_ONCE: usize = 16;
-
-/// A few are enough to spread the scans over, and to stand in for one that has died.
-const HOSTS_A_FILE: usize = 8;
-
-/// `None` for this gateway's own machine.
-type Host = Option<Machine>;
-
-/// Files in the order of their paths, and who sees each.
-type Sightings = BTreeMap<PathBuf, (SiteFile, Vec<Host>)>;
 
 pub async fn anywhere(context: &Context, what: Inspection) -> Result<Vec<Input>, Trouble> {
     let site = what.site;
@@ -86,7 +79,11 @@ async fn find(context: &Context, what: &Inspection) -> Result<Sightings, Trouble
     // A plain path is usually found, and then the scheduler need not be asked.
     let early = async { if is_glob { Some(hosts::registered(context).await) } else { None } };
     let (canvass, early) = tokio::join!(canvass(context, pattern), early);
-    let Canvass { found, is_exported, seen } = canvass?;
+    let canvass = canvass?;
+    if is_glob && let Some(why) = canvass.flaw(pattern) {
+        return Err(Trouble::Invalid(why));
+    }
+    let Canvass { found, is_exported, seen, .. } = canvass;
     if (is_glob || found.is_empty()) && !what.skips_silent_hosts {
         let registered = match early {
             Some(registered) => registered?,
@@ -105,14 +102,6 @@ async fn find(context: &Context, what: &Inspection) -> Result<Sightings, Trouble
     }
 }
 
-/// What the hosts that answer know of a pattern.
-#[derive(Default)]
-struct Canvass {
-    found: Sightings,
-    is_exported: bool,
-    seen: Exports,
-}
-
 /// A glob is put to every host, since each may have files of its own. A plain path is not.
 async fn canvass(context: &Context, pattern: &Path) -> Result<Canvass, Trouble> {
     let mut canvass = Canvass::default();
@@ -124,28 +113,15 @@ async fn canvass(context: &Context, pattern: &Path) -> Result<Canvass, Trouble> 
     let others = stream::iter(questions.collect::<Vec<_>>()).buffer_unordered(HOSTS_AT_ONCE);
     let mut answers = stream::iter([own]).chain(others);
     while let Some((host, answer)) = answers.next().await {
-        let Sight { files, exports } = match answer {
+        match answer {
             Err(Trouble::Unavailable(_)) => continue,
-            other => other?,
-        };
-        canvass.is_exported |= files.is_some();
-        canvass.seen.extend(exports);
-        note(&mut canvass.found, host, files.unwrap_or_default());
+            sight => canvass.note(host, sight?),
+        }
         if !canvass.found.is_empty() && !input::is_glob(pattern) {
             break;
         }
     }
     Ok(canvass)
-}
-
-fn note(found: &mut Sightings, host: Host, files: Vec<SiteFile>) {
-    for file in files {
-        let (first, hosts) =
-            found.entry(file.path.clone()).or_insert_with(|| (file.clone(), vec![]));
-        if *first == file && hosts.len() < HOSTS_A_FILE {
-            hosts.push(host);
-        }
-    }
 }
 
 async fn divide(

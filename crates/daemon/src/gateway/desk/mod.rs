@@ -1,5 +1,6 @@
 //! What a gateway does for users. Any gateway will do, whether or not it leads its site.
 
+mod canvass;
 mod inspect;
 mod mpi;
 mod relay;
