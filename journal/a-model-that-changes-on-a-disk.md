@@ -26,6 +26,7 @@ The 0.4 s is `Arriving::verify` on one core from the page cache: 0.38, 0.41 and 
 **The choice** is the last two together. A fixed time needs no manifest for the host's other nodes to
 read, and does not depend on how finely the file system keeps time. A gateway that finds damage begins
 the broadcast again with an empty copy, as after a restart; a node removes its copy and tells its leader.
+A fourth test rots a sealed copy on a host, which then has to feed another.
 A spilled chunk has a CRC for each 256 KiB, and is fetched again.
 
 A seal that is broken after a chunk counts as that chunk's failure. Counting it as the host's trouble

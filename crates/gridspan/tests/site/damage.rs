@@ -54,6 +54,28 @@ fn a_gateway_whose_copy_rots_passes_none_of_the_damage_on() {
     broadcast::require_every_host_to_have_had_the_model(&world);
 }
 
+/// One host has the model while the other is frozen, and so must feed it later.
+#[test]
+fn a_host_whose_copy_rots_passes_none_of_the_damage_on() {
+    let world = World::new(ONE_BUSY_SITE);
+    world.signal_nodes("host1", "STOP");
+    // The first host's kernels have read their model before it rots, and then wait.
+    let kernel = "cksum < {m}; cd $OUTSIDE; echo {m} >> $(uname -n); \
+                  until [ -e north-host1 ]; do sleep 0.02; done";
+    submit(&world, kernel);
+    let said = || fs::read_to_string(world.outside("north-host0")).unwrap_or_default();
+    wait_until("both nodes of the first host compute", || said().lines().count() == 2);
+    let copy = PathBuf::from(said().lines().next().unwrap());
+    let (file, sealed) =
+        (File::options().write(true).open(&copy).unwrap(), copy.metadata().unwrap());
+    file.write_all_at(b"rotten", 0).unwrap();
+    file.set_modified(sealed.modified().unwrap()).unwrap();
+    // Started afresh by the lab, its nodes have no order but to ask the first host.
+    world.signal_nodes("host1", "KILL");
+    let expected = world.lab.run("north", "cksum < model").repeat(16);
+    assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
+}
+
 /// A gateway's copy has no name, so it is reached through the gateway's descriptors.
 fn copies_at_north(world: &World) -> Vec<PathBuf> {
     let members = world.lab.processes().unwrap().into_iter().map(|process| process.member);

@@ -106,15 +106,8 @@ fn a_host_that_is_stopped_is_missed_only_if_it_had_files() {
     world.put_on("host1", "part-2", "b");
     // The lab starts again what ends by itself, unless it takes it for paused.
     world.lab.event(PAUSE_NODES);
-    let stop = r#"cd /proc; for pid in [0-9]*; do
-        if grep -qszx node $pid/cmdline && grep -qx gridspan $pid/comm; then
-            kill -TERM $pid && kill -CONT $pid
-        fi
-    done"#;
-    for host in ["host0", "host1"].map(|name| world.host(name)) {
-        let mut shell = world.lab.exec_on(host.site, host.name, "sh");
-        assert!(shell.args(["-c", stop]).status().unwrap().success());
-    }
+    world.signal_nodes("host0", "TERM CONT");
+    world.signal_nodes("host1", "TERM CONT");
     wait_until("only the host with a file is missed", || {
         let (_, said) = world.offer("north:part-*");
         said.contains("north-host1") && !said.contains("north-host0")

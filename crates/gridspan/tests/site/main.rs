@@ -58,6 +58,18 @@ impl World {
         self.lab.options().host(site("north"), Some(name.parse().unwrap())).unwrap()
     }
 
+    /// Sends each of the signals, such as `TERM CONT`, to every node of one host.
+    fn signal_nodes(&self, host: &str, signals: &str) {
+        let script = r#"cd /proc; for pid in [0-9]*; do
+            if grep -qszx node $pid/cmdline && grep -qx gridspan $pid/comm; then
+                for signal in $0; do kill -$signal $pid; done
+            fi
+        done"#;
+        let host = self.host(host);
+        let mut shell = self.lab.exec_on(host.site, host.name, "sh");
+        assert!(shell.args(["-c", script, signals]).status().unwrap().success());
+    }
+
     /// Submits a job whose kernel is a shell script, which knows the outside folder as `$OUTSIDE`.
     fn submit(&self, id: &str, options: &str, kernel: &str) {
         let outside = self.outside.path().display();
