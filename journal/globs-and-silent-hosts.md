@@ -46,3 +46,13 @@ know that it is still empty. Every lab host has such a disk, so there `SITE:rela
 **The limit.** A host that has never joined is unknown. So is a mount made after its daemon started,
 and a link from a shared export into a host's own. A host that answers is believed, even if its
 folder has been emptied. Network file systems were tested only as lines of a mount table.
+
+**Found later, by reading.** Each has a test.
+
+- The `glob` crate's walk unwraps every name in a folder as UTF-8, and a panic aborts a daemon. So one
+  Latin-1 name, matching or not, would have killed each gateway and node that was asked. With the option
+  that causes this turned off, it silently skips such names. Its `**` also went round a loop of links
+  until the kernel refused, and named the same file each time. The walk is now our own.
+- A host whose export lies below the glob's start does not search, yet was counted as having answered.
+- Of two hosts' files at one path, the first to be reported won. Different lengths are now refused. Equal
+  lengths are still taken for copies: their times differ in any case, and comparing them would read both.

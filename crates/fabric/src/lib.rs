@@ -7,6 +7,8 @@
 //! | --- | --- |
 //! | `identity`, `tls`, `socket` | certificates, handshakes and socket options |
 //! | `listener`, `dialled` | the one port, and plain connections inside a site |
+//! | `stream`, [`wire`], [`heartbeat`] | the one stream type, values on it, and answers that take long |
+//! | `frame` | what members of the overlay say to each other |
 //! | `overlay` | the tasks that dial neighbours and move frames |
 //! | `router` | one member's state: neighbours, queues, forwarding, and what to send next |
 //! | `route` | who is linked to whom, how long the queues are, and which path to take; no I/O |

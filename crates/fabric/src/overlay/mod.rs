@@ -2,39 +2,30 @@
 
 mod connection;
 mod handle;
+mod messages;
 mod session;
 
 use std::{
     io,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 
 use bytes::Bytes;
 use gridspan_model::{Network, Peer, Priority, Route, Time, config::Config};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
     sync::{Notify, Semaphore, mpsc, watch},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
-use self::handle::Opened;
+use self::{handle::Opened, messages::LARGE_MESSAGES_BYTES};
 use crate::{
     Credentials, Home, Stream,
-    frame::{Life, MAX_PAYLOAD_BYTES, Terms},
+    frame::{Life, Terms},
     router::{Arrival, Router},
-    wire::MAX_VALUE_BYTES,
 };
-
-/// A message too large for one frame goes as a stream, so that it holds up no heartbeat.
-const LARGE_MESSAGE: Terms =
-    Terms { priority: Priority::Interactive, route: Route::Any, message: true };
-
-/// Large messages beyond this many bytes at once, or slower than this, are lost.
-const LARGE_MESSAGES_BYTES: usize = 128 << 20;
-const LARGE_MESSAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Overlay {
     router: Mutex<Router>,
@@ -78,14 +69,6 @@ impl Overlay {
         tokio::spawn(overlay.clone().drive());
         overlay.spawn(overlay.clone().dial_gateways(config));
         overlay
-    }
-
-    pub fn send(self: &Arc<Self>, to: Peer, message: Bytes) {
-        match message.len() {
-            ..=MAX_PAYLOAD_BYTES => self.with(|router, now| router.send_message(now, to, message)),
-            bytes if bytes <= MAX_VALUE_BYTES => self.send_large(to, message),
-            bytes => tracing::error!(%to, bytes, "dropped a message that is over the limit"),
-        }
     }
 
     pub fn open(
@@ -150,39 +133,5 @@ impl Overlay {
     fn open_on(self: &Arc<Self>, to: Peer, terms: Terms) -> io::Result<Stream> {
         let handle = self.with(|router, now| router.streams.open(now, to, terms))?;
         Ok(Opened::stream(self.clone(), handle, terms.priority))
-    }
-
-    fn send_large(self: &Arc<Self>, to: Peer, message: Bytes) {
-        let Ok(room) = self.large_messages.clone().try_acquire_many_owned(message.len() as u32)
-        else {
-            return;
-        };
-        let Ok(mut stream) = self.open_on(to, LARGE_MESSAGE) else { return };
-        self.spawn(async move {
-            let deliver = async {
-                stream.write_u32_le(message.len() as u32).await?;
-                stream.write_all(&message).await?;
-                // The receiver says nothing, and drops the stream when it has it all.
-                stream.read_u8().await
-            };
-            let _ = timeout(LARGE_MESSAGE_TIMEOUT, deliver).await;
-            drop(room);
-        });
-    }
-
-    fn receive_large(self: &Arc<Self>, from: Peer, mut stream: Stream) {
-        let overlay = self.clone();
-        let receive = async move {
-            let bytes =
-                stream.read_u32_le().await.ok().filter(|&n| n as usize <= MAX_VALUE_BYTES)?;
-            let _room = overlay.large_messages.try_acquire_many(bytes).ok()?;
-            let mut message = vec![0; bytes as usize];
-            stream.read_exact(&mut message).await.ok()?;
-            overlay.hand_over(Arrival::Message(from, message.into()));
-            Some(())
-        };
-        self.spawn(async move {
-            let _ = timeout(LARGE_MESSAGE_TIMEOUT, receive).await;
-        });
     }
 }

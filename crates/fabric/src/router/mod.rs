@@ -87,7 +87,8 @@ pub struct Router {
 }
 
 impl Router {
-    /// `version` should exceed that of this member's earlier lives, though it need not.
+    /// `version` should exceed that of this member's earlier lives. If it does not, the member outbids
+    /// them once it hears of them, and streams that others had with it may fail meanwhile.
     pub fn new(me: Peer, life: Life, version: u64, config: Config) -> Self {
         let draft =
             Advert { peer: me, life, version, precedence: 0, neighbours: vec![], dead: vec![] };

@@ -69,7 +69,7 @@ impl Router {
             if sites.0 != sites.1 {
                 neighbour.apply_brake(now);
             }
-            if !links.iter().any(|edge| edge.lives.1 == neighbour.session.life) {
+            if !leads_to(links, neighbour) {
                 neighbour.meter.rest();
                 continue;
             }
@@ -96,7 +96,7 @@ impl Router {
 
     fn probe(&mut self, now: Time, links: &[Edge]) {
         let mut chosen: Vec<&mut Neighbour> = self.neighbours.values_mut().collect();
-        chosen.retain(|neighbour| links.iter().any(|edge| edge.lives.1 == neighbour.session.life));
+        chosen.retain(|neighbour| leads_to(links, neighbour));
         // Each site starts with the next one by name, so that few probe the same site at once.
         chosen.sort_by_key(|neighbour| (neighbour.peer.site < self.me.site, neighbour.peer.site));
         let subjects = chosen.into_iter().map(|neighbour| Subject {
@@ -107,8 +107,7 @@ impl Router {
         });
         self.survey.prober.advance(now, &mut subjects.collect::<Vec<_>>());
         for (&life, neighbour) in &mut self.neighbours {
-            let is_link = links.iter().any(|edge| edge.lives.1 == life);
-            let filling = is_link && self.survey.prober.fills(life);
+            let filling = leads_to(links, neighbour) && self.survey.prober.fills(life);
             neighbour.outlet.set_pace(neighbour.meter.pace(), filling, self.lateness);
         }
     }
@@ -135,8 +134,7 @@ impl Router {
 
     fn write_report(&self, links: &[Edge]) -> Report {
         let carries_bulk = |neighbour: &&Neighbour| {
-            neighbour.peer.site == self.me.site
-                || links.iter().any(|edge| edge.lives.1 == neighbour.session.life)
+            neighbour.peer.site == self.me.site || leads_to(links, neighbour)
         };
         let describe = |neighbour: &Neighbour| LinkReport {
             to: neighbour.session.life,
@@ -161,4 +159,8 @@ impl Router {
             |sites| neighbour.lanes_for(self.view.measured_capacity(sites).unwrap_or_default());
         wanted((here, there)).max(wanted((there, here))).saturating_sub(neighbour.lanes.len())
     }
+}
+
+fn leads_to(links: &[Edge], neighbour: &Neighbour) -> bool {
+    links.iter().any(|edge| edge.lives.1 == neighbour.session.life)
 }

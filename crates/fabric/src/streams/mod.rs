@@ -3,6 +3,7 @@
 //! Only the two ends know of a stream. Its segments are numbered, take any paths, and are kept by
 //! the sender until a cumulative acknowledgement covers them. They are resent when an edge on
 //! their path is known to have broken, so no timer has to guess how long a full link may take.
+//! A slow one only backs that up.
 
 mod flows;
 mod local;
@@ -183,7 +184,8 @@ impl Streams {
     /// waiting tasks in step with it.
     fn update<T>(&mut self, handle: Handle, change: impl FnOnce(&mut Entry) -> T) -> T {
         let unsent_limit_bytes = self.unsent_limit_bytes();
-        let entry = self.entries.get_mut(&handle).expect("a handle outlives its stream");
+        let entry =
+            self.entries.get_mut(&handle).expect("a stream stays while its handle is in use");
         self.sending_bytes -= entry.sending.held_bytes();
         self.receiving_bytes -= entry.receiving.held_bytes;
         let result = change(entry);

@@ -15,6 +15,7 @@ use gridspan_schedule::{
     call::Call,
     desk::{Ask, Trouble},
     gang::GangCall,
+    request::Response,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
@@ -36,13 +37,8 @@ pub async fn serve(
         Ask::Download { job, offset } => vault::download(context, user, job, offset, stream).await,
         Ask::Outputs { job, skip } => mpi::outputs(context, user, job, skip, stream).await,
         Ask::Console { gateway, gang, what } => {
-            return mpi::console(
-                context,
-                gateway,
-                Call::Gang(gang, GangCall::Console(user, what)),
-                stream,
-            )
-            .await;
+            let call = Call::Gang(gang, GangCall::Console(user, what));
+            return mpi::console(context, gateway, call, stream).await;
         }
     }?;
     stream.shutdown().await
@@ -50,4 +46,13 @@ pub async fn serve(
 
 fn unavailable(who: impl Display, error: impl Display) -> Trouble {
     Trouble::Unavailable(format!("{who}: {error}"))
+}
+
+/// What it means that the scheduler, asked for a job's result, answered with something else.
+fn no_result(response: Response, job: &str) -> Trouble {
+    match response {
+        Response::Unavailable { why, .. } => Trouble::Unavailable(why),
+        Response::Unknown => Trouble::Unavailable("the scheduler stopped answering".into()),
+        _ => Trouble::Invalid(format!("you have no saved result with the id {job}")),
+    }
 }

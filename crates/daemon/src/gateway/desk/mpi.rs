@@ -12,7 +12,7 @@ use gridspan_schedule::{
 };
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 
-use super::{Context, relay};
+use super::{Context, no_result, relay};
 use crate::{transfer::STEP_BYTES, vault};
 
 /// The starts of so many files are read ahead, to hide the round trips when they are small.
@@ -57,8 +57,6 @@ pub async fn outputs(
 async fn list(context: &Context, user: Peer, job: String) -> Result<Arc<Folder>, Trouble> {
     match relay::ask(context, user, Request::Outputs(job.clone())).await {
         Response::Outputs(folder) => Ok(folder),
-        Response::Unavailable { why, .. } => Err(Trouble::Unavailable(why)),
-        Response::Unknown => Err(Trouble::Unavailable("the scheduler stopped answering".into())),
-        _ => Err(Trouble::Invalid(format!("you have no saved result with the id {job}"))),
+        other => Err(no_result(other, &job)),
     }
 }

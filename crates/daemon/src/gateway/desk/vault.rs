@@ -15,8 +15,9 @@ use gridspan_schedule::{
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 
-use super::{Context, relay, unavailable};
+use super::{Context, no_result, relay, unavailable};
 use crate::{
+    tasks::blocking,
     transfer::{self, FAR_STALL, STEP_BYTES},
     vault,
 };
@@ -35,9 +36,7 @@ async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<()
     let failed = |error: io::Error| unavailable("the replicas did not take the job's files", error);
     let file = spool.reopen().map_err(failed)?;
     let hash = move || Ok(Digest(blake3::Hasher::new().update_reader(file)?.finalize().into()));
-    if tokio::task::spawn_blocking(hash).await.expect("hashing does not panic").map_err(failed)?
-        != blob.digest
-    {
+    if blocking(hash).await.map_err(failed)? != blob.digest {
         return Err(Trouble::Invalid("a file changed while it was being sent".into()));
     }
     let replicas: Vec<_> = context.fabric.config().replicas().collect();
@@ -58,7 +57,6 @@ pub async fn download(
     let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let offset = offset.min(result.bytes);
     let bytes = vault::load(&context.fabric, &replicas, result, offset, Priority::Urgent);
-    let bytes = std::pin::pin!(bytes);
     tokio::io::copy_buf(&mut BufReader::with_capacity(STEP_BYTES as usize, bytes), client).await?;
     Ok(())
 }
@@ -69,8 +67,6 @@ async fn result_of(context: &Context, user: Peer, job: String) -> Result<Blob, T
             Err(Trouble::Invalid(format!("the result of job {job} is a folder, not one file")))
         }
         Response::Job(status) if let Some(Outcome::Saved(result)) = status.outcome => Ok(result),
-        Response::Unavailable { why, .. } => Err(Trouble::Unavailable(why)),
-        Response::Unknown => Err(Trouble::Unavailable("the scheduler stopped answering".into())),
-        _ => Err(Trouble::Invalid(format!("you have no saved result with the id {job}"))),
+        other => Err(no_result(other, &job)),
     }
 }

@@ -1,0 +1,70 @@
+//! Messages: one frame each, or a stream of their own if they are large.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridspan_model::{Peer, Priority, Route};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
+
+use super::Overlay;
+use crate::{
+    Stream,
+    frame::{MAX_PAYLOAD_BYTES, Terms},
+    router::Arrival,
+    wire::MAX_VALUE_BYTES,
+};
+
+/// A message too large for one frame goes as a stream, so that it holds up no heartbeat.
+const LARGE_MESSAGE: Terms =
+    Terms { priority: Priority::Interactive, route: Route::Any, message: true };
+
+/// Large messages beyond this many bytes at once, or slower than this, are lost.
+pub const LARGE_MESSAGES_BYTES: usize = 128 << 20;
+const LARGE_MESSAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Overlay {
+    pub fn send(self: &Arc<Self>, to: Peer, message: Bytes) {
+        match message.len() {
+            ..=MAX_PAYLOAD_BYTES => self.with(|router, now| router.send_message(now, to, message)),
+            bytes if bytes <= MAX_VALUE_BYTES => self.send_large(to, message),
+            bytes => tracing::error!(%to, bytes, "dropped a message that is over the limit"),
+        }
+    }
+
+    fn send_large(self: &Arc<Self>, to: Peer, message: Bytes) {
+        let Ok(room) = self.large_messages.clone().try_acquire_many_owned(message.len() as u32)
+        else {
+            return;
+        };
+        let Ok(mut stream) = self.open_on(to, LARGE_MESSAGE) else { return };
+        self.spawn(async move {
+            let deliver = async {
+                stream.write_u32_le(message.len() as u32).await?;
+                stream.write_all(&message).await?;
+                // The receiver says nothing, and drops the stream when it has it all.
+                stream.read_u8().await
+            };
+            let _ = timeout(LARGE_MESSAGE_TIMEOUT, deliver).await;
+            drop(room);
+        });
+    }
+
+    pub(super) fn receive_large(self: &Arc<Self>, from: Peer, mut stream: Stream) {
+        let overlay = self.clone();
+        let receive = async move {
+            let bytes =
+                stream.read_u32_le().await.ok().filter(|&n| n as usize <= MAX_VALUE_BYTES)?;
+            let _room = overlay.large_messages.try_acquire_many(bytes).ok()?;
+            let mut message = vec![0; bytes as usize];
+            stream.read_exact(&mut message).await.ok()?;
+            overlay.hand_over(Arrival::Message(from, message.into()));
+            Some(())
+        };
+        self.spawn(async move {
+            let _ = timeout(LARGE_MESSAGE_TIMEOUT, receive).await;
+        });
+    }
+}
