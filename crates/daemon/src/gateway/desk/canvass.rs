@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::job::SiteFile;
+use gridspan_model::{job::SiteFile, volume::Footing};
 use gridspan_schedule::{desk::Sight, exports::Exports};
 use gridspan_store::input;
 
@@ -64,7 +64,7 @@ impl Canvass {
             return None;
         }
         let unsearched = unseen::places(glob, None, &self.seen, &self.searched);
-        let place = unsearched.first()?;
+        let place = unsearched.into_iter().find(|it| self.seen[it].footing != Footing::Absent)?;
         Some(format!(
             "{}: it could match in {} on {}, which searches only within what it exports. Give each \
              folder an --input of its own",
@@ -77,13 +77,15 @@ impl Canvass {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::Digest;
-    use gridspan_schedule::exports::{Place, Volume};
+    use gridspan_model::{Digest, volume::Volume};
+    use gridspan_schedule::exports::Place;
 
     use super::*;
 
-    /// Each host has one export, on a disk of its own. Files are paths and lengths.
-    fn flaw(glob: &str, hosts: &[(&str, Option<&[(&str, u64)]>)]) -> Option<String> {
+    /// A host's one export, on a disk of its own, and the paths and lengths that it found.
+    type Answer<'a> = (&'a str, Option<&'a [(&'a str, u64)]>);
+
+    fn flaw(glob: &str, hosts: &[Answer]) -> Option<String> {
         let mut canvass = Canvass::default();
         for (&(folder, files), number) in hosts.iter().zip(0..) {
             let (site, host) = ("north".parse().unwrap(), format!("host{number}"));
@@ -94,7 +96,8 @@ mod tests {
                 stamp: number.into(),
             };
             let place = Place { address: host.clone(), host, folder: folder.into() };
-            let exports = [(place, Volume(Digest([number; 32])))].into();
+            let volume = Volume { identity: Digest([number; 32]), footing: Footing::Plain };
+            let exports = [(place, volume)].into();
             let files = files.map(|files| files.iter().map(file).collect());
             canvass.note(None, Sight { files, exports });
         }
