@@ -27,7 +27,7 @@ test: build
 	@scripts/install-packages demo test
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
-	cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz-check
+	cargo check --manifest-path fuzz/Cargo.toml --target-dir target/fuzz-check
 	RUSTDOCFLAGS='-D warnings' cargo doc $(CARGO_FLAGS) --no-deps
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test $(CARGO_FLAGS) --no-fail-fast
 	cargo test --release --locked -p gridspan-sim --features planted --test planted -- --show-output
