@@ -6,6 +6,7 @@ mod output;
 #[cfg(feature = "planted")]
 mod planted;
 mod ranks;
+mod secrets;
 mod service;
 mod snapshots;
 mod workplace;

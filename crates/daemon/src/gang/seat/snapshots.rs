@@ -18,7 +18,7 @@ use gridspan_schedule::gang::{Cargo, Folders, Shelf};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
-use super::{Seat, workplace};
+use super::{Seat, secrets::Secrets, workplace};
 use crate::gang::{
     lock,
     protocol::{Briefing, FromSeat},
@@ -168,10 +168,11 @@ fn files_under(root: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
 }
 
 async fn copy(seat: &Seat, files: Vec<(PathBuf, PathBuf)>) -> Result<Snapshot> {
-    let store = seat.scratch.copies();
+    let (store, secrets) = (seat.scratch.copies(), Secrets::of(seat));
     let copy_all = move || -> Result<Vec<_>> {
         let copy = |(name, path): (_, PathBuf)| {
-            Ok((name, copy_file(&path, &store).with_context(|| path.display().to_string())?))
+            let copied = secrets.open_other(&path).and_then(|file| copy_file(file, &store));
+            Ok((name, copied.with_context(|| path.display().to_string())?))
         };
         files.into_iter().map(copy).collect()
     };
@@ -187,8 +188,8 @@ async fn copy(seat: &Seat, files: Vec<(PathBuf, PathBuf)>) -> Result<Snapshot> {
     Ok(snapshot)
 }
 
-fn copy_file(path: &Path, store: &Path) -> io::Result<(File, TempPath)> {
-    let (mut original, mut copy) = (fs::File::open(path)?, NamedTempFile::new_in(store)?);
+fn copy_file(mut original: fs::File, store: &Path) -> io::Result<(File, TempPath)> {
+    let mut copy = NamedTempFile::new_in(store)?;
     io::copy(&mut original, copy.as_file_mut())?;
     let executable = original.metadata()?.permissions().mode() & 0o111 != 0;
     Ok((File { blob: workplace::identify(copy.path())?, executable }, copy.into_temp_path()))

@@ -60,6 +60,10 @@ impl Scratch {
         Ok(scratch)
     }
 
+    pub fn root(&self) -> &Path {
+        self.root.path()
+    }
+
     pub fn temporary(&self) -> PathBuf {
         self.root.path().join("tmp")
     }

@@ -1,0 +1,21 @@
+//! The files that go to the ranks and come back are the right ones, and whole.
+
+use gridspan_lab::testing::site;
+
+use crate::User;
+
+/// Each host sees only its own.
+fn keys_at_north(user: &User) -> String {
+    let hosts = user.lab.options().all_hosts().filter(|host| host.site == site("north"));
+    let keys = hosts.map(|host| user.lab.folder().home(&host).join("key.pem"));
+    keys.map(|key| key.display().to_string()).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_rank_cannot_have_its_node_save_what_it_may_not_read() {
+    let user = User::at("east");
+    for secrets in [keys_at_north(&user), "/proc/self/environ".into()] {
+        let script = format!("for it in {secrets}; do [ ! -e $it ] || ln -sf $it out/loot; done");
+        user.fails(&format!("-n 1 --output-dir out sh -c '{script}'"), 1, "is the node's own");
+    }
+}
