@@ -52,20 +52,21 @@ pub fn locate(program: &str, search_path: &str, directory: &Path) -> Result<Path
 }
 
 impl Linkage {
-    /// `None` for a program that uses no MPI, on a machine that has none.
+    /// `None` for a program that uses no MPI, on a machine that has none. The program's loader is
+    /// run, and that is the user's code too: `surround` gives it a rank's environment and fence.
     pub async fn of(
         program: &Path,
         asked: Option<Abi>,
-        environment: &[(String, String)],
+        surround: impl Fn(&mut Command),
     ) -> Result<Option<Self>> {
-        if let Some(build) = linked_build(program, environment).await? {
+        if let Some(build) = linked_build(program, &surround).await? {
             let preload = find_preload(build.abi)?;
             return Ok(Some(Self { build, preload, certain: true }));
         }
         let own_program = env::current_exe()?;
         for abi in Abi::ALL.into_iter().filter(|&abi| asked.is_none_or(|asked| asked == abi)) {
             let Ok(preload) = find_preload(abi) else { continue };
-            let libraries = loaded_by(&own_program, &preload, environment).await;
+            let libraries = loaded_by(&own_program, &preload, &surround).await;
             if let Some(build) = libraries.ok().and_then(|libraries| build_among(&libraries)) {
                 return Ok(Some(Self { build, preload, certain: asked.is_some() }));
             }
@@ -89,12 +90,12 @@ impl Linkage {
     }
 }
 
-async fn linked_build(program: &Path, environment: &[(String, String)]) -> Result<Option<Build>> {
+async fn linked_build(program: &Path, surround: impl Fn(&mut Command)) -> Result<Option<Build>> {
     Linkage::refuse_static(program)?;
     if interpreter(program).is_none() {
         return Ok(None);
     }
-    let libraries = loaded_by(program, program, environment).await?;
+    let libraries = loaded_by(program, program, surround).await?;
     let build = build_among(&libraries);
     let provides_mpi = |(_, path): &&Library| open(path).is_some_and(|mut e| defines_mpi(&mut e));
     if build.is_none()
@@ -113,10 +114,10 @@ type Library = (String, PathBuf);
 async fn loaded_by(
     program: &Path,
     object: &Path,
-    environment: &[(String, String)],
+    surround: impl Fn(&mut Command),
 ) -> Result<Vec<Library>> {
     let mut loader = Command::new(interpreter(program).context("there is no dynamic loader")?);
-    loader.arg("--list").arg(object).envs(environment.iter().cloned()).stdin(Stdio::null());
+    surround(loader.arg("--list").arg(object).stdin(Stdio::null()).kill_on_drop(true));
     let listing = loader.output().await.context("the program is for another kind of machine")?;
     ensure!(listing.status.success(), "{}", String::from_utf8_lossy(&listing.stderr).trim());
     let library = |line: &str| {

@@ -19,3 +19,17 @@ fn a_rank_cannot_have_its_node_save_what_it_may_not_read() {
         user.fails(&format!("-n 1 --output-dir out sh -c '{script}'"), 1, "is the node's own");
     }
 }
+
+/// A node asks the program's loader which MPI it needs, and a program names its own loader.
+#[test]
+fn a_programs_loader_cannot_read_the_nodes_key() {
+    let user = User::at("north");
+    let (keys, loot) = (keys_at_north(&user), user.path("loot").display().to_string());
+    user.run(&format!(
+        r#"echo 'int system(const char *);
+           int main(void) {{ system("(ls {keys}; cat {keys}) >>{loot} 2>&1"); }}' > thief.c
+           cc -static -o loader thief.c && cc -o thief thief.c -Wl,--dynamic-linker=$PWD/loader"#
+    ));
+    user.lab.attempt("north", "timeout 120 gridspan mpirun -n 1 ./thief");
+    assert!(user.read("loot").contains("key.pem") && !user.read("loot").contains("PRIVATE KEY"));
+}

@@ -74,8 +74,8 @@ async fn live<'a>(
     lives: &mut Lives<'a>,
 ) -> Result<()> {
     let workplace = Workplace::prepare(seat).await?;
-    let linkage =
-        Linkage::of(&workplace.program, seat.briefing.work.abi, &workplace.environment).await?;
+    let surround = |loader: &mut _| workplace.surround(loader);
+    let linkage = Linkage::of(&workplace.program, seat.briefing.work.abi, surround).await?;
     let (mut launcher, mut requests) = Launcher::new(post(seat), linkage.as_ref())?;
     drained.await;
     meet(seat, linkage, &mut fences).await?;

@@ -105,7 +105,7 @@ impl Drop for Scratch {
 
 pub struct Workplace {
     pub program: PathBuf,
-    pub environment: Vec<(String, String)>,
+    environment: Vec<(String, String)>,
     words: Vec<String>,
     directory: PathBuf,
     fence: Option<OwnedFd>,
@@ -141,7 +141,7 @@ impl Workplace {
     pub fn command(&self, seat: &Seat, rank: Rank) -> Command {
         let mut command = Command::new(&self.program);
         command.arg0(&self.words[0]).args(&self.words[1..]).current_dir(&self.directory);
-        command.env_clear().envs(self.environment.iter().cloned());
+        self.surround(&mut command);
         command.env("GRIDSPAN_RANK", rank.to_string());
         command.env(SOCKET_VARIABLE, service::socket_name(seat, rank));
         command.env(CHECKPOINT_VARIABLE, seat.scratch.checkpoint(rank));
@@ -151,11 +151,16 @@ impl Workplace {
             Trigger::On(_) | Trigger::Call => &mut command,
         };
         command.stdin(if rank == 0 { Stdio::piped() } else { Stdio::null() });
+        command
+    }
+
+    /// What any of the user's code runs in.
+    pub fn surround(&self, command: &mut Command) {
+        command.env_clear().envs(self.environment.iter().cloned());
         if let Some(ruleset) = self.fence.as_ref().map(AsRawFd::as_raw_fd) {
             // SAFETY: `enter` only makes system calls, and the ruleset outlives the start.
             unsafe { command.pre_exec(move || fence::enter(ruleset)) };
         }
-        command
     }
 }
 
