@@ -4,6 +4,11 @@ use gridspan_lab::testing::site;
 
 use crate::User;
 
+/// The start of a script whose first incarnation does `deed` and is then killed.
+fn at_first(deed: &str) -> String {
+    format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {deed}; kill -9 $$; }}")
+}
+
 /// Each host sees only its own.
 fn keys_at_north(user: &User) -> String {
     let hosts = user.lab.options().all_hosts().filter(|host| host.site == site("north"));
@@ -32,4 +37,15 @@ fn a_programs_loader_cannot_read_the_nodes_key() {
     ));
     user.lab.attempt("north", "timeout 120 gridspan mpirun -n 1 ./thief");
     assert!(user.read("loot").contains("key.pem") && !user.read("loot").contains("PRIVATE KEY"));
+}
+
+#[test]
+fn a_rank_never_finds_other_bytes_in_the_place_of_a_file_that_was_sent() {
+    let user = User::at("north");
+    let job = |path: &str| {
+        user.run("echo sent > table");
+        format!("-n 1 --send {path} sh -c '{}; cat {path}'", at_first("echo other > table"))
+    };
+    assert_eq!(user.mpirun(&job("table")), ["sent"]);
+    user.fails(&job(user.path("table").to_str().unwrap()), 1, "is not the file that was sent");
 }

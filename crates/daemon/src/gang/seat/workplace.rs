@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use gridspan_model::{
     Digest,
     job::Blob,
-    mpi::{File, Rank, Trigger, stays_inside},
+    mpi::{File, Mpi, Rank, Trigger, stays_inside},
 };
 use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, SOCKET_VARIABLE};
 use gridspan_runner::fence;
@@ -114,9 +114,7 @@ pub struct Workplace {
 impl Workplace {
     pub async fn prepare(seat: &Seat) -> Result<Self> {
         let work = &seat.briefing.work;
-        let mut near_files = work.files.keys().filter(|path| path.is_relative());
-        let is_visible =
-            work.directory.is_dir() && near_files.all(|path| work.directory.join(path).exists());
+        let is_visible = may_use_users_directory(work).await;
         let directory = if is_visible { work.directory.clone() } else { seat.scratch.directory() };
         let words = bring_files(seat, &directory, is_visible).await?;
         restore_checkpoint(seat).await?;
@@ -184,6 +182,21 @@ fn environment(seat: &Seat) -> Result<Vec<(String, String)>> {
     Ok(environment)
 }
 
+/// Not if a rank would find other bytes there under the name of a file that was sent.
+async fn may_use_users_directory(work: &Mpi) -> bool {
+    for (path, file) in work.files.iter().filter(|(path, _)| path.is_relative()) {
+        let place = work.directory.join(path);
+        if !place.exists() || !(is_named(work, path) || holds(place, file.blob).await) {
+            return false;
+        }
+    }
+    work.directory.is_dir()
+}
+
+fn is_named(work: &Mpi, path: &Path) -> bool {
+    work.command.iter().any(|word| Path::new(word) == path)
+}
+
 /// Returns the command line. A word that names a file which is not in its place names a copy.
 async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Vec<String>> {
     let mut words = seat.briefing.work.command.clone();
@@ -196,6 +209,11 @@ async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Ve
             link(seat, file, &place).await?;
             continue;
         }
+        ensure!(
+            is_named(&seat.briefing.work, path) || !place.exists(),
+            "{} is not the file that was sent, and no argument can name a copy instead",
+            place.display()
+        );
         let name = path.file_name().context("a file has no name")?;
         let copy = seat.scratch.root.path().join(format!("sent-{index}")).join(name);
         link(seat, file, &copy).await?;
