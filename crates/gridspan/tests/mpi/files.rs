@@ -49,3 +49,14 @@ fn a_rank_never_finds_other_bytes_in_the_place_of_a_file_that_was_sent() {
     assert_eq!(user.mpirun(&job("table")), ["sent"]);
     user.fails(&job(user.path("table").to_str().unwrap()), 1, "is not the file that was sent");
 }
+
+#[test]
+fn an_output_wins_over_an_earlier_jobs_whatever_dates_they_bear() {
+    let user = User::at("north");
+    for (stale, fresh) in [("now", "2001-01-01"), ("tomorrow", "now")] {
+        user.run(&format!("mkdir -p out; echo stale > out/result; touch -d {stale} out/result"));
+        let write = format!("echo fresh > out/result; touch -d {fresh} out/result");
+        user.mpirun(&format!("-n 3 --output-dir out sh -c '[ $GRIDSPAN_RANK != 2 ] || ({write})'"));
+        assert_eq!(user.read("out/result"), "fresh\n", "{stale} and {fresh}");
+    }
+}

@@ -69,8 +69,17 @@ pub type Folders = BTreeMap<Shelf, Folder>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Shelf {
     Rank(Rank),
+    /// Changed in this incarnation, but with an older date, as `cp -p` or `chmod` leave it.
+    Backdated(Rank),
     /// In this rank's output folder, but not written in this incarnation.
     Leftover(Rank),
+}
+
+impl Shelf {
+    pub fn rank(self) -> Rank {
+        let (Self::Rank(rank) | Self::Backdated(rank) | Self::Leftover(rank)) = self;
+        rank
+    }
 }
 
 /// Files to be saved.

@@ -9,7 +9,7 @@ use gridspan_model::{
     job::Blob,
     mpi::{Folder, Rank},
 };
-use gridspan_schedule::gang::{Cargo, Folders, Launch, RECOVERY_TIME, Shelf};
+use gridspan_schedule::gang::{Cargo, Folders, Launch, RECOVERY_TIME};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -70,8 +70,8 @@ async fn load(hub: &Hub, blob: Blob) -> io::Result<TempPath> {
 
 pub async fn store(hub: Arc<Hub>, cargo: Cargo, folders: Arc<Folders>) {
     let mut holders = BTreeMap::new();
-    for (&(Shelf::Rank(rank) | Shelf::Leftover(rank)), folder) in folders.iter() {
-        holders.extend(folder.values().map(|file| (file.blob, rank)));
+    for (shelf, folder) in folders.iter() {
+        holders.extend(folder.values().map(|file| (file.blob, shelf.rank())));
     }
     let hub = &*hub;
     let saves = futures::stream::iter(holders)

@@ -2,9 +2,10 @@
 //! their files with it when it is dropped.
 
 mod directory;
-mod output;
+mod outputs;
 #[cfg(feature = "planted")]
 mod planted;
+mod printing;
 mod ranks;
 mod secrets;
 mod service;
@@ -15,7 +16,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::SystemTime,
 };
 
@@ -34,7 +35,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{directory::Directory, service::Inbox, snapshots::Snapshots, workplace::Scratch};
+use self::{
+    directory::Directory, outputs::Outputs, service::Inbox, snapshots::Snapshots,
+    workplace::Scratch,
+};
 use super::{
     mux::{self, Incoming, Mux},
     protocol::{Briefing, FromSeat, HEARTBEAT, Share, ToSeat, Upward},
@@ -58,6 +62,8 @@ struct Seat {
     directory: Mutex<Directory>,
     inboxes: BTreeMap<Rank, Inbox>,
     snapshots: Snapshots,
+    /// With `--output-dir`, once the working directory is chosen.
+    outputs: OnceLock<Outputs>,
     /// Rank 0's, once it has been started here.
     input: sync::SetOnce<Mutex<Option<ChildStdin>>>,
     /// The ranks are to be killed.
@@ -163,6 +169,7 @@ impl Seat {
             directory: Mutex::new(Directory::new(gang, &briefing)),
             inboxes: briefing.ranks.keys().map(|&rank| (rank, Inbox::new())).collect(),
             snapshots: Snapshots::new(&briefing),
+            outputs: OnceLock::new(),
             input: sync::SetOnce::new(),
             stop: CancellationToken::new(),
             over: CancellationToken::new(),

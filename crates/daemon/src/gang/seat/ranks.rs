@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Seat, output, service, workplace::Workplace};
+use super::{Seat, outputs::Outputs, printing, service, workplace::Workplace};
 use crate::gang::{
     lock,
     protocol::{FromSeat, HEARTBEAT, Share},
@@ -102,7 +102,7 @@ async fn live<'a>(
         }
         crew.check_attendance().await;
     }
-    seat.say(FromSeat::Finished(seat.scratch.mark_output())).await;
+    seat.say(FromSeat::Finished(seat.outputs.get().and_then(Outputs::mark))).await;
     Ok(())
 }
 
@@ -193,7 +193,7 @@ impl Crew<'_> {
 async fn supervise(seat: &Seat, rank: Rank, mut process: Process) -> (Rank, bool) {
     let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
     let printing = async {
-        tokio::join!(output::forward(seat, stdout, false), output::forward(seat, stderr, true))
+        tokio::join!(printing::forward(seat, stdout, false), printing::forward(seat, stderr, true))
     };
     let (printed, all_printed) = oneshot::channel();
     let ending = async {

@@ -31,6 +31,9 @@ const MAX_UNSAVED: u64 = 32;
 /// A rank that has waited for this long is told why.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(60);
 
+/// Each file's name within its folder, and its path.
+pub type Files = Vec<(PathBuf, PathBuf)>;
+
 pub struct Snapshots {
     shelves: Mutex<Shelves>,
     /// The checkpoint that is being saved.
@@ -138,14 +141,9 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
 
 async fn list_outputs(seat: &Seat) -> Result<Folders> {
     let rank = lock(&seat.directory).world.rank;
-    seat.scratch.unmark_output();
-    let files = seat.scratch.output.get().map(|root| files_under(root)).transpose()?;
-    let is_new = |path: &Path| {
-        path.metadata().and_then(|file| file.modified()).is_ok_and(|at| at >= seat.scratch.began)
-    };
-    let (new, old) = files.into_iter().flatten().partition(|(_, path)| is_new(path));
+    let shelves = seat.outputs.get().map(|outputs| outputs.shelve(rank)).transpose()?;
     let mut folders = Folders::new();
-    for (shelf, files) in [(Shelf::Rank(rank), new), (Shelf::Leftover(rank), old)] {
+    for (shelf, files) in shelves.into_iter().flatten() {
         let snapshot = copy(seat, files).await?;
         folders.insert(shelf, snapshot.folder.clone());
         lock(&seat.snapshots.shelves).outputs.push(snapshot);
@@ -153,8 +151,7 @@ async fn list_outputs(seat: &Seat) -> Result<Folders> {
     Ok(folders)
 }
 
-/// Each file's name within the folder, and its path.
-fn files_under(root: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
+pub fn files_under(root: &Path) -> Result<Files> {
     let mut files = Vec::new();
     for entry in walkdir::WalkDir::new(root) {
         let path = entry?.into_path();
@@ -167,7 +164,7 @@ fn files_under(root: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
     Ok(files)
 }
 
-async fn copy(seat: &Seat, files: Vec<(PathBuf, PathBuf)>) -> Result<Snapshot> {
+async fn copy(seat: &Seat, files: Files) -> Result<Snapshot> {
     let (store, secrets) = (seat.scratch.copies(), Secrets::of(seat));
     let copy_all = move || -> Result<Vec<_>> {
         let copy = |(name, path): (_, PathBuf)| {

@@ -4,12 +4,11 @@ use std::{
     env, fs, io,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::fs::{PermissionsExt, symlink},
+        unix::fs::PermissionsExt,
     },
     path::{Path, PathBuf},
     process::Stdio,
-    sync::OnceLock,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -24,9 +23,9 @@ use gridspan_schedule::gang::GangId;
 use tempfile::TempDir;
 use tokio::{process::Command, task::spawn_blocking};
 
-use super::{Seat, service};
+use super::{Seat, outputs::Outputs, service};
 use crate::{
-    gang::protocol::{FolderId, FromSeat, Upward},
+    gang::protocol::{FromSeat, Upward},
     node, transfer,
 };
 
@@ -40,20 +39,13 @@ pub struct Scratch {
     root: TempDir,
     /// The user's files, fetched once for all the seats of this host.
     shared: PathBuf,
-    pub output: OnceLock<PathBuf>,
-    /// The name of the mark in the output folder.
-    mark: String,
-    pub began: SystemTime,
 }
 
 impl Scratch {
     pub fn new(node: &node::Context, gang: GangId) -> io::Result<Self> {
         let root = TempDir::with_prefix_in("seat-", &node.scratch)?;
         let shared = node.options.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
-        // By the file system's own clock, which is coarser than the system's.
-        let began = root.path().metadata()?.modified()?;
-        let mark = format!(".gridspan-{}-{}", gang.job, gang.incarnation);
-        let scratch = Self { root, shared, output: OnceLock::new(), mark, began };
+        let scratch = Self { root, shared };
         for folder in [scratch.temporary(), scratch.copies(), scratch.directory()] {
             fs::create_dir(folder)?;
         }
@@ -79,27 +71,11 @@ impl Scratch {
     fn directory(&self) -> PathBuf {
         self.root.path().join("work")
     }
-
-    /// Seats learn that they share the folder from a mark in it. Its inode and its time of birth would
-    /// not do: machines that are alike make folders that are alike.
-    pub fn mark_output(&self) -> Option<FolderId> {
-        let (folder, drawn) = (self.output.get().filter(|it| it.is_dir())?, rand::random::<u128>());
-        // A link is made whole or not at all, on a network file system too.
-        let mark = folder.join(&self.mark);
-        let _ = symlink(drawn.to_string(), &mark);
-        let found = mark.read_link().ok().and_then(|target| target.to_str()?.parse().ok());
-        Some(FolderId(found.unwrap_or(drawn)))
-    }
-
-    pub fn unmark_output(&self) {
-        let _ = self.output.get().map(|folder| fs::remove_file(folder.join(&self.mark)));
-    }
 }
 
 impl Drop for Scratch {
     fn drop(&mut self) {
         let _ = fs::remove_dir_all(&self.shared);
-        self.unmark_output();
     }
 }
 
@@ -120,10 +96,8 @@ impl Workplace {
         restore_checkpoint(seat).await?;
         let mut environment = environment(seat)?;
         if let Some(output) = work.output_dir.as_ref().map(|output| directory.join(output)) {
-            // Only the ranks that write to it need it.
-            let _ = fs::create_dir_all(&output);
             environment.push(("GRIDSPAN_OUTPUT".into(), output.display().to_string()));
-            let _ = seat.scratch.output.set(output);
+            let _ = seat.outputs.set(Outputs::prepare(seat, output)?);
         }
         let search_path =
             environment.iter().rfind(|(name, _)| name == "PATH").map_or("", |(_, path)| path);
