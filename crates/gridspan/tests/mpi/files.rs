@@ -60,3 +60,22 @@ fn an_output_wins_over_an_earlier_jobs_whatever_dates_they_bear() {
         assert_eq!(user.read("out/result"), "fresh\n", "{stale} and {fresh}");
     }
 }
+
+/// An earlier job's output is sent to every node, like any file that an argument names.
+#[test]
+fn an_output_that_an_argument_names_wins_over_the_copies_that_were_sent() {
+    let user = User::at("east");
+    user.run("mkdir out; echo stale > out/result");
+    let script = "[ $GRIDSPAN_RANK != 5 ] || echo fresh > $0";
+    user.mpirun(&format!("-n 6 --output-dir out sh -c '{script}' out/result"));
+    assert_eq!(user.read("out/result"), "fresh\n");
+}
+
+#[test]
+fn an_output_that_an_argument_names_is_saved_when_the_rank_was_given_a_copy() {
+    let user = User::at("north");
+    user.run("mkdir out; echo stale > out/result");
+    let script = format!("{}; echo whole > $0", at_first("echo half > $0"));
+    user.mpirun(&format!("-n 1 --output-dir out sh -c '{script}' out/result"));
+    assert_eq!(user.read("out/result"), "whole\n");
+}

@@ -14,6 +14,7 @@ use gridspan_schedule::gang::Shelf;
 use super::{
     Seat,
     snapshots::{Files, files_under},
+    workplace::Brought,
 };
 use crate::gang::protocol::FolderId;
 
@@ -25,23 +26,33 @@ pub struct Outputs {
     mark: PathBuf,
     /// Before any rank was started.
     began: Stamp,
+    /// By their names in this folder. An argument that names an earlier output has it sent along.
+    brought: BTreeMap<PathBuf, Brought>,
 }
 
 impl Outputs {
-    pub fn prepare(seat: &Seat, root: PathBuf) -> io::Result<Self> {
+    pub fn prepare(seat: &Seat, root: PathBuf, brought: Vec<Brought>) -> io::Result<Self> {
         // Only the ranks that write to it need it.
         let _ = fs::create_dir_all(&root);
         // A file system's clock is coarser than the node's, and may be another machine's.
         let probe = tempfile::tempfile_in(&root).and_then(|file| file.metadata());
         let began = changed(&probe.or_else(|_| seat.scratch.root().metadata())?);
         let mark = root.join(format!(".gridspan-{}-{}", seat.gang.job, seat.gang.incarnation));
-        Ok(Self { root, mark, began })
+        let inside = |it: Brought| Some((it.place.strip_prefix(&root).ok()?.to_owned(), it));
+        let brought = brought.into_iter().filter_map(inside).collect();
+        Ok(Self { root, mark, began, brought })
     }
 
     /// Seats learn that they share the folder from a mark in it. Its inode and its time of birth would
     /// not do: machines that are alike make folders that are alike.
-    pub fn mark(&self) -> Option<FolderId> {
+    pub async fn mark(&self) -> Option<FolderId> {
         let drawn = rand::random::<u128>();
+        for it in self.brought.values().filter(|it| it.path != it.place) {
+            if it.is_rewritten().await {
+                // No other seat can see this copy.
+                return Some(FolderId(drawn));
+            }
+        }
         self.root.is_dir().then_some(())?;
         // A link is made whole or not at all, on a network file system too.
         let _ = symlink(drawn.to_string(), &self.mark);
@@ -49,11 +60,22 @@ impl Outputs {
         Some(FolderId(found.unwrap_or(drawn)))
     }
 
-    pub fn shelve(&self, rank: Rank) -> Result<BTreeMap<Shelf, Files>> {
+    pub async fn shelve(&self, rank: Rank) -> Result<BTreeMap<Shelf, Files>> {
         self.unmark();
-        let mut shelves = BTreeMap::<_, Files>::new();
+        let mut found = BTreeMap::new();
         for (name, path) in files_under(&self.root)? {
-            shelves.entry(self.shelf_for(&path, rank)?).or_default().push((name, path));
+            found.insert(name, (self.shelf_for(&path, rank)?, path));
+        }
+        for (name, it) in &self.brought {
+            if it.is_rewritten().await {
+                found.insert(name.clone(), (Shelf::Rank(rank), it.path.clone()));
+            } else if it.path == it.place {
+                found.entry(name.clone()).and_modify(|(shelf, _)| *shelf = Shelf::Leftover(rank));
+            }
+        }
+        let mut shelves = BTreeMap::<_, Files>::new();
+        for (name, (shelf, path)) in found {
+            shelves.entry(shelf).or_default().push((name, path));
         }
         Ok(shelves)
     }

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Seat, outputs::Outputs, printing, service, workplace::Workplace};
+use super::{Seat, printing, service, workplace::Workplace};
 use crate::gang::{
     lock,
     protocol::{FromSeat, HEARTBEAT, Share},
@@ -102,7 +102,11 @@ async fn live<'a>(
         }
         crew.check_attendance().await;
     }
-    seat.say(FromSeat::Finished(seat.outputs.get().and_then(Outputs::mark))).await;
+    let folder = match seat.outputs.get() {
+        Some(outputs) => outputs.mark().await,
+        None => None,
+    };
+    seat.say(FromSeat::Finished(folder)).await;
     Ok(())
 }
 

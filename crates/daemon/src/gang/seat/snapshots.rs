@@ -141,9 +141,9 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
 
 async fn list_outputs(seat: &Seat) -> Result<Folders> {
     let rank = lock(&seat.directory).world.rank;
-    let shelves = seat.outputs.get().map(|outputs| outputs.shelve(rank)).transpose()?;
+    let outputs = seat.outputs.get().context("the job has none")?;
     let mut folders = Folders::new();
-    for (shelf, files) in shelves.into_iter().flatten() {
+    for (shelf, files) in outputs.shelve(rank).await? {
         let snapshot = copy(seat, files).await?;
         folders.insert(shelf, snapshot.folder.clone());
         lock(&seat.snapshots.shelves).outputs.push(snapshot);

@@ -79,6 +79,21 @@ impl Drop for Scratch {
     }
 }
 
+/// A file of the user's that this node had to fetch.
+pub struct Brought {
+    /// Where the user's path leads here.
+    pub place: PathBuf,
+    /// Where the ranks have it.
+    pub path: PathBuf,
+    blob: Blob,
+}
+
+impl Brought {
+    pub async fn is_rewritten(&self) -> bool {
+        self.path.is_file() && !holds(self.path.clone(), self.blob).await
+    }
+}
+
 pub struct Workplace {
     pub program: PathBuf,
     environment: Vec<(String, String)>,
@@ -92,12 +107,12 @@ impl Workplace {
         let work = &seat.briefing.work;
         let is_visible = may_use_users_directory(work).await;
         let directory = if is_visible { work.directory.clone() } else { seat.scratch.directory() };
-        let words = bring_files(seat, &directory, is_visible).await?;
+        let (words, brought) = bring_files(seat, &directory, is_visible).await?;
         restore_checkpoint(seat).await?;
         let mut environment = environment(seat)?;
         if let Some(output) = work.output_dir.as_ref().map(|output| directory.join(output)) {
             environment.push(("GRIDSPAN_OUTPUT".into(), output.display().to_string()));
-            let _ = seat.outputs.set(Outputs::prepare(seat, output)?);
+            let _ = seat.outputs.set(Outputs::prepare(seat, output, brought)?);
         }
         let search_path =
             environment.iter().rfind(|(name, _)| name == "PATH").map_or("", |(_, path)| path);
@@ -171,9 +186,13 @@ fn is_named(work: &Mpi, path: &Path) -> bool {
     work.command.iter().any(|word| Path::new(word) == path)
 }
 
-/// Returns the command line. A word that names a file which is not in its place names a copy.
-async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Vec<String>> {
-    let mut words = seat.briefing.work.command.clone();
+/// Returns the command line too. A word that names a file which is not in its place names a copy.
+async fn bring_files(
+    seat: &Seat,
+    directory: &Path,
+    is_users: bool,
+) -> Result<(Vec<String>, Vec<Brought>)> {
+    let (mut words, mut brought) = (seat.briefing.work.command.clone(), Vec::new());
     for (index, (path, &file)) in seat.briefing.work.files.iter().enumerate() {
         let place = directory.join(path);
         if holds(place.clone(), file.blob).await {
@@ -181,6 +200,7 @@ async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Ve
         }
         if !is_users && stays_inside(path) {
             link(seat, file, &place).await?;
+            brought.push(Brought { path: place.clone(), place, blob: file.blob });
             continue;
         }
         ensure!(
@@ -195,8 +215,9 @@ async fn bring_files(seat: &Seat, directory: &Path, is_users: bool) -> Result<Ve
             .iter_mut()
             .filter(|word| Path::new(word) == path)
             .for_each(|word| *word = copy.display().to_string());
+        brought.push(Brought { place, path: copy, blob: file.blob });
     }
-    Ok(words)
+    Ok((words, brought))
 }
 
 async fn holds(path: PathBuf, blob: Blob) -> bool {
