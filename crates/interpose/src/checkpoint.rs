@@ -5,7 +5,7 @@
 
 use std::{
     env,
-    ffi::{CStr, CString, OsStr, c_char, c_int},
+    ffi::{CStr, CString, OsStr, c_char, c_int, c_uint},
     fs,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -107,12 +107,41 @@ unsafe extern "C" fn dup2(from: c_int, over: c_int) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     type Rename = unsafe extern "C" fn(*const c_char, *const c_char) -> c_int;
-    let code = unsafe { next!("rename", Rename)(from, to) };
-    if let (0, Some(watch)) = (code, watch())
-        && let Ok(path) =
-            fs::canonicalize(OsStr::from_bytes(unsafe { CStr::from_ptr(to) }.to_bytes()))
-        && watch.matches(&path)
-    {
+    unsafe { renamed(next!("rename", Rename)(from, to), libc::AT_FDCWD, to) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn renameat(
+    from_in: c_int,
+    from: *const c_char,
+    to_in: c_int,
+    to: *const c_char,
+) -> c_int {
+    type Rename = unsafe extern "C" fn(c_int, *const c_char, c_int, *const c_char) -> c_int;
+    unsafe { renamed(next!("renameat", Rename)(from_in, from, to_in, to), to_in, to) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn renameat2(
+    from_in: c_int,
+    from: *const c_char,
+    to_in: c_int,
+    to: *const c_char,
+    flags: c_uint,
+) -> c_int {
+    type Rename = unsafe extern "C" fn(c_int, *const c_char, c_int, *const c_char, c_uint) -> c_int;
+    unsafe { renamed(next!("renameat2", Rename)(from_in, from, to_in, to, flags), to_in, to) }
+}
+
+/// Passes on the `code` of a renaming to `name` in the directory with the descriptor `within`.
+unsafe fn renamed(code: c_int, within: c_int, name: *const c_char) -> c_int {
+    let (0, Some(watch)) = (code, watch()) else { return code };
+    let name = OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes());
+    let directory = match within {
+        libc::AT_FDCWD => PathBuf::new(),
+        _ => format!("/proc/self/fd/{within}").into(),
+    };
+    if let Some(path) = fs::canonicalize(directory.join(name)).ok().filter(|it| watch.matches(it)) {
         watch.finished(path);
     }
     code

@@ -1,8 +1,8 @@
 //! The files that go to the ranks and come back are the right ones, and whole.
 
-use gridspan_lab::testing::site;
+use gridspan_lab::testing::{site, wait_until};
 
-use crate::User;
+use crate::{User, signal};
 
 /// The start of a script whose first incarnation does `deed` and is then killed.
 fn at_first(deed: &str) -> String {
@@ -78,4 +78,23 @@ fn an_output_that_an_argument_names_is_saved_when_the_rank_was_given_a_copy() {
     let script = format!("{}; echo whole > $0", at_first("echo half > $0"));
     user.mpirun(&format!("-n 1 --output-dir out sh -c '{script}' out/result"));
     assert_eq!(user.read("out/result"), "whole\n");
+}
+
+/// Has one rank do `save` in its checkpoint's folder, and after a restart `load`, which prints.
+fn across_a_restart(save: &str, load: &str) -> String {
+    let user = User::at("north");
+    let script = format!(
+        "cd $GRIDSPAN_CHECKPOINT; {}; {load}",
+        at_first(&format!("{save}; exec sleep 600"))
+    );
+    let mut job = user.start("job", &format!("-n 1 --checkpoint-each state sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.expect_exit(0);
+    job.output()
+}
+
+#[test]
+fn a_file_that_mv_puts_in_place_is_a_checkpoint() {
+    assert_eq!(across_a_restart("echo 7 > draft; mv draft state", "cat state"), "7\n");
 }
