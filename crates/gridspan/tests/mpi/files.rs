@@ -98,3 +98,9 @@ fn across_a_restart(save: &str, load: &str) -> String {
 fn a_file_that_mv_puts_in_place_is_a_checkpoint() {
     assert_eq!(across_a_restart("echo 7 > draft; mv draft state", "cat state"), "7\n");
 }
+
+#[test]
+fn a_checkpoint_keeps_what_lies_behind_a_link_to_a_folder() {
+    let save = "mkdir 7; echo 7 > 7/step; ln -s 7 latest; ln -s . loop; ln -s none gone; :>state";
+    assert_eq!(across_a_restart(save, "cat latest/step"), "7\n");
+}

@@ -63,7 +63,8 @@ impl Outputs {
     pub async fn shelve(&self, rank: Rank) -> Result<BTreeMap<Shelf, Files>> {
         self.unmark();
         let mut found = BTreeMap::new();
-        for (name, path) in files_under(&self.root)? {
+        // Links beside the outputs often lead to a site's inputs, which are large.
+        for (name, path) in files_under(&self.root, false)? {
             found.insert(name, (self.shelf_for(&path, rank)?, path));
         }
         for (name, it) in &self.brought {

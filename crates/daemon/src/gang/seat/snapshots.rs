@@ -85,7 +85,7 @@ pub async fn take(seat: &Seat, rank: Rank, file: Option<PathBuf>) -> Result<()> 
             let name = path.strip_prefix(&root).ok().or(path.file_name().map(Path::new));
             vec![(name.context("the file has no name")?.to_owned(), path)]
         }
-        None => files_under(&root)?,
+        None => files_under(&root, true)?,
     };
     let snapshot = copy(seat, files).await?;
     let (number, by_all) = {
@@ -151,17 +151,34 @@ async fn list_outputs(seat: &Seat) -> Result<Folders> {
     Ok(folders)
 }
 
-pub fn files_under(root: &Path) -> Result<Files> {
+/// A link to a file counts as that file. A link to a folder is passed over unless `through_links`.
+pub fn files_under(root: &Path, through_links: bool) -> Result<Files> {
     let mut files = Vec::new();
-    for entry in walkdir::WalkDir::new(root) {
-        let path = entry?.into_path();
-        if path.is_file() {
-            let name = path.strip_prefix(root)?;
-            name.to_str().with_context(|| format!("the name {name:?} is not UTF-8"))?;
-            files.push((name.to_owned(), path));
+    for entry in walkdir::WalkDir::new(root).follow_links(through_links) {
+        let path = match entry {
+            Err(error) if error.loop_ancestor().is_some() => continue,
+            Err(error) if error.depth() > 0 && error.io_error().is_some_and(leads_nowhere) => {
+                continue;
+            }
+            entry => entry?.into_path(),
+        };
+        match path.metadata() {
+            Ok(found) if found.is_file() => {
+                let name = path.strip_prefix(root)?;
+                name.to_str().with_context(|| format!("the name {name:?} is not UTF-8"))?;
+                files.push((name.to_owned(), path));
+            }
+            Err(error) if !leads_nowhere(&error) => {
+                return Err(error).context(path.display().to_string());
+            }
+            _ => {}
         }
     }
     Ok(files)
+}
+
+fn leads_nowhere(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP))
 }
 
 async fn copy(seat: &Seat, files: Files) -> Result<Snapshot> {
