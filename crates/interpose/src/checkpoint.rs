@@ -59,6 +59,13 @@ impl Watch {
     }
 }
 
+/// Ends the rank. If it went on, its next checkpoint would be filed with the others' earlier one.
+fn spoiled(file: PathBuf, errno: c_int) {
+    if let Some(node) = NODE.get() {
+        answer::<()>(node.ask(&Request::Spoiled { file, errno }));
+    }
+}
+
 /// The file that this descriptor writes to.
 fn written_through(descriptor: c_int) -> Option<PathBuf> {
     // SAFETY: only reads the descriptor's flags.
@@ -78,8 +85,14 @@ fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     let Some(watch) = watch() else { return close() };
     let path = written_through(descriptor).filter(|path| watch.matches(path));
     let code = close();
-    if let Some(path) = path.filter(|path| code >= 0 && !is_still_open(path)) {
-        watch.finished(path);
+    let Some(path) = path else { return code };
+    // SAFETY: each thread has its own `errno`.
+    let errno = unsafe { *libc::__errno_location() };
+    match (is_still_open(&path), code) {
+        // SAFETY: as above.
+        (true, _) => unsafe { *libc::__errno_location() = errno },
+        (false, 0..) => watch.finished(path),
+        (false, _) => spoiled(path, errno),
     }
     code
 }

@@ -43,6 +43,8 @@ pub enum Request {
     Checkpoint(Option<PathBuf>),
     /// Not answered: the connection becomes one to the gateway's desk, as the job's owner.
     Desk,
+    /// Closing a file that would have made a checkpoint has failed. Never answered: the job stops.
+    Spoiled { file: PathBuf, errno: i32 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

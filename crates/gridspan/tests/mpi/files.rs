@@ -104,3 +104,16 @@ fn a_checkpoint_keeps_what_lies_behind_a_link_to_a_folder() {
     let save = "mkdir 7; echo 7 > 7/step; ln -s 7 latest; ln -s . loop; ln -s none gone; :>state";
     assert_eq!(across_a_restart(save, "cat latest/step"), "7\n");
 }
+
+/// Were it only left out, that rank's next checkpoint would be filed with the others' earlier one.
+#[test]
+fn a_restart_file_that_fails_to_close_stops_the_job() {
+    let user = User::at("north");
+    user.run(
+        r#"echo '#include <stdio.h>
+           int main(void) { FILE *file = fopen("state", "w"); fputc(7, file); fclose(file); }' > save.c
+           cc -o save save.c"#,
+    );
+    let job = r#"-n 1 --checkpoint-each state sh -c 'trap "" XFSZ; ulimit -f 0; ./save'"#;
+    user.fails(job, 1, "state could not be written");
+}

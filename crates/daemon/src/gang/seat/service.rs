@@ -141,6 +141,11 @@ async fn serve(seat: &Seat, from: Rank, mut stream: UnixStream) -> io::Result<()
                 std::future::pending().await
             }
         },
+        Request::Spoiled { file, errno } => {
+            let error = anyhow::Error::from(io::Error::from_raw_os_error(errno));
+            seat.give_up(error.context(format!("{} could not be written", file.display()))).await;
+            std::future::pending().await
+        }
         Request::Desk => relay(seat, &mut stream, Upward::Desk).await,
     }
 }
