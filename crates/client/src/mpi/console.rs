@@ -32,10 +32,13 @@ struct Input<R> {
     source: R,
     copy: File,
     bytes: u64,
+    /// Some of it is lost, so rank 0 must be given neither more nor its end.
+    is_broken: bool,
 }
 
 struct Terminal<'a, R> {
     client: &'a Client,
+    id: &'a str,
     input: Mutex<Input<R>>,
     /// Every incarnation before this one is over.
     live: watch::Sender<u32>,
@@ -51,8 +54,8 @@ impl Client {
     ) -> Result<JobStatus, Error> {
         let copy =
             tempfile::tempfile().map_err(|error| Error::in_file(&std::env::temp_dir(), error))?;
-        let input = Mutex::new(Input { source: input, copy, bytes: 0 });
-        let terminal = &Terminal { client: self, input, live: watch::Sender::new(0) };
+        let input = Mutex::new(Input { source: input, copy, bytes: 0, is_broken: false });
+        let terminal = &Terminal { client: self, id, input, live: watch::Sender::new(0) };
         let (found, mut sites) = mpsc::unbounded_channel();
         let watch = async move {
             let mut known = 0;
@@ -143,7 +146,9 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
     async fn feed(&self, gang: GangId, gateway: Peer) -> Result<(), Error> {
         let (mut line, mut offset) = (self.open(gang, gateway, Console::Input).await?, 0);
         loop {
-            let bytes = self.input.lock().await.read_at(offset).await.unwrap_or_default();
+            let Some(bytes) = self.input.lock().await.read_at(offset).await else {
+                return self.client.cancel(self.id).await.map(drop);
+            };
             let length = bytes.len() as u64;
             line.send(&Typed { offset, bytes }).await?;
             if !line.answer::<bool>().await? || length == 0 {
@@ -161,14 +166,26 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
 }
 
 impl<R: AsyncRead + Unpin> Input<R> {
-    /// No bytes at the end.
-    async fn read_at(&mut self, offset: u64) -> io::Result<Bytes> {
+    /// No bytes at the end, and `None` once it has broken off.
+    async fn read_at(&mut self, offset: u64) -> Option<Bytes> {
+        if self.is_broken {
+            return None;
+        }
+        let read = self.try_read_at(offset).await;
+        self.is_broken = read.is_err();
+        read.inspect_err(|error| eprintln!("gridspan: standard input broke off: {error}")).ok()
+    }
+
+    async fn try_read_at(&mut self, offset: u64) -> io::Result<Bytes> {
         if offset < self.bytes {
             let mut bytes = vec![0; (self.bytes - offset).min(INPUT_STEP_BYTES as u64) as usize];
             return self.copy.read_exact_at(&mut bytes, offset).map(|()| bytes.into());
         }
         let mut bytes = BytesMut::with_capacity(INPUT_STEP_BYTES);
-        self.source.read_buf(&mut bytes).await?;
+        // One that was never readable is empty: most programs read none.
+        if let (Err(error), 1..) = (self.source.read_buf(&mut bytes).await, self.bytes) {
+            return Err(error);
+        }
         self.copy.write_all(&bytes)?;
         self.bytes += bytes.len() as u64;
         Ok(bytes.freeze())

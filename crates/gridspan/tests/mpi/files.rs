@@ -117,3 +117,13 @@ fn a_restart_file_that_fails_to_close_stops_the_job() {
     let job = r#"-n 1 --checkpoint-each state sh -c 'trap "" XFSZ; ulimit -f 0; ./save'"#;
     user.fails(job, 1, "state could not be written");
 }
+
+/// `mpirun` keeps a copy for restarts, and here has no room for it.
+#[test]
+fn input_that_breaks_off_is_not_passed_on_as_whole() {
+    let user = User::at("north");
+    let script = "trap '' XFSZ; ulimit -f 200; seq 400000 | timeout 120 gridspan mpirun -n 1 wc -l";
+    let output = user.lab.attempt("north", script);
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b""[..]));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("standard input broke off"));
+}
