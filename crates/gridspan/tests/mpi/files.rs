@@ -1,5 +1,7 @@
 //! The files that go to the ranks and come back are the right ones, and whole.
 
+use std::{fs, thread, time::Duration};
+
 use gridspan_lab::testing::{site, wait_until};
 
 use crate::{User, signal};
@@ -126,4 +128,30 @@ fn input_that_breaks_off_is_not_passed_on_as_whole() {
     let output = user.lab.attempt("north", script);
     assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b""[..]));
     assert!(String::from_utf8_lossy(&output.stderr).contains("standard input broke off"));
+}
+
+#[test]
+fn a_ranks_last_output_outlasts_its_gateways_pause() {
+    let user = User::at("north");
+    let (gate, count) = (user.gate(), user.shared.path().join("count"));
+    let flood = format!(
+        "import os, select, time
+count = os.write(1, b'up\\n')
+while not os.path.exists('{gate}'): time.sleep(.05)
+os.set_blocking(1, False)
+while select.select([], [1], [], 2)[1]: count += os.write(1, b'x' * 99 + b'\\n')
+open({count:?}, 'w').write(str(count))"
+    );
+    fs::write(user.path("flood.py"), flood).unwrap();
+    let mut job =
+        user.start("job", "-n 1 --sites east --outage-limit 600 /usr/bin/python3 flood.py");
+    job.wait_for_lines(1);
+    user.lab.event(r#"{ do = "pause", what = "leader", site = "east" }"#);
+    user.open_gate();
+    wait_until("the rank has ended", || count.exists());
+    // Longer than a node waits for a process that a rank has left behind.
+    thread::sleep(Duration::from_secs(7));
+    user.lab.event(r#"{ do = "heal" }"#);
+    job.expect_exit(0);
+    assert_eq!(job.output().len().to_string(), fs::read_to_string(count).unwrap());
 }

@@ -6,7 +6,6 @@ use std::{
     os::unix::process::ExitStatusExt,
     process::ExitStatus,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
@@ -18,6 +17,7 @@ use tokio::{
     sync::{mpsc::UnboundedReceiver, oneshot},
     time::{Instant, sleep},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::{Seat, printing, service, workplace::Workplace};
 use crate::gang::{
@@ -27,9 +27,6 @@ use crate::gang::{
 
 /// Signals that come from outside. Any other is the program's own crash.
 const OUTSIDE_SIGNALS: [i32; 3] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP];
-
-/// How long to wait for the output of a process that a rank has left behind in another group.
-const LAST_WORDS: Duration = Duration::from_secs(5);
 
 /// Each yields its rank, and whether that exited with success.
 type Lives<'a> = FuturesUnordered<BoxFuture<'a, (Rank, bool)>>;
@@ -196,24 +193,22 @@ impl Crew<'_> {
 
 async fn supervise(seat: &Seat, rank: Rank, mut process: Process) -> (Rank, bool) {
     let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
-    let printing = async {
-        tokio::join!(printing::forward(seat, stdout, false), printing::forward(seat, stderr, true))
-    };
-    let (printed, all_printed) = oneshot::channel();
+    let ended = CancellationToken::new();
     let ending = async {
         let status = wait(seat, rank, &mut process).await;
         drop(process);
-        let succeeded = match status {
+        ended.cancel();
+        match status {
             Some(status) => judge(seat, rank, status).await,
             None => false,
-        };
-        let _ = tokio::time::timeout(LAST_WORDS, all_printed).await;
-        (rank, succeeded)
+        }
     };
-    tokio::select! {
-        ended = ending => ended,
-        never = async { let _ = printed.send(printing.await); std::future::pending::<Infallible>().await } => match never {},
-    }
+    let (succeeded, (), ()) = tokio::join!(
+        ending,
+        printing::forward(seat, stdout, false, &ended),
+        printing::forward(seat, stderr, true, &ended),
+    );
+    (rank, succeeded)
 }
 
 /// `None` if the seat itself has killed the rank.
