@@ -32,6 +32,11 @@ pub struct Job {
 }
 
 impl Job {
+    /// The user's `--id`, for any kind of job.
+    pub fn checked_id(id: &str) -> Result<String, Error> {
+        one("--id", id, values::word)
+    }
+
     pub(super) fn new(options: JobOptions) -> Result<Self, Error> {
         if options.input.is_empty() {
             return Err(missing("--input"));
@@ -43,7 +48,7 @@ impl Job {
             return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));
         }
         let mut files = broadcasts(&options.broadcast)?;
-        let id = options.id.as_deref().map(|id| one("--id", id, values::word)).transpose()?;
+        let id = options.id.as_deref().map(Self::checked_id).transpose()?;
         Ok(Self {
             id: id.unwrap_or_else(Self::new_id),
             is_named: options.id.is_some(),

@@ -2,7 +2,7 @@
 
 use std::{io::IsTerminal, pin::pin};
 
-use gridspan_client::{Client, Error, JobStatus, MpiOptions, Outcome};
+use gridspan_client::{Client, Error, Job, JobStatus, MpiOptions, Outcome};
 use tokio::{
     io::AsyncRead,
     signal::unix::{SignalKind, signal},
@@ -48,7 +48,7 @@ impl Command {
     async fn until_signalled(self) -> Result<u8, Error> {
         let client =
             self.home.as_deref().map_or_else(Client::from_environment, Client::from_home)?;
-        let id = self.id.clone().unwrap_or_else(gridspan_client::Job::new_id);
+        let id = self.id.as_deref().map_or_else(|| Ok(Job::new_id()), Job::checked_id)?;
         let mut job = pin!(self.carry_out(&client, &id));
         let signal = tokio::select! {
             code = &mut job => return code,
