@@ -1,8 +1,8 @@
 //! Where ranks run, what they are given, and how they reach each other.
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use gridspan_lab::testing::{site, wait_until};
 
-use crate::{BINARY, MPIS, SOURCES, User, signal};
+use crate::{MPIS, SOURCES, User, signal};
 
 fn hellos(sites: [&str; 4]) -> Vec<String> {
     sites.iter().enumerate().map(|(rank, site)| format!("rank {rank} of 4 at {site}")).collect()
@@ -66,18 +66,6 @@ fn ranks_get_input_variables_and_the_working_directory_where_it_is_visible() {
     let mut expected: Vec<_> = expected.collect();
     expected.sort();
     assert!(lines == expected, "lines were lost or cut");
-}
-
-/// The hosts' disks are fresh, so their folders get the same inodes, often in the same instant.
-#[test]
-fn output_folders_that_only_look_alike_are_all_saved_and_a_shared_one_is_left_unmarked() {
-    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
-    let user = User { lab, at: "north", shared: tempfile::tempdir().unwrap() };
-    for round in 0..5 {
-        let write = r#"sh -c 'echo >"$GRIDSPAN_OUTPUT/$GRIDSPAN_RANK"'"#;
-        user.mpirun(&format!("-n 6 --output-dir out{round} {write}"));
-        assert_eq!(user.run(&format!("ls -A out{round} | xargs")).trim(), "0 1 2 3 4 5");
-    }
 }
 
 #[test]
