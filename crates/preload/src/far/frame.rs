@@ -41,6 +41,14 @@ impl Lane {
     }
 }
 
+/// One of the stretches into which a reduction's buffer is cut, counted from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stripe(pub usize);
+
+/// One of the parts that a call shares, each of which is a broadcast of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartId(pub usize);
+
 /// What a frame's body is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Topic {
@@ -48,13 +56,13 @@ pub enum Topic {
     Opening,
     /// All that the sender's site shares.
     Whole,
-    /// A message about the broadcast from the team with this index.
-    Talk(usize),
-    Piece(usize, Piece),
+    /// A message about the broadcast of this part.
+    Talk(PartId),
+    Piece(PartId, Piece),
     /// The sender's value for a stripe.
-    Value(usize),
+    Value(Stripe),
     /// What the receiver's site takes of a stripe's result, which may be nothing.
-    Result(usize),
+    Result(Stripe),
     /// The owners of the next stripes.
     Owners,
     Bundle,

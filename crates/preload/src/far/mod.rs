@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use self::mailbox::Mailbox;
 pub use self::{
-    frame::{Frame, Header, Lane, Topic},
+    frame::{Frame, Header, Lane, PartId, Stripe, Topic},
     post::Post,
 };
 use crate::{

@@ -18,7 +18,7 @@ use self::{order::Order, owners::Owners};
 use crate::{
     buffer::Buffer,
     call::Call,
-    far::{Far, Lane, Topic},
+    far::{Far, Lane, Stripe, Topic},
     near::LEADER,
     operator::Operator,
 };
@@ -58,7 +58,7 @@ impl Reduction {
         }
         let work = Work::new(call, self);
         let mut across = call.far.as_ref().map(|far| Across::new(&work, far));
-        let batch = |first: usize| first..work.stripes.min(first + BATCH_STRIPES);
+        let batch = |first: usize| (first..work.stripes.min(first + BATCH_STRIPES)).map(Stripe);
         let lag = WINDOW_STRIPES.min(work.stripes - 1) / BATCH_STRIPES * BATCH_STRIPES;
         for step in (0..work.stripes + lag).step_by(BATCH_STRIPES) {
             for stripe in batch(step) {
@@ -98,8 +98,8 @@ impl<'a> Work<'a> {
         Self { call, task, order, stripe_elements, stripes: input.count.div_ceil(stripe_elements) }
     }
 
-    fn elements(&self, stripe: usize) -> Range<usize> {
-        let start = stripe * self.stripe_elements;
+    fn elements(&self, stripe: Stripe) -> Range<usize> {
+        let start = stripe.0 * self.stripe_elements;
         start..self.task.input.count.min(start + self.stripe_elements)
     }
 
@@ -107,14 +107,14 @@ impl<'a> Work<'a> {
         elements * self.task.input.datatype.bytes
     }
 
-    fn combine(&self, stage: &Stage, stripe: usize, brought: Vec<Vec<u8>>) -> Vec<u8> {
+    fn combine(&self, stage: &Stage, stripe: Stripe, brought: Vec<Vec<u8>>) -> Vec<u8> {
         let value_bytes = self.bytes(self.elements(stripe).len());
         (stage.combine(brought, value_bytes, |left, right| self.task.operator.apply(left, right)))
             .unwrap_or_else(|_| self.call.claim.garbled())
     }
 
     /// The site's value, at its leader.
-    fn go_up(&self, stripe: usize) -> Option<Vec<u8>> {
+    fn go_up(&self, stripe: Stripe) -> Option<Vec<u8>> {
         let near = &self.call.near;
         let mut value = self.task.input.slice(self.elements(stripe)).read();
         if near.below().next().is_some() {
@@ -136,21 +136,21 @@ impl<'a> Work<'a> {
         }
     }
 
-    fn overlap(&self, stripe: usize, rank: Rank) -> Option<Range<usize>> {
+    fn overlap(&self, stripe: Stripe, rank: Rank) -> Option<Range<usize>> {
         let (stripe, taken) = (self.elements(stripe), self.taken_by(rank));
         Some(stripe.start.max(taken.start)..stripe.end.min(taken.end))
             .filter(|both| !both.is_empty())
     }
 
     /// What a team takes of a stripe, by index in the team. If all take it, the leader stands for all.
-    fn portions(&self, stripe: usize, team: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+    fn portions(&self, stripe: Stripe, team: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
         let ranks = &self.call.communicator.teams[team].ranks;
         let takers = if matches!(self.task.takers, Takers::All) { 1 } else { ranks.len() };
         (0..takers).filter_map(move |index| Some((index, self.overlap(stripe, ranks[index])?)))
     }
 
     /// A team's portions of a stripe's result, end to end.
-    fn share_of(&self, stripe: usize, team: usize, result: &Bytes) -> Bytes {
+    fn share_of(&self, stripe: Stripe, team: usize, result: &Bytes) -> Bytes {
         let offset = |element| self.bytes(element - self.elements(stripe).start);
         let mut portions: Vec<_> = (self.portions(stripe, team))
             .map(|(_, elements)| result.slice(offset(elements.start)..offset(elements.end)))
@@ -159,7 +159,7 @@ impl<'a> Work<'a> {
     }
 
     /// `share` is the site's, at its leader.
-    fn go_down(&self, stripe: usize, share: Option<Bytes>) {
+    fn go_down(&self, stripe: Stripe, share: Option<Bytes>) {
         let (near, all) = (&self.call.near, matches!(self.task.takers, Takers::All));
         let Some(mut share) = share else {
             if let Some(elements) = self.overlap(stripe, self.call.communicator.me) {
@@ -209,7 +209,7 @@ impl<'a> Across<'a> {
         }
     }
 
-    fn offer(&mut self, stripe: usize, value: Vec<u8>) {
+    fn offer(&mut self, stripe: Stripe, value: Vec<u8>) {
         match self {
             Self::ByOwners(owners) => owners.offer(stripe, value),
             Self::AtOnce { work, far, mine } => {
@@ -223,7 +223,7 @@ impl<'a> Across<'a> {
     }
 
     /// This site's share of a stripe that it has offered.
-    fn result(&mut self, stripe: usize) -> Bytes {
+    fn result(&mut self, stripe: Stripe) -> Bytes {
         match self {
             Self::ByOwners(owners) => owners.result(stripe),
             Self::AtOnce { work, far, mine } => {

@@ -11,7 +11,7 @@ use gridspan_collective::reduce::{Dealer, Member, shares};
 use super::{Takers, WINDOW_STRIPES, Work};
 use crate::{
     communicator::Team,
-    far::{Far, Frame, Lane, Topic},
+    far::{Far, Frame, Lane, Stripe, Topic},
 };
 
 const PLANNER: usize = 0;
@@ -23,8 +23,8 @@ pub struct Owners<'a> {
     /// Of the stripes that have yet to be offered, as far as they are named.
     owners: VecDeque<usize>,
     /// For the stripes that this site owns: the teams' values so far.
-    values: BTreeMap<usize, BTreeMap<usize, Vec<u8>>>,
-    results: BTreeMap<usize, Bytes>,
+    values: BTreeMap<Stripe, BTreeMap<usize, Vec<u8>>>,
+    results: BTreeMap<Stripe, Bytes>,
 }
 
 impl<'a> Owners<'a> {
@@ -39,13 +39,13 @@ impl<'a> Owners<'a> {
         }
     }
 
-    pub fn offer(&mut self, stripe: usize, value: Vec<u8>) {
+    pub fn offer(&mut self, stripe: Stripe, value: Vec<u8>) {
         // No site is more than a window ahead of the planner.
         while self.far.me == PLANNER
             && self.owners.len() <= WINDOW_STRIPES
-            && stripe + self.owners.len() < self.work.stripes
+            && stripe.0 + self.owners.len() < self.work.stripes
         {
-            self.plan(WINDOW_STRIPES.min(self.work.stripes - stripe - self.owners.len()));
+            self.plan(WINDOW_STRIPES.min(self.work.stripes - stripe.0 - self.owners.len()));
         }
         match self.serve_until(|this| this.owners.pop_front()) {
             owner if owner == self.far.me => self.collect(stripe, owner, value),
@@ -53,7 +53,7 @@ impl<'a> Owners<'a> {
         }
     }
 
-    pub fn result(&mut self, stripe: usize) -> Bytes {
+    pub fn result(&mut self, stripe: Stripe) -> Bytes {
         self.serve_until(|this| this.results.remove(&stripe))
     }
 
@@ -94,8 +94,8 @@ impl<'a> Owners<'a> {
     fn take(&mut self, Frame { header, body }: Frame) {
         let Work { call, stripes, .. } = *self.work;
         match header.topic {
-            Topic::Value(stripe) if stripe < stripes => self.collect(stripe, header.team, body),
-            Topic::Result(stripe) if stripe < stripes => {
+            Topic::Value(stripe) if stripe.0 < stripes => self.collect(stripe, header.team, body),
+            Topic::Result(stripe) if stripe.0 < stripes => {
                 self.results.insert(stripe, body.into());
             }
             Topic::Owners => match postcard::from_bytes::<Vec<usize>>(&body) {
@@ -109,7 +109,7 @@ impl<'a> Owners<'a> {
     }
 
     /// Even a site that takes nothing hears of the result, which moves its window on.
-    fn collect(&mut self, stripe: usize, team: usize, value: Vec<u8>) {
+    fn collect(&mut self, stripe: Stripe, team: usize, value: Vec<u8>) {
         let (work, values) = (self.work, self.values.entry(stripe).or_default());
         values.insert(team, value);
         if values.len() < work.call.communicator.teams.len() {

@@ -13,7 +13,7 @@ use gridspan_model::{Site, Time};
 use super::{Image, Part};
 use crate::{
     call::Call,
-    far::{Far, Frame, Lane, Topic},
+    far::{Far, Frame, Lane, PartId, Topic},
     near::Sending,
     vendor,
 };
@@ -95,7 +95,12 @@ impl<'a> Spreading<'a> {
             match effect {
                 Effect::Tell(site, message) => {
                     let body = postcard::to_stdvec(&message).expect("a message is plain data");
-                    self.far.send(self.team_at(site), Lane::Quick, Topic::Talk(part), body.into());
+                    self.far.send(
+                        self.team_at(site),
+                        Lane::Quick,
+                        Topic::Talk(PartId(part)),
+                        body.into(),
+                    );
                 }
                 Effect::Send(site, piece) => {
                     let place = self.parts[part].place(piece).expect("only held pieces are sent");
@@ -103,7 +108,7 @@ impl<'a> Spreading<'a> {
                     self.far.send(
                         self.team_at(site),
                         Lane::Direct,
-                        Topic::Piece(part, piece),
+                        Topic::Piece(PartId(part), piece),
                         body,
                     );
                 }
@@ -114,11 +119,11 @@ impl<'a> Spreading<'a> {
     fn take(&mut self, frame: Frame) -> Option<()> {
         let (now, from) = (self.now(), self.call.communicator.teams[frame.header.team].site);
         match frame.header.topic {
-            Topic::Talk(part) => {
+            Topic::Talk(PartId(part)) => {
                 let message = postcard::from_bytes(&frame.body).ok()?;
                 self.machines.get_mut(part)?.hear(now, from, message);
             }
-            Topic::Piece(part, piece) => {
+            Topic::Piece(PartId(part), piece) => {
                 let place = self.parts.get(part)?.place(piece)?;
                 if !self.machines[part].has(piece) {
                     self.image.store(self.call, place.clone(), &frame.body);
