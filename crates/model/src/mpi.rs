@@ -67,6 +67,13 @@ pub enum Trigger {
     On(String),
 }
 
+impl Trigger {
+    /// The rank whose checkpoints this one restarts from.
+    pub fn taker_for(&self, rank: Rank) -> Rank {
+        if matches!(self, Self::On(_)) { 0 } else { rank }
+    }
+}
+
 /// Files whose bytes are in the replicas' vault.
 pub type Folder = BTreeMap<PathBuf, File>;
 

@@ -29,7 +29,7 @@ pub struct World {
     /// The rank that asked.
     pub rank: Rank,
     pub reproducible: bool,
-    /// The sites that have ranks, in the topology's order.
+    /// The sites that have ranks, in the order in which they were filled.
     pub sites: Vec<Site>,
     /// For each rank of `MPI_COMM_WORLD`, its site's index in `sites`.
     pub site_of: Vec<u16>,

@@ -4,10 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_fabric::{Stream, wire};
-use gridspan_model::{
-    NodeId,
-    mpi::{Rank, Trigger},
-};
+use gridspan_model::{NodeId, mpi::Rank};
 use gridspan_schedule::gang::{RECOVERY_TIME, Shelf};
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
@@ -110,7 +107,7 @@ async fn speak(
 fn brief(hub: &Hub, node: NodeId) -> Briefing {
     let (work, checkpoint) = (hub.launch.work.clone(), &hub.launch.checkpoint);
     let restored = |&rank: &Rank| {
-        let writer = if matches!(work.trigger, Trigger::On(_)) { 0 } else { rank };
+        let writer = work.trigger.taker_for(rank);
         (rank, checkpoint.folders.get(&Shelf::Rank(writer)).cloned().unwrap_or_default())
     };
     let ranks = hub.seats[&node].ranks.iter().map(restored).collect();

@@ -8,10 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_fabric::wire;
-use gridspan_model::{
-    NodeId, Peer,
-    mpi::{Rank, Trigger},
-};
+use gridspan_model::{NodeId, Peer, mpi::Rank};
 use gridspan_schedule::gang::{Cargo, Errand, Folders, Standing};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
@@ -46,7 +43,7 @@ struct Tally<'a> {
     /// Only for the seats that take checkpoints.
     taken: BTreeMap<NodeId, u64>,
     finished: BTreeMap<NodeId, Option<FolderId>>,
-    /// `Some` once the seats are to stop.
+    /// The seats that have stopped. `Some` once all are to stop, or one is lost.
     stopped: Option<BTreeSet<NodeId>>,
     /// The cargo being listed, the seats that have yet to answer, and the answers so far.
     listing: Option<(Cargo, BTreeSet<NodeId>, Folders)>,
@@ -84,8 +81,7 @@ pub async fn keep(hub: &Arc<Hub>, mut events: UnboundedReceiver<Event>) {
 
 impl<'a> Tally<'a> {
     fn new(hub: &'a Arc<Hub>) -> Self {
-        let takes =
-            |ranks: &[Rank]| !matches!(hub.launch.work.trigger, Trigger::On(_)) || ranks[0] == 0;
+        let takes = |ranks: &[Rank]| hub.launch.work.trigger.taker_for(ranks[0]) == ranks[0];
         let takers = hub.seats.iter().filter(|(_, seat)| takes(&seat.ranks));
         let taken: BTreeMap<_, _> = takers.map(|(&node, _)| (node, 0)).collect();
         Self {

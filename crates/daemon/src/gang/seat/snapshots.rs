@@ -58,7 +58,7 @@ struct Snapshot {
 
 impl Snapshots {
     pub fn new(briefing: &Briefing) -> Self {
-        let takes = |rank: Rank| !matches!(briefing.work.trigger, Trigger::On(_)) || rank == 0;
+        let takes = |rank: Rank| briefing.work.trigger.taker_for(rank) == rank;
         let takers = briefing.ranks.keys().filter(|&&rank| takes(rank));
         let latest = takers.map(|&rank| (rank, briefing.checkpoint)).collect();
         let shelves = Mutex::new(Shelves { latest, ..Shelves::default() });
