@@ -56,6 +56,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [Who owns a stripe of a reduction, and how values get there](who-owns-a-stripe.md)
 - [A waiting rank spins first, unless its core is wanted](spin-before-sleeping.md)
 - [Whose fault a dead rank is](whose-fault-a-dead-rank-is.md)
+- [Reading the MPI code for wrong answers](the-files-of-an-mpi-job.md)
 
 ## The lab
 
