@@ -39,6 +39,8 @@ class Chunk:
         if array.size and array.dtype.kind not in ("biuf" if wanted.kind == "f" else "biu"):
             raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
         self._output.write(numpy.ascontiguousarray(array, wanted).reshape(-1).view("u1").data)
+        # Python drops an error that comes only when an abandoned loop is cleared away.
+        self._output.flush()
 
     def write_window(self, first_cell: int, cells: ArrayLike, dtype: DTypeLike) -> None:
         """Appends one window, for a job with windows. They ascend and do not overlap."""

@@ -71,7 +71,8 @@ typedef struct {
 /* Declares the last chunk's output complete. Returns 1 with a chunk, 0 at the end, or -1. */
 int gridspan_next_chunk(gridspan_chunk *chunk);
 
-/* Appends to the chunk's output. */
+/* Appends to the chunk's output. If that cannot be written, as on a full disk, the process ends with
+ * code 1, and the chunk is run again elsewhere. */
 int gridspan_write(const void *bytes, size_t length);
 
 /* Appends one window, for a job with --windows. Windows ascend and do not overlap. */

@@ -42,9 +42,9 @@ fn take(chunk: &mut Chunk) -> io::Result<bool> {
         Some(chunks) => chunks,
         unopened => unopened.insert(Chunks::open()?),
     };
-    let Some(given) = chunks.take()? else { return Ok(false) };
+    let Some(given) = or_fail_chunk(chunks.take()) else { return Ok(false) };
     // SAFETY: the node leaves the file alone until the chunk is declared complete.
-    let input = unsafe { Mmap::map(&given.input) }?;
+    let input = or_fail_chunk(unsafe { Mmap::map(&given.input) });
     let (number, chunks) = (given.number, given.chunks);
     *chunk = Chunk { number, chunks, input: input.as_ptr(), input_bytes: input.len() };
     *present = Some((input, given.output));
@@ -74,9 +74,20 @@ pub unsafe extern "C" fn gridspan_write_window(
 
 fn append(bytes: &[u8]) -> Result<(), Error> {
     match PRESENT.lock().unwrap().as_mut() {
-        Some((_, output)) => output.write_all(bytes).map_err(failed),
-        None => Err(Error::Invalid("there is no chunk: call gridspan_next_chunk first".into())),
+        Some((_, output)) => or_fail_chunk(output.write_all(bytes)),
+        None => {
+            return Err(Error::Invalid("there is no chunk: call gridspan_next_chunk first".into()));
+        }
     }
+    Ok(())
+}
+
+/// A kernel that overlooked an error would go on to declare a short output complete.
+fn or_fail_chunk<T>(outcome: io::Result<T>) -> T {
+    outcome.unwrap_or_else(|error| {
+        let _ = writeln!(io::stderr(), "gridspan: the chunk's input or output failed: {error}");
+        std::process::exit(1)
+    })
 }
 
 unsafe fn borrowed<'a>(start: *const u8, length: usize) -> Result<&'a [u8], Error> {

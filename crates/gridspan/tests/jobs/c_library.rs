@@ -43,6 +43,26 @@ fn a_c_kernel_gives_the_same_counts_whether_or_not_it_stays_alive() {
 }
 
 #[test]
+fn a_write_that_fails_unnoticed_does_not_lose_its_chunk() {
+    let desk = Desk::new();
+    build(&desk, "cc", "crates/gridspan/tests/jobs/careless.c", "careless");
+    desk.write("letters", b"abcdefgh");
+    for (turn, flag) in ["--long-lived", ""].into_iter().enumerate() {
+        let (once, program) = (desk.outside(&format!("once{turn}")), desk.outside("careless"));
+        fs::copy(desk.path("careless"), &program).unwrap();
+        let kernel = format!(
+            "if mkdir {}; then trap \"\" XFSZ; ulimit -f 0; fi; exec {}",
+            once.display(),
+            program.display()
+        );
+        let job = format!("-i letters --split bytes:2 --reduce concat {flag} -- sh -c '{kernel}'");
+        desk.run(&format!("gridspan run --output copy{turn} {job}"));
+        assert_eq!(fs::read(desk.path(&format!("copy{turn}"))).unwrap(), b"abcdefgh");
+        assert!(once.exists());
+    }
+}
+
+#[test]
 fn a_c_program_submits_waits_fetches_and_cancels() {
     let desk = Desk::new();
     build(&desk, "cc", "crates/gridspan/tests/jobs/calls.c", "calls");
