@@ -69,6 +69,7 @@ impl Router {
             meter: Meter::new(control.counters().least_round_trip),
             brake: Brake::default(),
             heard_at: now,
+            spoke_at: now,
             delivered: (0, now),
             suspected: false,
             generation: self.generation,
@@ -132,10 +133,8 @@ impl Router {
         });
     }
 
-    pub(super) fn send_heartbeats(&mut self) {
-        let heartbeat = Frame::new(&Header::Heartbeat, Bytes::new());
+    pub(super) fn note_round_trips(&mut self) {
         for neighbour in self.neighbours.values_mut() {
-            neighbour.outlet.push_control(heartbeat.clone());
             let (old, new) =
                 (neighbour.meter.round_trip, neighbour.control.counters().least_round_trip);
             if new.abs_diff(old) > ROUND_TRIP_NOISE.max(old / 10) {

@@ -82,7 +82,7 @@ pub struct Router {
     /// How late ticks have lately been, at worst.
     lateness: Duration,
     tick: Timer,
-    heartbeat: Timer,
+    round_trips: Timer,
     sweep: Timer,
 }
 
@@ -108,7 +108,7 @@ impl Router {
             arrivals: Vec::new(),
             lateness: Duration::ZERO,
             tick: Timer::default(),
-            heartbeat: Timer::default(),
+            round_trips: Timer::default(),
             sweep: Timer::default(),
             config,
         }
@@ -125,8 +125,9 @@ impl Router {
             let absent = since_tick.saturating_sub(TICK);
             self.lateness = self.lateness.mul_f64(LATENESS_DECAY).max(absent.min(MOST_LATENESS));
             self.watch_neighbours(now, absent);
-            if self.heartbeat.fires(now, HEARTBEAT) {
-                self.send_heartbeats();
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.keep_alive(now));
+            if self.round_trips.fires(now, HEARTBEAT) {
+                self.note_round_trips();
             }
             if self.sweep.fires(now, SWEEP) {
                 self.streams.check_progress(now);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gridspan_model::{Peer, Rate, Time};
 use tokio_util::sync::CancellationToken;
 
-use super::{Timer, outlet::Outlet};
+use super::{HEARTBEAT, Timer, outlet::Outlet};
 use crate::{
-    frame::Life,
+    frame::{Frame, Header, Life},
     measure::{Brake, Meter, Reading, Traffic, scaled},
     socket::{Counters, Gauge},
 };
@@ -51,6 +52,7 @@ pub struct Neighbour {
     pub meter: Meter,
     pub brake: Brake,
     pub heard_at: Time,
+    pub spoke_at: Time,
     /// What the control connection has delivered, and when that last grew.
     pub delivered: (u64, Time),
     pub suspected: bool,
@@ -74,6 +76,16 @@ impl Neighbour {
         let stuck = delivered_bytes == self.delivered.0 && delivered_bytes > 0 && !bulk_flows;
         self.delivered = (delivered_bytes, if stuck { self.delivered.1 + absent } else { now });
         now - self.heard_at.min(self.delivered.1)
+    }
+
+    /// Any control frame shows life, so only a quiet connection needs a heartbeat. Called every tick.
+    pub fn keep_alive(&mut self, now: Time) {
+        if now - self.spoke_at >= HEARTBEAT {
+            self.outlet.push_control(Frame::new(&Header::Heartbeat, Bytes::new()));
+        }
+        if self.outlet.take_spoke() {
+            self.spoke_at = now;
+        }
     }
 
     pub fn suspect_after(&self) -> Duration {

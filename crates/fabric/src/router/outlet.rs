@@ -51,6 +51,8 @@ pub struct Batch {
 pub struct Outlet {
     control: Queue,
     control_writer: Option<Waker>,
+    /// A control frame has been queued since this was last asked.
+    spoke: bool,
     bulk: [Queue; PRIORITIES.len()],
     /// They take turns, which keeps every connection's congestion window warm.
     idle_lanes: VecDeque<Waker>,
@@ -70,8 +72,13 @@ impl Outlet {
     }
 
     pub fn push_control(&mut self, frame: Frame) {
+        self.spoke = true;
         self.control.push(frame);
         self.control_writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn take_spoke(&mut self) -> bool {
+        std::mem::take(&mut self.spoke)
     }
 
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
