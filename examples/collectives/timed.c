@@ -1,7 +1,7 @@
 /* timed CALL BYTES RUNS: times one collective, with rank 0 as its root, and checks its result.
  *
  * All ranks start at one reading of the wall clock, so they must share a machine, as in the lab.
- * Rank 0 prints "ready", and then for each run the time at which the slowest rank returned. */
+ * Rank 0 prints "ready", and then for each run that reading and how long the slowest rank took. */
 
 #include <mpi.h>
 #include <stdbool.h>
@@ -80,7 +80,11 @@ static double latest(double time) {
     return time;
 }
 
-static double run(enum call call, size_t words, size_t salt) {
+struct timing {
+    double start, seconds;
+};
+
+static struct timing run(enum call call, size_t words, size_t salt) {
     struct stretch sent, due;
     describe(call, words, &sent, &due);
     uint64_t *from = malloc(8 * sent.count + 8), *to = malloc(8 * due.count + 8);
@@ -102,7 +106,7 @@ static double run(enum call call, size_t words, size_t salt) {
             MPI_Abort(MPI_COMM_WORLD, 1);
         }
     free(from), free(to);
-    return end - start;
+    return (struct timing){start, end - start};
 }
 
 int main(int count, char **arguments) {
@@ -124,9 +128,9 @@ int main(int count, char **arguments) {
     if (rank == 0)
         printf("ready\n");
     for (int done = 0; done < atoi(arguments[3]); done++) {
-        double seconds = run(call, words, (done + 1) * words);
+        struct timing timing = run(call, words, (done + 1) * words);
         if (rank == 0)
-            printf("%.4f\n", seconds);
+            printf("%.4f %.4f\n", timing.start, timing.seconds);
     }
     MPI_Finalize();
 }

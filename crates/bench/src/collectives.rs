@@ -1,19 +1,18 @@
 //! Times MPI's collectives on a lab, under Gridspan and under the stock Open MPI.
 
 use std::{
-    collections::BTreeMap,
     fmt,
     io::{BufRead, BufReader},
     path::Path,
     process::{Command, Stdio},
-    time::{Duration, Instant},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
 use gridspan_lab::{Folder, Lab, Options, RankOrder};
-use gridspan_model::{Site, mpi::Abi};
+use gridspan_model::mpi::Abi;
 
-use crate::{Contender, stock::compile};
+use crate::{Contender, inflow::Inflow, stock::compile};
 
 const SOURCE: &str = include_str!("../../../examples/collectives/timed.c");
 
@@ -32,8 +31,10 @@ pub struct Row<'a> {
     /// From the launcher's start until all ranks have made their first, untimed call.
     ready_after: Duration,
     seconds: Vec<f64>,
-    /// By the lab's own counters, in each run.
-    most_bytes_into_a_site: Vec<u64>,
+    /// The most that entered one site in each run, from its start until the slowest rank returned.
+    bytes_in_call: Vec<u64>,
+    /// The same since the run before, so with all the consortium's chatter while the ranks prepared.
+    bytes_with_pause: Vec<u64>,
 }
 
 /// Rank 0, the root, is at the topology's first site. Every result is checked.
@@ -62,7 +63,8 @@ pub fn time(
                 order,
                 ready_after: Duration::ZERO,
                 seconds: Vec::new(),
-                most_bytes_into_a_site: Vec::new(),
+                bytes_in_call: Vec::new(),
+                bytes_with_pause: Vec::new(),
             };
             row.fill(&lab, mpirun)?;
             report(row);
@@ -90,32 +92,38 @@ fn name_of(order: RankOrder) -> &'static str {
     }
 }
 
-fn bytes_into_sites(lab: &Lab) -> Result<BTreeMap<Site, u64>> {
-    let mut sums = BTreeMap::new();
-    lab.bytes()?.iter().for_each(|link| *sums.entry(link.to).or_default() += link.bytes);
-    Ok(sums)
+/// What it prints, and when.
+fn lines_of(mut mpirun: Command) -> Result<Vec<(SystemTime, String)>> {
+    let mut mpirun = mpirun.stdout(Stdio::piped()).spawn()?;
+    let lines = BufReader::new(mpirun.stdout.take().expect("piped")).lines();
+    let lines = lines.map(|line| Ok((SystemTime::now(), line?))).collect();
+    ensure!(mpirun.wait()?.success(), "the MPI job failed");
+    lines
+}
+
+fn span_in(line: &str) -> Option<(SystemTime, Duration)> {
+    let seconds = |text: &str| Duration::try_from_secs_f64(text.parse().ok()?).ok();
+    let (start, took) = line.split_once(' ')?;
+    Some((SystemTime::UNIX_EPOCH + seconds(start)?, seconds(took)?))
 }
 
 impl Row<'_> {
     pub const HEADING: &'static str = "\
-        | call | bytes | under | order | ready after s | median s | all runs | most into a site, over the size |\n\
-        | --- | ---: | --- | --- | ---: | ---: | --- | ---: |";
+        | call | bytes | under | order | ready after s | median s | all runs | most into a site, over the size | and with the pause before |\n\
+        | --- | ---: | --- | --- | ---: | ---: | --- | --- | --- |";
 
-    fn fill(&mut self, lab: &Lab, mut mpirun: Command) -> Result<()> {
-        let (launched, mut mpirun) = (Instant::now(), mpirun.stdout(Stdio::piped()).spawn()?);
-        let mut before = BTreeMap::new();
-        for line in BufReader::new(mpirun.stdout.take().expect("piped")).lines() {
-            let (line, after) = (line?, bytes_into_sites(lab)?);
-            if line == "ready" {
-                self.ready_after = launched.elapsed();
-            } else {
-                self.seconds.push(line.parse().with_context(|| format!("MPI said `{line}`"))?);
-                let entered = before.iter().map(|(site, bytes)| after[site] - bytes);
-                self.most_bytes_into_a_site.extend(entered.max());
-            }
-            before = after;
+    fn fill(&mut self, lab: &Lab, mpirun: Command) -> Result<()> {
+        let launched = SystemTime::now();
+        let (lines, inflow) = Inflow::during(lab, || lines_of(mpirun))?;
+        let lines = lines.with_context(|| self.case.call.clone())?;
+        ensure!(lines.len() > 1, "{} made no run", self.case.call);
+        self.ready_after = lines[0].0.duration_since(launched)?;
+        for [(earlier, _), (printed, line)] in lines.array_windows() {
+            let (start, took) = span_in(line).with_context(|| format!("MPI said `{line}`"))?;
+            self.seconds.push(took.as_secs_f64());
+            self.bytes_in_call.push(inflow.most_into_a_site(start..start + took)?);
+            self.bytes_with_pause.push(inflow.most_into_a_site(*earlier..*printed)?);
         }
-        ensure!(mpirun.wait()?.success() && !self.seconds.is_empty(), "{} failed", self.case.call);
         Ok(())
     }
 }
@@ -130,12 +138,10 @@ impl fmt::Display for Row<'_> {
         let runs = Vec::from_iter(self.seconds.iter().map(|run| format!("{run:.3}"))).join(", ");
         let ready = self.ready_after.as_secs_f64();
         write!(f, "| {call} | {bytes} | {under} | {order} | {ready:.1} | {median:.3} | {runs} | ")?;
-        match call.as_str() {
-            "Bcast" => {
-                let copies = self.most_bytes_into_a_site.iter().map(|&n| n as f64 / *bytes as f64);
-                write!(f, "{} |", Vec::from_iter(copies.map(|it| format!("{it:.3}"))).join(", "))
-            }
-            _ => write!(f, "|"),
-        }
+        let copies = |entered: &[u64]| {
+            let each = entered.iter().filter(|_| call == "Bcast");
+            Vec::from_iter(each.map(|&it| format!("{:.3}", it as f64 / *bytes as f64))).join(", ")
+        };
+        write!(f, "{} | {} |", copies(&self.bytes_in_call), copies(&self.bytes_with_pause))
     }
 }

@@ -4,6 +4,7 @@
 pub mod collectives;
 mod data;
 mod events;
+mod inflow;
 mod job;
 pub mod load;
 mod night;
