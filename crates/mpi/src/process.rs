@@ -37,6 +37,8 @@ impl Process {
             command.pre_exec(move || {
                 libc::setpgid(0, 0);
                 leave_terminal();
+                // Its orphans stay in its family.
+                libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1);
                 gridspan_rank::kill_on_close(held_number, -libc::getpid());
                 for number in [Some(held_number), inherited_number].into_iter().flatten() {
                     libc::fcntl(number, libc::F_SETFD, 0);

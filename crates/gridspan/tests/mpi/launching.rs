@@ -21,6 +21,8 @@ fn both_mpis_make_one_world_of_three_sites() {
         // Its node knows a rank by descent, whatever group or session a wrapper has moved it to.
         let moved = "-n 4 --send trials sh -c 'timeout 200 setsid -w ./trials hello; exit $?'";
         assert_eq!(user.mpirun(moved), hellos(["north", "north", "east", "east"]));
+        let orphaned = "-n 4 --send trials sh -c '( (sleep 0.2; exec ./trials hello) &) | cat'";
+        assert_eq!(user.mpirun(orphaned), hellos(["north", "north", "east", "east"]));
 
         let crossed = || ["north", "west"].map(|from| user.lab.bytes_between(from, "east"));
         let before: u64 = crossed().iter().sum();
