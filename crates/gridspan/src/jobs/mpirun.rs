@@ -1,6 +1,10 @@
 //! `mpirun`. Standard output is the ranks' alone.
 
-use std::{io::IsTerminal, pin::pin};
+use std::{
+    io::IsTerminal,
+    path::{Path, PathBuf},
+    pin::pin,
+};
 
 use gridspan_client::{Client, Error, Job, JobStatus, MpiOptions, Outcome};
 use tokio::{
@@ -30,7 +34,7 @@ pub struct Command {
     priority: i8,
     /// The folder with gridspan.toml and your key and certificates
     #[arg(long, env = "GRIDSPAN_HOME", value_name = "DIR")]
-    home: Option<std::path::PathBuf>,
+    home: Option<PathBuf>,
     #[command(flatten)]
     options: MpiOptions,
 }
@@ -83,8 +87,21 @@ impl Command {
         }
         if let Some(folder) = &self.options.output_dir {
             client.fetch_folder(id, folder).await?;
+            warn_of_earlier_outputs(&status, folder);
         }
         Ok(0)
+    }
+}
+
+/// Only the program knows whether it wrote there before its checkpoint.
+fn warn_of_earlier_outputs(status: &JobStatus, folder: &Path) {
+    let last = status.story.progress.mpi.as_ref().and_then(|mpi| mpi.incarnations.last());
+    if let Some(checkpoint @ 1..) = last.map(|life| life.from_checkpoint) {
+        eprintln!(
+            "gridspan: the job restarted from checkpoint {checkpoint}, of which `{}` is no part: \
+             what the ranks wrote there before it may be missing",
+            folder.display()
+        );
     }
 }
 
