@@ -44,6 +44,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [A model that changes on a disk](a-model-that-changes-on-a-disk.md)
 - [A glob, when a host does not answer](globs-and-silent-hosts.md)
 - [Stalled jobs, and sites' counts under a new scheduler](stalled-jobs-and-lost-counts.md)
+- [A write that fails unnoticed](a-write-that-fails-unnoticed.md)
 - [Splitting SEG-Y and SU without a rewrite](seismic-files-without-a-rewrite.md)
 - [A warden and a fence for each kernel](a-warden-for-each-kernel.md)
 - [What a chunk costs a kernel that stays alive](long-lived-kernels-from-c-and-python.md)
@@ -52,6 +53,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 
 - [A tunnel between ranks, not addresses](a-tunnel-between-ranks.md)
 - [Starting 3,000 ranks on one machine](starting-three-thousand-ranks.md)
+- [Why 8 MB entered a site up to ten times at 3,000 ranks](three-thousand-busy-ranks.md)
 - [The fast tier is point-to-point, and communicators are named on first use](collectives-without-new-communicators.md)
 - [Who owns a stripe of a reduction, and how values get there](who-owns-a-stripe.md)
 - [A waiting rank spins first, unless its core is wanted](spin-before-sleeping.md)

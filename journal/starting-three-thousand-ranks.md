@@ -17,6 +17,25 @@ more, so processor time is the figure to trust.
 - Over half of the ranks' time was `MPI_Group_translate_ranks`, which the collectives called to learn
   where the world's ranks are. Open MPI searches the whole group for each rank, even within the world's own group.
 
+## Taking the squares out
+
+Two costs still grew with the square of the ranks. These runs had 14 cores; the processor time is of everything on them.
+
+| 3,000 ranks, hello and exit | processor time | last line printed |
+| --- | ---: | ---: |
+| Open MPI, an entry for every rank, under a profiler | 391 s | |
+| Open MPI, entries for the node's own ranks and the last (54efa63) | 312 s | 18.6 s |
+| MPICH, asking its node for each address | 1,178 s | 82.3 s |
+| MPICH, fetching them all at once (cdb71af) | 332 s | 19.7 s |
+
+- **The wrong guess above was itself half wrong.** PMIx's source shows that it skips unknown ranks, but returns the
+  outcome of its last look-up. So one entry, for the last rank, is enough.
+- MPICH gets each rank's address with a round trip on a socket: nine million in all, each with two wake-ups. Its PMI
+  client is linked in and cannot be replaced, so the preloaded library answers in `write` and `read`. That commit also
+  [ended the ranks' sessions](three-thousand-busy-ranks.md), which has a part in the gain.
+
+On an idle machine of 32 cores all ranks have started and made a first collective call after 10.6 to 12.9 s (2040ec5, 12 jobs).
+
 ## Waiting
 
 Ranks sleep only inside calls that are known to block, rather than everywhere but in the tests. A call that
