@@ -15,9 +15,10 @@
 set -eu
 
 run_node() {
-    local stopping= child=
+    stopping= child=
     folder=$(mktemp -d "${GRIDSPAN_SCRATCH:-${TMPDIR:-/tmp}}/gridspan-$SLURM_JOB_ID-XXXXXX")
-    trap 'rm -rf "$folder"' EXIT
+    # Slurm may signal again, and that must not cut the removal short.
+    trap 'trap "" TERM INT; rm -rf "$folder"' EXIT
     trap 'stopping=yes; [[ -z $child ]] || kill "$child" 2>/dev/null || true' TERM INT
     if [[ -n ${GRIDSPAN_INVITATION:-} ]]; then
         export GRIDSPAN_HOME=$folder/home
