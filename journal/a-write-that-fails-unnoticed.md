@@ -14,8 +14,10 @@ any length.
 | **End the process with 1** | Chosen (de06e5f). It is how a kernel fails a chunk anyway, so the chunk runs elsewhere. |
 
 A kernel that writes to its standard output by itself has the same trap, and the library is not there to help. So a
-node also throws away any output that was made while its disk has under 1 MiB free. That is a net, not a proof: a
-disk that has room again by the time the kernel ends, or a quota, gets through. A pipe would make every failed write
+node also throws away the output of a kernel that ends while its disk has under 1 MiB free. My first version looked
+after the kernel's folder had been cleared, and the audit's next round got past it with a kernel that has scratch
+files. It is still a net, not a proof: a kernel that removes its own scratch, or a quota, gets through, and the
+guide says so. A pipe would make every failed write
 the node's own, but kernels may seek in their output.
 
 `scripts/audit/lab RECORDS full-disks` lost chunks every time before, and keeps its 14 rules now.

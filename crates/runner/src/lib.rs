@@ -19,6 +19,9 @@ use tokio::net::UnixStream;
 pub use self::fence::can_isolate;
 use self::process::Process;
 
+/// A file system may refuse a write while it still has some room.
+const FULL_BELOW_BYTES: u64 = 1 << 20;
+
 pub struct Setup {
     pub kernel: Kernel,
     /// The job's files on this machine, by name. Like every path here, they are absolute.
@@ -73,7 +76,9 @@ impl Runner {
             command.stdin(input.try_clone()?).stdout(output.try_clone()?);
             Ok(())
         });
-        process.await?.run_to_end(self.setup.kernel.timeout).await
+        let mut process = process.await?;
+        let stderr = process.run_to_end(self.setup.kernel.timeout).await?;
+        unless_disk_is_full(output, stderr)
     }
 
     async fn hand_over(&self, chunk: Chunk, files: [&File; 2]) -> Result<String, Error> {
@@ -86,6 +91,7 @@ impl Runner {
         // If it has died, the wait below says how.
         let _ = gridspan_kernel::channel::send(&channel, chunk, files);
         let stderr = process.run_until_done(&mut channel, self.setup.kernel.timeout).await?;
+        let stderr = unless_disk_is_full(files[1], stderr)?;
         self.idle.lock().unwrap().push((process, channel));
         Ok(stderr)
     }
@@ -100,6 +106,17 @@ impl Runner {
         });
         Ok((process.await?, UnixStream::from_std(ours)?))
     }
+}
+
+/// Many a program ends with 0 after a write that failed. To be asked before the kernel's folder is
+/// cleared, which may make room again.
+fn unless_disk_is_full(output: &File, stderr: String) -> Result<String, Error> {
+    let disk = rustix::fs::fstatvfs(output).ok().filter(|disk| disk.f_blocks > 0);
+    if disk.is_some_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < FULL_BELOW_BYTES) {
+        let fault = "the kernel left its disk full, so its output may be cut short";
+        return Err(Error::Kernel(with_stderr(fault, &stderr)));
+    }
+    Ok(stderr)
 }
 
 /// A fault in words, followed by what the kernel said.

@@ -32,7 +32,7 @@ impl Process {
         matches!(self.warden.try_wait(), Ok(None))
     }
 
-    pub(crate) async fn run_to_end(mut self, timeout: Option<Duration>) -> Result<String, Error> {
+    pub(crate) async fn run_to_end(&mut self, timeout: Option<Duration>) -> Result<String, Error> {
         let end = async {
             let status = self.warden.wait().await?;
             if status.success() { Ok(()) } else { Err(Error::Kernel(describe(status))) }

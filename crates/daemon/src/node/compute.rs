@@ -35,10 +35,6 @@ pub async fn compute(
         let fault = "the job's files were changed while the kernel ran";
         return Err(ChunkFault::Kernel(with_stderr(fault, &stderr)));
     }
-    if is_disk_full(&job) {
-        // Many a program ends with 0 after a write that failed.
-        return Err(own_fault("the disk is full, so the kernel's output may be cut short"));
-    }
     let is_small = output.as_file().metadata().map_err(own_fault)?.len() <= SMALL_BYTES;
     let partials = job.partials.clone();
     let adopt = move || partials.adopt_leaf(chunk, output);
@@ -55,14 +51,10 @@ pub fn own_fault(error: impl Display) -> ChunkFault {
 
 /// A kernel that could not write its output is not at fault.
 fn blame(job: &Job, fault: String) -> ChunkFault {
-    match is_disk_full(job) {
-        true => own_fault(format!("the disk is full, and {fault}")),
-        false => ChunkFault::Kernel(fault),
+    match health::free_bytes(job.folder.path()) {
+        Some(free) if free < SMALL_BYTES => own_fault(format!("the disk is full, and {fault}")),
+        _ => ChunkFault::Kernel(fault),
     }
-}
-
-fn is_disk_full(job: &Job) -> bool {
-    health::free_bytes(job.folder.path()).is_some_and(|free| free < SMALL_BYTES)
 }
 
 fn runner(context: &Context, job: &Job, copy: &Path) -> Arc<Runner> {

@@ -59,6 +59,15 @@ fn a_host_on_which_every_chunk_fails_does_not_fail_the_job() {
 }
 
 #[test]
+fn a_kernel_that_fills_its_disk_and_overlooks_the_failed_write_loses_no_chunk() {
+    let world = World::with_disks(ONE_BUSY_SITE, Some(64));
+    let kernel = "if mkdir $OUTSIDE/once; then cat /dev/zero >scratch; fi; cat; true";
+    world.submit("job", "-i letters --split bytes:16 --reduce concat", kernel);
+    assert_eq!(world.result("job"), b"abcdefghijklmnop");
+    assert!(world.outside("once").exists());
+}
+
+#[test]
 fn a_kernel_sees_neither_its_nodes_key_nor_its_environment() {
     let world = World::new(ONE_BUSY_SITE);
     let keys =

@@ -38,8 +38,13 @@ struct World {
 
 impl World {
     fn new(topology: &str) -> Self {
+        Self::with_disks(topology, None)
+    }
+
+    fn with_disks(topology: &str, mib: Option<u32>) -> Self {
         let lab = TestLab::up_with(env!("CARGO_BIN_EXE_gridspan"), topology, |options| {
             options.environment.push(("OPERATORS_SECRET".into(), "1".into()));
+            options.disk_mib = mib;
         });
         let world = Self { lab, outside: TempDir::new().unwrap() };
         fs::write(world.exported("letters"), "abcdefghijklmnop").unwrap();
