@@ -14,6 +14,10 @@ Two rules keep the evidence clean. A gateway never passes a broken path on to a 
 stream: it holds the rank's end open and reports the loss. And a stopped site keeps its streams until the
 job has ended, or the others would report *its* stopping as a loss.
 
+**A full disk** blurs the line. At first only the node's own failed writes counted as a loss. The audit then filled a
+machine's disk just as a rank started: the rank exited with 1, and the job failed for good. So a node now looks at its
+disk before it blames a rank. A program that fills every disk by itself uses up its restarts, and then fails.
+
 ## Who may start an incarnation
 
 Orders are repeated, so a gateway that restarts would be told to start the same incarnation again, with

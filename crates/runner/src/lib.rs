@@ -20,7 +20,7 @@ pub use self::fence::can_isolate;
 use self::process::Process;
 
 /// A file system may refuse a write while it still has some room.
-const FULL_BELOW_BYTES: u64 = 1 << 20;
+pub const FULL_BELOW_BYTES: u64 = 1 << 20;
 
 pub struct Setup {
     pub kernel: Kernel,

@@ -1,12 +1,14 @@
 //! A node whose disk is full takes no work until it can write again. It still serves its inputs.
 
 use std::{
+    fs::File,
     io::{self, Write},
     path::Path,
     sync::Arc,
     time::Duration,
 };
 
+use gridspan_runner::FULL_BELOW_BYTES;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::Context;
@@ -35,8 +37,24 @@ pub async fn return_when_fit(context: Arc<Context>) {
 
 async fn can_write(context: &Context) -> bool {
     let folders = [context.scratch.clone(), context.options.host_data.clone()];
-    let probe = move || folders.iter().all(|it| has_room(it) && write_a_file(it).is_ok());
+    let syncs = |folder: &Path| write_a_file(folder).and_then(|file| file.sync_all()).is_ok();
+    let probe = move || folders.iter().all(|it| has_room(it) && syncs(it));
     spawn_blocking(probe).await.unwrap_or(false)
+}
+
+/// Whether a program that has just failed here may have done so for want of room. It syncs nothing, since
+/// the failure's report waits for it.
+pub async fn is_full(context: &Context) -> bool {
+    let scratch = context.scratch.clone();
+    let probe = move || {
+        health::free_bytes(&scratch).is_some_and(|free| free < FULL_BELOW_BYTES)
+            || write_a_file(&scratch).is_err_and(|error| is_lack_of_room(&error))
+    };
+    spawn_blocking(probe).await.unwrap_or(false)
+}
+
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn has_room(folder: &Path) -> bool {
@@ -45,8 +63,8 @@ fn has_room(folder: &Path) -> bool {
 }
 
 /// Free bytes do not show a quota, or a lack of inodes.
-fn write_a_file(folder: &Path) -> io::Result<()> {
+fn write_a_file(folder: &Path) -> io::Result<File> {
     let mut file = tempfile::tempfile_in(folder)?;
     file.write_all(&[1; 4096])?;
-    file.sync_all()
+    Ok(file)
 }

@@ -1,6 +1,6 @@
 //! The node: it runs kernels, combines their outputs, and feeds its neighbours.
 
-mod aside;
+pub(crate) mod aside;
 mod combine;
 mod compute;
 mod copy;

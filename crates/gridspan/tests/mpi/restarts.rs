@@ -90,6 +90,18 @@ fn a_node_whose_disk_is_full_costs_one_restart() {
 }
 
 #[test]
+fn a_rank_that_fails_on_a_full_disk_costs_one_restart() {
+    let user = User::with_small_disks("north");
+    let script = "[ $GRIDSPAN_RESTARTS$GRIDSPAN_RANK != 03 ] || exec cat /dev/zero >$TMPDIR/all";
+    let mut job = user.start("full", &format!("-n {RANKS} sh -c '{script}'"));
+    job.expect_exit(0);
+    assert_eq!(job.status()["mpi"]["restarts"], 1);
+    assert!(
+        user.read("full.err").contains("rank 3 at east exited with code 1, and its disk is full")
+    );
+}
+
+#[test]
 fn a_node_whose_disk_is_full_serves_its_inputs_and_returns_only_when_it_has_room() {
     let user = User::with_small_disks("north");
     let job = half_way(&user, "mpich", "call", "--outage-limit 600");

@@ -44,7 +44,7 @@ use super::{
     protocol::{Briefing, FromSeat, HEARTBEAT, Share, ToSeat, Upward},
 };
 use crate::{
-    node,
+    node::{self, aside},
     transfer::{FAR_STALL, within},
 };
 
@@ -192,20 +192,29 @@ impl Seat {
 
     /// Ends the job for good.
     async fn fail(&self, exit_code: u8, message: String) {
-        let at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.say(FromSeat::Failed(Failure { at, exit_code, message })).await;
+        self.say(FromSeat::Failed(failure(exit_code, message))).await;
     }
 
-    /// Ends the job for good, for a reason that is no rank's. But a full disk is this node's own
-    /// trouble: it stands aside, and the job restarts without it.
+    /// Ends the job for good, for a rank's own failure, unless a full disk may have caused that.
+    async fn blame_rank(&self, exit_code: u8, message: String) {
+        let failure = failure(exit_code, message);
+        match aside::is_full(&self.node).await {
+            true => self.stand_aside(format!("{}, and its disk is full", failure.message)).await,
+            false => self.say(FromSeat::Failed(failure)).await,
+        }
+    }
+
+    /// Ends the job for good, for a reason that is no rank's, unless that is a full disk.
     async fn give_up(&self, error: anyhow::Error) {
         let why = format!("at {} ({}): {error:#}", self.site(), self.address);
-        if is_disk_full(&error) {
-            self.say(FromSeat::Lost(why)).await;
-            self.node.is_aside.send_replace(true);
-        } else {
-            self.fail(1, why).await;
-        }
+        let is_full = error.chain().filter_map(|it| it.downcast_ref()).any(aside::is_lack_of_room);
+        if is_full { self.stand_aside(why).await } else { self.fail(1, why).await }
+    }
+
+    /// A full disk is this node's own trouble, so the job restarts without it.
+    async fn stand_aside(&self, why: String) {
+        self.say(FromSeat::Lost(why)).await;
+        self.node.is_aside.send_replace(true);
     }
 
     fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
@@ -214,7 +223,6 @@ impl Seat {
     }
 }
 
-fn is_disk_full(error: &anyhow::Error) -> bool {
-    let mut kinds = error.chain().filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
-    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+fn failure(exit_code: u8, message: String) -> Failure {
+    Failure { at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), exit_code, message }
 }

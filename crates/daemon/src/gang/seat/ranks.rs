@@ -144,7 +144,7 @@ impl Crew<'_> {
             Request::Finalized(rank) => drop(self.stages.insert(rank, Stage::Finalized)),
             Request::Abort { rank, code } => {
                 let message = format!("{} called MPI_Abort with code {code}", self.seat.name(rank));
-                self.seat.fail(code as u8, message).await;
+                self.seat.blame_rank(code as u8, message).await;
             }
             Request::Fence { data, answer } => {
                 self.waiting.push_back(answer);
@@ -242,11 +242,11 @@ async fn judge(seat: &Seat, rank: Rank, status: ExitStatus) -> bool {
             seat.say(FromSeat::Lost(format!("{name} was killed ({status})"))).await;
         }
         (_, Some(signal)) => {
-            seat.fail(128 + signal as u8, format!("{name} crashed ({status})")).await
+            seat.blame_rank(128 + signal as u8, format!("{name} crashed ({status})")).await
         }
         (code, None) => {
             let code = code.unwrap_or(1);
-            seat.fail(code as u8, format!("{name} exited with code {code}")).await;
+            seat.blame_rank(code as u8, format!("{name} exited with code {code}")).await;
         }
     }
     status.success()
