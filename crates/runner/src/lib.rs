@@ -1,6 +1,7 @@
 //! Runs a job's kernel. Nodes and the single-machine reference share this, so they cannot differ.
 
 mod command;
+mod disk;
 pub mod fence;
 mod process;
 mod warden;
@@ -16,11 +17,8 @@ use std::{
 use gridspan_model::{Chunk, Site, job::Kernel};
 use tokio::net::UnixStream;
 
-pub use self::fence::can_isolate;
 use self::process::Process;
-
-/// A file system may refuse a write while it still has some room.
-pub const FULL_BELOW_BYTES: u64 = 1 << 20;
+pub use self::{disk::is_disk_full, fence::can_isolate};
 
 pub struct Setup {
     pub kernel: Kernel,
@@ -78,7 +76,7 @@ impl Runner {
         });
         let mut process = process.await?;
         let stderr = process.run_to_end(self.setup.kernel.timeout).await?;
-        unless_disk_is_full(output, stderr)
+        self.unless_disk_is_full(stderr)
     }
 
     async fn hand_over(&self, chunk: Chunk, files: [&File; 2]) -> Result<String, Error> {
@@ -91,8 +89,18 @@ impl Runner {
         // If it has died, the wait below says how.
         let _ = gridspan_kernel::channel::send(&channel, chunk, files);
         let stderr = process.run_until_done(&mut channel, self.setup.kernel.timeout).await?;
-        let stderr = unless_disk_is_full(files[1], stderr)?;
+        let stderr = self.unless_disk_is_full(stderr)?;
         self.idle.lock().unwrap().push((process, channel));
+        Ok(stderr)
+    }
+
+    /// Many a program ends with 0 after a write that failed. To be asked before the kernel's folder
+    /// is cleared, which may make room again.
+    fn unless_disk_is_full(&self, stderr: String) -> Result<String, Error> {
+        if is_disk_full(&self.setup.scratch) {
+            let fault = "the kernel left its disk full, so its output may be cut short";
+            return Err(Error::Kernel(with_stderr(fault, &stderr)));
+        }
         Ok(stderr)
     }
 
@@ -106,17 +114,6 @@ impl Runner {
         });
         Ok((process.await?, UnixStream::from_std(ours)?))
     }
-}
-
-/// Many a program ends with 0 after a write that failed. To be asked before the kernel's folder is
-/// cleared, which may make room again.
-fn unless_disk_is_full(output: &File, stderr: String) -> Result<String, Error> {
-    let disk = rustix::fs::fstatvfs(output).ok().filter(|disk| disk.f_blocks > 0);
-    if disk.is_some_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < FULL_BELOW_BYTES) {
-        let fault = "the kernel left its disk full, so its output may be cut short";
-        return Err(Error::Kernel(with_stderr(fault, &stderr)));
-    }
-    Ok(stderr)
 }
 
 /// A fault in words, followed by what the kernel said.

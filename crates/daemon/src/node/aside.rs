@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_runner::FULL_BELOW_BYTES;
+use gridspan_runner::is_disk_full;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::Context;
@@ -47,22 +47,24 @@ async fn can_write(context: &Context) -> bool {
 pub async fn is_full(context: &Context) -> bool {
     let scratch = context.scratch.clone();
     let probe = move || {
-        health::free_bytes(&scratch).is_some_and(|free| free < FULL_BELOW_BYTES)
-            || write_a_file(&scratch).is_err_and(|error| is_lack_of_room(&error))
+        is_disk_full(&scratch)
+            || write_a_file(&scratch).is_err_and(|error| is_lack_of_room(&error.into()))
     };
     spawn_blocking(probe).await.unwrap_or(false)
 }
 
-pub fn is_lack_of_room(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+pub fn is_lack_of_room(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
+    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 fn has_room(folder: &Path) -> bool {
-    health::disk(folder)
-        .is_some_and(|disk| disk.free_bytes >= ROOM_BYTES.min(disk.bytes / ROOM_ONE_PART_IN))
+    !is_disk_full(folder)
+        && health::disk(folder)
+            .is_some_and(|disk| disk.free_bytes >= ROOM_BYTES.min(disk.bytes / ROOM_ONE_PART_IN))
 }
 
-/// Free bytes do not show a quota, or a lack of inodes.
+/// Free bytes do not show a quota.
 fn write_a_file(folder: &Path) -> io::Result<File> {
     let mut file = tempfile::tempfile_in(folder)?;
     file.write_all(&[1; 4096])?;

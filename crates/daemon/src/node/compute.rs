@@ -3,7 +3,7 @@
 use std::{fmt::Display, io, path::Path, sync::Arc, time::Instant};
 
 use gridspan_model::Chunk;
-use gridspan_runner::{FULL_BELOW_BYTES, Runner, Setup, with_stderr};
+use gridspan_runner::{Runner, Setup, is_disk_full, with_stderr};
 use gridspan_schedule::message::{ChunkFault, Computed};
 use gridspan_store::partial;
 
@@ -12,7 +12,7 @@ use super::{
     copy::is_intact,
     job::{Job, SMALL_BYTES},
 };
-use crate::{health, tasks::blocking};
+use crate::tasks::blocking;
 
 pub async fn compute(
     context: Arc<Context>,
@@ -51,11 +51,9 @@ pub fn own_fault(error: impl Display) -> ChunkFault {
 
 /// A kernel that could not write its output is not at fault.
 fn blame(job: &Job, fault: String) -> ChunkFault {
-    match health::free_bytes(job.folder.path()) {
-        Some(free) if free < FULL_BELOW_BYTES => {
-            own_fault(format!("the disk is full, and {fault}"))
-        }
-        _ => ChunkFault::Kernel(fault),
+    match is_disk_full(job.folder.path()) {
+        true => own_fault(format!("the disk is full, and {fault}")),
+        false => ChunkFault::Kernel(fault),
     }
 }
 

@@ -74,8 +74,11 @@ struct Seat {
 
 /// The ranks start once `drained` is ready. Returns when the hub is gone, or has long been silent.
 pub async fn take(node: Arc<node::Context>, gang: GangId, gateway: Peer, drained: impl Future) {
-    if let Err(error) = join(node, gang, gateway, drained).await {
+    if let Err(error) = join(node.clone(), gang, gateway, drained).await {
         tracing::warn!(?gang, "left its seat: {error:#}");
+        if aside::is_lack_of_room(&error) {
+            node.is_aside.send_replace(true);
+        }
     }
 }
 
@@ -207,7 +210,7 @@ impl Seat {
     /// Ends the job for good, for a reason that is no rank's, unless that is a full disk.
     async fn give_up(&self, error: anyhow::Error) {
         let why = format!("at {} ({}): {error:#}", self.site(), self.address);
-        let is_full = error.chain().filter_map(|it| it.downcast_ref()).any(aside::is_lack_of_room);
+        let is_full = aside::is_lack_of_room(&error) || aside::is_full(&self.node).await;
         if is_full { self.stand_aside(why).await } else { self.fail(1, why).await }
     }
 
