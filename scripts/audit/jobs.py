@@ -197,6 +197,55 @@ class Seismic(Job):
         return b"".join(self.headers + b"".join(chunk) for chunk in chunks)
 
 
+class Unix(Seismic):
+    """The same traces as an SU file, which has no headers of its own."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.order, self.headers = "<", b""
+        self.gathers = [self.draw_gather(shot % 3) for shot in range(len(self.gathers))]
+
+    def files(self):
+        return {f"{self.name}.su": self.input()}
+
+    def inputs(self):
+        return ["--input", *self.files()]
+
+    def options(self):
+        return [option.replace("segy:", "su:") for option in super().options()]
+
+
+class Stack(Divisible):
+    """Each chunk is an SU or SEG-Y image. The samples are combined, under the first one's headers."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.shape, self.type, self.format = "whole", "f32", "f"
+        self.layout = self.random.choice(["su", "segy"])
+        seismic = Seismic(name)
+        self.order, self.headers = seismic.order, seismic.headers
+        if self.layout == "su":
+            self.order, self.headers = "<", b""
+        self.samples, self.traces = seismic.samples, self.random.randint(1, 4)
+        self.cells = self.width = self.samples * self.traces
+        self.outputs = [self.draw_output() for _ in range(self.chunks)]
+
+    def image(self, cells, record=1):
+        header = struct.pack(f"{self.order}8xi102xHH122x", record, self.samples, 4000)
+        traces = (cells[i : i + self.samples] for i in range(0, self.cells, self.samples))
+        pack = struct.Struct(f"{self.order}{self.samples}f").pack
+        return self.headers + b"".join(header + pack(*trace) for trace in traces)
+
+    def pack(self, cells):
+        return self.image(list(cells))
+
+    def input(self):
+        return b"".join(self.image([*cells.values()], i + 1) for i, cells in enumerate(self.outputs))
+
+    def options(self):
+        return [*super().options()[:2], "--reduce", f"{self.operator}:{self.layout}"]
+
+
 class Scattered(Job):
     """Reads part-0 and part-1, which lie on one host each and hold `seq 1000` and `seq 2000`."""
 
@@ -226,6 +275,9 @@ KINDS = {
     "large": Large,
     "dense": Dense,
     "seismic": Seismic,
+    "unix": Unix,
+    "stack": Stack,
+    "python": Divisible,
     "scattered": Scattered,
 }
 

@@ -1,7 +1,7 @@
 /* mix STEPS call|each|on any|reproducible
  *
  * Mixes every rank's value at each step, prints it, and takes a checkpoint in the way named. Each step
- * also tries one more collective on cells that every rank can work out, and prints "wrong" if it errs. */
+ * also tries two more collectives on cells that every rank can work out, and prints "wrong" if one errs. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -68,6 +68,31 @@ static void try_another(int n) {
   }
 }
 
+/* How many cells go between two ranks: all, half or none of n. */
+static int share(int from, int to, int n) { return n * ((from + 2 * to + step / 12) % 3) / 2; }
+
+/* The `v` forms. Rank r's part lies at r * n, and the gaps between the parts must stay zero. */
+static void try_uneven(int n) {
+  int root = step % ranks, all = n * ranks, places[RANKS], from[RANKS], to[RANKS], of_root[RANKS];
+  for (int r = 0; r < ranks; r++)
+    places[r] = r * n, from[r] = share(r, rank, n), to[r] = share(rank, r, n), of_root[r] = share(r, root, n);
+  for (int i = 0; i < all; i++) sent[i] = cell(rank, i), got[i] = 0;
+  switch (step % 4) {
+  case 0:
+    EXPECT(MPI_Scatterv(sent, to, places, CELLS, got, from[root], CELLS, root, WORLD), all,
+           got[i] == (i < from[root] ? cell(root, rank * n + i) : 0));
+  case 1:
+    EXPECT(MPI_Gatherv(sent, to[root], CELLS, got, of_root, places, CELLS, root, WORLD), all * (rank == root),
+           got[i] == (i % n < of_root[i / n] ? cell(i / n, i % n) : 0));
+  case 2:
+    EXPECT(MPI_Allgatherv(sent, to[root], CELLS, got, of_root, places, CELLS, WORLD), all,
+           got[i] == (i % n < of_root[i / n] ? cell(i / n, i % n) : 0));
+  default:
+    EXPECT(MPI_Alltoallv(sent, to, places, CELLS, got, from, places, CELLS, WORLD), all,
+           got[i] == (i % n < from[i / n] ? cell(i / n, rank * n + i % n) : 0));
+  }
+}
+
 static void write_file(const char *path, const char *text) {
   FILE *file = fopen(path, "w");
   if (!file || fputs(text, file) < 0 || fclose(file)) exit(8);
@@ -101,6 +126,7 @@ int main(int count, char **words) {
     mix();
     int cells = step % 3 ? SMALL : LARGE;
     try_another(cells);
+    try_uneven(cells);
     if (!strcmp(words[3], "reproducible")) try_reproducible(cells);
     fflush(stdout);
     snprintf(text, sizeof text, "%d %lu %d\n", step, value, rank);
