@@ -14,7 +14,7 @@ use crate::{
     world::{Trace, World},
 };
 
-const SEEDS: u64 = 500;
+const SEEDS: u64 = 1000;
 
 /// Far longer than replicas take to recover by themselves, and than a client's patience.
 const WAIT: Duration = Duration::from_secs(30);
