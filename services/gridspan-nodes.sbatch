@@ -17,9 +17,9 @@ set -eu
 run_node() {
     stopping= child=
     folder=$(mktemp -d "${GRIDSPAN_SCRATCH:-${TMPDIR:-/tmp}}/gridspan-$SLURM_JOB_ID-XXXXXX")
-    # Slurm may signal again, and that must not cut the removal short.
+    # Slurm may signal again, and that must cut short neither the wait for the node nor the removal.
     trap 'trap "" TERM INT; rm -rf "$folder"' EXIT
-    trap 'stopping=yes; [[ -z $child ]] || kill "$child" 2>/dev/null || true' TERM INT
+    trap 'trap "" TERM INT; stopping=yes; [[ -z $child ]] || kill "$child" 2>/dev/null || true' TERM INT
     if [[ -n ${GRIDSPAN_INVITATION:-} ]]; then
         export GRIDSPAN_HOME=$folder/home
         gridspan join "$@" - <<<"$GRIDSPAN_INVITATION"
