@@ -11,12 +11,16 @@ use gridspan_schedule::{
     desk::Trouble,
     health::{Health, Overview},
 };
+use tokio::time::{sleep, timeout};
 
 use super::{AtHome, Listing, PATIENCE, ask};
 
 /// A drained site must look idle for longer than a new scheduler takes to learn the shares.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const IDLE_LOOKS: u32 = 10;
+
+/// Time for several elections, since the dismissed replica may have led.
+const RETIRING_TIME: Duration = Duration::from_secs(60);
 
 pub const INVITE_EXAMPLES: &str = "\
 An invitation is a secret. One for nodes serves any number of hosts, and the others serve once.
@@ -134,7 +138,7 @@ impl Drain {
 async fn wait_until_idle(home: &Home, site: Site) -> Result<()> {
     let mut idle_looks = 0;
     while idle_looks < IDLE_LOOKS {
-        tokio::time::sleep(LOOK_EVERY).await;
+        sleep(LOOK_EVERY).await;
         let Overview { cluster, .. } = ask(home, Call::Overview).await?;
         let is_idle = cluster.is_ok_and(|it| !it.sites.iter().any(|it| it.site == site && it.busy));
         idle_looks = if is_idle { idle_looks + 1 } else { 0 };
@@ -145,12 +149,31 @@ async fn wait_until_idle(home: &Home, site: Site) -> Result<()> {
 impl Dismiss {
     pub async fn run(self) -> Result<()> {
         let home = self.at.load()?;
-        if let Some(replica) = self.whom.peer().filter(|peer| peer.role == Role::Replica) {
+        let replica = self.whom.peer().filter(|peer| peer.role == Role::Replica);
+        if let Some(replica) = replica {
             require_majority_without(&home, replica).await?;
         }
         membership::order(&home, Order::Dismiss(self.whom), PATIENCE).await?;
+        if let Some(replica) = replica {
+            let late = || format!("{replica} is cut off, but still counts: see `gridspan status`");
+            timeout(RETIRING_TIME, wait_until_retired(&home, replica))
+                .await
+                .with_context(late)??;
+        }
         println!("Dismissed {}.", self.whom);
         Ok(())
+    }
+}
+
+/// Until then it counts as a member that is down, and the replicas have one failure less to spare.
+async fn wait_until_retired(home: &Home, replica: Peer) -> Result<()> {
+    loop {
+        let Overview { cluster, .. } = ask(home, Call::Overview).await?;
+        // Also after the last look, so that the other replicas have heard what the leader knows.
+        sleep(LOOK_EVERY).await;
+        if cluster.is_ok_and(|it| it.replicas.iter().all(|member| member.peer != replica)) {
+            return Ok(());
+        }
     }
 }
 

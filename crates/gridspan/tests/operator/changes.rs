@@ -47,7 +47,9 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     let (drained_at, credited) = (world.runs_at("c"), world.chunks_at("c"));
 
     world.fails(REGISTRAR, "gridspan dismiss c", "dismiss c/replica/r0 first");
-    world.run(REGISTRAR, "gridspan dismiss c/replica/r0; gridspan dismiss c");
+    world.run(REGISTRAR, "gridspan dismiss c/replica/r0");
+    assert_eq!(world.status("")["replicas"].as_array().unwrap().len(), 3, "it still counts");
+    world.run(REGISTRAR, "gridspan dismiss c");
     wait_for_voters(&world, json!(["a", "b", "d"]));
     world.wait_for_nodes(3);
     // From here on there is no majority, for the log or for an upload, without the new replica.
