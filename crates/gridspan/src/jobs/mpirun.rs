@@ -4,6 +4,7 @@ use std::{
     io::IsTerminal,
     path::{Path, PathBuf},
     pin::pin,
+    time::Duration,
 };
 
 use gridspan_client::{Client, Error, Job, JobStatus, MpiOptions, Outcome};
@@ -22,6 +23,9 @@ Examples:
     gridspan mpirun -n 60 --checkpoint-on 'restart.*' --output-dir out ./run-lammps.sh
 
 The exit code is that of the first rank to fail, or else as for `gridspan run`.";
+
+/// `timeout` sends its signal twice: to the command, and then to its group.
+const SAME_SIGNAL_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -64,9 +68,13 @@ impl Command {
                 let _ = job.await;
             }
         };
+        let insisted = async {
+            tokio::time::sleep(SAME_SIGNAL_WITHIN).await;
+            next_signal().await
+        };
         tokio::select! {
             () = cancel => {}
-            _ = next_signal() => {}
+            _ = insisted => eprintln!("gridspan: job {id} may still be running"),
         }
         Ok(128 + signal as u8)
     }
