@@ -15,7 +15,7 @@ use gridspan_schedule::{
 use tokio::sync::mpsc;
 
 use super::{
-    Context, Input, blobs,
+    Context, Input, QUEUED_INPUTS, blobs,
     clerk::{self, Order},
     disk::Writes,
     messages::Courier,
@@ -28,6 +28,7 @@ const QUIET_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct Driver {
     replica: Replica,
     started: Instant,
+    now: Time,
     context: Arc<Context>,
     writes: Writes,
     clerk: mpsc::UnboundedSender<Order>,
@@ -48,6 +49,7 @@ impl Driver {
         Self {
             replica: Replica::new(Time::default(), start),
             started: Instant::now(),
+            now: Time::default(),
             writes,
             clerk: clerk::start(context.clone()),
             courier: Courier::new(context.fabric.clone()),
@@ -57,12 +59,21 @@ impl Driver {
         }
     }
 
+    /// All that waits is taken at one reading of the clock. The scheduler's round falls due by that
+    /// clock, so one that outlasts its period would otherwise be made again for every single input.
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> ! {
-        let mut ticks = ticks(TICK);
+        let (mut ticks, mut waiting) = (ticks(TICK), Vec::new());
         loop {
-            tokio::select! {
-                Some(input) = inputs.recv() => self.take(input),
-                _ = ticks.tick() => self.tick(),
+            let is_tick = tokio::select! {
+                biased;
+                _ = ticks.tick() => true,
+                _ = inputs.recv_many(&mut waiting, QUEUED_INPUTS) => false,
+            };
+            waiting.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
+            self.now = Time(self.started.elapsed());
+            waiting.drain(..).for_each(|input| self.take(input));
+            if is_tick {
+                self.tick();
             }
         }
     }
@@ -89,7 +100,7 @@ impl Driver {
     }
 
     pub fn handle(&mut self, event: Event) {
-        self.replica.handle(Time(self.started.elapsed()), event);
+        self.replica.handle(self.now, event);
         while let Some(effect) = self.replica.poll() {
             // Those who take these orders end only with the process.
             match effect {
