@@ -91,6 +91,8 @@ impl Command {
                     data: folders.data,
                     kernel_environment: kernel_env,
                 };
+                // SAFETY: no other thread runs yet.
+                unsafe { std::env::set_var(node::PMIX_STORE.0, node::PMIX_STORE.1) };
                 let mut lookout = None;
                 until_stopped(one_thread(), node::run(home.clone(), options, &mut lookout))?;
                 lookout.map_or(Ok(()), |lookout| take_leave(&home, lookout))

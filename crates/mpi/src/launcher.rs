@@ -93,7 +93,7 @@ impl Launcher {
             ("OMPI_MCA_mpi_event_tick_rate", "1"),
             // The other kinds are tried in /dev/shm, where they leave files behind if they fail.
             ("OMPI_MCA_shmem", "mmap"),
-            ("PMIX_MCA_gds", "hash"),
+            pmix::PMIX_STORE,
         ];
         let mut settings: Vec<_> = fixed.map(|(name, value)| (name, value.to_owned())).into();
         settings.extend([

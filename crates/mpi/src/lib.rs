@@ -13,6 +13,7 @@ pub use launcher::{Launcher, Post};
 pub use linkage::{Build, Linkage, locate};
 #[cfg(feature = "fuzzing")]
 pub use pmi::Server as PmiServer;
+pub use pmix::PMIX_STORE;
 pub use process::{Family, Process};
 use tokio::sync::{mpsc, oneshot};
 

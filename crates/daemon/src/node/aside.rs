@@ -46,16 +46,17 @@ async fn can_write(context: &Context) -> bool {
 /// the failure's report waits for it.
 pub async fn is_full(context: &Context) -> bool {
     let scratch = context.scratch.clone();
-    let probe = move || {
-        is_disk_full(&scratch)
-            || write_a_file(&scratch).is_err_and(|error| is_lack_of_room(&error.into()))
-    };
+    let probe =
+        move || is_disk_full(&scratch) || write_a_file(&scratch).is_err_and(|it| wants_room(&it));
     spawn_blocking(probe).await.unwrap_or(false)
 }
 
 pub fn is_lack_of_room(error: &anyhow::Error) -> bool {
-    let mut kinds = error.chain().filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
-    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(wants_room)
+}
+
+fn wants_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn has_room(folder: &Path) -> bool {

@@ -23,6 +23,7 @@ use std::{
 use anyhow::Context as _;
 use gridspan_fabric::{Fabric, Home, Stream};
 use gridspan_model::{JobId, NodeId, Peer, Role};
+pub use gridspan_mpi::PMIX_STORE;
 use gridspan_schedule::{call::Call, exports::Exports, message::Hello};
 use tokio::sync::{Semaphore, watch};
 

@@ -1,5 +1,7 @@
 //! Where ranks run, what they are given, and how they reach each other.
 
+use std::{fs, iter::successors};
+
 use gridspan_lab::testing::{site, wait_until};
 
 use crate::{MPIS, SOURCES, User, signal};
@@ -83,6 +85,21 @@ fn ctrl_c_ends_every_rank_at_every_site() {
     job.expect_exit(130);
     wait_until("no rank is left", || job.processes("GRIDSPAN_RESTARTS=0").is_empty());
     assert_eq!(job.status()["state"], "cancelled");
+}
+
+#[test]
+fn a_node_keeps_no_files_of_pmix_that_its_death_would_leave_behind() {
+    let user = User::at("north");
+    user.compile("mpicc", "openmpi", "steps.c", "steps");
+    let job = user.start("long", "-n 2 ./steps call 2 /never");
+    job.wait_for_lines(2);
+    let read = |process: &i32, file| fs::read_to_string(format!("/proc/{process}/{file}")).ok();
+    let parent = |process: &i32| {
+        read(process, "status")?.lines().find_map(|it| it.strip_prefix("PPid:\t"))?.parse().ok()
+    };
+    let ancestors = successors(parent(&job.processes("GRIDSPAN_RANK=0")[0]), parent);
+    let node = ancestors.flat_map(|it| read(&it, "maps")).find(|maps| maps.contains("libpmix"));
+    assert!(!node.unwrap().contains("/pmix_dstor"));
 }
 
 #[test]

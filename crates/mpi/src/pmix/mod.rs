@@ -26,6 +26,10 @@ static CALLBACKS: Callbacks =
 /// Where each namespace's requests go.
 static NAMESPACES: Mutex<BTreeMap<CString, (Requests, Handle)>> = Mutex::new(BTreeMap::new());
 
+/// For servers and ranks alike. The other stores map files in /tmp, which a node that is killed would
+/// leave behind, and the library lets nothing but its environment keep them from starting.
+pub const PMIX_STORE: (&str, &str) = ("PMIX_MCA_gds", "hash");
+
 pub struct Namespace {
     library: &'static Library,
     name: CString,
@@ -76,10 +80,8 @@ fn server() -> Result<&'static Library> {
     static SERVER: OnceLock<Result<Library>> = OnceLock::new();
     let start = || {
         let library = Library::load()?;
-        // The default store maps several megabytes of files for each job.
-        let options = [Info::new(c"pmix.gds.mod", Value::text("hash"))];
         // SAFETY: the callbacks are static.
-        check(unsafe { (library.start)(&CALLBACKS, options.as_ptr(), options.len()) })?;
+        check(unsafe { (library.start)(&CALLBACKS, std::ptr::null(), 0) })?;
         Ok(library)
     };
     SERVER.get_or_init(start).as_ref().map_err(|error| anyhow!("{error:#}"))
