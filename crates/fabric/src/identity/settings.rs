@@ -67,6 +67,8 @@ fn provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
     Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        // The library prefers P-384, which is many times slower, and stronger than our keys and cipher.
+        kx_groups: vec![ring::kx_group::X25519],
         ..ring::default_provider()
     })
 }
