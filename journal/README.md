@@ -34,6 +34,7 @@ time; [the present ones](../docs/performance.md) are elsewhere.
 - [A fluid for the fabric](a-fluid-for-the-fabric.md)
 - [What the simulator found](what-the-simulator-found.md)
 - [Breaking real processes](breaking-real-processes.md)
+- [A scheduler that falls behind, and stays there](a-starved-scheduler.md)
 - [Attacking the ranks](attacking-the-ranks.md)
 - [Fuzzing past the parsers](fuzzing-past-the-parsers.md)
 
