@@ -43,7 +43,7 @@ whether or not their jobs end. With five, every process starves: calls time out 
 
 ## What else the profiles showed
 
-- **A wrong guess:** that the planner was the load. It was a few percent of the leader's samples, and the profile was flat.
+- **A wrong guess:** that some one function was the load. The profiles were flat, and only the trace showed the cliff.
 - **The TLS library prefers P-384** for exchanging keys, in portable code. Every call inside a site is a new
   connection, and that was 6% of all cycles of a trial. It is now X25519, which is as strong as our P-256 certificates.
 - **The first reproduction was too good.** Nodes spent more than a core in the kernel, because `/tmp` had 13,600 entries,
