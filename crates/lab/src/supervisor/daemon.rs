@@ -10,7 +10,10 @@ use anyhow::{Context, Result, ensure};
 use gridspan_model::{Role, workload::Disk};
 use nix::unistd::{Pid, setsid};
 
-use super::{machine::Machine, search_path, tree};
+use super::{
+    machine::{Machine, is_crowded},
+    search_path, tree,
+};
 use crate::{Folder, Member, Options, ProcessReport, State, Usage};
 
 pub(super) struct Daemon {
@@ -94,7 +97,7 @@ impl Daemon {
         // Thousands of ranks that each explore the one real machine start eight times slower.
         command.env("HWLOC_SYNTHETIC", "pu:32");
         command.envs(options.environment.iter().cloned());
-        if peer.role == Role::Node {
+        if peer.role == Role::Node || !is_crowded(options) {
             command.process_group(0);
         } else {
             // Linux may share the cores among sessions first. All nodes together are then one.

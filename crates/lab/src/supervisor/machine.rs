@@ -91,11 +91,15 @@ impl Machine {
 }
 
 /// Real gateways and replicas have machines of their own. Among thousands of busy ranks they would
-/// wait seconds for a core, and be taken for dead.
-fn give_way_in_a_crowd(host: &Host, options: &Options) {
+/// wait seconds for a core, and be taken for dead. Among a few nodes they need no favour, and would
+/// use it to starve the nodes and the users.
+pub(super) fn is_crowded(options: &Options) -> bool {
     let nodes: usize = options.topology.sites.iter().map(|site| site.nodes as usize).sum();
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    if host.role == Role::Node && nodes >= cores * CROWD {
+    nodes >= CROWD * thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn give_way_in_a_crowd(host: &Host, options: &Options) {
+    if host.role == Role::Node && is_crowded(options) {
         // SAFETY: touches no memory. On Linux it applies to this thread, and to what it starts.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, LOWEST_PRIORITY) };
     }
