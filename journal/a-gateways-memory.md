@@ -40,3 +40,21 @@ part now leaves 96 MiB for those, and the same night peaks at 83 MB, with every 
 
 **What is still not a hard bound.** Relays get 64 MiB however small the bound is, and each stream keeps
 a least window, so that none can block another. Bounds far below 100 MiB are therefore not kept.
+
+## Is the one heap why a gateway costs more?
+
+With 3,000 nodes the source's gateway takes 1.49 to 1.56 cores at 2e9186c, and 1.01 to 1.06 at 7472c99, which had
+a heap for each thread (three runs each, alternately). A profile of an overloaded one had 30% in futexes and 12% in `malloc`,
+so I blamed the one heap. **That guess was mostly wrong.** The source's gateway, on short nights at `--shrink 10`:
+
+| | cores; 80 GB, `--thin 1`, AMD EPYC | peak MiB | cores; 100 GB, `--thin 2`, Intel Xeon | peak MiB |
+| --- | --- | --- | --- | --- |
+| one heap | 1.29, 1.24, 1.31 | 501 to 508 | 1.58 | 415 |
+| a heap for each thread | 1.36, 1.12, 1.18 | 462 to 468 | 1.50 | 394 |
+| jemalloc, preloaded | | | 1.97 | 557 |
+| mimalloc, preloaded | | | 1.77 | 477 |
+| 7472c99 | | | 1.53 | 818 |
+
+The makespans were within 3% of each other. One heap costs a tenth at most, less than the runs' spread, and the other allocators cost more.
+It also saved no memory here, but these nights are too short to show a heap's growth, so it stays. The variants were
+the number given to `mallopt` and `LD_PRELOAD`, and were not kept. The rise is not explained; bisecting it on the whole night is next.

@@ -41,6 +41,29 @@ for trial in 1 2 3; do taskset -c 0,1 target/release/gridspan-chaos scenarios ne
 These are few, and the mend adds no capacity. One trial alone wants about 1.8 cores, and its users submit anew every 4 s
 whether or not their jobs end. With five, every process starves: calls time out at the gateways, and jobs are not accepted in 120 s.
 
+## The lab starved the rest
+
+With that mended, the next run on two cores failed too, in another test: four refusals came after 10.3 to 10.4 s, where 10 s are
+promised and the client's patience is 8. Its trials took three to seven minutes, and kernels had 3% of the cycles.
+
+The cause was [the mend for 3,000 ranks](three-thousand-busy-ranks.md), which gave each gateway and replica a session of its
+own. Linux shares the cores among sessions first. So in a lab of ten nodes, all nodes together had a sixteenth of the weight, and all
+users together as much. Jobs piled up, which gave the servers yet more to do, and a client needed 2 s just to start and end.
+
+Two trials on each pair of cores, with all variants side by side. The first round ran `all_refuse` beside `new_leaders`, and the second beside itself:
+
+| | first round: passed | a trial took | second round: slowest refusal of each trial |
+| --- | --- | --- | --- |
+| sessions for gateways and replicas, as it was | 5 of 6 | 78 to 121 s | 8.09, 8.13, 8.15, 8.20, 8.40, **9.87** s |
+| the same, and clients that retry ever more slowly | | | 8.04, 8.07, 8.24, 8.32, 8.32, **9.80** s |
+| a session for every daemon | 5 of 6 | 62 to 87 s | |
+| no sessions | 6 of 6 | 60 to 84 s | 8.13, 8.13, 8.13, 8.21, 8.28, 8.33 s |
+| no sessions, and the slower retries | | | 8.09, 8.25, 8.26, 8.35 s |
+
+Both failures were late refusals. I had guessed that the clients' own retries starved them, but slowing those left the tail where it was.
+A patience of 7 s would buy a second here, and lose it where the first test failed. So the lab now favours its servers only in a
+crowd (a96884f). The losing rows were switches of a few lines, and were not committed.
+
 ## What else the profiles showed
 
 - **A wrong guess:** that some one function was the load. The profiles were flat, and only the trace showed the cliff.
