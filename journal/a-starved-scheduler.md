@@ -64,6 +64,9 @@ Both failures were late refusals. I had guessed that the clients' own retries st
 A patience of 7 s would buy a second here, and lose it where the first test failed. So the lab now favours its servers only in a
 crowd (a96884f). The losing rows were switches of a few lines, and were not committed.
 
+The runs are few, and both failures fell in the same second, so the cause is likely and not proved. A client on a starved
+machine can still refuse late, since it counts from its first call. [An independent verdict](../docs/proof.md#fault-tests-that-were-replaced).
+
 ## What else the profiles showed
 
 - **A wrong guess:** that some one function was the load. The profiles were flat, and only the trace showed the cliff.

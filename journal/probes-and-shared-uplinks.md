@@ -35,3 +35,22 @@ A full uplink is shared in proportion to the links' capacities, and not equally 
 `halvard.toml`, and kept it while sending more. Now the links must miss a third of what they carry, and a cap
 is forgotten when 3% more passes steadily. A cap that binds less than that goes unnamed, and shows as lower
 capacities.
+
+## Open: on a starved machine, probes spoil a broadcast's 1.05
+
+Pinned to two cores, `a_large_broadcast_enters_each_site_once` once counted 1.083 copies of 100 MB (a96884f). With two such labs on
+each pair of cores of a busy machine, where the call took 10 to 33 s, 8 of 24 runs brought 105 to 116 MB into some site.
+
+I first suspected the lab's start-up traffic, or pieces asked for twice. The counters showed nothing before the call, and a log line in the
+prober settled it. Of the 18 runs that had the line, the seven with 105 MB or more each had a probe during the call; the other eleven had none, and brought 102 to 104.
+Starved first probes had read 20 to 50 Mb/s on links of 200 and 400. The broadcast then set off the two rules that correct such readings: the second look
+at a link whose other direction has proved faster, and the retry of a busy link. Each cost 3 to 14 MB of padding.
+
+| option, none built | what speaks against it |
+| --- | --- |
+| count without the padding | The bound is on the lab's own counters, so the test would be weaker. |
+| no repeated probes while an MPI job runs | A job of days would keep a wrong estimate, or never see a link recover. |
+| padding only up to a fiftieth of the real bytes carried since the last probe | A low estimate would stand for a minute, which is a whole shrunk night. It needs the night's tables beside it. |
+| probe with the broadcast's own pieces, by widening its window now and then | It costs no bytes, but mends only the busy link, and not the second look. |
+
+I would try the last, and put off second looks until the site is quiet. The test is unchanged.
