@@ -4,7 +4,7 @@
 was broken, but the leading replica made a result 5 s after the others, lost its lead, and a `status` call was refused.
 The other replicas had the same share of the cores, and kept up.
 
-**How it was found.** Three or four such trials on two cores gave the same refusal. A trace of the leader's loop
+**How it was found.** Of seven such trials, three or four on a pair of cores, six failed, one with the same refusal. A trace of the leader's loop
 then showed a cliff, not a slope. Each row is two seconds of one leader, with four jobs:
 
 | inputs taken | of which over 150 ms | part of the time in the loop | inputs waiting |
