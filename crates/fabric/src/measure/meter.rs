@@ -52,6 +52,8 @@ pub struct Reading {
 
 pub struct Meter {
     pub round_trip: Duration,
+    /// The operator's limit. A short span that holds one frame more than its due would read above it.
+    cap: Option<Rate>,
     readings: VecDeque<Reading>,
     saturated_since: Option<Time>,
     slot_start: Reading,
@@ -66,9 +68,10 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(round_trip: Duration) -> Self {
+    pub fn new(round_trip: Duration, cap: Option<Rate>) -> Self {
         Self {
             round_trip,
+            cap,
             readings: VecDeque::new(),
             saturated_since: None,
             slot_start: Reading::default(),
@@ -111,6 +114,7 @@ impl Meter {
         if rate < SLOWEST {
             return;
         }
+        let rate = self.capped(rate);
         // While it grows back from a share, the link is held back by its pace and nothing else.
         let sharing = crowded || (self.share.is_some() && self.pace.is_pressing());
         // Behind a queue, a burst of late acknowledgements is likelier than a faster link. After
@@ -135,13 +139,18 @@ impl Meter {
 
     /// Takes a rate that the link is known to reach, from a probe or from an earlier measurer.
     pub fn raise(&mut self, rate: Rate) {
+        let rate = self.capped(rate);
         self.slots = Some(self.slots.unwrap_or([SLOWEST; _]).map(|slot| faster(slot, rate)));
         self.best = faster(self.best, rate);
     }
 
+    fn capped(&self, rate: Rate) -> Rate {
+        slower(rate, self.cap.unwrap_or(rate))
+    }
+
     /// For when another gateway measures the link, and this estimate would go stale.
     pub fn rest(&mut self) {
-        *self = Self::new(self.round_trip);
+        *self = Self::new(self.round_trip, self.cap);
     }
 
     /// None until it is first raised.

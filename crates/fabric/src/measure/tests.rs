@@ -23,7 +23,7 @@ struct Bench {
 
 impl Bench {
     fn new(probed_mbit: f64, link_mbit: f64) -> Self {
-        let mut meter = Meter::new(Duration::from_millis(20));
+        let mut meter = Meter::new(Duration::from_millis(20), None);
         meter.raise(Rate::from_mbit(probed_mbit));
         Self {
             meter,
@@ -106,6 +106,14 @@ fn delay_that_others_cause_does_not_sink_the_estimate() {
         let foreign_delay = Duration::from_millis(milliseconds);
         assert_near(Bench { foreign_delay, ..Bench::new(1000.0, 1000.0) }.run(30.0), 1000.0);
     }
+}
+
+#[test]
+fn no_reading_lifts_a_capped_link_above_its_cap() {
+    let mut meter = Meter::new(Duration::from_millis(20), Some(Rate::from_mbit(10.0)));
+    meter.raise(Rate::from_mbit(15.0));
+    assert_near(meter.capacity().unwrap().mbit(), 10.0);
+    assert_near(Bench { meter, ..Bench::new(10.0, 1000.0) }.run(5.0), 10.0);
 }
 
 /// From what each link carries and its best.

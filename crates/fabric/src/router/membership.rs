@@ -58,7 +58,8 @@ impl Router {
         }
         self.neighbours.retain(|_, old| old.peer != peer);
         let cap = self.config.caps.iter().find(|cap| cap.to == peer.site && cap.to != self.me.site);
-        let mut outlet = Outlet::new(cap.map(|cap| Rate::from_mbit(cap.mbit)));
+        let cap = cap.map(|cap| Rate::from_mbit(cap.mbit));
+        let mut outlet = Outlet::new(cap);
         self.adverts.values().for_each(|advert| outlet.push_control(advert_frame(advert)));
         self.generation += 1;
         let neighbour = Neighbour {
@@ -66,7 +67,7 @@ impl Router {
             session,
             dialled_here,
             outlet,
-            meter: Meter::new(control.counters().least_round_trip),
+            meter: Meter::new(control.counters().least_round_trip, cap),
             brake: Brake::default(),
             heard_at: now,
             spoke_at: now,
