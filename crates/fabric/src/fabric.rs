@@ -139,4 +139,12 @@ impl Fabric {
             overlay.set_precedence(precedence);
         }
     }
+
+    /// While rationed, a link that has been measured gets padding once in two minutes at most.
+    /// Traffic that fills a link still moves its estimate, up or down.
+    pub fn ration_probes(&self, rationed: bool) {
+        if let Some(overlay) = &self.0.overlay {
+            overlay.ration_probes(rationed);
+        }
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! New links are probed one at a time, each until its rate stops growing. Then all run together
 //! for a moment, which is what shows a shared uplink. Later, a link that has become slow, or
-//! is busy, is tried again now and then, unless real traffic is filling it already.
+//! is busy, is tried again now and then, unless real traffic is filling it already. Those retries
+//! can be rationed, for the sake of traffic that must not bring much more than itself into a site.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -49,6 +50,9 @@ pub struct Prober {
     records: BTreeMap<Life, Record>,
     /// A link was measured for the first time, and has not yet run with the others.
     together_due: bool,
+    /// Retries wait for the longest pause while this is set, and for the shortest after that.
+    pub rationed: bool,
+    rationed_until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,8 +74,16 @@ struct Record {
     lanes: usize,
     checked_at: Time,
     retry_after: Duration,
-    repeated: bool,
     slow: bool,
+    stage: Stage,
+}
+
+/// How far a link's first measurement has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    LookedOnce,
+    LookedTwice,
+    Over,
 }
 
 impl Prober {
@@ -79,6 +91,9 @@ impl Prober {
     pub fn advance(&mut self, now: Time, links: &mut [Subject]) {
         self.records.retain(|to, _| links.iter().any(|link| link.to == *to));
         links.iter().for_each(|link| self.note_real_traffic(now, link));
+        if self.rationed {
+            self.rationed_until = now + FIRST_RETRY;
+        }
         let ended = match self.phase {
             Phase::Idle => true,
             Phase::Together { until } => now >= until,
@@ -89,6 +104,12 @@ impl Prober {
         };
         if ended {
             self.phase = self.next_phase(now, links);
+        }
+        if matches!(self.phase, Phase::Idle) && !self.together_due {
+            // Until the other direction is known, a second look may yet be called for.
+            for link in links.iter().filter(|link| link.reverse.is_some()) {
+                self.records.entry(link.to).and_modify(|record| record.stage = Stage::Over);
+            }
         }
     }
 
@@ -105,8 +126,7 @@ impl Prober {
     }
 
     pub fn has_probed(&self, link: Life) -> bool {
-        let finishing = self.together_due || self.fills_all();
-        self.records.contains_key(&link) && !finishing
+        self.records.get(&link).is_some_and(|record| record.stage == Stage::Over)
     }
 
     fn note_real_traffic(&mut self, now: Time, link: &Subject) {
@@ -128,20 +148,26 @@ impl Prober {
         let Some(rate) = plateau(link.meter, elapsed) else { return false };
         self.together_due |= link.meter.capacity().is_none();
         link.meter.raise(rate);
-        let slow = self.records.get(&link.to).is_some_and(|record| record.slow);
-        let repeated = self.records.contains_key(&link.to);
-        let doubled = |record: &Record| (record.retry_after * 2).min(LONGEST_RETRY);
-        let retry_after = self.records.get(&link.to).map_or(FIRST_RETRY, doubled);
-        self.records.insert(
-            link.to,
-            Record { lanes: link.lanes, checked_at: now, retry_after, repeated, slow },
-        );
+        let first = Record {
+            lanes: link.lanes,
+            checked_at: now,
+            retry_after: FIRST_RETRY,
+            slow: false,
+            stage: Stage::LookedOnce,
+        };
+        let again = |earlier: &Record| Record {
+            retry_after: (earlier.retry_after * 2).min(LONGEST_RETRY),
+            slow: earlier.slow,
+            stage: earlier.stage.max(Stage::LookedTwice),
+            ..first
+        };
+        self.records.insert(link.to, self.records.get(&link.to).map_or(first, again));
         true
     }
 
     fn next_phase(&mut self, now: Time, links: &[Subject]) -> Phase {
         let due = |link: &&Subject| match self.records.get(&link.to) {
-            Some(record) => record.is_due(now, link),
+            Some(record) => record.is_due(now, link, now < self.rationed_until),
             None => link.lanes > 0,
         };
         if let Some(link) = links.iter().find(due) {
@@ -159,13 +185,13 @@ impl Prober {
 }
 
 impl Record {
-    fn is_due(&self, now: Time, link: &Subject) -> bool {
+    fn is_due(&self, now: Time, link: &Subject, rationed: bool) -> bool {
         // Most links are the same both ways, and a busy machine can spoil a probe.
         let doubtful =
             link.reverse.is_some_and(|reverse| link.meter.best() < scaled(reverse, DOUBTFUL));
         link.lanes > self.lanes
-            || (doubtful && !self.repeated)
-            || now - self.checked_at > self.retry_after
+            || (doubtful && self.stage == Stage::LookedOnce)
+            || now - self.checked_at > if rationed { LONGEST_RETRY } else { self.retry_after }
     }
 }
 

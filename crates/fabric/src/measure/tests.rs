@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use gridspan_model::{Rate, Time};
 
-use super::{Meter, Reading, Strain, UplinkFinder};
+use super::{Meter, Prober, Reading, Strain, Subject, UplinkFinder};
+use crate::frame::Life;
 
 const TICK: Duration = Duration::from_millis(25);
 const BUFFER_SECONDS: f64 = 0.050;
@@ -114,6 +115,62 @@ fn no_reading_lifts_a_capped_link_above_its_cap() {
     meter.raise(Rate::from_mbit(15.0));
     assert_near(meter.capacity().unwrap().mbit(), 10.0);
     assert_near(Bench { meter, ..Bench::new(10.0, 1000.0) }.run(5.0), 10.0);
+}
+
+/// A link of 100 Mb/s, measured already, whose prober is asked at every tick.
+struct Probed {
+    bench: Bench,
+    prober: Prober,
+    reverse_mbit: Option<f64>,
+}
+
+impl Probed {
+    const LINK: Life = Life(1);
+
+    fn new(reverse_mbit: Option<f64>) -> Self {
+        Self { bench: Bench::new(100.0, 100.0), prober: Prober::default(), reverse_mbit }
+    }
+
+    /// Returns how many probes began.
+    fn run(&mut self, seconds: u32, demand_mbit: f64) -> usize {
+        let tick = |_: &u32| {
+            let filled = self.prober.fills(Self::LINK);
+            self.bench.demand_mbit = if filled { f64::INFINITY } else { demand_mbit };
+            self.bench.run(TICK.as_secs_f64());
+            let (now, reverse) = (self.bench.reading.at, self.reverse_mbit.map(Rate::from_mbit));
+            let link = Subject { to: Self::LINK, meter: &mut self.bench.meter, lanes: 3, reverse };
+            self.prober.advance(now, &mut [link]);
+            self.prober.fills(Self::LINK) && !filled
+        };
+        (0..seconds * 1000 / TICK.as_millis() as u32).filter(tick).count()
+    }
+}
+
+#[test]
+fn a_second_look_is_part_of_the_first_measurement() {
+    let mut link = Probed::new(None);
+    assert_eq!(link.run(5, 0.0), 1);
+    assert!(!link.prober.has_probed(Probed::LINK));
+    link.reverse_mbit = Some(400.0);
+    assert_eq!(link.run(5, 0.0), 1);
+    assert!(link.prober.has_probed(Probed::LINK));
+
+    let mut link = Probed::new(Some(100.0));
+    assert_eq!(link.run(5, 0.0), 1);
+    link.reverse_mbit = Some(400.0);
+    assert_eq!(link.run(60, 0.0), 0);
+}
+
+#[test]
+fn a_busy_link_is_retried_but_seldom_while_that_is_rationed() {
+    let mut link = Probed::new(Some(100.0));
+    link.run(1, 0.0);
+    link.prober.rationed = true;
+    assert_eq!(link.run(100, 80.0), 0);
+    assert_eq!(link.run(100, 80.0), 1);
+    link.prober.rationed = false;
+    assert_eq!(link.run(2, 80.0), 0);
+    assert_eq!(link.run(2, 80.0), 1);
 }
 
 /// From what each link carries and its best.

@@ -88,6 +88,10 @@ impl Overlay {
         self.router.lock().set_precedence(precedence);
     }
 
+    pub fn ration_probes(&self, rationed: bool) {
+        self.router.lock().ration_probes(rationed);
+    }
+
     /// Runs under the lock, and afterwards does whatever that has made necessary.
     fn with<T>(self: &Arc<Self>, action: impl FnOnce(&mut Router, Time) -> T) -> T {
         let mut router = self.router.lock();

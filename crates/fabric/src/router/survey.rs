@@ -151,6 +151,10 @@ impl Router {
         }
     }
 
+    pub fn ration_probes(&mut self, rationed: bool) {
+        self.survey.prober.rationed = rationed;
+    }
+
     /// How many more lanes a session needs for the faster of its link's two directions.
     pub fn lanes_missing(&self, session: Session) -> usize {
         let Some(neighbour) = self.neighbours.get(&session.life) else { return 0 };
