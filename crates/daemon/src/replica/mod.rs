@@ -31,7 +31,7 @@ use tokio::sync::{mpsc, watch};
 use self::driver::Driver;
 use crate::{calls, metrics};
 
-/// The loop takes microseconds over each, so this fills only if the process is being starved.
+/// What may arrive during one of the scheduler's rounds. Beyond it the senders wait.
 const QUEUED_INPUTS: usize = 1024;
 
 /// A listener that is this far behind loses some progress reports. One place is kept for the last.
