@@ -63,9 +63,15 @@ impl Driver {
                 Some(event) = self.tasks.next() => self.handle(event),
                 Some(news) = news.recv() => self.hear(news),
                 Some((from, bytes)) = messages.recv() => self.receive(from, &bytes),
-                _ = ticks.tick() => self.handle(Event::Tick(self.context.fabric.network())),
+                _ = ticks.tick() => self.tick(),
             }
         }
+    }
+
+    fn tick(&mut self) {
+        // An MPI broadcast is to bring little more than its size into a site, and padding counts.
+        self.context.fabric.ration_probes(self.context.hubs.any_runs());
+        self.handle(Event::Tick(self.context.fabric.network()));
     }
 
     fn receive(&mut self, from: Peer, bytes: &[u8]) {

@@ -68,7 +68,7 @@ impl Hubs {
         let (events, inbox) = mpsc::unbounded_channel();
         let hub = Hub::new(context.clone(), gang, launch, nodes, events).map(Arc::new);
         if let Ok(hub) = &hub {
-            Self::change(&context, |hubs| hubs.insert(gang, hub.clone()));
+            context.hubs.0.send_modify(|hubs| drop(hubs.insert(gang, hub.clone())));
         }
         tokio::spawn(async move {
             match hub {
@@ -78,16 +78,12 @@ impl Hubs {
                     context.report_gang(gang, Standing { loss, ..Standing::default() }).await;
                 }
             }
-            Self::change(&context, |hubs| hubs.remove(&gang));
+            context.hubs.0.send_modify(|hubs| drop(hubs.remove(&gang)));
         });
     }
 
-    /// A broadcast is to bring little more than its size into a site, and padding would count.
-    fn change<T>(context: &Context, change: impl FnOnce(&mut BTreeMap<GangId, Arc<Hub>>) -> T) {
-        context.hubs.0.send_modify(|hubs| {
-            change(hubs);
-            context.fabric.ration_probes(!hubs.is_empty());
-        });
+    pub fn any_runs(&self) -> bool {
+        self.0.borrow().values().any(|hub| !hub.over.is_cancelled())
     }
 
     pub async fn serve(
