@@ -27,8 +27,12 @@ struct Desk {
 
 impl Desk {
     fn new() -> Self {
+        Self::on(THREE_SITES)
+    }
+
+    fn on(topology: &str) -> Self {
         let desk =
-            Self { lab: TestLab::up(BINARY, THREE_SITES), shared: tempfile::tempdir().unwrap() };
+            Self { lab: TestLab::up(BINARY, topology), shared: tempfile::tempdir().unwrap() };
         desk.write("eight", b"abcdefgh");
         desk
     }

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use gridspan_lab::testing::{site, wait_until};
+use gridspan_lab::testing::{THREE_SITES, site, wait_until};
 use gridspan_model::Role;
 
 use super::{Desk, EIGHT};
@@ -66,6 +66,33 @@ fn users_share_equally_however_many_jobs_they_queue() {
     assert!(small.status().unwrap().success());
     assert_eq!(desk.read("small"), b"abcdefgh");
     assert!(desk.turns().matches('a').count() < ENDLESS_CHUNKS / 2);
+}
+
+#[test]
+fn second_runs_of_a_chunk_that_never_ends_make_way_for_another_job() {
+    let only_north =
+        THREE_SITES.replace("nodes = 2", "nodes = 0").replacen("nodes = 0", "nodes = 2", 1);
+    let desk = Desk::on(&only_north);
+    let marked = format!(
+        "[ $GRIDSPAN_CHUNK != 7 ] || printf x >> {}; while",
+        desk.outside("turns").display()
+    );
+    desk.run(&format!(
+        "gridspan submit --id long {EIGHT} {}",
+        desk.gated().replace("while", &marked)
+    ));
+    wait_until("it has both nodes", || desk.turns().len() >= 2);
+    desk.run(&format!("gridspan submit --id short {EIGHT} -- cat"));
+    wait_until("the other is done", || {
+        desk.json("gridspan status short --json")["state"] == "done"
+    });
+    desk.open_gate();
+    for job in ["long", "short"] {
+        assert_eq!(
+            desk.run(&format!("gridspan wait {job} >&2 && gridspan fetch {job} -o /dev/stdout")),
+            "abcdefgh"
+        );
+    }
 }
 
 #[test]

@@ -99,12 +99,23 @@ impl Job {
     }
 
     pub(super) fn withdraw_grants(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
-        for (chunk, nodes) in self.grants.extract_if(chunks, |_, _| true) {
-            for node in nodes {
-                cx.roster.withdraw(cx.site.now, node, cx.job, chunk);
-                cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
-            }
+        for (chunk, nodes) in self.grants.extract_if(chunks, |_, _| true).collect::<Vec<_>>() {
+            nodes.into_iter().for_each(|node| self.take_back(cx, node, chunk));
         }
+    }
+
+    pub fn take_back(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        self.end_grant(cx, node, chunk);
+        cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
+    }
+
+    fn end_grant(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        cx.roster.withdraw(cx.site.now, node, cx.job, chunk);
+        let gone = self.grants.extract_if(chunk..=chunk, |_, nodes| {
+            nodes.retain(|&other| other != node);
+            nodes.is_empty()
+        });
+        gone.for_each(drop);
     }
 
     pub fn loaded(&mut self, cx: &mut Context, chunk: Chunk) {
@@ -127,12 +138,7 @@ impl Job {
             return;
         }
         let now = cx.site.now;
-        cx.roster.withdraw(now, node, cx.job, chunk);
-        let gone = self.grants.extract_if(chunk..=chunk, |_, nodes| {
-            nodes.retain(|&other| other != node);
-            nodes.is_empty()
-        });
-        gone.for_each(drop);
+        self.end_grant(cx, node, chunk);
         match outcome {
             Ok(computed) => self.succeeded(cx, node, chunk, computed),
             Err(ChunkFault::Kernel(why)) => {
@@ -197,11 +203,24 @@ impl Job {
 
     /// Chunks that an ordinary node, which would otherwise stand idle, could finish sooner.
     pub(super) fn stragglers(&self, now: Time, roster: &Roster) -> ChunkSet {
-        let limit = self.pace.median().filter(|_| self.usable_nodes > 1).map(|m| m.mul_f64(SLOW));
         let lagging = self.lagging(now, roster).into_iter();
-        let late = lagging.filter(|(chunk, left)| {
-            limit.is_some_and(|l| *left > l) && self.grants[chunk].len() == 1
+        let late = lagging.filter(|&(chunk, left)| {
+            self.usable_nodes > 1 && self.is_long(left) && self.grants[&chunk].len() == 1
         });
         late.map(|(chunk, _)| chunk..chunk + 1).collect()
+    }
+
+    /// Whether the node, which is at one of this job's chunks, seems far from finishing it.
+    pub fn holds_up(&self, now: Time, node: &Node) -> bool {
+        let left = self.pace.time_left(node.hello.node, node.busy_for(now));
+        left.is_some_and(|left| self.is_long(left.saturating_sub(JITTER)))
+    }
+
+    pub fn is_second_run(&self, node: NodeId, chunk: Chunk) -> bool {
+        self.grants.get(&chunk).is_some_and(|nodes| nodes.iter().skip(1).any(|&it| it == node))
+    }
+
+    fn is_long(&self, time: Duration) -> bool {
+        self.pace.median().is_some_and(|median| time > median.mul_f64(SLOW))
     }
 }

@@ -8,7 +8,7 @@ use super::{
     Effect, Event,
     context::{Context, Surroundings},
     job::Job,
-    roster::Roster,
+    roster::{Grant, Node, Roster},
 };
 use crate::gang::GangId;
 use crate::message::{Directive, FromNode, Hello, Message, Report, Stock, ToNode};
@@ -215,11 +215,48 @@ impl Leader {
             for hello in self.roster.silent(site.now) {
                 self.ask(site, hello);
             }
+            self.free_chunks_behind_other_jobs(site);
             let buffer_bytes = site.buffer_bytes / self.jobs.len().max(1) as u64;
             self.each_job(site, |job, cx| job.review(cx, buffer_bytes));
         }
         self.grant(site, if reviewing { usize::MAX } else { MOST_REFUSALS });
+        if reviewing {
+            self.make_way_for_a_job_without_nodes(site);
+        }
         self.each_job(site, Job::advance);
+    }
+
+    /// The nodes whose present chunks seem far from their end, and those chunks.
+    fn held_up(&self, now: Time) -> impl Iterator<Item = (&Node, Grant)> {
+        let busy = self.roster.nodes().filter_map(|node| Some((node, *node.queue().first()?)));
+        busy.filter(move |(node, present)| {
+            self.jobs.get(&present.job).is_some_and(|job| job.holds_up(now, node))
+        })
+    }
+
+    /// One job's endless chunk must not hold back the chunk of another that waits on the same node.
+    fn free_chunks_behind_other_jobs(&mut self, site: &mut Surroundings) {
+        let behind = self.held_up(site.now).flat_map(|(node, present)| {
+            let others = node.queue().iter().filter(move |grant| grant.job != present.job);
+            others.map(|&grant| (node.hello.node, grant))
+        });
+        for (node, grant) in behind.collect::<Vec<_>>() {
+            self.with_job(site, grant.job, |job, cx| job.take_back(cx, node, grant.chunk));
+        }
+    }
+
+    /// Nor may second runs of such a chunk keep a small site to themselves.
+    fn make_way_for_a_job_without_nodes(&mut self, site: &mut Surroundings) {
+        let swap = self.held_up(site.now).find_map(|(node, present)| {
+            let is_spare = self.jobs[&present.job].is_second_run(node.hello.node, present.chunk);
+            let mut without = self.jobs.iter().filter(|(_, job)| is_spare && job.grants.is_empty());
+            let offer = without.find_map(|(&id, job)| Some((id, job.offer(site.now, node, true)?)));
+            Some((node.hello.node, present, offer?))
+        });
+        if let Some((node, present, (other, chunk))) = swap {
+            self.with_job(site, present.job, |job, cx| job.take_back(cx, node, present.chunk));
+            self.with_job(site, other, |job, cx| job.grant(cx, node, chunk));
+        }
     }
 
     fn each_job(&mut self, site: &mut Surroundings, act: impl Fn(&mut Job, &mut Context)) {

@@ -56,6 +56,11 @@ impl Node {
         self.queue.is_empty()
     }
 
+    /// The first is the one that it computes.
+    pub fn queue(&self) -> &[Grant] {
+        &self.queue
+    }
+
     pub fn busy_for(&self, now: Time) -> Duration {
         now - self.since
     }
