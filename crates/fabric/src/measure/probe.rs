@@ -20,6 +20,9 @@ const PLATEAU: f64 = 1.08;
 
 const LONGEST_PROBE: Duration = Duration::from_secs(3);
 
+/// The first measurement ends this long after its padding, which queues and sockets still hold.
+const DRAINING: Duration = Duration::from_millis(500);
+
 /// A link looks slow below this share of its best.
 const SLOW: f64 = 0.7;
 
@@ -47,6 +50,7 @@ pub struct Subject<'a> {
 #[derive(Default)]
 pub struct Prober {
     phase: Phase,
+    padded_at: Time,
     records: BTreeMap<Life, Record>,
     /// A link was measured for the first time, and has not yet run with the others.
     together_due: bool,
@@ -105,7 +109,9 @@ impl Prober {
         if ended {
             self.phase = self.next_phase(now, links);
         }
-        if matches!(self.phase, Phase::Idle) && !self.together_due {
+        if !matches!(self.phase, Phase::Idle) {
+            self.padded_at = now;
+        } else if now - self.padded_at >= DRAINING && !self.together_due {
             // Until the other direction is known, a second look may yet be called for.
             for link in links.iter().filter(|link| link.reverse.is_some()) {
                 self.records.entry(link.to).and_modify(|record| record.stage = Stage::Over);
