@@ -36,7 +36,7 @@ A full uplink is shared in proportion to the links' capacities, and not equally 
 is forgotten when 3% more passes steadily. A cap that binds less than that goes unnamed, and shows as lower
 capacities.
 
-## Open: on a starved machine, probes spoil a broadcast's 1.05
+## On a starved machine, probes spoilt a broadcast's 1.05
 
 Pinned to two cores, `a_large_broadcast_enters_each_site_once` once counted 1.083 copies of 100 MB (a96884f). With two such labs on
 each pair of cores of a busy machine, where the call took 10 to 33 s, 8 of 24 runs brought 105 to 116 MB into some site.
@@ -46,11 +46,28 @@ prober settled it. Of the 18 runs that had the line, the seven with 105 MB or mo
 Starved first probes had read 20 to 50 Mb/s on links of 200 and 400. The broadcast then set off the two rules that correct such readings: the second look
 at a link whose other direction has proved faster, and the retry of a busy link. Each cost 3 to 14 MB of padding.
 
-| option, none built | what speaks against it |
+| option | why, or why not |
 | --- | --- |
 | count without the padding | The bound is on the lab's own counters, so the test would be weaker. |
-| no repeated probes while an MPI job runs | A job of days would keep a wrong estimate, or never see a link recover. |
-| padding only up to a fiftieth of the real bytes carried since the last probe | A low estimate would stand for a minute, which is a whole shrunk night. It needs the night's tables beside it. |
-| probe with the broadcast's own pieces, by widening its window now and then | It costs no bytes, but mends only the busy link, and not the second look. |
+| no repeated probes while an MPI job runs | Not built. A job of days would never see an unused link recover. |
+| padding only up to a fiftieth of the real bytes carried | Not built. A low estimate would stand for a minute, and a link that the plan avoids would never earn a probe. |
+| probe with the broadcast's own pieces | My first choice, and wrong: its window already holds 80 ms more than the link, and so presses it. A starved sender just cannot fill it. |
+| the second look belongs to the first measurement, and retries come once in two minutes while an MPI job runs | Chosen. A night keeps its retries, and a long MPI job still sees links recover. |
 
-I would try the last, and put off second looks until the site is quiet. The test is unchanged.
+Two labs on each of six pairs of cores, on a busy machine; 100 MB, and the site that most entered:
+
+| | runs | 105 MB or more | worst | the call's median |
+| --- | ---: | ---: | ---: | ---: |
+| a96884f | 48 | 10 | 124 MB | 12.7 s |
+| cbc7e96 | 48 | 0 | 103 MB | 13.0 s |
+
+I feared that `uplinks` needed the late second looks, since its first probes collide. In turn, on a shared machine, it took 1.051, 1.058
+and 1.050 floors with them, and 1.052, 1.047 and 1.046 without. A broadcast that meets one of the rationed retries can still bring in more than 1.05.
+
+## Two faults in one test of a capped link
+
+- **A cap of 10 Mb/s was read as 15**, on 2 cores and on 32. I had blamed a late sender's burst. But a frame of padding takes 26 ms at that rate, and three
+  in a window of 50 ms make 15.7 Mb/s. Smaller frames would only shrink the error, so the estimate is now held to the cap.
+- **A megabyte crossed the relay during a direct transfer**, in one of nine runs of all the tests on two cores. I expected another retry, and a log line showed none. In one of 156
+  further runs, 1.0 MB came in the first 0.4 s and 680 bytes after: it was the last probe's padding, still in the sockets. The sender cannot see those
+  of the far side, so the links now count as measured half a second later. In 624 runs the most was then 826 bytes.
