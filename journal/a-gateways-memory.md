@@ -58,3 +58,19 @@ so I blamed the one heap. **That guess was mostly wrong.** The source's gateway,
 The makespans were within 3% of each other. One heap costs a tenth at most, less than the runs' spread, and the other allocators cost more.
 It also saved no memory here, but these nights are too short to show a heap's growth, so it stays. The variants were
 the number given to `mallopt` and `LD_PRELOAD`, and were not kept. The rise is not explained; bisecting it on the whole night is next.
+
+## Would fewer threads meet the half core?
+
+On the shrunk night a fifth of the source gateway's profile is threads waking each other, 12,000 times a second. So I varied its
+four worker threads. One run a figure, in turn, on an Intel Xeon that was shared for the first column. All were correct.
+
+| threads | the night: cores, for 2.0 Gb/s | links and nodes 2.5 times as fast: over the floor | cores | 3,000 nodes, 160 GB: over the floor | cores |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 0.80, 0.92, 0.72 | 1.416, 1.179 | 1.72, 1.81 | 1.114 | 1.24 |
+| 3 | 0.90 | | | | |
+| 4 | 1.11, 0.98 | 1.162, 1.270 | 2.15, 2.10 | 1.113 | 1.41 |
+| 8 | 1.07 | | | | |
+
+Two threads meet the target on the night, at the same makespan. But at 4 Gb/s they are nearly full, and that had the worst run, though the
+emulator was 2 ms late in all four. A night's time counts for more than a fifth of a core, so four stay, and the target stays missed on the lab.
+The variant was the number given to the runtime, and was not kept. Next would be fewer wake-ups: each step of a read goes to a blocking thread and back.
