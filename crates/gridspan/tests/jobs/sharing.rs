@@ -81,17 +81,23 @@ fn second_runs_of_a_chunk_that_never_ends_make_way_for_another_job() {
         "gridspan submit --id long {EIGHT} {}",
         desk.gated().replace("while", &marked)
     ));
+    let short_job_ends = |id: &str| {
+        let runs = desk.turns().len();
+        desk.run(&format!("gridspan submit --id {id} {EIGHT} -- cat"));
+        let state = || desk.json(&format!("gridspan status {id} --json"))["state"].take();
+        wait_until("the short job is done", || state() == "done");
+        wait_until("the second run is back", || desk.turns().len() > runs);
+    };
     wait_until("it has both nodes", || desk.turns().len() >= 2);
-    desk.run(&format!("gridspan submit --id short {EIGHT} -- cat"));
-    wait_until("the other is done", || {
-        desk.json("gridspan status short --json")["state"] == "done"
-    });
+    short_job_ends("first");
+    // The next leader has timed none of the long job's chunks.
+    desk.lab.event(r#"{ do = "kill", what = "leader", site = "north", for_s = 0.5 }"#);
+    desk.lab.wait_until_whole().unwrap();
+    short_job_ends("second");
     desk.open_gate();
-    for job in ["long", "short"] {
-        assert_eq!(
-            desk.run(&format!("gridspan wait {job} >&2 && gridspan fetch {job} -o /dev/stdout")),
-            "abcdefgh"
-        );
+    for job in ["long", "first", "second"] {
+        desk.run(&format!("gridspan wait {job} && gridspan fetch {job} -o {job}"));
+        assert_eq!(desk.read(job), b"abcdefgh");
     }
 }
 

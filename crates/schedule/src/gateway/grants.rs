@@ -109,6 +109,11 @@ impl Job {
         cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
     }
 
+    pub fn interrupt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        self.interrupted.insert(chunk..chunk + 1);
+        self.take_back(cx, node, chunk);
+    }
+
     fn end_grant(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
         cx.roster.withdraw(cx.site.now, node, cx.job, chunk);
         let gone = self.grants.extract_if(chunk..=chunk, |_, nodes| {
@@ -205,15 +210,18 @@ impl Job {
     pub(super) fn stragglers(&self, now: Time, roster: &Roster) -> ChunkSet {
         let lagging = self.lagging(now, roster).into_iter();
         let late = lagging.filter(|&(chunk, left)| {
-            self.usable_nodes > 1 && self.is_long(left) && self.grants[&chunk].len() == 1
+            let is_due = self.is_long(left) || self.interrupted.contains(chunk);
+            is_due && self.usable_nodes > 1 && self.grants[&chunk].len() == 1
         });
         late.map(|(chunk, _)| chunk..chunk + 1).collect()
     }
 
-    /// Whether the node, which is at one of this job's chunks, seems far from finishing it.
+    /// Whether the node, which is at one of this job's chunks, seems far from finishing it. A new
+    /// leader has no pace to go by, and gets none from a job whose last chunk never ends.
     pub fn holds_up(&self, now: Time, node: &Node) -> bool {
         let left = self.pace.time_left(node.hello.node, node.busy_for(now));
-        left.is_some_and(|left| self.is_long(left.saturating_sub(JITTER)))
+        self.pace.median().is_none()
+            || left.is_some_and(|left| self.is_long(left.saturating_sub(JITTER)))
     }
 
     pub fn is_second_run(&self, node: NodeId, chunk: Chunk) -> bool {

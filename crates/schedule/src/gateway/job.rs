@@ -47,6 +47,8 @@ pub struct Job {
     /// All that this site will have held before long; so whether a partial's sibling is coming.
     coming: ChunkSet,
     pub(super) grants: BTreeMap<Chunk, Vec<NodeId>>,
+    /// Their second runs have made way for another job, and are owed even if no pace is known.
+    pub(super) interrupted: ChunkSet,
     pub(super) usable_nodes: u64,
     pub(super) feed: Feed,
     pub(super) hosts: Hosts,
@@ -70,6 +72,7 @@ impl Job {
             waiting: ChunkSet::default(),
             coming: ChunkSet::default(),
             grants: BTreeMap::new(),
+            interrupted: ChunkSet::default(),
             usable_nodes: 0,
             feed: Feed::new(work.sources()),
             hosts: Hosts::default(),
