@@ -23,5 +23,10 @@ fire while there is one job, so a night is as it was.
 My first version of it waited for all six nodes to be taken, and mostly failed there: a third site joins in only by a race.
 Taking a chunk back has no test that provokes it every time; the test that hung meets it by chance.
 
-**Left.** A site's only node is not freed, since its leader does not know that another site runs the same chunk. Where every
+**The first mend had a hole, which the audit found** (`sharing`, 3 of 3 tries at 4d79123). "Overdue" was judged by the job's pace at the site. A new leader has
+timed none of its chunks, and a job that is down to an endless one never gives it any. So with no pace, every run now counts as overdue (42eded6).
+That alone would open another hole: the new leader cannot tell which run was first, may keep a hung one, and without a pace would never start a second again.
+It therefore remembers the run as owed. I did not have the nodes tell a new leader their pace, since those that knew it may be dead.
+
+**Left.** That debt is forgotten if the leader changes once more; a hung run is then helped only by another site. A site's only node is not freed, since its leader does not know that another site runs the same chunk. Where every
 site has one node, one job's endless chunk can still hold them all.
