@@ -19,6 +19,9 @@ const SLOW: f64 = 1.6;
 /// A chunk that has run this many times as long as the site's slow chunks is likelier to be on a bad
 /// node than to be costly.
 const STUCK: u32 = 4;
+/// A new leader gets no pace from a job whose last chunk never ends, and takes this much for long.
+/// A wrong guess costs only a second run on a node that would stand idle.
+const LONG_WITHOUT_PACE: Duration = Duration::from_secs(5);
 /// Bounds a report.
 const MOST_LAGGING: usize = 64;
 /// Less than this is the noise of a busy machine, not a straggler.
@@ -107,11 +110,6 @@ impl Job {
     pub fn take_back(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
         self.end_grant(cx, node, chunk);
         cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
-    }
-
-    pub fn interrupt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        self.interrupted.insert(chunk..chunk + 1);
-        self.take_back(cx, node, chunk);
     }
 
     fn end_grant(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
@@ -210,18 +208,15 @@ impl Job {
     pub(super) fn stragglers(&self, now: Time, roster: &Roster) -> ChunkSet {
         let lagging = self.lagging(now, roster).into_iter();
         let late = lagging.filter(|&(chunk, left)| {
-            let is_due = self.is_long(left) || self.interrupted.contains(chunk);
-            is_due && self.usable_nodes > 1 && self.grants[&chunk].len() == 1
+            self.is_long(left) && self.usable_nodes > 1 && self.grants[&chunk].len() == 1
         });
         late.map(|(chunk, _)| chunk..chunk + 1).collect()
     }
 
-    /// Whether the node, which is at one of this job's chunks, seems far from finishing it. A new
-    /// leader has no pace to go by, and gets none from a job whose last chunk never ends.
+    /// Whether the node, which is at one of this job's chunks, seems far from finishing it.
     pub fn holds_up(&self, now: Time, node: &Node) -> bool {
         let left = self.pace.time_left(node.hello.node, node.busy_for(now));
-        self.pace.median().is_none()
-            || left.is_some_and(|left| self.is_long(left.saturating_sub(JITTER)))
+        left.is_some_and(|left| self.is_long(left.saturating_sub(JITTER)))
     }
 
     pub fn is_second_run(&self, node: NodeId, chunk: Chunk) -> bool {
@@ -229,6 +224,7 @@ impl Job {
     }
 
     fn is_long(&self, time: Duration) -> bool {
-        self.pace.median().is_some_and(|median| time > median.mul_f64(SLOW))
+        let limit = self.pace.median().map(|median| median.mul_f64(SLOW));
+        limit.or(self.is_inherited.then_some(LONG_WITHOUT_PACE)).is_some_and(|limit| time > limit)
     }
 }

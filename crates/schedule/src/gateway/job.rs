@@ -47,8 +47,8 @@ pub struct Job {
     /// All that this site will have held before long; so whether a partial's sibling is coming.
     coming: ChunkSet,
     pub(super) grants: BTreeMap<Chunk, Vec<NodeId>>,
-    /// Their second runs have made way for another job, and are owed even if no pace is known.
-    pub(super) interrupted: ChunkSet,
+    /// Its nodes had the job before this leader knew them, so its pace may have been lost.
+    pub(super) is_inherited: bool,
     pub(super) usable_nodes: u64,
     pub(super) feed: Feed,
     pub(super) hosts: Hosts,
@@ -72,7 +72,7 @@ impl Job {
             waiting: ChunkSet::default(),
             coming: ChunkSet::default(),
             grants: BTreeMap::new(),
-            interrupted: ChunkSet::default(),
+            is_inherited: false,
             usable_nodes: 0,
             feed: Feed::new(work.sources()),
             hosts: Hosts::default(),
@@ -198,6 +198,7 @@ impl Job {
     }
 
     pub fn take_stock(&mut self, cx: &mut Context, hello: Hello, stock: Stock) {
+        self.is_inherited = true;
         if stock.prepared {
             self.hosts.ready(hello);
         }

@@ -254,7 +254,7 @@ impl Leader {
             Some((node.hello.node, present, offer?))
         });
         if let Some((node, present, (other, chunk))) = swap {
-            self.with_job(site, present.job, |job, cx| job.interrupt(cx, node, present.chunk));
+            self.with_job(site, present.job, |job, cx| job.take_back(cx, node, present.chunk));
             self.with_job(site, other, |job, cx| job.grant(cx, node, chunk));
         }
     }
