@@ -57,7 +57,11 @@ impl Job {
         let expected = self.pace.expected_of(id).unwrap_or_default();
         let slow = self.pace.median().is_some_and(|median| expected > median.mul_f64(SLOW));
         let unfit = match node.is_idle() || is_contested {
-            true => slow && expected > self.finish_in && !self.grants.is_empty(),
+            true => {
+                let others_work =
+                    !self.grants.is_empty() && self.pace.longest_running() < expected * STUCK;
+                slow && expected > self.finish_in && others_work
+            }
             false => {
                 slow || 3 * expected > self.finish_in || self.waiting.count() < self.usable_nodes
             }

@@ -28,6 +28,7 @@ pub struct PaceMeter {
     finished: Option<Pace>,
     /// Half of the chunks now running have taken longer than this already.
     median_running: Duration,
+    longest_running: Duration,
 }
 
 impl PaceMeter {
@@ -53,6 +54,7 @@ impl PaceMeter {
         // When most nodes stand idle, those still running are the stragglers, not the rule.
         running.resize(running.len().max(nodes as usize), Duration::ZERO);
         self.median_running = quantile(&mut running, 0.5).unwrap_or_default();
+        self.longest_running = running.into_iter().max().unwrap_or_default();
     }
 
     /// A site that slows down sharply finishes nothing for a while, so running chunks count too.
@@ -63,6 +65,10 @@ impl PaceMeter {
 
     pub fn median_running(&self) -> Duration {
         self.median_running
+    }
+
+    pub fn longest_running(&self) -> Duration {
+        self.longest_running
     }
 
     pub fn median(&self) -> Option<Duration> {
