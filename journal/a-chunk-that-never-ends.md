@@ -17,16 +17,36 @@ With hundreds of nodes at a site, two lost nodes go unnoticed. On a few, one cos
 | stop the second run, once it too is overdue | Chosen. The first run keeps its progress, and a second run that is about to succeed is left alone. |
 
 A chunk that waits behind another job's overdue one is also taken back, so its job does count as having no node. Neither rule can
-fire while there is one job, so a night is as it was.
+fire while there is one job.
 
 **Evidence.** `second_runs_of_a_chunk_that_never_ends_make_way_for_another_job` waits its 120 s in vain without the change, and passes in 3 s with it.
 My first version of it waited for all six nodes to be taken, and mostly failed there: a third site joins in only by a race.
 Taking a chunk back has no test that provokes it every time; the test that hung meets it by chance.
 
-**The first mend had a hole, which the audit found** (`sharing`, 3 of 3 tries at 4d79123). "Overdue" was judged by the job's pace at the site. A new leader has
-timed none of its chunks, and a job that is down to an endless one never gives it any. So with no pace, every run now counts as overdue (42eded6).
-That alone would open another hole: the new leader cannot tell which run was first, may keep a hung one, and without a pace would never start a second again.
-It therefore remembers the run as owed. I did not have the nodes tell a new leader their pace, since those that knew it may be dead.
+## A new leader has no pace
 
-**Left.** That debt is forgotten if the leader changes once more; a hung run is then helped only by another site. A site's only node is not freed, since its leader does not know that another site runs the same chunk. Where every
-site has one node, one job's endless chunk can still hold them all.
+**The audit found a hole in that mend** (3 of 3 tries at 4d79123). "Overdue" was judged by the job's pace at the site. A new leader has
+timed none of its chunks, and a job that is down to an endless one never gives it any.
+
+| option | what came of it |
+| --- | --- |
+| with no pace every run is overdue, and one that is stopped is remembered as owed (42eded6) | The next audit restarted the gateway once more. The debt died with it, and a hung first run stood beside an idle node for all 40 s watched. So did a lone job's, which was an older fault. |
+| the nodes tell a new leader their pace | Not built. Those that knew it may be dead. |
+| with no pace, 5 s is long, for every job | Not built. Every small job with long chunks would be computed twice. |
+| the same, only for a job that the nodes had before this leader (8e31a90) | Chosen. It needs no memory, is less code, and never applies without a fault. The two stalls ended after 14 and 10 s in all. |
+
+My mistake was to mend a loss of the leader's memory with more memory in the leader.
+
+## A slow node stood idle
+
+The new test then failed 2 of 99 times on two cores, waiting for a second run. Near a job's end a slow node gets no chunk while others work, and
+a hung node counted as working. With chunks of milliseconds, noise decides who is slow. Making one chunk take a second showed it 3 times of 3.
+Now a slow node is let in once some chunk has run four times as long as its own do (07d5bd6): 0 of 3, and 0 of 175 runs of the test. Thirty simulated random nights
+had the same median and worst before and after.
+
+## Left
+
+- A site's only node is not freed, since its leader does not know that another site runs the same chunk. Where every
+  site has one node, one job's endless chunk can still hold them all.
+- Where no site has a pace, another site helps a hung one only after a minute.
+- A job that has made way may lose the node again between two of its chunks, and wait until the second run is overdue anew.
