@@ -259,6 +259,12 @@ impl Leader {
         }
     }
 
+    /// Whether the job that the node is at has no other here.
+    fn is_only_node(&self, node: &Node) -> bool {
+        let job = node.queue().first().and_then(|present| self.jobs.get(&present.job));
+        job.is_some_and(|job| job.grants.values().flatten().all(|&it| it == node.hello.node))
+    }
+
     fn each_job(&mut self, site: &mut Surroundings, act: impl Fn(&mut Job, &mut Context)) {
         for (&id, job) in &mut self.jobs {
             act(job, &mut Context { job: id, site, roster: &mut self.roster });
@@ -275,7 +281,9 @@ impl Leader {
             after = Some(turn);
             let best_offer = |is_contested| {
                 let offers = self.jobs.iter().filter_map(|(&id, job)| {
-                    Some((job.usage(), id, job.offer(site.now, node, is_contested)?))
+                    let chunk = job.offer(site.now, node, is_contested)?;
+                    let would_make_way = job.grants.contains_key(&chunk) && self.is_only_node(node);
+                    (!would_make_way).then(|| (job.usage(), id, chunk))
                 });
                 offers.min_by(|a, b| a.0.total_cmp(&b.0))
             };
