@@ -44,9 +44,22 @@ a hung node counted as working. With chunks of milliseconds, noise decides who i
 Now a slow node is let in once some chunk has run four times as long as its own do (07d5bd6): 0 of 3, and 0 of 175 runs of the test. Thirty simulated random nights
 had the same median and worst before and after.
 
+## The job that crawled
+
+The third audit found what the 5 s had cost: beside an endless chunk under a new leader, another job finished about 10 of 96 chunks in 40 s. Each job had
+one node, so their claims to the busy node's next chunk were equal, and the older job's second run won. It then kept the node until it was overdue.
+With a pace of milliseconds that had gone unseen.
+
+| option | why, or why not |
+| --- | --- |
+| break the tie against second runs | Not built. With unequal weights there is no tie. |
+| second runs only on idle nodes | Not built. A night beside a small job leaves none idle, so the small job's hung chunk would wait for the night. |
+| no second run is bound to another job's only node (adff841) | Chosen. The audit's `crawl` passes 3 of 3, in 21 s with its set-up. |
+
 ## Left
 
 - A site's only node is not freed, since its leader does not know that another site runs the same chunk. Where every
   site has one node, one job's endless chunk can still hold them all.
-- Where no site has a pace, another site helps a hung one only after a minute.
-- A job that has made way may lose the node again between two of its chunks, and wait until the second run is overdue anew.
+- Where no site has a pace, another site helps a hung one only after a minute. If there is no other, and no chunk has ever ended, nothing
+  tells a hung chunk from a long one, and only `--chunk-timeout` ends the wait.
+- A job whose node falls idle before its next chunk has arrived can still lose it, until the second run is overdue anew.
