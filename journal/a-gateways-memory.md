@@ -72,5 +72,6 @@ four worker threads. One run a figure, in turn, on an Intel Xeon that was shared
 | 8 | 1.07 | | | | |
 
 Two threads meet the target on the night, at the same makespan. But at 4 Gb/s they are nearly full, and that had the worst run, though the
-emulator was 2 ms late in all four. A night's time counts for more than a fifth of a core, so four stay, and the target stays missed on the lab.
+emulator was 2 ms late in all four. A night's time counts for more than a fifth of a core, so four stay. Two hours later the same four took 0.73 to 0.76 core on
+the same machine, so its host matters as much as the threads do.
 The variant was the number given to the runtime, and was not kept. Next would be fewer wake-ups: each step of a read goes to a blocking thread and back.
