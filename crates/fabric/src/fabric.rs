@@ -140,8 +140,8 @@ impl Fabric {
         }
     }
 
-    /// While rationed, a link that has been measured gets padding once in two minutes at most.
-    /// Traffic that fills a link still moves its estimate, up or down.
+    /// While rationed, a link that has been measured gets padding once in two minutes at most, or
+    /// when it gains a lane. Traffic that fills a link still moves its estimate, up or down.
     pub fn ration_probes(&self, rationed: bool) {
         if let Some(overlay) = &self.0.overlay {
             overlay.ration_probes(rationed);

@@ -55,7 +55,7 @@ impl Job {
         }
         // Towards the end, chunks go only to nodes that can start them at once and finish in time.
         let expected = self.pace.expected_of(id).unwrap_or_default();
-        let slow = self.pace.median().is_some_and(|median| expected > median.mul_f64(SLOW));
+        let slow = self.slow_limit().is_some_and(|limit| expected > limit);
         let unfit = match node.is_idle() || is_contested {
             true => {
                 let others_work =
@@ -228,7 +228,11 @@ impl Job {
     }
 
     fn is_long(&self, time: Duration) -> bool {
-        let limit = self.pace.median().map(|median| median.mul_f64(SLOW));
-        limit.or(self.is_inherited.then_some(LONG_WITHOUT_PACE)).is_some_and(|limit| time > limit)
+        let limit = self.slow_limit().or(self.is_inherited.then_some(LONG_WITHOUT_PACE));
+        limit.is_some_and(|limit| time > limit)
+    }
+
+    fn slow_limit(&self) -> Option<Duration> {
+        self.pace.median().map(|median| median.mul_f64(SLOW))
     }
 }
