@@ -11,14 +11,17 @@ use super::{
     scenario,
     users::Users,
 };
-use crate::{process::Machine, world::World};
+use crate::{
+    process::{Death, Machine, Pid},
+    world::World,
+};
 
 const MENU: &[Recipe] = &[
     ("for good: a site's leader is killed", |blow| blow.kill(Victim::Leader)),
     ("for good: a site's leader is paused", |blow| blow.pause(Victim::Leader)),
     ("for good: a replica is killed", |blow| blow.kill(Victim::Replica)),
-    ("for good: the scheduler is paused", |blow| blow.pause(Victim::Scheduler)),
-    ("for good: all leaders are killed", |blow| blow.kill_all_leaders()),
+    ("for good: the scheduler is paused", |blow| blow.pause_scheduler()),
+    ("for good: all leaders are killed", |blow| blow.kill_leaders_and_scheduler()),
     ("for good: a replica's disk is full", |blow| blow.impair(Role::Replica, fill_disk)),
     ("for good: a node's disk is full", |blow| blow.if_spare_nodes(|b| b.impair_here(fill_disk))),
     ("for good: a node fails every kernel", |blow| blow.if_spare_nodes(Blow::break_a_node)),
@@ -60,6 +63,24 @@ impl Blow<'_> {
         if self.others_compute() && is_spare(self.site) && !self.users.need(self.site) {
             strike(self);
         }
+    }
+
+    /// In a handover two replicas think that they lead, and no job may end without a majority.
+    fn spare_schedulers(&mut self) -> Vec<Pid> {
+        let mut schedulers = self.world.victims(Victim::Scheduler, None, None);
+        schedulers.truncate((self.world.disks.len() - 1) / 2);
+        schedulers
+    }
+
+    fn pause_scheduler(&mut self) {
+        let schedulers = self.spare_schedulers();
+        self.world.log(format_args!("fault: the scheduler is paused"));
+        self.world.pause_all(schedulers, None);
+    }
+
+    fn kill_leaders_and_scheduler(&mut self) {
+        let leaders = [self.world.victims(Victim::Leader, None, None), self.spare_schedulers()];
+        self.slay(leaders.concat(), Death::Killed);
     }
 
     fn impair_here(&mut self, set: fn(&mut Machine, bool)) {

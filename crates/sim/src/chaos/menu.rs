@@ -152,13 +152,13 @@ impl Blow<'_> {
         self.slay(victims, death);
     }
 
-    fn slay(&mut self, victims: Vec<Pid>, death: Death) {
+    pub fn slay(&mut self, victims: Vec<Pid>, death: Death) {
         let disks = [None, None, None, Some(Disk::Old), Some(Disk::Empty), Some(Disk::Corrupt)];
         let disk = *disks.choose(&mut self.world.random).expect("not empty");
         self.world.kill_all(victims, death, disk, self.lasting);
     }
 
-    pub fn kill_all_leaders(&mut self) {
+    fn kill_all_leaders(&mut self) {
         let leaders =
             [Victim::Leader, Victim::Scheduler].map(|what| self.world.victims(what, None, None));
         self.slay(leaders.concat(), Death::Killed);
