@@ -56,6 +56,6 @@ gateways, since a deposed one had not heard yet. The site held the job's files, 
 waited. Only the gateway with the highest epoch now counts as the leader.
 
 The same mistake lay in "the scheduler", and took another 100,000 seeds to show. Seed 10780 struck 5 ms after a handover, and
-killed the old leader and the new, of three replicas. The checker said that promise 1 was broken, so the first guess was a lost
-result; it was a refusal for want of a majority. Aiming only at the latest term, as for gateways, would also have spared the pair among five
+killed the old leader and the new, of three replicas. The checker said that promise 1 was broken, but nothing was
+lost: it was a refusal for want of a majority. Aiming only at the latest term, as for gateways, would also have spared the pair among five
 replicas, where losing both must be survived. So such a fault now takes as many as leave a majority (5346d55).
