@@ -114,8 +114,7 @@ impl Report {
         let links = link_reports(lab, &seen);
         let wide_area_bytes = links.iter().map(|link| link.bytes).sum();
         let node_usage = usage(&seen, |role| role == Role::Node);
-        let is_warm = night.run > 0 || settings.is_staged;
-        let floor_s = if is_warm { settings.warm_floor_s } else { settings.floor_s };
+        let floor_s = if night.run > 0 { settings.warm_floor_s } else { settings.floor_s };
         Ok(Self {
             makespan_s,
             floor_s,

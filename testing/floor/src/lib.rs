@@ -13,7 +13,10 @@ mod uneven;
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Site, workload::Workload};
+use gridspan_model::{
+    Site,
+    workload::{Model, Workload},
+};
 pub use random::random_workload;
 use schedule::{Routes, Schedules};
 pub use uneven::{Unevenness, uneven_workload};
@@ -39,18 +42,28 @@ pub enum Error {
     Solver(String),
 }
 
+/// Of the first run.
 pub fn floor(workload: &Workload) -> Result<Floor, Error> {
-    search(&Schedules::new(workload, Routes::Relayed)?)
+    search(&Schedules::of_first_run(workload, Routes::Relayed)?)
 }
 
 /// If the survey could only travel over direct links from its holders.
 pub fn floor_without_relays(workload: &Workload) -> Result<Floor, Error> {
-    search(&Schedules::new(workload, Routes::Direct)?)
+    search(&Schedules::of_first_run(workload, Routes::Direct)?)
 }
 
-/// The floor of a later run, for which the survey already lies wherever it is wanted.
+/// The floor of a later run, for which the survey already lies wherever it is wanted. After an
+/// edit of the model, it computes only the chunks that read the edited stretch.
 pub fn warm_floor(workload: &Workload) -> Result<Floor, Error> {
-    search(&Schedules::new(workload, Routes::Free)?)
+    let mut edited = workload.clone();
+    let Model { edit, aperture, .. } = workload.model;
+    if let Some(edit) = edit.filter(|_| aperture < 1.0) {
+        let (first, last) = ((edit.from - aperture) / (1.0 - aperture), edit.to / (1.0 - aperture));
+        edited.survey.gb *= last.min(1.0) - first.max(0.0);
+        // The sites may have kept the rest of the model.
+        edited.model.gb = 0.0;
+    }
+    search(&Schedules::new(&edited, Routes::Free, &[])?)
 }
 
 fn search(schedules: &Schedules) -> Result<Floor, Error> {

@@ -103,10 +103,13 @@ fn job(topology: Topology, random: &mut impl Rng) -> Workload {
             chunk_mb: random.random_range(2..=5).into(),
             at,
             compressible: false,
+            staged: false,
         },
         model: Model {
             gb: rounded(random.random_range(0.5..2.0)),
             at: if random.random_bool(0.5) { anywhere } else { weights[0].0 },
+            aperture: 1.0,
+            edit: None,
         },
         image: Image {
             gb: rounded(random.random_range(0.5..2.0)),

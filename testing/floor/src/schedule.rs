@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use gridspan_model::{Site, workload::Workload};
+use gridspan_model::{
+    Site,
+    workload::{Event, Workload},
+};
 use microlp::Variable;
 
 use crate::{
@@ -20,7 +23,7 @@ pub(crate) enum Routes {
     Relayed,
     /// Only over the links of the sites that hold it.
     Direct,
-    /// It need not: it lies wherever it is wanted. The events belong to an earlier run.
+    /// It need not: it lies wherever it is wanted.
     Free,
 }
 
@@ -33,12 +36,17 @@ pub(crate) struct Schedules<'a> {
     costs: Vec<f64>,
     /// GB of survey at the start.
     supply: BTreeMap<Stock, f64>,
+    /// The part of the model that is needed in step with the survey, not before a first chunk.
+    sliding_gb: f64,
     /// Seconds before the model can be there, and seconds to send the last output.
     margins: BTreeMap<Site, (f64, f64)>,
 }
 
 /// A site, and an index into `costs`.
 type Stock = (Site, usize);
+
+/// In place of an index into `costs`: the sliding part of the model.
+const MODEL: usize = usize::MAX;
 
 struct Draft {
     program: Program,
@@ -48,18 +56,36 @@ struct Draft {
 }
 
 impl<'a> Schedules<'a> {
-    pub(crate) fn new(workload: &'a Workload, routes: Routes) -> Result<Self, Error> {
+    pub(crate) fn of_first_run(workload: &'a Workload, routes: Routes) -> Result<Self, Error> {
+        let routes = if workload.survey.staged { Routes::Free } else { routes };
+        Self::new(workload, routes, &workload.events)
+    }
+
+    pub(crate) fn new(
+        workload: &'a Workload,
+        routes: Routes,
+        events: &'a [Event],
+    ) -> Result<Self, Error> {
         let (costs, mut supply) = supply(workload);
-        let Workload { compute, events, survey, .. } = workload;
-        let has_equal_chunks = compute.spread == 0.0 && compute.hot.is_empty() && events.is_empty();
+        let Workload { compute, model, survey, .. } = workload;
+        let is_steady = workload.events.is_empty() && model.aperture == 1.0;
+        let has_equal_chunks = compute.spread == 0.0 && compute.hot.is_empty() && is_steady;
         if has_equal_chunks {
             let chunk_gb = survey.chunk_mb / 1000.0;
             supply.values_mut().for_each(|gb| *gb = (*gb / chunk_gb + 1e-6).floor() * chunk_gb);
         }
-        let timeline = Timeline::new(if routes == Routes::Free { &[] } else { events });
-        let margins = BTreeMap::new();
-        let mut this =
-            Self { workload, timeline, routes, has_equal_chunks, costs, supply, margins };
+        let timeline = Timeline::new(events);
+        let (sliding_gb, margins) = (model.gb * (1.0 - model.aperture), BTreeMap::new());
+        let mut this = Self {
+            workload,
+            timeline,
+            routes,
+            has_equal_chunks,
+            costs,
+            supply,
+            sliding_gb,
+            margins,
+        };
         for site in &workload.topology.sites {
             this.margins.insert(site.name, this.idle_margins(site.name)?);
         }
@@ -68,8 +94,9 @@ impl<'a> Schedules<'a> {
 
     fn idle_margins(&self, site: Site) -> Result<(f64, f64), Error> {
         let Workload { topology, model, image, .. } = self.workload;
+        let window_gb = model.gb * model.aperture;
         let first =
-            if site == model.at { 0.0 } else { model.gb / self.max_flow(model.at, site)? };
+            if site == model.at { 0.0 } else { window_gb / self.max_flow(model.at, site)? };
         let mut widest = 0.0_f64;
         for other in topology.sites.iter().filter(|other| other.name != site) {
             widest = widest.max(self.max_flow(site, other.name)?);
@@ -156,7 +183,10 @@ impl<'a> Schedules<'a> {
 
     fn use_only_what_has_arrived(&self, draft: &mut Draft) {
         for (stock, terms) in &draft.taken {
-            draft.program.at_most(terms, self.supply.get(stock).copied().unwrap_or(0.0));
+            let model_gb = (*stock == (self.workload.model.at, MODEL)).then_some(self.sliding_gb);
+            draft
+                .program
+                .at_most(terms, self.supply.get(stock).copied().or(model_gb).unwrap_or(0.0));
         }
     }
 
@@ -165,25 +195,26 @@ impl<'a> Schedules<'a> {
             (interval.start.midpoint(interval.end), interval.end - interval.start);
         let holds = |site| self.supply.keys().any(|&(holder, _)| holder == site);
         let mut flows = Vec::new();
-        let is_open = |from| self.routes != Routes::Direct || holds(from);
-        for link in self.workload.topology.directed_links().filter(|link| is_open(link.from)) {
-            let mut terms = Terms::new();
-            for kind in 0..self.costs.len() {
+        for link in self.workload.topology.directed_links() {
+            let mut flow_of = |kind| {
                 let flow = draft.program.variable(0.0);
                 draft.taken.entry((link.from, kind)).or_default().push((flow, 1.0));
                 draft.taken.entry((link.to, kind)).or_default().push((flow, -1.0));
-                terms.push((flow, 1.0));
-                flows.push((flow, link));
-            }
-            let gb = match self.routes {
-                Routes::Free => self.workload.survey.gb,
-                _ => self.timeline.mbit(&link, middle) * GB_PER_MBIT * seconds,
+                (flow, 1.0)
             };
-            draft.program.at_most(&terms, gb);
+            let is_open = self.routes != Routes::Direct || holds(link.from);
+            let survey: Terms =
+                (0..self.costs.len()).filter(|_| is_open).map(&mut flow_of).collect();
+            let mut charged = Terms::from_iter((self.sliding_gb > 0.0).then(|| flow_of(MODEL)));
+            match self.routes {
+                Routes::Free => draft.program.at_most(&survey, self.workload.survey.gb),
+                _ => charged.extend(survey),
+            }
+            let gb = self.timeline.mbit(&link, middle) * GB_PER_MBIT * seconds;
+            draft.program.at_most(&charged, gb);
+            flows.extend(charged.iter().map(|&(flow, _)| (flow, link)));
         }
-        if self.routes != Routes::Free {
-            draft.program.limit_uplinks(&self.workload.topology, &flows, seconds);
-        }
+        draft.program.limit_uplinks(&self.workload.topology, &flows, seconds);
     }
 
     fn add_work(&self, draft: &mut Draft, interval: &Range<f64>, deadline: f64) {
@@ -200,6 +231,14 @@ impl<'a> Schedules<'a> {
                 draft.taken.entry((site.name, kind)).or_default().push((work, 1.0));
                 draft.computed.push((site.name, work));
                 terms.push((work, cost));
+                if self.sliding_gb > 0.0 {
+                    let model_per_survey = self.sliding_gb / self.workload.survey.gb;
+                    draft
+                        .taken
+                        .entry((site.name, MODEL))
+                        .or_default()
+                        .push((work, model_per_survey));
+                }
             }
             let node_seconds = self.timeline.power(site, middle) * seconds;
             draft.program.at_most(&terms, node_seconds / self.workload.compute.node_seconds_per_gb);

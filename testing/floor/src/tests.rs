@@ -14,7 +14,7 @@ fn workload(name: &str) -> Workload {
 fn the_floors_are_those_in_the_workloads_readme() {
     let readme = read("README.md").unwrap();
     let rows: Vec<_> = readme.lines().filter(|line| line.ends_with(" s |")).collect();
-    assert_eq!(rows.len(), 12);
+    assert_eq!(rows.len(), 18);
     for row in rows {
         let cells: Vec<_> = row.split('|').map(|cell| cell.trim().trim_matches('`')).collect();
         let workload = workload(cells[1]);
@@ -31,6 +31,11 @@ fn the_floors_are_those_in_the_workloads_readme() {
 #[test]
 fn a_survey_that_need_not_move_has_a_lower_floor() {
     assert!((warm_floor(&workload("remigration")).unwrap().seconds - 338.0).abs() < 0.75);
+}
+
+#[test]
+fn after_an_edit_only_the_chunks_that_read_it_count() {
+    assert!((warm_floor(&workload("rework")).unwrap().seconds - 78.0).abs() < 0.75);
 }
 
 #[test]

@@ -97,6 +97,7 @@ impl Night {
         times_decisions: bool,
         caching: Caching,
     ) -> anyhow::Result<Vec<Self>> {
+        let caching = Caching { is_staged: caching.is_staged || workload.survey.staged, ..caching };
         let topology = workload.topology.clone();
         let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
         let mut world = World::new(seed, shape, trace);
@@ -150,7 +151,13 @@ impl Night {
             }
         });
         world.run_for(Duration::from_secs(1));
-        let floor = if is_cold { cold_floor } else { gridspan_floor::warm_floor(workload)? };
+        let mut staged = workload.clone();
+        staged.survey.staged = true;
+        let floor = match (is_first, is_cold) {
+            (_, true) => cold_floor,
+            (true, false) => gridspan_floor::floor(&staged)?,
+            (false, _) => gridspan_floor::warm_floor(workload)?,
+        };
         Ok(Self { forecast_s, ..Self::of(world, workload, &floor, began..end) })
     }
 

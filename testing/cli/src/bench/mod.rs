@@ -56,13 +56,15 @@ impl Command {
     }
 
     fn run_on_a_lab(self) -> Result<bool> {
-        let (workload, (night, mut options)) = (&self.lab.workload, self.lab.load()?);
+        let (workload, (mut night, mut options)) = (&self.lab.workload, self.lab.load()?);
+        night.workload.survey.staged |= self.stage;
+        let is_staged = night.workload.survey.staged;
         let name = workload.name();
         let floor_s = or_exit_2(floor(&night.workload).context(name.to_owned())).seconds;
         let quiet = Workload { events: Vec::new(), ..night.workload.clone() };
         let warm = or_exit_2(warm_floor(&quiet).context(name.to_owned()));
         if options.cache_mib.is_empty()
-            && (self.stage || quiet.runs > 1 || self.cache_size.is_some())
+            && (is_staged || quiet.runs > 1 || self.cache_size.is_some())
         {
             options.cache_mib = cache_quotas(&quiet, &warm.shares, self.cache_size);
         }
@@ -73,7 +75,7 @@ impl Command {
             contender: if self.stock_mpi { Contender::StockMpi } else { Contender::Gridspan },
             floor_s,
             warm_floor_s: warm.seconds,
-            is_staged: self.stage,
+            is_staged,
             timeout: self
                 .timeout
                 .map_or(default_timeout(floor_s), |it| Duration::from_secs(it.into())),

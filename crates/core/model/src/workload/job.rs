@@ -23,6 +23,9 @@ pub struct Survey {
     /// Its bytes are floats that compress as filtered shots do, by 1.23. The floor ignores that.
     #[serde(default)]
     pub compressible: bool,
+    /// It is staged before the first run, untimed.
+    #[serde(default)]
+    pub staged: bool,
 }
 
 /// A site that holds a share of the survey.
@@ -60,13 +63,31 @@ impl Survey {
     }
 }
 
-/// The file that is broadcast to every node.
+/// The input that every chunk reads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Model {
     pub gb: f64,
     /// Who holds it. The job is submitted there.
     pub at: Site,
+    /// The share of the model that one chunk reads.
+    #[serde(default = "whole")]
+    pub aperture: f64,
+    /// All that later runs change. Without it, each run has a new model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edit: Option<Edit>,
+}
+
+fn whole() -> f64 {
+    1.0
+}
+
+/// A stretch of the model, from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    pub from: f64,
+    pub to: f64,
 }
 
 impl Model {
@@ -76,6 +97,13 @@ impl Model {
 
     pub(super) fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
         positive("gb", self.gb)?;
+        positive("aperture", self.aperture)?;
+        within("aperture", self.aperture, 1.0)?;
+        if let Some(Edit { from, to }) = self.edit {
+            within("edit.to", to, 1.0)?;
+            within("edit.from", from, to)?;
+            positive("edit.to", to - from)?;
+        }
         topology.knows("at", self.at)
     }
 }

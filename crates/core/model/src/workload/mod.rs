@@ -73,6 +73,8 @@ impl Workload {
         self.model.validate(&self.topology).map_err(|error| error.under("model"))?;
         self.image.validate().map_err(|error| error.under("image"))?;
         self.compute.validate().map_err(|error| error.under("compute"))?;
+        let is_uniform = self.model.edit.is_none() || self.compute.hot.is_empty();
+        require(is_uniform, "model.edit", "a workload cannot have both an edit and hot stretches")?;
         for (index, event) in self.events.iter().enumerate() {
             let timed = event.at_s.is_some() != event.when.is_some();
             require(timed, "at_s", "give either `at_s` or `when`")
