@@ -7,7 +7,7 @@ up() {
     mkdir -p "$GRIDSPAN_FAULT_INJECTION"
     mapfile -t sites < <(grep -oP '{ name = "\K\w+' "$1")
     for site in "${sites[@]}"; do
-        truncate -s 96 "$GRIDSPAN_FAULT_INJECTION/$site"-{replica0,gateway{0,1},host{0,1}}
+        truncate -s 128 "$GRIDSPAN_FAULT_INJECTION/$site"-{replica0,gateway{0,1},host{0,1}}
     done
     trap 'cp -r "$GRIDSPAN_LAB/world/logs" "$records"; gridspan lab down' EXIT
     LD_PRELOAD=$(dirname "$(command -v gridspan)")/fault_injection.so gridspan lab up "$@" --hosts 2

@@ -136,6 +136,9 @@ pub struct HostOptions {
     /// Put the caches on the nodes' hosts instead of the gateways
     #[arg(long)]
     cache_on_nodes: bool,
+    /// Let events make a host's disk or mount slow or hung, by preloading a library into its daemons
+    #[arg(long)]
+    sick_disks: bool,
 }
 
 impl HostOptions {
@@ -153,6 +156,7 @@ impl HostOptions {
                 .filter_map(|it| Some((it.name, self.cache_mib?)))
                 .collect(),
             cache_on_nodes: self.cache_on_nodes,
+            sick_disks: self.sick_disks,
             ..Options::new(crate::product()?, topology)
         })
     }

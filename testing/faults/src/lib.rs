@@ -6,7 +6,6 @@
 //! the record to the checkers.
 
 pub mod campaign;
-mod fault_injection;
 mod job;
 pub mod load;
 pub mod measure;
@@ -24,7 +23,6 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-pub use fault_injection::{IoFault, inject_io_fault};
 pub use record::{Record, Records};
 pub use user::User;
 

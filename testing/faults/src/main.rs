@@ -13,12 +13,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use gridspan_faults::{
-    IoFault, Record, Records, User,
+    Record, Records, User,
     campaign::{self, count_calls},
-    inject_io_fault,
     load::{self, Size},
     measure, random, scenarios,
 };
+use gridspan_lab::{IoFault, inject_io_fault};
 use gridspan_model::workload::Event;
 use gridspan_nemesis::{Counts, Fault};
 use serde::Deserialize;

@@ -16,7 +16,9 @@ use gridspan_nemesis::Phase;
 use rand::RngCore;
 use walkdir::WalkDir;
 
-use crate::{TIMEOUT, fault_injection::IoFault, job::TestJob, trial::Trial, wait_until};
+use gridspan_lab::IoFault;
+
+use crate::{TIMEOUT, job::TestJob, trial::Trial, wait_until};
 
 /// Where watched jobs are submitted. No busy user works there.
 pub const HOME: &str = "a";

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use gridspan_lab::{Options, Status};
+use gridspan_lab::{IoFault, Options, Status};
 use gridspan_model::{
     Role,
     workload::{Action, Disk, Event, Victim},
@@ -19,7 +19,6 @@ use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
     campaign::{self, Outcome, five_sites},
-    fault_injection::IoFault,
     phase::{PHASES, WatchedJob},
     profile::{OTHER_FAULTS, PARTITIONS, PROCESS_FAULTS},
     trial::Trial,

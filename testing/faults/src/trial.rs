@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use gridspan_checkers::{Answer, Outage, OutageKind, State};
-use gridspan_lab::{Folder, Lab, Options, Status};
+use gridspan_lab::{FaultInjection, Folder, Lab, Options, Status};
 use gridspan_model::{
     Peer, Role, Site,
     workload::{Action, Event, Victim},
@@ -25,7 +25,6 @@ use walkdir::WalkDir;
 use crate::{
     Record, Records, User,
     campaign::count_calls,
-    fault_injection::FaultInjection,
     job::TestJob,
     load::{self, Size},
     wait_until,

@@ -70,6 +70,11 @@ impl Folder {
         self.world().join("shared")
     }
 
+    /// The preloaded library and its control files, which every host sees.
+    pub(crate) fn fault_injection(&self) -> PathBuf {
+        self.world().join("fault-injection")
+    }
+
     pub fn authority(&self) -> PathBuf {
         self.world().join("authority")
     }
@@ -182,6 +187,7 @@ impl Folder {
         }
         fs::create_dir(self.logs())?;
         fs::create_dir(self.shared())?;
+        fs::create_dir(self.fault_injection())?;
         // Nodes can do without it.
         let _ = fs::DirBuilder::new().mode(0o700).create(self.host_memory());
         Ok(fs::write(self.options_file(), serde_json::to_vec(options)?)?)

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_model::{
     Name, Peer, Site,
-    workload::{Action, Event, Victim},
+    workload::{Event, Victim},
 };
 
 use crate::{
@@ -142,13 +142,10 @@ impl Lab {
         let hit = |leader| {
             call::<Option<_>>(&self.folder, &Request::Apply { event: event.clone(), leader })
         };
-        let (what, site) = match event.action {
-            Action::Kill { what, site, .. } | Action::Pause { what, site, .. }
-                if matches!(what, Victim::Leader | Victim::Gateway | Victim::Scheduler) =>
-            {
-                (what, site)
-            }
-            _ => return hit(None)?.context("the lab refused the event"),
+        let Some((what @ (Victim::Leader | Victim::Gateway | Victim::Scheduler), site, _)) =
+            event.action.target()
+        else {
+            return hit(None)?.context("the lab refused the event");
         };
         ensure!(!self.options.bare, "a bare lab has no leaders");
         let (mut status, start) = (status.cloned(), Instant::now());

@@ -41,6 +41,8 @@ pub struct Options {
     /// Puts a test's lab on a memory file system, where no write through a mapping changes a file's
     /// stamp.
     pub in_memory: bool,
+    /// Preloads the library with which events make a disk or a mount sick.
+    pub sick_disks: bool,
     /// Lets every host use the wide area, and not only the gateways.
     pub open: bool,
     /// Starts no daemons.
@@ -113,6 +115,7 @@ impl Options {
             cache_mib: BTreeMap::new(),
             cache_on_nodes: false,
             in_memory: false,
+            sick_disks: false,
             open: false,
             bare: false,
             seed: 0,

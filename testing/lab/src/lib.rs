@@ -4,6 +4,7 @@
 //! namespace of its own, so that nothing outlives it.
 
 mod enter;
+mod fault_injection;
 mod folder;
 mod homes;
 mod lab;
@@ -17,6 +18,7 @@ pub mod testing;
 mod wan;
 
 pub use enter::{EntryMode, enter};
+pub use fault_injection::{FaultInjection, IoFault, inject_io_fault};
 pub use folder::Folder;
 pub use lab::Lab;
 pub use layout::{Host, Member, Options};

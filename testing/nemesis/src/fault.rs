@@ -4,7 +4,7 @@ use std::fmt;
 
 use gridspan_checkers::OutageKind;
 use gridspan_model::{
-    Role, Site,
+    HostPart, Role, Site,
     workload::{Action, Direction, Disk, Topology, Victim},
 };
 
@@ -42,6 +42,8 @@ pub enum Fault {
     FlappingPartition,
     CutLink,
     CutLinkOneWay,
+    /// A link loses everything for a few seconds.
+    Blip,
     /// A link drops to a tenth of its rate.
     SlowLink,
     /// A link drops to 1 Mb/s.
@@ -49,6 +51,11 @@ pub enum Fault {
     LoseMessage,
     DuplicateMessage,
     DelayMessage,
+
+    /// One part of a host is slow, and its daemon lives on.
+    SlowPart(Victim, HostPart),
+    /// The same, but the part does nothing at all.
+    HungPart(Victim, HostPart),
 
     /// A killed process comes back to such a disk.
     BadDisk(Disk),
@@ -81,7 +88,27 @@ pub(crate) const CHOKED_MBIT: f64 = 1.0;
 /// The slowdown under [`Fault::StallNodes`]. A chunk then outlasts any test.
 pub(crate) const STALLED_FACTOR: f64 = 1e6;
 
+/// What a sick disk or mount, a sick cable and a starved processor still do.
+pub(crate) const SLOW_DISK_MBIT: f64 = 16.0;
+pub(crate) const SLOW_CABLE_MBIT: f64 = 100.0;
+pub(crate) const STARVED_SHARE: f64 = 0.05;
+
 impl Fault {
+    /// Every part of every kind of host, slow and hung, where that can be.
+    pub fn sick_parts() -> Vec<Self> {
+        use {HostPart::*, Victim::*};
+        let mut faults = Vec::new();
+        for victim in [Leader, Gateway, Replica, Scheduler, Host] {
+            faults.extend([Disk, Cable, Processor].map(|part| Self::SlowPart(victim, part)));
+            faults.push(Self::HungPart(victim, Disk));
+            if !matches!(victim, Replica | Scheduler) {
+                faults.extend([Self::SlowPart(victim, Mount), Self::HungPart(victim, Mount)]);
+            }
+        }
+        faults.extend([Leader, Gateway].map(|victim| Self::HungPart(victim, NodeNetwork)));
+        faults
+    }
+
     pub fn all() -> Vec<Self> {
         use {Fault::*, Victim::*};
         let victims = [Leader, Gateway, Replica, Scheduler, Nodes, Site, All];
@@ -96,7 +123,8 @@ impl Fault {
             &ways.map(Partition),
             &ways.map(IsolateSite),
             &[IsolateScheduler, ThreeWayPartition, FlappingPartition],
-            &[CutLink, CutLinkOneWay, SlowLink, ChokeLink],
+            &[CutLink, CutLinkOneWay, Blip, SlowLink, ChokeLink],
+            &Self::sick_parts(),
             &[LoseMessage, DuplicateMessage, DelayMessage],
             &disks.map(BadDisk),
             &[Role::Node, Role::Gateway, Role::Replica].map(FullDisk),
@@ -136,6 +164,11 @@ impl Fault {
                     _ => Self::SlowLink,
                 }
             }
+            Action::Blip { .. } => Self::Blip,
+            Action::Sick { what, part, mbit, share, .. } => match mbit.or(share) {
+                None | Some(0.0) => Self::HungPart(what, part),
+                Some(_) => Self::SlowPart(what, part),
+            },
             Action::Slow { factor: STALLED_FACTOR.., .. } => Self::StallNodes,
             Action::Slow { .. } => Self::SlowNodes,
             Action::Add { .. } => Self::AddNodes,
@@ -169,6 +202,13 @@ impl fmt::Display for Fault {
             Self::FlappingPartition => "partition: flapping",
             Self::CutLink => "link: cut",
             Self::CutLinkOneWay => "link: cut one way",
+            Self::Blip => "link: blips",
+            Self::SlowPart(victim, part) => {
+                return write!(f, "sick: slow {}, at {}", part_name(part), victim_name(victim));
+            }
+            Self::HungPart(victim, part) => {
+                return write!(f, "sick: hung {}, at {}", part_name(part), victim_name(victim));
+            }
             Self::SlowLink => "link: slows down",
             Self::ChokeLink => "link: drops to 1 Mb/s",
             Self::LoseMessage => "message: lost",
@@ -200,8 +240,19 @@ fn victim_name(victim: Victim) -> &'static str {
         Victim::Replica => "a replica",
         Victim::Scheduler => "the scheduler",
         Victim::Nodes => "nodes",
+        Victim::Host => "a compute host",
         Victim::Site => "a whole site",
         Victim::All => "every process",
+    }
+}
+
+fn part_name(part: HostPart) -> &'static str {
+    match part {
+        HostPart::Disk => "disk",
+        HostPart::Mount => "mount",
+        HostPart::Cable => "cable",
+        HostPart::Processor => "processor",
+        HostPart::NodeNetwork => "network to the nodes",
     }
 }
 

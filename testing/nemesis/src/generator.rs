@@ -4,18 +4,18 @@
 use std::{ops::Range, time::Duration};
 
 use gridspan_model::{
-    Site,
+    HostPart, Site,
     workload::{Action, Direction, Event, Topology, Victim},
 };
 use rand::{
     Rng, SeedableRng,
-    seq::{IndexedRandom, SliceRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Choice, Fault, Lasting, Phase, Profile,
-    fault::{CHOKED_MBIT, STALLED_FACTOR},
+    fault::{CHOKED_MBIT, SLOW_CABLE_MBIT, SLOW_DISK_MBIT, STALLED_FACTOR, STARVED_SHARE},
 };
 
 /// How many times a flapping partition is put in force.
@@ -120,7 +120,12 @@ impl Generator {
     /// One fault, for a test that decides by itself when to inject it.
     pub fn draw(&mut self, choices: &[Choice]) -> Injection {
         let choice = *choices.choose_weighted(&mut self.random, |it| it.weight).expect("not empty");
-        let site = self.shuffled_sites()[0];
+        let site = match choice.fault {
+            Fault::SlowPart(Victim::Replica, _) | Fault::HungPart(Victim::Replica, _) => {
+                self.site_with_a_replica()
+            }
+            _ => self.shuffled_sites()[0],
+        };
         let for_s = match self.one_of(choice.lasting) {
             Lasting::Exactly(seconds) => Some(seconds),
             Lasting::Uniform(least, most) => Some(self.random.random_range(least..=most)),
@@ -190,6 +195,21 @@ impl Generator {
             Fault::CutLinkOneWay => self.link(|mbit| (0.0, Some(mbit))),
             Fault::SlowLink => self.link(|mbit| (mbit / 10.0, None)),
             Fault::ChokeLink => self.link(|_| (CHOKED_MBIT, None)),
+            Fault::Blip => {
+                let link = self.topology.links.choose(&mut self.random).expect("there are links");
+                Action::Blip { between: link.between }
+            }
+            Fault::SlowPart(what, part) | Fault::HungPart(what, part) => {
+                let is_hung = matches!(choice.fault, Fault::HungPart(..));
+                let mbit = match part {
+                    HostPart::Disk | HostPart::Mount if is_hung => Some(0.0),
+                    HostPart::Disk | HostPart::Mount => Some(SLOW_DISK_MBIT),
+                    HostPart::Cable => Some(SLOW_CABLE_MBIT),
+                    HostPart::Processor | HostPart::NodeNetwork => None,
+                };
+                let share = (part == HostPart::Processor).then_some(STARVED_SHARE);
+                Action::Sick { what, site: target(what, site).0, part, mbit, share }
+            }
             _ => return Vec::new(),
         };
         vec![action]
@@ -206,6 +226,11 @@ impl Generator {
         let link = self.topology.links.choose(&mut self.random).expect("there are links");
         let (mbit, mbit_back) = rates(link.mbit);
         Action::Link { between: link.between, mbit, mbit_back }
+    }
+
+    fn site_with_a_replica(&mut self) -> Site {
+        let sites = self.topology.sites.iter().filter(|site| site.replicas > 0);
+        sites.choose(&mut self.random).expect("there are replicas").name
     }
 
     fn shuffled_sites(&mut self) -> Vec<Site> {

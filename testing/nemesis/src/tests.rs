@@ -30,6 +30,8 @@ fn simple_choices() -> Vec<Choice> {
 fn a_drawn_event_is_valid_and_is_counted_as_the_fault_that_was_drawn() {
     let topology = ring(4);
     let (mut generator, choices) = (Generator::new(0, &topology), simple_choices());
+    let sick = Fault::sick_parts().into_iter().chain([Fault::Blip]);
+    let choices = [choices, sick.map(|fault| Choice::new(1, fault, BRIEFLY)).collect()].concat();
     for injection in (0..1000).map(|_| generator.draw(&choices)) {
         let [event] = &injection.events[..] else { panic!("{injection:?}") };
         event.validate(&topology).unwrap();

@@ -7,7 +7,7 @@ use std::{
 
 use gridspan_checkers::{Outage, OutageKind};
 use gridspan_model::{
-    Chunk, JobId, Role, Site,
+    Chunk, HostPart, JobId, Role, Site,
     workload::{self, Action, Victim},
 };
 use gridspan_nemesis::{Counts, Fault, partition_outage};
@@ -17,6 +17,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::{
     driver::Disk,
     process::{Death, Pid, Program},
+    sick::Sickness,
     world::{SiteIndex, Step, World},
 };
 
@@ -43,6 +44,7 @@ pub struct Faults {
     pub recovering: Option<(Pid, workload::Disk)>,
     /// An operator will step in, so faults that three replicas cannot survive alone are allowed.
     pub has_operator: bool,
+    pub sick: BTreeMap<(Pid, HostPart), Sickness>,
     undo_steps: BTreeMap<u64, Step>,
     on_links: BTreeMap<u64, Action>,
 }
@@ -74,7 +76,9 @@ impl World {
     pub fn apply(&mut self, action: Action, lasting: Option<Duration>) -> u64 {
         self.log(format_args!("fault: {action:?} for {lasting:?}"));
         match action {
-            Action::Link { .. } | Action::Partition { .. } => self.change_links(action, lasting),
+            Action::Link { .. } | Action::Blip { .. } | Action::Partition { .. } => {
+                self.change_links(action, lasting)
+            }
             Action::Slow { site, fraction, factor } => {
                 let nodes = self.victims(Victim::Nodes, Some(site), Some(fraction));
                 self.faults.hits += nodes.len() as u64;
@@ -90,6 +94,10 @@ impl World {
             Action::Pause { what, site, fraction } => {
                 let victims = self.victims(what, site, fraction);
                 self.pause_all(victims, lasting)
+            }
+            Action::Sick { what, site, part, mbit, share } => {
+                let victims = self.victims(what, site, None);
+                self.make_sick(victims, part, (mbit, share), lasting)
             }
             Action::Add { site, nodes } => {
                 self.faults.hits += 1;
@@ -146,7 +154,8 @@ impl World {
                 (Program::Replica(driver), Victim::Scheduler) => {
                     driver.replica.leader() == Some(process.peer)
                 }
-                (Program::Replica(_), Victim::Replica) | (Program::Node(_), Victim::Nodes) => true,
+                (Program::Replica(_), Victim::Replica)
+                | (Program::Node(_), Victim::Nodes | Victim::Host) => true,
                 _ => false,
             };
             chosen && site.is_none_or(|site| site == process.peer.site)
@@ -155,6 +164,10 @@ impl World {
         match what {
             Victim::Nodes => {
                 victims.truncate((victims.len() as f64 * fraction.unwrap_or(1.0)).ceil() as usize)
+            }
+            Victim::Host => {
+                let host = victims.first().map(|&node| self.hosts.of(node));
+                victims.retain(|&node| Some(self.hosts.of(node)) == host);
             }
             Victim::Gateway | Victim::Replica => victims.truncate(1),
             _ => {}

@@ -13,6 +13,7 @@ mod night;
 mod process;
 mod program;
 mod ratios;
+mod sick;
 #[cfg(test)]
 mod slots;
 mod timeline;

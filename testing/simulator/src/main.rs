@@ -9,7 +9,7 @@ use std::{
 use anyhow::ensure;
 use clap::{Args, Parser};
 use gridspan_floor::Unevenness;
-use gridspan_model::workload::Workload;
+use gridspan_model::workload::{Event, Workload};
 use gridspan_simulator::{Caching, Campaign, Night, Ratios, Trace, Verdict, load_workload};
 use rayon::prelude::*;
 
@@ -76,8 +76,11 @@ enum Command {
     },
 }
 
-#[derive(Args, Clone, Copy)]
+#[derive(Args)]
 struct Scale {
+    /// One more event, whose times are not shrunk
+    #[arg(long)]
+    event: Vec<String>,
     /// Divide every size and time by this
     #[arg(long, default_value_t = 1.0)]
     shrink: f64,
@@ -148,7 +151,7 @@ fn main() -> anyhow::Result<()> {
 }
 
 impl Scale {
-    fn workload(self, name: &str) -> anyhow::Result<Workload> {
+    fn workload(&self, name: &str) -> anyhow::Result<Workload> {
         let workload = match (name.parse(), name.strip_prefix('u').map(str::parse)) {
             (Ok(number), _) => gridspan_floor::random_workload(number)?,
             (_, Some(Ok(number))) => gridspan_floor::uneven_workload(number)?,
@@ -158,10 +161,13 @@ impl Scale {
         let topology = &mut workload.topology;
         topology.gateways = topology.gateways.with(self.gateways, self.gateway_mbit);
         topology.validate()?;
+        for text in &self.event {
+            workload.events.push(Event::parse(text, topology)?);
+        }
         Ok(workload)
     }
 
-    fn simulate(self, name: &str, trace: bool) -> anyhow::Result<Vec<Night>> {
+    fn simulate(&self, name: &str, trace: bool) -> anyhow::Result<Vec<Night>> {
         let workload = self.workload(name)?;
         let trace = if trace { Trace::Print } else { Trace::Off };
         Night::simulate_with(&workload, self.seed, trace, self.cpu, self.caching)

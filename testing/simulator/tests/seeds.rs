@@ -32,6 +32,13 @@ fn so_do_seeds_with_both_slots_and_bad_shots() {
 }
 
 #[test]
+fn so_do_seeds_with_sick_parts() {
+    let first = Verdict::FIRST_WITH_SICK_PARTS;
+    let campaign = Campaign::run(first..first + 150, |failure| println!("{failure}"));
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let hash = |seed| Verdict::of_seed(seed, Trace::Hash(Box::default())).hash;
     for seed in (0..10).chain(Verdict::FIRST_WITH_RANKS..Verdict::FIRST_WITH_RANKS + 3) {

@@ -13,7 +13,7 @@ use gridspan_model::workload::Event;
 use gridspan_paced::{Record, SITE_PLACEHOLDER, now_s};
 pub use idle::idle;
 pub use queue::{Queue, queue};
-pub use soak::soak;
+pub use soak::{nights_with, soak};
 
 use crate::{
     Client, Night, Part, Tolerance, check, generate,

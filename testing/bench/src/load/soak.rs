@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, path::PathBuf, thread, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use gridspan_floor::floor;
 use gridspan_lab::{Lab, Options, ProcessReport};
-use gridspan_model::{Role, Site};
+use gridspan_model::{Role, Site, workload::Event};
+use gridspan_nemesis::{Choice, Fault, Generator, Lasting};
 use gridspan_paced::now_s;
 use walkdir::WalkDir;
 
@@ -26,6 +27,8 @@ const FAULTS: [&str; 7] = [
 /// As parts of the floor.
 const FAULT_AT: f64 = 0.4;
 const FAULT_FOR: f64 = 0.3;
+/// For a fault that is drawn at random.
+const BRIEFLY: &[Lasting] = &[Lasting::Exactly(3.0)];
 /// How long it takes for every node to hear that a job has ended.
 const SETTLING: Duration = Duration::from_secs(1);
 /// Where a replica keeps results.
@@ -45,19 +48,41 @@ pub fn soak(night: Night, nights: usize, options: Options) -> Result<()> {
         let turn = if number == nights { 0 } else { number - 1 };
         let site = away.get(turn % away.len().max(1)).unwrap_or(&home);
         let fault = FAULTS[turn % FAULTS.len()].replace("SITE", &site.to_string());
-        let seconds = run_with_fault(&task, &format!("night{number}"), &fault, floor_s)?;
+        let event = event(&lab, &format!("{fault}, for_s = {:?}", FAULT_FOR * floor_s))?;
+        let delay = Duration::from_secs_f64(FAULT_AT * floor_s);
+        let seconds = run_with_fault(&task, &format!("night{number}"), &event, delay)?;
         println!("{number:5} {seconds:8.2}{}  {fault}", resources(&lab, home)?);
     }
     require_no_crash(&lab)
 }
 
-fn run_with_fault(task: &Task, id: &str, fault: &str, floor_s: f64) -> Result<f64> {
+/// Nights back to back, each with new data, and the named fault at a random place and time.
+pub fn nights_with(fault: &str, night: Night, nights: usize, options: Options) -> Result<()> {
+    let fault = Fault::named(fault).with_context(|| format!("no fault is named `{fault}`"))?;
+    let sick_disks = matches!(fault, Fault::SlowPart(..) | Fault::HungPart(..));
+    let lab = lab_for(&night, Options { sick_disks, ..options })?;
+    let floor_s = floor(&night.workload)?.seconds;
+    let mut generator = Generator::new(night.seed, &lab.options().topology);
+    println!("night  seconds  floors  at (s)  fault");
+    for number in 1..=nights as u64 {
+        let night = Night { seed: night.seed.wrapping_add(number), ..night.clone() };
+        let task = Task::prepare(&lab, night, "night".to_owned(), "user".to_owned())?;
+        let injection = generator.draw(&[Choice::new(1, fault, BRIEFLY)]);
+        let event = injection.events.first().context("that fault is not a workload's event")?;
+        let delay = generator.time_within(Duration::from_secs_f64(floor_s));
+        let seconds = run_with_fault(&task, &format!("night{number}"), event, delay)?;
+        let floors = seconds / floor_s;
+        println!("{number:5} {seconds:8.2} {floors:7.3} {:7.1}  {event}", delay.as_secs_f64());
+    }
+    require_no_crash(&lab)
+}
+
+fn run_with_fault(task: &Task, id: &str, fault: &Event, delay: Duration) -> Result<f64> {
     let (lab, start_s) = (task.lab, now_s());
-    let fault = event(lab, &format!("{fault}, for_s = {:?}", FAULT_FOR * floor_s))?;
     let end_s = thread::scope(|scope| {
         let run = scope.spawn(|| task.run(id));
-        thread::sleep(Duration::from_secs_f64(FAULT_AT * floor_s));
-        lab.apply(&fault)?;
+        thread::sleep(delay);
+        lab.apply(fault)?;
         run.join().expect("it does not panic")
     })?;
     task.check(id)?;

@@ -4,7 +4,10 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use gridspan_bench::Night;
 use gridspan_lab::Options;
-use gridspan_model::workload::Workload;
+use gridspan_model::{
+    HostPart,
+    workload::{Action, Event, Workload},
+};
 
 use crate::{input::or_exit_2, lab::HostOptions};
 
@@ -60,12 +63,21 @@ pub struct LabOptions {
     /// Decides the data, the chunks' costs and which nodes the events hit [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
+    /// One more event, such as '{ at_s = 9, do = "kill", what = "scheduler" }'. Its times are not shrunk
+    #[arg(long)]
+    event: Vec<String>,
 }
 
 impl LabOptions {
     pub fn load(&self) -> Result<(Night, Options)> {
-        let workload = self.workload.load();
-        let options = self.hosts.options(workload.topology.clone())?;
+        let mut workload = self.workload.load();
+        for text in &self.event {
+            workload.events.push(or_exit_2(Event::parse(text, &workload.topology)));
+        }
+        let mut options = self.hosts.options(workload.topology.clone())?;
+        options.sick_disks |= workload.events.iter().any(|event| {
+            matches!(event.action, Action::Sick { part: HostPart::Disk | HostPart::Mount, .. })
+        });
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         Ok((Night { workload, seed, run: 0 }, options))
     }

@@ -96,6 +96,10 @@ pub enum Step {
         lab: LabOptions,
         #[arg(long, default_value_t = 30)]
         nights: usize,
+        /// Give each night new data and this fault, for 3 s at a random place and time, and show its
+        /// time over the floor. `gridspan-faults kinds` lists the names, such as 'link: blips'
+        #[arg(long, value_name = "NAME")]
+        fault: Option<String>,
     },
     /// Measures an idle lab of its own, also after all nodes have reconnected and after a night
     Idle(LabOptions),
@@ -145,8 +149,12 @@ impl Step {
                 let queue = Queue { jobs: jobs.get(), users: users.min(jobs).get(), part };
                 load::queue(&night, queue, options)?;
             }
-            Self::Soak { lab, nights } => {
-                lab.load().and_then(|(night, options)| load::soak(night, nights, options))?;
+            Self::Soak { lab, nights, fault } => {
+                let (night, options) = lab.load()?;
+                match fault {
+                    Some(name) => load::nights_with(&name, night, nights, options)?,
+                    None => load::soak(night, nights, options)?,
+                }
             }
             Self::Idle(lab) => {
                 lab.load().and_then(|(night, options)| load::idle(night, options))?

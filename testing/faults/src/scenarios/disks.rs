@@ -3,11 +3,11 @@
 use std::{fs, os::unix::fs::MetadataExt, sync::atomic::Ordering::Relaxed, thread};
 
 use anyhow::{Context, Result, ensure};
+use gridspan_lab::IoFault;
 use gridspan_model::{Peer, Role};
 use gridspan_nemesis::{Fault, Phase};
 
 use crate::{
-    fault_injection::IoFault,
     job::TestJob,
     pause,
     phase::{CHUNKS, HOME, PHASES, WatchedJob},

@@ -4,11 +4,11 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use gridspan_checkers::Answer;
+use gridspan_lab::IoFault;
 use gridspan_model::Role;
 use gridspan_nemesis::{Fault, Phase};
 
 use crate::{
-    fault_injection::IoFault,
     job::TestJob,
     pause,
     phase::{CHUNKS, HOME, WatchedJob},

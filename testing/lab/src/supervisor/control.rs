@@ -8,15 +8,24 @@ use std::{
 };
 
 use anyhow::Result;
-use gridspan_model::{Peer, workload::Event};
-use nix::sys::wait::{WaitStatus, wait};
+use gridspan_model::{
+    Peer,
+    workload::{Action, Event},
+};
+use nix::sys::{
+    signal::Signal,
+    wait::{WaitStatus, wait},
+};
 use serde_json::{Value, json};
 
-use super::world::World;
+use super::{faults::FaultId, world::World};
 use crate::protocol::{Answer, Request, receive, send};
 
 /// A daemon that crashes is started again after this long, as a service manager would.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A starved daemon gets its share of the processor once in this time, as on a host that swaps.
+const STARVING_PERIOD: Duration = Duration::from_millis(400);
 
 type Shared = Arc<Mutex<World>>;
 
@@ -53,6 +62,10 @@ fn answer(request: Request, shared: &Shared) -> Result<Value> {
 fn apply(event: Event, leader: Option<Peer>, world: &Shared) -> Result<Option<Vec<Peer>>> {
     let lasts = event.for_s.map(Duration::try_from_secs_f64).transpose()?;
     let Some((id, victims)) = world.lock().unwrap().apply(&event, leader)? else { return Ok(None) };
+    if let Action::Sick { share: Some(share), .. } = event.action {
+        let (world, victims) = (world.clone(), victims.clone());
+        thread::spawn(move || starve(&world, id, &victims, share));
+    }
     if let Some(lasts) = lasts {
         later(lasts, world, move |world| {
             world.log(format_args!("{event} ends"));
@@ -60,6 +73,15 @@ fn apply(event: Event, leader: Option<Peer>, world: &Shared) -> Result<Option<Ve
         });
     }
     Ok(Some(victims))
+}
+
+fn starve(world: &Shared, id: FaultId, victims: &[Peer], share: f64) {
+    while world.lock().unwrap().is_in_force(id) {
+        for (signal, part) in [(Signal::SIGSTOP, 1.0 - share), (Signal::SIGCONT, share)] {
+            world.lock().unwrap().signal_running(victims, signal);
+            thread::sleep(STARVING_PERIOD.mul_f64(part));
+        }
+    }
 }
 
 fn reap(shared: &Shared) {

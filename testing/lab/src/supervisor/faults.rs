@@ -4,12 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{
-    Peer, Role, Site,
+    HostPart, Peer, Role, Site,
     workload::{Action, DirectedLink, Victim},
 };
-use rand::{Rng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
-use crate::State;
+use crate::{Member, State};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct FaultId(u64);
@@ -62,27 +65,36 @@ impl Faults {
         self.hitting(peer).map(factor).product()
     }
 
+    /// The sick parts of each daemon's host, with the megabits a second that each still carries.
+    pub(super) fn sick_parts(&self) -> impl Iterator<Item = (Peer, HostPart, f64)> {
+        let sick = self.in_force.values().filter_map(|(action, victims)| match *action {
+            Action::Sick { part, mbit, .. } => Some((victims, part, mbit.unwrap_or(0.0))),
+            _ => None,
+        });
+        sick.flat_map(|(victims, part, mbit)| victims.iter().map(move |&peer| (peer, part, mbit)))
+    }
+
+    pub(super) fn is_in_force(&self, id: FaultId) -> bool {
+        self.in_force.contains_key(&id)
+    }
+
     fn hitting(&self, peer: Peer) -> impl Iterator<Item = &Action> {
         let hits = self.in_force.values().filter(move |(_, victims)| victims.contains(&peer));
         hits.map(|(action, _)| action)
     }
 }
 
-/// Whom the action hits, among `peers`, when `leader` leads what it names.
+/// Whom the action hits, among `members`, when `leader` leads what it names.
 pub(super) fn victims(
     action: &Action,
     leader: Option<Peer>,
-    peers: &[Peer],
+    members: &[Member],
     random: &mut impl Rng,
 ) -> Vec<Peer> {
-    let (what, site, fraction) = match *action {
-        Action::Kill { what, site, fraction, .. } | Action::Pause { what, site, fraction } => {
-            (what, site, fraction.unwrap_or(1.0))
-        }
-        Action::Slow { site, fraction, .. } => (Victim::Nodes, Some(site), fraction),
-        _ => return Vec::new(),
-    };
-    let here = peers.iter().copied().filter(|peer| site.is_none_or(|site: Site| peer.site == site));
+    let Some((what, site, fraction)) = action.target() else { return Vec::new() };
+    let fraction = fraction.unwrap_or(1.0);
+    let is_here = |peer: &Peer| site.is_none_or(|site: Site| peer.site == site);
+    let here = members.iter().map(|member| member.peer).filter(is_here);
     let with = |role| here.clone().filter(move |peer| peer.role == role);
     match what {
         Victim::Leader | Victim::Scheduler => leader.into_iter().collect(),
@@ -91,6 +103,11 @@ pub(super) fn victims(
         }
         Victim::Replica => with(Role::Replica).take(1).collect(),
         Victim::Site | Victim::All => here.collect(),
+        Victim::Host => {
+            let nodes = members.iter().filter(|it| is_here(&it.peer) && it.peer.role == Role::Node);
+            let host = nodes.clone().choose(random).map(|node| node.host);
+            nodes.filter(|node| Some(node.host) == host).map(|node| node.peer).collect()
+        }
         Victim::Nodes => {
             let nodes: Vec<_> = with(Role::Node).collect();
             // The nearest count, but a thinned site does not escape a small fraction.

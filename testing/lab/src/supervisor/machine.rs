@@ -110,8 +110,13 @@ fn hide_other_hosts(host: &Host, folder: &Folder) -> Result<()> {
     bind(&folder.hostnames(), Path::new("/etc/hosts"))?;
     // Some programs look for network devices here. Where that is refused they see the machine's.
     let _ = mount_fresh("sysfs", "/sys");
-    let visible =
-        [folder.export(host.site), folder.users(host.site), folder.disk(host), folder.shared()];
+    let visible = [
+        folder.export(host.site),
+        folder.users(host.site),
+        folder.disk(host),
+        folder.shared(),
+        folder.fault_injection(),
+    ];
     let handles = visible.iter().map(File::open).collect::<io::Result<Vec<_>>>()?;
     mount_fresh("tmpfs", &folder.world())?;
     for (path, handle) in visible.iter().zip(handles) {

@@ -11,8 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use gridspan_model::{Rate, Role};
-use nix::sched::{CloneFlags, unshare};
+use gridspan_model::{Rate, Role, Site};
+use nix::{
+    sched::{CloneFlags, setns, unshare},
+    unistd::Pid,
+};
 
 use super::search_path;
 use crate::{
@@ -27,6 +30,9 @@ const CABLE: &str = "root tbf rate 10gbit burst 1mb limit 64mb";
 /// Packets that may wait for the site's forwarder: 70 ms at 10 Gb/s.
 const TUN_QUEUE_PACKETS: u32 = 10_000;
 
+/// A hardware address that no host has.
+const NOBODY: &str = "02:00:00:00:00:02";
+
 /// A network namespace. It lasts as long as this handle, or any thread in it.
 pub(super) struct Namespace(File);
 
@@ -37,6 +43,32 @@ impl Namespace {
         // Only IPv4 is routed, and programs should not find addresses that lead nowhere.
         set_if_present("ipv6/conf/default/disable_ipv6", "1")?;
         Ok(Self(File::open("/proc/thread-self/ns/net")?))
+    }
+
+    pub(super) fn of(process: Pid) -> Result<Self> {
+        Ok(Self(File::open(format!("/proc/{process}/ns/net"))?))
+    }
+
+    fn run(&self, tool: &str, script: &str) -> Result<()> {
+        on_another_thread(|| {
+            setns(&self.0, CloneFlags::CLONE_NEWNET)?;
+            batch(tool, script)
+        })
+    }
+
+    /// While they are lost, packets go to a hardware address that nobody has, so no sender is told.
+    pub(super) fn lose_packets_to_nodes(
+        &self,
+        site: Site,
+        options: &Options,
+        are_lost: bool,
+    ) -> Result<()> {
+        let command = |Host { address, .. }| match are_lost {
+            true => format!("neighbour replace {address} dev eth0 lladdr {NOBODY} nud permanent\n"),
+            false => format!("neighbour delete {address} dev eth0\n"),
+        };
+        let hosts = options.hosts_at(site).into_iter().filter(|host| host.role == Role::Node);
+        self.run("ip", &hosts.map(command).collect::<String>())
     }
 
     fn path(&self) -> String {
@@ -74,14 +106,9 @@ impl Router {
         let namespace = Namespace::enter_new()?;
         let (mtu, own, far_end) = (options.mtu, host.address, namespace.path());
         let port = format!("to-{}", host.name);
-        let slower = options.topology.gateways.mbit.filter(|_| host.role == Role::Gateway);
-        let cable = slower.map_or(CABLE.into(), slow_cable);
-        on_another_thread(|| {
-            nix::sched::setns(&self.namespace.0, CloneFlags::CLONE_NEWNET)?;
-            let peer = format!("peer name eth0 mtu {mtu} netns {far_end}");
-            batch("ip", &format!("link add {port} mtu {mtu} master lan up type veth {peer}"))?;
-            batch("tc", &format!("qdisc add dev {port} {cable}"))
-        })?;
+        let peer = format!("peer name eth0 mtu {mtu} netns {far_end}");
+        let cable = format!("link add {port} mtu {mtu} master lan up type veth {peer}");
+        self.namespace.run("ip", &cable)?;
         // The kernel refuses to change the congestion control of a connection on a locked route.
         let lock =
             options.tcp.as_ref().map_or(String::new(), |name| format!("congctl lock {name}"));
@@ -97,11 +124,25 @@ impl Router {
             script += &format!("route add {ALL_SITES_PREFIX} via {router} {lock}");
         }
         batch("ip", &script)?;
-        batch("tc", &format!("qdisc add dev eth0 {cable}"))
+        self.set_cable(host, &namespace, options, None)
+    }
+
+    /// Shapes both ends of the host's cable to `mbit`, or else to its usual rate.
+    pub(super) fn set_cable(
+        &self,
+        host: &Host,
+        namespace: &Namespace,
+        options: &Options,
+        mbit: Option<f64>,
+    ) -> Result<()> {
+        let usual = options.topology.gateways.mbit.filter(|_| host.role == Role::Gateway);
+        let cable = mbit.or(usual).map_or(CABLE.into(), slow_cable);
+        self.namespace.run("tc", &format!("qdisc replace dev to-{} {cable}", host.name))?;
+        namespace.run("tc", &format!("qdisc replace dev eth0 {cable}"))
     }
 }
 
-/// A gateway's slower cable is full for minutes on end, so its queue is as short as a switch's.
+/// A slower cable is full for minutes on end, so its queue is as short as a switch's.
 fn slow_cable(mbit: f64) -> String {
     let burst_bytes = Rate::from_mbit(mbit).bytes_in(Duration::from_millis(4)).max(70_000);
     format!("root tbf rate {mbit}mbit burst {burst_bytes} latency 20ms")

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use gridspan_model::{
-    Peer, Role, Site,
+    HostPart, Peer, Role, Site,
     workload::{Action, Event},
 };
 use nix::{sys::signal::Signal, unistd::Pid};
@@ -15,10 +15,12 @@ use super::{
     disk,
     faults::{FaultId, Faults, victims},
     machine::Machine,
-    network::Router,
+    network::{Namespace, Router},
     tree,
 };
-use crate::{Crash, Folder, Host, Options, ProcessReport, State, wan::Wan};
+use crate::{
+    Crash, FaultInjection, Folder, Host, Options, ProcessReport, State, fault_injection, wan::Wan,
+};
 
 pub(super) struct World {
     folder: Folder,
@@ -26,27 +28,38 @@ pub(super) struct World {
     pub(super) wan: Arc<Wan>,
     /// Each with its first process.
     machines: BTreeMap<Peer, (Machine, Pid)>,
+    routers: BTreeMap<Site, Arc<Router>>,
     daemons: Vec<Daemon>,
     faults: Faults,
+    /// The hosts' parts that have been made sick, with the megabits a second that each carries.
+    sick_parts: BTreeMap<(Peer, HostPart), f64>,
     pub(super) crashes: Vec<Crash>,
     random: StdRng,
     built: Instant,
 }
 
 impl World {
-    pub(super) fn build(folder: Folder, options: Options) -> Result<Self> {
+    pub(super) fn build(folder: Folder, mut options: Options) -> Result<Self> {
+        if options.sick_disks {
+            FaultInjection::install(&folder.fault_injection(), &mut options)?;
+        }
         let options = Arc::new(options);
         let (mut tuns, mut machines) = (Vec::new(), BTreeMap::new());
+        let mut routers = BTreeMap::new();
         for (index, site) in options.sites().enumerate() {
             let (router, tun) = Router::build(&options, index)?;
             tuns.push(tun);
-            machines.extend(boot_site(site, Arc::new(router), &folder, &options)?);
+            let router = Arc::new(router);
+            machines.extend(boot_site(site, router.clone(), &folder, &options)?);
+            routers.insert(site, router);
         }
         let members = if options.bare { Vec::new() } else { options.members() };
         let daemons = members.into_iter().map(|member| Daemon::new(member, &folder));
         let mut world = Self {
             wan: Wan::start(&options, tuns)?,
             machines,
+            routers,
+            sick_parts: BTreeMap::new(),
             daemons: daemons.collect::<Result<_>>()?,
             faults: Faults::default(),
             crashes: Vec::new(),
@@ -85,14 +98,17 @@ impl World {
         if leader.is_some_and(|leader| self.faults.state(leader) != State::Running) {
             return Ok(None);
         }
-        let peers: Vec<_> = self.daemons.iter().map(|daemon| daemon.member.peer).collect();
-        let mut hit = victims(&event.action, leader, &peers, &mut self.random);
+        let members: Vec<_> = self.daemons.iter().map(|daemon| daemon.member).collect();
+        let mut hit = victims(&event.action, leader, &members, &mut self.random);
         match event.action {
             Action::Heal {} => self.faults.end_all(),
             Action::Add { site, nodes } => hit = self.add_nodes(site, nodes)?,
             Action::Kill { disk: Some(damage), .. } => {
                 let damaged = self.daemons.iter_mut().filter(|it| hit.contains(&it.member.peer));
                 damaged.for_each(|daemon| daemon.damage.push(damage));
+            }
+            Action::Sick { part: HostPart::Disk | HostPart::Mount, .. } => {
+                fault_injection::control_folder(&self.options)?;
             }
             _ => {}
         }
@@ -145,6 +161,7 @@ impl World {
     fn reconcile(&mut self) -> Result<()> {
         self.wan.set_rates(|lane| self.faults.mbit(lane));
         self.signal_daemons();
+        self.reconcile_parts()?;
         for daemon in self.daemons.iter_mut().filter(|it| it.member.peer.role == Role::Node) {
             let peer = daemon.member.peer;
             let speed = self.options.site(peer.site)?.speed / self.faults.slowdown(peer);
@@ -159,6 +176,53 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn reconcile_parts(&mut self) -> Result<()> {
+        let host_of = |peer| {
+            let daemon = self.daemons.iter().find(|daemon| daemon.member.peer == peer);
+            daemon.expect("events hit daemons").member.host.peer()
+        };
+        let sick = self.faults.sick_parts().map(|(peer, part, mbit)| ((host_of(peer), part), mbit));
+        let before = mem::replace(&mut self.sick_parts, sick.collect());
+        for key @ (host, part) in before.keys().chain(self.sick_parts.keys()) {
+            let mbit = self.sick_parts.get(key).copied();
+            if mbit != before.get(key).copied() {
+                self.set_part(&self.options.host(host.site, Some(host.name))?, *part, mbit)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// With no rate the part is healthy.
+    fn set_part(&self, host: &Host, part: HostPart, mbit: Option<f64>) -> Result<()> {
+        let namespace = Namespace::of(self.init_of(host)?)?;
+        match part {
+            HostPart::Disk | HostPart::Mount => {
+                fault_injection::limit(&self.options, host, part, mbit)
+            }
+            HostPart::Cable => {
+                self.routers[&host.site].set_cable(host, &namespace, &self.options, mbit)
+            }
+            HostPart::NodeNetwork => {
+                namespace.lose_packets_to_nodes(host.site, &self.options, mbit.is_some())
+            }
+            // A thread of its own stops and resumes the daemons.
+            HostPart::Processor => Ok(()),
+        }
+    }
+
+    pub(super) fn is_in_force(&self, id: FaultId) -> bool {
+        self.faults.is_in_force(id)
+    }
+
+    /// Signals those of the daemons that are neither dead nor paused, and not their kernels.
+    pub(super) fn signal_running(&self, peers: &[Peer], signal: Signal) {
+        for daemon in self.daemons.iter().filter(|daemon| peers.contains(&daemon.member.peer)) {
+            if let Process::Running(pid) = daemon.process {
+                tree::send(&[pid], signal);
+            }
+        }
     }
 
     fn signal_daemons(&mut self) {

@@ -83,6 +83,9 @@ impl Verdict {
     /// From this seed up to those with bad shots, the consortium is also upgraded from the previous release.
     pub const FIRST_WITH_UPGRADES: u64 = 4_000_000_000;
 
+    /// From this seed on, links also blip, and parts of hosts are slow or hung.
+    pub const FIRST_WITH_SICK_PARTS: u64 = 2 * repairs::FIRST_SEED;
+
     pub fn of_seed(seed: u64, trace: Trace) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let mut shape = scenario::shape(&mut random);
@@ -180,6 +183,11 @@ fn play(world: &mut World, seed: u64) -> Result<(), String> {
         mpi::arrive(world, delay);
     }
     inject::schedule(world, &users, generator, window);
+    if seed >= Verdict::FIRST_WITH_SICK_PARTS {
+        for (trigger, step) in profiles::sick_parts(generator, window) {
+            inject::take_step(world, &users, trigger, step);
+        }
+    }
     world.run_for(window);
 
     users.stop_arriving();

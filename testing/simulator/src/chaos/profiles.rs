@@ -1,5 +1,7 @@
 //! The faults that a seed may draw, in each part of its course.
 
+use std::time::Duration;
+
 use gridspan_model::{
     Role,
     workload::{Direction, Disk, Victim},
@@ -7,7 +9,7 @@ use gridspan_model::{
 use gridspan_nemesis::{
     Choice,
     Fault::{self, *},
-    Lasting, Profile,
+    Generator, Lasting, Profile, Step, Trigger,
 };
 
 const DISKS: &[Option<Disk>] =
@@ -71,6 +73,15 @@ pub const MAIN: Profile = Profile {
     share_in_phases: 0.5,
     backups: 3,
 };
+
+/// Beside those, in the seeds that have sick parts. They last long enough to be noticed.
+pub fn sick_parts(generator: &mut Generator, window: Duration) -> Vec<(Trigger, Step)> {
+    const LONG: &[Lasting] = &[Lasting::Uniform(0.5, 15.0), Lasting::UntilHealed];
+    let sick = Fault::sick_parts().into_iter().map(|fault| Choice::new(1, fault, LONG));
+    let blip = Choice::new(4, Blip, &[Lasting::Uniform(0.5, 4.0)]);
+    let choices = &Vec::from_iter(sick.chain([blip]));
+    generator.schedule(&Profile { choices, faults: 1..=6, backups: 0, ..MAIN }, window)
+}
 
 /// In some seeds, from the start. Otherwise a save is over before the log can say anything of it,
 /// and a job that is called done too early is seldom seen.

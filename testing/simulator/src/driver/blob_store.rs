@@ -69,7 +69,7 @@ impl World {
         if !self.faults.extra_save_time.is_zero() {
             time += self.some_seconds(0.0..self.faults.extra_save_time.as_secs_f64());
         }
-        self.later(incarnation, time, move |world| {
+        self.after_disk(incarnation, time, blob.bytes, move |world| {
             let outcome = world.has_room(incarnation);
             if outcome.is_ok() {
                 world.disk(incarnation).blob_store.insert(blob, value);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_model::{Chunk, Epoch, JobId, NodeId, PartialId, Peer, Priority, Role};
+use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::gang::GangId;
 use gridspan_scheduler::{
     gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault},
@@ -257,9 +257,13 @@ impl World {
                 return undelivered(world);
             }
             world.on_death_of(replica, stream, undelivered);
-            world.within(replica, move |world| {
-                let verdict = world.take_partial(replica, job, partial, value);
-                world.call(replica, gateway.pid, move |world, _| world.uploaded(upload, verdict));
+            world.use_part(replica, HostPart::Disk, bytes, move |world| {
+                world.within(replica, move |world| {
+                    let verdict = world.take_partial(replica, job, partial, value);
+                    world.call(replica, gateway.pid, move |world, _| {
+                        world.uploaded(upload, verdict)
+                    });
+                })
             });
         });
     }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{NodeId, Peer, Role};
+use gridspan_model::{HostPart, NodeId, Peer, Role};
 use gridspan_protocol::message::{FromNode, ToNode};
 use gridspan_scheduler::{gateway, worker};
 
@@ -50,7 +50,8 @@ impl World {
     pub(super) fn connect(&mut self, node: Incarnation, gateway: Pid) {
         let (gateway, peer) = (self.processes[gateway].incarnation, self.processes[gateway].peer);
         let old = self.node(node).sessions.get(&peer).copied();
-        if !self.is_alive(gateway) || old.is_some_and(|old| old.remote == gateway) {
+        let is_cut = self.is_cut_inside_site([node.pid, gateway.pid]);
+        if is_cut || !self.is_alive(gateway) || old.is_some_and(|old| old.remote == gateway) {
             return;
         }
         old.into_iter().for_each(|old| self.end_session_at_node(node, peer, old.number));
@@ -66,6 +67,9 @@ impl World {
         let Some(&Session { remote, number }) = self.node(node).sessions.get(&gateway) else {
             return;
         };
+        if self.is_cut_inside_site([node.pid, remote.pid]) {
+            return;
+        }
         let id = self.node(node).hello.node;
         self.later(remote, INTRA_SITE_DELAY, move |world| {
             if world.gateway(remote).sessions.get(&id).is_some_and(|s| s.number == number) {
@@ -79,6 +83,9 @@ impl World {
         let Some(&Session { remote, number }) = self.gateway(gateway).sessions.get(&node) else {
             return;
         };
+        if self.is_cut_inside_site([gateway.pid, remote.pid]) {
+            return;
+        }
         let peer = self.processes[gateway.pid].peer;
         self.later(remote, INTRA_SITE_DELAY, move |world| {
             if world.node(remote).sessions.get(&peer).is_some_and(|s| s.number == number) {
@@ -116,6 +123,27 @@ impl World {
         self.later(node, delay, move |world| world.connect_to_gateways(node));
     }
 
+    /// A gateway has lost the way to its nodes, or has it again. Messages in between are lost, so
+    /// its sessions end: when both ends give up, or when the way is back, whichever is first.
+    pub fn node_network_changed(&mut self, gateway: Pid) {
+        let is_cut = self.sick_rate(gateway, HostPart::NodeNetwork).is_some();
+        let delay = if is_cut { INTRA_SITE_STALL } else { Duration::ZERO };
+        let peer = self.processes[gateway].peer;
+        for node in self.at(self.processes[gateway].site, Role::Node) {
+            let node = self.processes[node].incarnation;
+            self.within(node, move |world| {
+                if let Some(&session) = world.node(node).sessions.get(&peer) {
+                    let id = world.node(node).hello.node;
+                    world.end_session_at_gateway(session, id, delay);
+                    world.later(node, delay, move |world| {
+                        world.end_session_at_node(node, peer, session.number)
+                    });
+                }
+                world.later(node, delay + RETRY, move |world| world.connect(node, gateway));
+            });
+        }
+    }
+
     pub fn clean_up_node(
         &mut self,
         incarnation: Incarnation,
@@ -151,7 +179,9 @@ impl World {
         read: impl FnOnce(&mut Self) -> Option<(u64, T)> + 'static,
         done: impl FnOnce(&mut Self, Option<T>) + 'static,
     ) {
-        let answers = self.is_alive(from) && self.processes[from.pid].is_running();
+        let answers = self.is_alive(from)
+            && self.processes[from.pid].is_running()
+            && !self.is_cut_inside_site([me.pid, from.pid]);
         if self.is_alive(from) && !answers && self.now < deadline {
             return self
                 .later(me, RETRY, move |w| w.copy_intra_site((me, from, deadline), read, done));
@@ -160,9 +190,15 @@ impl World {
         let busy_until = self.hosts.sending_until.entry(from.pid).or_default();
         *busy_until = self.now.max(*busy_until) + INTRA_SITE_RATE.time_for(bytes.unwrap_or(0));
         let delay = *busy_until - self.now + 2 * INTRA_SITE_DELAY;
-        self.later(me, delay, move |world| {
-            let found = found.filter(|_| world.is_alive(from));
-            done(world, found);
+        let arrive = move |world: &mut Self| {
+            world.later(me, delay, move |world| {
+                let found = found.filter(|_| world.is_alive(from));
+                done(world, found);
+            })
+        };
+        let bytes = bytes.filter(|_| me != from).unwrap_or(0);
+        self.use_part(from, HostPart::Cable, bytes, move |world| {
+            world.use_part(me, HostPart::Cable, bytes, arrive)
         });
     }
 }

@@ -274,7 +274,8 @@ impl World {
         let name = self.node(node).open_job(job).job.name.clone();
         let run = KernelRun { job: name, chunk, node: node.pid, began: self.now, ended: None };
         self.totals.kernels.as_mut().map(|kernels| kernels.insert(task.number, run));
-        self.later(node, took, move |world| {
+        let bytes = self.node(node).open_job(job).job.work.mean_chunk_bytes();
+        self.after_disk(node, took, bytes, move |world| {
             if world.end(task) {
                 world.totals.end_kernel(task.number, world.now);
                 let outcome = outcome.and(world.has_room(node).map_err(ChunkFault::Node));

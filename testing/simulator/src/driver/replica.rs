@@ -22,6 +22,7 @@ use crate::{
     job::SimulatedJob,
     net::StreamId,
     process::{Death, Incarnation, Pid, Program},
+    sick::SYNC_BYTES,
     world::World,
 };
 
@@ -165,7 +166,7 @@ impl World {
 
     fn sync_log(&mut self, incarnation: Incarnation) {
         let (batch, time) = (self.replica(incarnation).writes.len(), self.sync_time(incarnation));
-        self.later(incarnation, time, move |world| {
+        self.after_disk(incarnation, time, SYNC_BYTES, move |world| {
             if world.has_room(incarnation).is_err() && world.may_restart(incarnation.pid) {
                 world.count_fault(Fault::FailSyncs);
                 world.kill(incarnation.pid, Death::Killed);

@@ -22,6 +22,8 @@ pub struct Demand {
     pub priority: Priority,
     pub route: Route,
     pub waiting_bytes: f64,
+    /// What the cables at its ends allow.
+    pub most_bytes_per_second: f64,
 }
 
 /// The rate and the links that one flow is given.
@@ -72,8 +74,10 @@ pub fn allocate(net: &Net, demands: &[Demand], step: Duration) -> Vec<Allotment>
 impl Residual<'_> {
     fn fill(&mut self, demands: &[Demand], step: Duration) -> Vec<Allotment> {
         let mut allotments = vec![Allotment::default(); demands.len()];
-        let mut lacking: Vec<f64> =
-            demands.iter().map(|d| d.waiting_bytes / step.as_secs_f64() + EPSILON).collect();
+        let wanted = |demand: &Demand| {
+            (demand.waiting_bytes / step.as_secs_f64()).min(demand.most_bytes_per_second) + EPSILON
+        };
+        let mut lacking: Vec<f64> = demands.iter().map(wanted).collect();
         let worth_s: Vec<f64> = demands.iter().map(|demand| self.cost_of_waiting(demand)).collect();
         let mut growing: Vec<Growing> = Vec::new();
         let mut unrouted: Vec<usize> = (0..demands.len()).collect();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Priority, Route};
+use gridspan_model::{HostPart, Priority, Role, Route};
 
 use super::{
     INTRA_SITE_DELAY, SILENCE_NOTICED,
@@ -202,8 +202,15 @@ impl World {
             let Some(from) = source else { return end(world, None) };
             let (bytes, found) = read(world, from).unzip();
             let transfer = Transfer { priority, from, to: via, direct: false };
-            world.send_on_stream(id, transfer, bytes.unwrap_or(1), move |world, whole| {
-                end(world, found.filter(|_| whole));
+            let bytes = bytes.unwrap_or(1);
+            let part = match world.processes[from.pid].peer.role {
+                Role::Gateway => HostPart::Mount,
+                _ => HostPart::Disk,
+            };
+            world.use_part(from, part, bytes, move |world| {
+                world.send_on_stream(id, transfer, bytes, move |world, whole| {
+                    end(world, found.filter(|_| whole));
+                })
             });
         });
         id
@@ -250,7 +257,11 @@ impl World {
             let route = if transfer.direct { Route::Direct } else { Route::Any };
             let waiting_bytes = flow.waiting_bytes.max(1.0);
             let (priority, rail) = (transfer.priority, self.rail_of(transfer));
-            (transfer, Demand { from, to, rail, priority, route, waiting_bytes })
+            let most_bytes_per_second = self.share_of_slow_cables(transfer);
+            (
+                transfer,
+                Demand { from, to, rail, priority, route, waiting_bytes, most_bytes_per_second },
+            )
         };
         let (transfers, demands): (Vec<_>, Vec<_>) = moving.map(demand).unzip();
         let allotments = allocate(&self.net, &demands, STEP);
@@ -260,6 +271,17 @@ impl World {
             flow.allotment = own.map(|(_, allotment)| allotment).unwrap_or_default();
         }
         self.net.streams.rates_last = RATES_LAST_STEPS;
+    }
+
+    /// The flows that begin at a host with a slow cable share it equally, as do those that end there.
+    fn share_of_slow_cables(&self, transfer: Transfer) -> f64 {
+        let share = |end: fn(&Transfer) -> Pid| {
+            let rate = self.sick_rate(end(&transfer), HostPart::Cable)?;
+            let flows = self.net.streams.flows.keys().filter(|flow| end(flow) == end(&transfer));
+            Some(rate.bytes_per_second / flows.count() as f64)
+        };
+        let shares = [share(|flow| flow.from.pid), share(|flow| flow.to.pid)];
+        shares.into_iter().flatten().fold(f64::INFINITY, f64::min)
     }
 
     /// A stream keeps to the rail of its gateways. One between replicas may take any.

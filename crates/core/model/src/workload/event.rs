@@ -8,7 +8,7 @@ use super::{
     DirectedLink, Topology,
     invalid::{Invalid, not_negative, positive, require, within},
 };
-use crate::Site;
+use crate::{HostPart, Site};
 
 /// A fault or a change during a night, and when it happens.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub enum Action {
         mbit: f64,
         mbit_back: Option<f64>,
     },
+    /// The link loses every packet for `for_s`. That time is never shrunk, since timeouts are not.
+    Blip {
+        between: [Site; 2],
+    },
     /// Cuts these sites off from all the others.
     Partition {
         sites: Vec<Site>,
@@ -64,6 +68,16 @@ pub enum Action {
         site: Option<Site>,
         fraction: Option<f64>,
     },
+    /// One part of a host is slow or hung, and its daemons live on.
+    Sick {
+        what: Victim,
+        site: Option<Site>,
+        part: HostPart,
+        /// What a disk, a mount or a cable still carries. At 0 a disk or a mount hangs.
+        mbit: Option<f64>,
+        /// The part of the time for which the daemons still get a processor.
+        share: Option<f64>,
+    },
     /// New nodes join the site.
     Add {
         site: Site,
@@ -81,7 +95,7 @@ pub enum Direction {
     Out,
 }
 
-/// The processes that an event kills or pauses.
+/// The processes that an event hits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Victim {
@@ -94,6 +108,8 @@ pub enum Victim {
     /// The replica that leads just then.
     Scheduler,
     Nodes,
+    /// The nodes of one of the site's compute hosts.
+    Host,
     /// Every process of the site.
     Site,
     /// Every process of every site.
@@ -126,10 +142,13 @@ impl Event {
         self.for_s.map_or(Ok(()), |seconds| not_negative("for_s", seconds))?;
         match self.action {
             Action::Link { between: [one, other], mbit, mbit_back } => {
-                let reason = format_args!("no link joins `{one}` and `{other}`");
-                require(topology.link(one, other).is_some(), "between", reason)?;
+                topology.joins(one, other)?;
                 not_negative("mbit", mbit)?;
                 not_negative("mbit_back", mbit_back.unwrap_or(mbit))
+            }
+            Action::Blip { between: [one, other] } => {
+                require(self.for_s.is_some(), "for_s", "a blip must end")?;
+                topology.joins(one, other)
             }
             Action::Partition { ref sites, .. } => {
                 require(!sites.is_empty(), "sites", "name at least one")?;
@@ -146,6 +165,10 @@ impl Event {
                 what.validate(site, fraction, topology)
             }
             Action::Pause { what, site, fraction } => what.validate(site, fraction, topology),
+            Action::Sick { what, site, part, mbit, share } => {
+                what.validate_sick(part, mbit, share)?;
+                what.validate(site, None, topology)
+            }
             Action::Add { site, .. } => topology.knows("site", site),
             Action::Heal {} => require(self.for_s.is_none(), "for_s", "healing is not undone"),
         }
@@ -160,6 +183,27 @@ impl fmt::Display for Event {
     }
 }
 
+impl Action {
+    /// Whom it hits, where, and what fraction of the nodes there. `None` if it hits no process.
+    pub fn target(&self) -> Option<(Victim, Option<Site>, Option<f64>)> {
+        match *self {
+            Self::Kill { what, site, fraction, .. } | Self::Pause { what, site, fraction } => {
+                Some((what, site, fraction))
+            }
+            Self::Slow { site, fraction, .. } => Some((Victim::Nodes, Some(site), Some(fraction))),
+            Self::Sick { what, site, .. } => Some((what, site, None)),
+            _ => None,
+        }
+    }
+}
+
+impl Topology {
+    fn joins(&self, one: Site, other: Site) -> Result<(), Invalid> {
+        let reason = format_args!("no link joins `{one}` and `{other}`");
+        require(self.link(one, other).is_some(), "between", reason)
+    }
+}
+
 impl DirectedLink {
     /// Its rate while `actions` are in force, the latest last.
     pub fn mbit_under<'a>(&self, actions: impl IntoIterator<Item = &'a Action>) -> f64 {
@@ -171,6 +215,11 @@ impl DirectedLink {
                 }
                 Action::Link { between, mbit, mbit_back } if between == [self.to, self.from] => {
                     rate = mbit_back.unwrap_or(mbit);
+                }
+                Action::Blip { between }
+                    if between.contains(&self.from) && between.contains(&self.to) =>
+                {
+                    return 0.0;
                 }
                 Action::Partition { ref sites, one_way } => {
                     match (sites.contains(&self.from), sites.contains(&self.to), one_way) {
@@ -187,6 +236,28 @@ impl DirectedLink {
 }
 
 impl Victim {
+    fn validate_sick(
+        self,
+        part: HostPart,
+        mbit: Option<f64>,
+        share: Option<f64>,
+    ) -> Result<(), Invalid> {
+        let is_one_host = !matches!(self, Self::Nodes | Self::Site | Self::All);
+        require(is_one_host, "what", "must be one host")?;
+        let has_rate = matches!(part, HostPart::Disk | HostPart::Mount | HostPart::Cable);
+        require(mbit.is_some() == has_rate, "mbit", "is for a disk, a mount or a cable, always")?;
+        let is_processor = part == HostPart::Processor;
+        require(share.is_some() == is_processor, "share", "is for a processor, always")?;
+        match part {
+            HostPart::Disk | HostPart::Mount => not_negative("mbit", mbit.unwrap_or_default()),
+            HostPart::Cable => positive("mbit", mbit.unwrap_or_default()),
+            HostPart::Processor => within("share", share.unwrap_or_default(), 1.0),
+            HostPart::NodeNetwork => {
+                require(matches!(self, Self::Leader | Self::Gateway), "what", "must be a gateway")
+            }
+        }
+    }
+
     fn validate(
         self,
         site: Option<Site>,

@@ -92,7 +92,9 @@ impl Workload {
         self.image.gb /= factor;
         for event in &mut self.events {
             event.at_s = event.at_s.map(|seconds| seconds / factor);
-            event.for_s = event.for_s.map(|seconds| seconds / factor);
+            if !matches!(event.action, Action::Blip { .. }) {
+                event.for_s = event.for_s.map(|seconds| seconds / factor);
+            }
         }
         self
     }

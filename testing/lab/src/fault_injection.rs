@@ -6,13 +6,14 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use gridspan_lab::Options;
-use gridspan_model::Peer;
+use gridspan_model::{HostPart, Peer, Rate};
 
-use crate::pause;
+use crate::{Host, Options};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fault_injection.so"));
 /// Names the folder of the control files.
@@ -24,7 +25,13 @@ const IO_FAULT: u64 = 8;
 const HITS: u64 = 16;
 const LEAST_BYTES: u64 = 24;
 const PATH_PART: u64 = 32;
-const END: u64 = 96;
+const DISK_RATE: u64 = 96;
+const MOUNT_RATE: u64 = 112;
+const END: u64 = 128;
+
+/// In place of a rate.
+const HEALTHY: i64 = 0;
+const HUNG: i64 = -1;
 
 /// What the library does to a daemon's system calls.
 #[derive(Clone, Copy)]
@@ -39,6 +46,11 @@ pub enum IoFault {
 struct Control(File);
 
 impl Control {
+    fn open(folder: &Path, hostname: &str) -> Result<Self> {
+        let file = File::options().read(true).write(true).open(folder.join(hostname));
+        file.map(Self).with_context(|| format!("the control file of {hostname}"))
+    }
+
     fn start(&self, fault: IoFault, part: &str, least_bytes: usize) -> Result<()> {
         self.set(IO_FAULT, 0)?;
         self.0.write_all_at(format!("{part}\0").as_bytes(), PATH_PART)?;
@@ -106,16 +118,36 @@ impl FaultInjection {
 /// For a lab that another program has started with the library. Fails unless every host is hit.
 pub fn inject_io_fault(hostnames: &[String], fault: IoFault, for_s: f64) -> Result<()> {
     let folder = PathBuf::from(env::var_os(VARIABLE).context(VARIABLE)?);
-    let open = |name: &String| {
-        let file = File::options().read(true).write(true).open(folder.join(name));
-        file.map(Control).with_context(|| format!("the control file of {name}"))
-    };
+    let open = |name: &String| Control::open(&folder, name);
     let controls = hostnames.iter().map(open).collect::<Result<Vec<_>>>()?;
     controls.iter().try_for_each(|control| control.start(fault, "", 0))?;
-    pause(for_s);
+    thread::sleep(Duration::from_secs_f64(for_s));
     controls.iter().try_for_each(|control| control.set(IO_FAULT, 0))?;
     for (name, control) in hostnames.iter().zip(&controls) {
         ensure!(control.has_hit(), "the fault hit nothing at {name}");
     }
     Ok(())
+}
+
+/// The folder of the control files, if the lab's daemons have the library.
+pub(crate) fn control_folder(options: &Options) -> Result<PathBuf> {
+    let setting = options.environment.iter().find(|(name, _)| name == VARIABLE);
+    let folder = setting.map(|(_, folder)| folder.into()).or_else(|| env::var_os(VARIABLE));
+    Ok(folder.context("a disk or a mount can be sick only on a lab with --sick-disks")?.into())
+}
+
+/// Holds a host's disk or mount to a rate. At 0 it hangs, and with `None` it is healthy.
+pub(crate) fn limit(
+    options: &Options,
+    host: &Host,
+    part: HostPart,
+    mbit: Option<f64>,
+) -> Result<()> {
+    let bytes_per_second = match mbit {
+        None => HEALTHY,
+        Some(0.0) => HUNG,
+        Some(mbit) => Rate::from_mbit(mbit).bytes_per_second.ceil() as i64,
+    };
+    let field = if part == HostPart::Mount { MOUNT_RATE } else { DISK_RATE };
+    Control::open(&control_folder(options)?, &host.hostname())?.set(field, bytes_per_second)
 }
