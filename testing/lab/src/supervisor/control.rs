@@ -14,7 +14,7 @@ use gridspan_model::{
 };
 use nix::sys::{
     signal::Signal,
-    wait::{WaitStatus, wait},
+    wait::{Id, WaitPidFlag, WaitStatus, waitid, waitpid},
 };
 use serde_json::{Value, json};
 
@@ -85,13 +85,14 @@ fn starve(world: &Shared, id: FaultId, victims: &[Peer], share: f64) {
 }
 
 fn reap(shared: &Shared) {
-    while let Ok(status) = wait() {
-        let (pid, how) = match status {
-            WaitStatus::Exited(pid, code) => (pid, format!("exited with code {code}")),
-            WaitStatus::Signaled(pid, signal, _) => (pid, format!("died of {signal}")),
+    while let Ok(ended) = waitid(Id::All, WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT) {
+        // An event waits for the tools that it runs while it holds the lock, and must find them.
+        let mut world = shared.lock().unwrap();
+        let (pid, how) = match waitpid(ended.pid(), Some(WaitPidFlag::WNOHANG)) {
+            Ok(WaitStatus::Exited(pid, code)) => (pid, format!("exited with code {code}")),
+            Ok(WaitStatus::Signaled(pid, signal, _)) => (pid, format!("died of {signal}")),
             _ => continue,
         };
-        let mut world = shared.lock().unwrap();
         match world.reap(pid, how) {
             Ok(Some(crashed)) => later(RESTART_DELAY, shared, move |world| world.restart(crashed)),
             Ok(None) => {}
