@@ -2,6 +2,7 @@
 //!
 //! `packaging/schemas/RELEASE/GROUP.txt` has the layout that a group of types had in a release, and
 //! bytes that it wrote of each variant. [`keep!`] makes a test that compares today's types with them.
+//! Of a release from before the break, only the groups that it left on disk have records.
 //! `docs/design/changing-the-protocol.md` has the rules.
 
 mod compare;
@@ -21,6 +22,9 @@ use trace::Tracer;
 pub use trace::random_value;
 
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// No release before this one is talked to or rolled back to, so its bytes need only be readable.
+const BREAK: u8 = 4;
 
 /// Makes the tests write this release's records.
 const RECORD_VARIABLE: &str = "GRIDSPAN_RECORD_SCHEMAS";
@@ -113,7 +117,12 @@ impl Group {
 
     /// All that keeps these types from working beside those of an earlier release.
     pub fn objections(&self, old: &Record, release: &str) -> Vec<String> {
-        let comparison = compare::compare(old, &self.record, self.growth, version_of(release));
+        let is_peer = version_of(release) >= BREAK;
+        let growth = match self.growth {
+            Growth::Versioned if !is_peer => Growth::Free,
+            growth => growth,
+        };
+        let comparison = compare::compare(old, &self.record, growth, version_of(release));
         let mut objections = comparison.objections;
         for (label, bytes) in &old.samples {
             let Some((_, transcode)) = self.readers.iter().find(|it| it.0 == *label) else {
@@ -124,10 +133,10 @@ impl Group {
                     "{label}: its bytes cannot be read: {error}. Does a new field lack \
                      `#[serde(default)]`?"
                 )),
-                Ok(again) if again.first() != bytes.first() => {
+                Ok(again) if is_peer && again.first() != bytes.first() => {
                     objections.push(format!("{label}: an old value now needs another version"));
                 }
-                Ok(again) if !comparison.has_new_fields && again != *bytes => {
+                Ok(again) if !comparison.has_new_fields && again[1..] != bytes[1..] => {
                     objections.push(format!("{label}: the same value now has other bytes"));
                 }
                 Ok(_) => {}

@@ -102,8 +102,8 @@ impl Client {
 
     /// Returns how the job ended, which may have been before it could be cancelled.
     pub async fn cancel(&self, id: &str) -> Result<JobStatus, Error> {
-        let (meant, cluster) = tokio::try_join!(self.status(id), self.cluster())?;
-        match job_in(self.change(Request::cancel(&meant, cluster.version)).await?, id)? {
+        let meant = self.status(id).await?;
+        match job_in(self.change(Request::cancel(&meant)).await?, id)? {
             JobStatus { job, outcome: None, .. } if job != meant.job => {
                 Err(Error::Invalid(format!(
                     "job {id} has ended, and has been started again since: cancel it again to stop that"
@@ -117,9 +117,9 @@ impl Client {
 
     /// Forgets a job that has ended, and drops its result.
     pub async fn remove(&self, id: &str) -> Result<(), Error> {
-        let (meant, cluster) = tokio::try_join!(self.status(id), self.cluster())?;
+        let meant = self.status(id).await?;
         // No such job now means that an earlier attempt has removed it.
-        match self.change(Request::remove(&meant, cluster.version)).await? {
+        match self.change(Request::remove(&meant)).await? {
             Response::Removed | Response::NoSuchJob => Ok(()),
             other => Err(unexpected(other)),
         }

@@ -23,4 +23,4 @@ pub use saving::{Packed, Span};
 pub use tree::{Found, Freed, Inode, Tree, mount_points};
 
 #[cfg(test)]
-gridspan_schema::keep!(folder_checkpoint, Free: Tree);
+gridspan_schema::keep!(folder_checkpoint, Free: Tree, gridspan_model::folder::ChangeSet);

@@ -19,15 +19,19 @@ impl ProtocolVersion {
     /// The first whose records can grow. Nothing of release 0.1.0 can be read.
     pub const FIRST: Self = Self(2);
 
+    /// The oldest with which this build can talk. Release 0.4 changed every message, so it reads
+    /// only what earlier releases left on disk.
+    pub const OLDEST_PEER: Self = Self(4);
+
     /// The newest that this build understands.
     pub const NEWEST: Self = match u8::from_str_radix(env!("CARGO_PKG_VERSION_MINOR"), 10) {
-        Ok(minor) if minor >= Self::FIRST.0 => Self(minor),
+        Ok(minor) if minor >= Self::OLDEST_PEER.0 => Self(minor),
         _ => panic!("the release's number does not give a version of the protocol"),
     };
 
     /// Those that this build offers a peer, newest first: its own, and the previous release's.
     pub fn offered() -> impl Iterator<Item = Self> {
-        (Self::FIRST.0.max(Self::NEWEST.0 - 1)..=Self::NEWEST.0).rev().map(Self)
+        (Self::OLDEST_PEER.0.max(Self::NEWEST.0 - 1)..=Self::NEWEST.0).rev().map(Self)
     }
 }
 

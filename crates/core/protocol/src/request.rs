@@ -8,7 +8,7 @@ use gridspan_model::{
     job::JobSpec,
     mpi::{Folder, Transcript},
     status::{JobRecord, Outcome, Progress, Stall},
-    version::{ProtocolVersion, Requires},
+    version::ProtocolVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,9 +59,9 @@ pub enum Request {
     Changes(String),
     /// As `Cancel`, unless the name has passed to a job with another number: the answer is then
     /// that job, untouched. An attempt that arrives late thus cannot stop a resumed job.
-    CancelJob(Requires<3>, String, JobId),
+    CancelJob(String, JobId),
     /// As `Remove`, unless the name has passed to a job with another number, which is left alone.
-    RemoveJob(Requires<3>, String, JobId),
+    RemoveJob(String, JobId),
 }
 
 /// What an operator asks about all users' jobs.
@@ -213,20 +213,14 @@ pub struct JobSummary {
 }
 
 impl Request {
-    /// Cancels the job that was looked up, as precisely as the consortium's version allows.
-    pub fn cancel(status: &JobStatus, version: ProtocolVersion) -> Self {
-        let name = status.spec.name.clone();
-        Self::CancelJob(Requires, name.clone(), status.job).or(version, Self::Cancel(name))
+    /// Cancels the job that was looked up, and no later one of its name.
+    pub fn cancel(status: &JobStatus) -> Self {
+        Self::CancelJob(status.spec.name.clone(), status.job)
     }
 
     /// Likewise removes it.
-    pub fn remove(status: &JobStatus, version: ProtocolVersion) -> Self {
-        let name = status.spec.name.clone();
-        Self::RemoveJob(Requires, name.clone(), status.job).or(version, Self::Remove(name))
-    }
-
-    fn or(self, version: ProtocolVersion, older: Self) -> Self {
-        if objection_to_version(&self, version).is_none() { self } else { older }
+    pub fn remove(status: &JobStatus) -> Self {
+        Self::RemoveJob(status.spec.name.clone(), status.job)
     }
 }
 

@@ -36,6 +36,8 @@ const WHOLE_JOB_RECORDS: usize = 64;
 const REUSABLE_JOBS: u32 = 4;
 const REUSABLE_BYTES: u64 = 4 << 30;
 
+const DROPPED_BY_UPGRADE: &str = "the consortium was upgraded to Gridspan 0.4 before the job ended: remove it, and submit it again";
+
 /// An entry of the log. Applying one twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -80,6 +82,8 @@ pub enum Command {
     RaiseVersion(InForce),
     /// These sites have had more nodes at once than ever before.
     CountNodes(Requires<3>, BTreeMap<Site, u64>),
+    /// Release 0.4 takes over the log of an earlier one, whose unfinished jobs cannot go on.
+    TakeOver(Requires<4>),
 }
 
 /// The chunks of one job that each site has computed.
@@ -130,7 +134,7 @@ impl Entry {
 }
 
 /// The state that the replicas build from the log.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     jobs: BTreeMap<JobId, Entry>,
     leaderships: BTreeMap<Site, Leadership>,
@@ -140,9 +144,18 @@ pub struct Catalog {
     version: InForce,
     #[serde(default)]
     most_nodes: Since<3, BTreeMap<Site, u64>>,
-    /// The consortium was founded at a version whose log did not count nodes.
+    /// Unused. It holds its place in the snapshots of release 0.3.
     #[serde(default)]
     is_counted_late: Since<3, bool>,
+    /// False in the log of a release before 0.4, until [`Command::TakeOver`].
+    #[serde(default)]
+    is_taken_over: bool,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self::founded_at(ProtocolVersion::NEWEST)
+    }
 }
 
 impl gridspan_consensus::Machine for Catalog {
@@ -153,14 +166,25 @@ impl gridspan_consensus::Machine for Catalog {
     }
 
     fn admits(&self, command: &Command, needed: ProtocolVersion) -> bool {
-        needed <= self.version() || matches!(command, Command::RaiseVersion(_))
+        needed <= self.version()
+            || matches!(command, Command::RaiseVersion(_) | Command::TakeOver(_))
     }
 }
 
 impl Catalog {
     /// A new consortium's, as the release with that version founds it.
     pub fn founded_at(version: ProtocolVersion) -> Self {
-        Self { version: InForce(version), ..Self::default() }
+        Self {
+            jobs: BTreeMap::new(),
+            leaderships: BTreeMap::new(),
+            submitted: 0,
+            exports: ExportTable::default(),
+            allowances: Allowances::default(),
+            version: InForce(version),
+            most_nodes: Since::default(),
+            is_counted_late: Since(false),
+            is_taken_over: true,
+        }
     }
 
     pub(crate) fn apply(&mut self, command: Command) {
@@ -212,10 +236,8 @@ impl Catalog {
             }
             Command::AmendExports(site, changes) => self.exports.amend(site, changes),
             Command::Credit(jobs) => jobs.into_iter().for_each(|(job, new)| self.credit(job, new)),
-            Command::RaiseVersion(version) => {
-                *self.is_counted_late |= !self.counts_nodes() && version > self.version;
-                self.version = self.version.max(version);
-            }
+            Command::RaiseVersion(version) => self.version = self.version.max(version),
+            Command::TakeOver(_) => self.take_over(),
             Command::CountNodes(_, sites) => {
                 for (site, nodes) in sites {
                     let most = nodes.max(self.most_nodes(site));
@@ -224,6 +246,23 @@ impl Catalog {
             }
             Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
         }
+    }
+
+    fn take_over(&mut self) {
+        if std::mem::replace(&mut self.is_taken_over, true) {
+            return;
+        }
+        self.version = InForce(ProtocolVersion::OLDEST_PEER);
+        let outcome = Outcome::Failed(DROPPED_BY_UPGRADE.into());
+        for job in Vec::from_iter(self.open_jobs().map(|(job, _)| job)) {
+            self.end(job, Ending { outcome: outcome.clone(), job_record: Arc::default() });
+        }
+        self.jobs.values_mut().for_each(|entry| entry.kept.is_salvaging = false);
+    }
+
+    /// The entry with which a new leader of an earlier release's log must begin.
+    pub(crate) fn pending_takeover(&self) -> Option<Command> {
+        (!self.is_taken_over).then_some(Command::TakeOver(Requires))
     }
 
     fn open_mut(&mut self, job: JobId) -> Option<&mut Entry> {
@@ -242,11 +281,7 @@ impl Catalog {
         }
         let earlier = self.jobs.remove(&inheritance.from);
         let earlier = earlier.filter(|_| !inheritance.partials.is_empty());
-        let mut kept = earlier.map(|it| it.kept.for_successor()).unwrap_or_default();
-        // Release 0.2.0 drops these, and every replica must build the same catalog.
-        if self.version() < ProtocolVersion(3) {
-            kept.file_digests.clear();
-        }
+        let kept = earlier.map(|it| it.kept.for_successor()).unwrap_or_default();
         self.admit(spec, recovery::Record { inheritance: Some(inheritance), ..kept });
     }
 
@@ -396,14 +431,6 @@ impl Catalog {
 
     pub fn exports(&self) -> &ExportTable {
         &self.exports
-    }
-
-    pub(crate) fn counts_nodes(&self) -> bool {
-        self.version() >= ProtocolVersion(3)
-    }
-
-    pub(crate) fn has_always_counted_nodes(&self) -> bool {
-        self.counts_nodes() && !*self.is_counted_late
     }
 
     /// The most nodes that the site has had at once.

@@ -76,14 +76,19 @@ fn admit(me: Peer, other: Peer) -> Admission {
     Ok(())
 }
 
+const NO_COMMON_VERSION: &str = concat!(
+    "it has no version of the protocol in common with Gridspan ",
+    env!("CARGO_PKG_VERSION"),
+    ". Release 0.4 does not work beside 0.3: upgrade all hosts and clients together"
+);
+
 fn explain(address: &str, error: io::Error) -> io::Error {
     use rustls::{AlertDescription as Alert, CertificateError as Certificate, Error::*};
     let (kind, reason) = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         None => (error.kind(), error.to_string()),
-        Some(AlertReceived(Alert::NoApplicationProtocol)) => (
-            io::ErrorKind::Unsupported,
-            "it has no version of the protocol in common with this release".into(),
-        ),
+        Some(AlertReceived(Alert::NoApplicationProtocol)) => {
+            (io::ErrorKind::Unsupported, NO_COMMON_VERSION.into())
+        }
         Some(AlertReceived(Alert::CertificateExpired)) => {
             (io::ErrorKind::PermissionDenied, "by its clock, our certificate has expired".into())
         }

@@ -44,11 +44,6 @@ struct Restart {
 }
 
 impl Upgrade {
-    /// The newest version that is known to be in force.
-    pub fn version(self) -> ProtocolVersion {
-        if self.is_pending() { PREVIOUS } else { ProtocolVersion::NEWEST }
-    }
-
     pub fn is_pending(self) -> bool {
         matches!(self, Self::Rolling(_) | Self::Finishing)
     }

@@ -85,7 +85,7 @@ impl World {
             Request::Status(job)
             | Request::Wait(job)
             | Request::Cancel(job)
-            | Request::CancelJob(_, job, _)
+            | Request::CancelJob(job, _)
             | Request::JobRecord(job) => job,
             _ => "",
         };

@@ -161,7 +161,7 @@ impl World {
             if let Work::Divisible(work) = &meant.spec.work {
                 call.1.clone_from(&world.job_of(work).name);
             }
-            let request = Request::cancel(&meant, world.upgrade.version());
+            let request = Request::cancel(&meant);
             world.ask(site, request, move |world, response| {
                 world.clients.open_cancellations -= 1;
                 let is_another = matches!(&response, Response::Job(it) if it.job != meant.job);

@@ -1,8 +1,6 @@
 //! Chunks that span several nodes.
 
-use gridspan_model::{version::ProtocolVersion, workload::Disk};
-use gridspan_protocol::request::Operation;
-use gridspan_scheduler::catalog::Catalog;
+use gridspan_model::workload::Disk;
 
 use super::*;
 
@@ -163,23 +161,6 @@ fn a_node_set_does_not_wait_for_files_from_a_host_that_has_lost_them() {
         world.kill_all(vec![nodes[killed]], Death::Killed, Some(Disk::Empty), None);
         world.saves_within("job", 60.0);
     }
-}
-
-#[test]
-fn a_node_that_has_been_away_since_before_an_upgrade_is_awaited() {
-    let mut world = unstarted_consortium(&[2, 0, 0], 1, |_, _| true);
-    let catalog = Catalog::founded_at(ProtocolVersion::FIRST);
-    for disk in world.disks.values_mut() {
-        disk.log = disk.log.take().map(|log| log.starting_from(&catalog));
-    }
-    world.run_for(seconds(3.0));
-    world.kill_all(world.select(|_| true), Death::PowerCut, None, Some(seconds(0.1)));
-    world.kill_all(vec![world.at(0, Role::Node)[0]], Death::Killed, None, Some(seconds(20.0)));
-    world.run_for(seconds(5.0));
-    let raise = Request::Operate(Operation::RaiseVersion(ProtocolVersion::NEWEST));
-    assert!(matches!(world.answer(raise), Response::Confirmed));
-    node_set("job", 2, 2).follow(&mut world);
-    world.saves_within("job", 30.0);
 }
 
 /// The bad chunk has failed at `b` and `c`, and waits at `a` behind one that hangs.

@@ -111,7 +111,7 @@ impl Client {
         needs.ranks_per_node = options.ranks_per_node;
         let folder = match options.no_shared_folder {
             true => None,
-            false => self.describe_folder(&directory).await?,
+            false => Some(self.describe_folder(&directory).await?),
         };
         if folder.is_some() && (options.output_dir.is_some() || !options.send.is_empty()) {
             return Err(Error::Invalid(RETIRED.into()));

@@ -137,7 +137,7 @@ pub struct Kernel {
     pub folders: Vec<String>,
     /// Whether a long-lived one may stay alive for its user's next job.
     #[serde(default)]
-    pub warm: Since<3, bool>,
+    pub warm: Since<4, bool>,
 }
 
 /// Where a kernel's executable is.

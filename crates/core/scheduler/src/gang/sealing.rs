@@ -5,10 +5,7 @@
 //! if any replica has restarted meanwhile, the replicas' own word is awaited.
 
 use gridspan_consensus::Index;
-use gridspan_model::{
-    Rate, Time,
-    version::{ProtocolVersion, Requires},
-};
+use gridspan_model::{Rate, Time, version::Requires};
 use gridspan_protocol::gang::{FileSet, Record, Step};
 
 use crate::{View, copies::DiskEpoch, tuning::LONG_WAIT};
@@ -30,10 +27,7 @@ impl Sealing {
         let disks = view.copies.disks;
         match step {
             Step::Draft(file_set, _) => self.drafted = Some((file_set, disks)),
-            Step::Seal(file_set)
-                if self.drafted != Some((file_set, disks))
-                    && view.catalog.version() >= ProtocolVersion(3) =>
-            {
+            Step::Seal(file_set) if self.drafted != Some((file_set, disks)) => {
                 return self.replicate(now, view, record, file_set);
             }
             _ => {}

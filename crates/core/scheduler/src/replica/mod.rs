@@ -259,7 +259,7 @@ impl Replica {
         let next = self.log.leading().map(|term| LeaderState {
             term,
             scheduler: Scheduler::new(now, term),
-            unproposed: VecDeque::new(),
+            unproposed: self.catalog().and_then(Catalog::pending_takeover).into_iter().collect(),
             requests: Requests::default(),
             watchdog: Watchdog::default(),
         });

@@ -219,8 +219,8 @@ impl Pass<'_> {
             Request::Status(name)
             | Request::Wait(name)
             | Request::Cancel(name)
-            | Request::CancelJob(_, name, _)
-            | Request::RemoveJob(_, name, _)
+            | Request::CancelJob(name, _)
+            | Request::RemoveJob(name, _)
             | Request::Outputs(name)
             | Request::Printed(name)
             | Request::Changes(name)
@@ -290,9 +290,7 @@ impl Pass<'_> {
             Work::Mpi(work) => &work.needs,
         };
         let Environment { network, members, voters, rooms, .. } = self.environment;
-        if let Some(why) =
-            self.known.scheduler.refusal(self.now, self.catalog(), network, members, needs)
-        {
+        if let Some(why) = self.known.scheduler.refusal(self.catalog(), network, members, needs) {
             return match self.has_had_time_to_fit(open) {
                 true => Step::End(Response::Rejected(why)),
                 false => Step::Enter(Stage::Unfit),

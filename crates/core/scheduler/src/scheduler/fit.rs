@@ -9,7 +9,7 @@ use gridspan_model::{Needs, Resources, Site};
 pub fn refusal(
     needs: &Needs,
     sites: &BTreeMap<Site, Option<&[Arc<Resources>]>>,
-    nodes_at: impl Fn(Site) -> Option<u64>,
+    nodes_at: impl Fn(Site) -> u64,
 ) -> Option<String> {
     if let Some(unknown) = needs.sites.iter().find(|site| !sites.contains_key(site)) {
         let names: Vec<_> = sites.keys().map(Site::to_string).collect();
@@ -20,7 +20,7 @@ pub fn refusal(
     }
     let mut reasons = Vec::new();
     for (site, kinds) in sites.iter().filter(|(site, _)| needs.allows_site(**site)) {
-        if let (Some(nodes @ 1..), node_set) = (nodes_at(*site), u64::from(needs.nodes.get()))
+        if let (nodes @ 1.., node_set) = (nodes_at(*site), u64::from(needs.nodes.get()))
             && kinds.is_some()
             && nodes < node_set
         {

@@ -125,7 +125,6 @@ impl Scheduler {
     /// count, even one that has never been in reach.
     pub fn refusal(
         &self,
-        now: Time,
         catalog: &Catalog,
         network: &Network,
         members: &[Peer],
@@ -139,7 +138,7 @@ impl Scheduler {
         fit::refusal(
             needs,
             &sites.map(|site| (site, self.sites.node_kinds(site))).collect(),
-            |site| self.sites.certain_nodes(now, catalog, site),
+            |site| self.sites.most_nodes(catalog, site),
         )
     }
 

@@ -71,19 +71,12 @@ impl Sites {
         self.most_nodes.get(&site).copied().unwrap_or(0).max(catalog.most_nodes(site))
     }
 
-    /// The same, if it can be relied on. In a consortium that was upgraded, the log may never have
-    /// heard of nodes that are away, so this scheduler first gives them time to return.
-    pub fn certain_nodes(&self, now: Time, catalog: &Catalog, site: Site) -> Option<u64> {
-        let is_certain = catalog.has_always_counted_nodes() || now - self.began >= LONG_WAIT;
-        is_certain.then(|| self.most_nodes(catalog, site))
-    }
-
     /// Proposes the counts that have grown, so that the next scheduler knows of nodes that are away.
     pub fn count_nodes(&mut self, now: Time, catalog: &Catalog) -> Option<Command> {
         let counts = self.most_nodes.iter().map(|(&site, &nodes)| (site, nodes));
         let grown = BTreeMap::from_iter(counts.filter(|&(site, it)| it > catalog.most_nodes(site)));
         let is_due = self.counted_at.is_none_or(|at| now - at >= SLOW_ROUND);
-        (is_due && !grown.is_empty() && catalog.counts_nodes()).then(|| {
+        (is_due && !grown.is_empty()).then(|| {
             self.counted_at = Some(now);
             Command::CountNodes(Requires, grown)
         })

@@ -87,11 +87,8 @@ async fn hold(
     stream: Stream,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
-    let knows_memory = stream.version().is_some_and(|version| version.0 >= 3);
     let began = |queue: mpsc::Sender<FromNode>| {
-        if knows_memory {
-            tokio::spawn(report_memory(queue.downgrade()));
-        }
+        tokio::spawn(report_memory(queue.downgrade()));
         SessionEvent::Began(gateway, queue)
     };
     session::hold(stream, events, began, |order| SessionEvent::Told(gateway, order)).await

@@ -18,9 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{
-    Needs, Site, folder::SharedFolder, job::Work, mpi::Mpi, version::ProtocolVersion,
-};
+use gridspan_model::{Needs, Site, folder::SharedFolder, job::Work, mpi::Mpi};
 use gridspan_protocol::client_api::ApiRequest;
 use gridspan_storage::{
     base::{STATE_PREFIX, Secrets},
@@ -30,9 +28,6 @@ use gridspan_storage::{
 pub use self::follow::live;
 use self::target::Target;
 use crate::{Client, Error, JobStatus, gateways::Gateways};
-
-/// The first version in which ranks share a folder.
-const SHARING_VERSION: ProtocolVersion = ProtocolVersion(3);
 
 /// Whether waiting for a job has brought its changes into its folder.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,21 +40,14 @@ pub enum Delivery {
 }
 
 impl Client {
-    /// `None` while the consortium is being upgraded from a release without shared folders.
-    pub(super) async fn describe_folder(
-        &self,
-        directory: &Path,
-    ) -> Result<Option<SharedFolder>, Error> {
-        if self.cluster().await?.version < SHARING_VERSION {
-            return Ok(None);
-        }
+    pub(super) async fn describe_folder(&self, directory: &Path) -> Result<SharedFolder, Error> {
         if directory.parent().is_none() {
             let why = "ranks share your working folder, which cannot be `/`: change to another";
             return Err(Error::Invalid(why.into()));
         }
         let exports = self.retry_from_start(|| self.gateways.call(&ApiRequest::Exports)).await?;
         let inode = directory.metadata().map_err(|error| Error::in_file(directory, error))?.ino();
-        Ok(Some(SharedFolder { exports, site: self.site, inode }))
+        Ok(SharedFolder { exports, site: self.site, inode })
     }
 
     /// Narrows a job to what the exports of its directory allow, and of the files that it names.

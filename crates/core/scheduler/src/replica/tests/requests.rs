@@ -5,7 +5,6 @@ use gridspan_model::{
     cost::Measurements,
     job::{Cell, NamedFile, Operator, Origin, Program},
     status::{JobRecord, Outcome},
-    version::ProtocolVersion,
 };
 
 use super::*;
@@ -43,8 +42,7 @@ fn a_late_cancellation_or_removal_spares_the_next_job_of_that_name() {
     let mut cluster = Cluster::new();
     let submit = || Request::Submit(spec("night", |_| {}));
     let Response::Job(first) = cluster.call("ada", submit()) else { panic!() };
-    let [cancel, remove] =
-        [Request::cancel, Request::remove].map(|it| it(&first, ProtocolVersion::NEWEST));
+    let [cancel, remove] = [Request::cancel, Request::remove].map(|it| it(&first));
     assert_eq!(job(cluster.call("ada", cancel.clone())), (1, Some(Outcome::Cancelled)));
     assert!(matches!(cluster.call("ada", remove.clone()), Response::Removed));
     assert_eq!(job(cluster.call("ada", submit())), (2, None));
@@ -52,7 +50,6 @@ fn a_late_cancellation_or_removal_spares_the_next_job_of_that_name() {
     cluster.call("ada", Request::Cancel("night".into()));
     assert!(matches!(cluster.call("ada", remove), Response::Removed));
     assert_eq!(job(cluster.call("ada", Request::Status("night".into()))).0, 2);
-    assert!(matches!(Request::cancel(&first, ProtocolVersion::FIRST), Request::Cancel(_)));
 }
 
 #[test]
