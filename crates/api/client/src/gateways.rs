@@ -267,6 +267,10 @@ async fn dial(credentials: &Credentials, address: &str) -> Result<Connection, Er
         Ok(stream) => {
             Ok(Connection { version: stream.version(), stream: Box::new(stream), gateway })
         }
+        // A gateway that hung up was reached, so the user is not at the wrong site.
+        Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {
+            Err(Error::Unavailable(error.to_string()))
+        }
         Err(error) => Err(match unreachable(&gateway, error) {
             Error::Unavailable(why) => {
                 Error::Unavailable(format!("{why} (if you are at another site, set GRIDSPAN_SITE)"))

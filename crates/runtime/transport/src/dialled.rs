@@ -85,6 +85,12 @@ const NO_COMMON_VERSION: &str = concat!(
 fn explain(address: &str, error: io::Error) -> io::Error {
     use rustls::{AlertDescription as Alert, CertificateError as Certificate, Error::*};
     let (kind, reason) = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        None if is_hang_up(&error) => (
+            io::ErrorKind::ConnectionAborted,
+            "it hung up during the handshake. Either it is stopping, or this host has too many \
+             unfinished connections to it, and then its log says so"
+                .into(),
+        ),
         None => (error.kind(), error.to_string()),
         Some(AlertReceived(Alert::NoApplicationProtocol)) => {
             (io::ErrorKind::Unsupported, NO_COMMON_VERSION.into())
@@ -98,6 +104,11 @@ fn explain(address: &str, error: io::Error) -> io::Error {
         Some(_) => (io::ErrorKind::PermissionDenied, error.to_string()),
     };
     io::Error::new(kind, format!("cannot connect to {address}: {reason}"))
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
 /// A TLS connection inside a site, as a [`Stream`].

@@ -6,7 +6,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `identity`, `tls`, `socket` | certificates, handshakes and socket options |
-//! | `listener`, `dialled` | the one port, and plain connections inside a site |
+//! | `listener`, `handshakes`, `dialled` | the one port, and plain connections inside a site |
 //! | `stream`, [`wire`], [`heartbeat`], [`rpc`] | the one stream type, values on it, answers that take long, and many calls at once |
 //! | `frame` | what members of the overlay say to each other |
 //! | `overlay` | the tasks that dial neighbours and move frames |
@@ -19,6 +19,7 @@
 mod dialled;
 mod fabric;
 mod frame;
+mod handshakes;
 pub mod heartbeat;
 mod identity;
 mod listener;

@@ -10,21 +10,19 @@ use std::{
 use gridspan_model::{Peer, Role, config::GatewayConfig};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, UdpSocket, lookup_host},
-    sync::{Semaphore, mpsc},
+    sync::mpsc,
 };
 
 use crate::{
     Credentials, Home, Stream,
     dialled::{self, Dialled},
+    handshakes::Handshakes,
     overlay::Overlay,
     tls::{self, Protocol},
 };
 
 /// Room for all of a large site's nodes to reconnect at once.
 const BACKLOG: u32 = 4096;
-
-/// Bounds the memory that callers can take before they have shown a certificate.
-const MAX_HANDSHAKES: usize = 2048;
 
 /// Accepting fails when descriptors have run out, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -115,16 +113,17 @@ pub struct Acceptor {
 
 impl Acceptor {
     pub async fn serve(self, listener: TcpListener) {
-        let (acceptor, handshakes) = (Arc::new(self), Arc::new(Semaphore::new(MAX_HANDSHAKES)));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        let acceptor = Arc::new(self);
+        let mut handshakes = Handshakes::default();
+        loop {
+            handshakes.make_room().await;
             match listener.accept().await {
                 Ok((stream, from)) => {
                     let acceptor = acceptor.clone();
-                    tokio::spawn(async move {
+                    handshakes.spawn(from.ip(), async move {
                         if let Err(error) = acceptor.receive(stream).await {
                             tracing::debug!(%from, %error, "turned a caller away");
                         }
-                        drop(permit);
                     });
                 }
                 Err(error) => {

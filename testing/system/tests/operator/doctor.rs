@@ -112,3 +112,16 @@ fn a_full_disk_and_a_key_that_others_can_read_are_named() {
     );
     world.fails(AUTHORITY, "chmod 644 $GRIDSPAN_HOME/key.pem; gridspan doctor", "chmod 600");
 }
+
+/// The user is on the same host as the stranger, which is the hardest case.
+#[test]
+fn thousands_of_silent_connections_shut_no_user_out_and_the_log_names_their_source() {
+    let mut world = World::founded("");
+    world.join(USER, &world.invite(USER));
+    let port = format!("/dev/tcp/{}/7400", world.host(AUTHORITY));
+    let flood = format!("ulimit -n 7000; for _ in $(seq 6500); do exec {{held}}<>{port}; done");
+    // The connections would time out after ten seconds, so a later answer proves nothing.
+    world.run(USER, &format!("timeout 9 bash -ec '{flood}; gridspan links'"));
+    let log = world.log(AUTHORITY);
+    assert!(log.contains("have not finished their handshake") && log.contains("are from 127."));
+}
