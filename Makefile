@@ -11,7 +11,7 @@ FIRST_SEED ?= 0
 CHAOS := target/release/gridspan-faults --side-by-side $(TEST_THREADS)
 PLANTED := --features gridspan/planted,gridspan-openmpi/planted,gridspan-system-tests/planted
 
-.PHONY: build docs demo migrations test apps chaos chaos-ranks audit fuzz ratios schemas install release
+.PHONY: build docs demo migrations check test apps chaos chaos-ranks audit fuzz ratios schemas install release
 # The targets share one package manager and one build folder.
 .NOTPARALLEL:
 
@@ -39,6 +39,11 @@ inversion: release
 inversion-against-dask: release
 	@scripts/install-packages demo
 	@scripts/inversion --against-dask
+
+# What needs no lab.
+check:
+	@scripts/install-packages build test
+	TEST_THREADS=$(TEST_THREADS) scripts/test --quick
 
 test: build
 	@scripts/install-packages demo test docs release

@@ -42,6 +42,7 @@ nav:
       - docs/reference/commands.md
       - docs/reference/python.md
   - Design:
+      - docs/contributing.md
       - docs/design/architecture.md
       - docs/design/glossary.md
       - docs/design/faults.md

@@ -1,6 +1,11 @@
 //! The client's handle, and the simple requests that it makes of the scheduler.
 
-use std::{env, io, path::Path, sync::atomic::AtomicUsize, thread};
+use std::{
+    env, io,
+    path::{Path, PathBuf},
+    sync::atomic::AtomicUsize,
+    thread,
+};
 
 use gridspan_model::{Role, Site, job::Blob, status::Outcome};
 use gridspan_protocol::{
@@ -19,6 +24,8 @@ pub struct Client {
     pub(crate) site: Site,
     /// In the topology's order.
     pub(crate) sites: Vec<Site>,
+    /// None inside a rank.
+    pub(crate) home: Option<PathBuf>,
 }
 
 impl Client {
@@ -28,7 +35,12 @@ impl Client {
             let silent = |error| Error::Unavailable(format!("this rank's node is silent: {error}"));
             let world = node.world().map_err(silent)?;
             let site = world.sites[usize::from(world.site_of[world.rank as usize])];
-            return Ok(Self { gateways: Gateways::Relayed(node), site, sites: world.sites });
+            return Ok(Self {
+                gateways: Gateways::Relayed(node),
+                site,
+                sites: world.sites,
+                home: None,
+            });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
         let home = env::var_os("GRIDSPAN_HOME").ok_or(Error::Invalid(advice.into()))?;
@@ -58,6 +70,7 @@ impl Client {
             },
             site,
             sites: home.config.sites.iter().map(|site| site.name).collect(),
+            home: Some(folder.into()),
         })
     }
 

@@ -14,7 +14,9 @@ use gridspan_model::{
 use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
 use gridspan_storage::input::{self, FileSource};
 
-use crate::{Client, Error, Location, Splitter, ValidJob, results, survey::WantedInput};
+use crate::{
+    Client, Error, Location, Splitter, ValidJob, globs::Matched, results, survey::WantedInput,
+};
 
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
 const INSPECTIONS_AT_ONCE: usize = 32;
@@ -22,6 +24,15 @@ const INSPECTIONS_AT_ONCE: usize = 32;
 impl Client {
     /// What the scheduler would be told. Files that the site cannot see are uploaded.
     pub async fn describe(&self, job: &ValidJob) -> Result<Divisible, Error> {
+        self.describe_with(job, &job.wanted_input(self.site)).await
+    }
+
+    pub(crate) async fn describe_with(
+        &self,
+        job: &ValidJob,
+        wanted: &WantedInput,
+    ) -> Result<Divisible, Error> {
+        job.spare_own_files(self.site)?;
         let job = job.clone();
         let packing = tokio::task::spawn_blocking(|| job.packed());
         let (job, _archives) = &packing.await.expect("packing does not panic")?;
@@ -34,9 +45,8 @@ impl Client {
             };
             Ok((NamedFile { name: name.clone(), origin }, rules))
         });
-        let wanted = job.wanted_input(self.site);
         let ((survey, rules), files) =
-            tokio::try_join!(self.survey(&wanted, Some(&job.id)), try_join_all(files))?;
+            tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         let mut work = job.divisible(survey, files)?;
         of_files
@@ -119,6 +129,10 @@ impl Client {
             unmatched.extend(listing.is_empty().then(|| self.no_match(*site, pattern)));
             for segment in listing.segments() {
                 whole.push_segment(&segment?);
+            }
+            if input::is_glob(pattern) && !listing.is_empty() {
+                let matched = Matched { site: *site, pattern: pattern.clone(), listing };
+                wanted.globs.lock().unwrap().push(matched);
             }
         }
         match unmatched.first().cloned() {

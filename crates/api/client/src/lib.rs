@@ -19,6 +19,7 @@ mod describe;
 mod error;
 mod fetch;
 mod gateways;
+mod globs;
 pub mod local;
 mod mpi;
 mod options;

@@ -103,10 +103,20 @@ pub async fn fetch_results<C: Borrow<Client>>(
 }
 
 impl LocalJob {
-    /// Blocks while it reads the inputs' headers. A `SITE:` before a path is ignored.
+    /// Blocks while it reads the inputs' headers.
     pub fn new(job: &ValidJob) -> Result<Arc<Self>, Error> {
-        let (job, _archives) = &job.clone().packed()?;
+        for location in job.inputs.iter().chain(job.files.iter().map(|(_, location)| location)) {
+            if let Some(site) = location.site {
+                return Err(Error::Invalid(format!(
+                    "{site}:{}: --local reads only this machine's files: give the file's path \
+                     here, without `{site}:`",
+                    location.path.display()
+                )));
+            }
+        }
         let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
+        job.spare_own_files(file_source.site)?;
+        let (job, _archives) = &job.clone().packed()?;
         let (mut listing, mut unwatched) = (ListingWriter::default(), Vec::new());
         let mut pin = |file: &SiteFile| {
             let digest = file_source.hash_unless_watched(file).map_err(Error::Invalid);

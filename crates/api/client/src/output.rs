@@ -9,7 +9,7 @@ use std::{
 
 use tempfile::NamedTempFile;
 
-use crate::Error;
+use crate::{Error, options::site_prefix};
 
 /// A file that is written under a temporary name, and gets its real name from [`keep`](Self::keep).
 /// Dropping it removes what was written, and leaves any older file at the path untouched.
@@ -25,6 +25,7 @@ impl OutputFile {
         let failed = |reason: &dyn std::fmt::Display| {
             Error::in_file(path, format!("cannot write it: {reason}"))
         };
+        Self::require_here(path)?;
         if path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(failed(&"it is a folder"));
         }
@@ -38,6 +39,16 @@ impl OutputFile {
             .tempfile_in(folder.map_or_else(std::env::temp_dir, Path::to_owned))
             .map_err(|error| failed(&error.kind()))?;
         Ok(Self { path: target, draft, is_special })
+    }
+
+    /// Refuses `SITE:PATH`, which would otherwise make a file of that name on this machine.
+    pub fn require_here(path: &Path) -> Result<(), Error> {
+        let Some((site, _)) = path.to_str().and_then(site_prefix) else { return Ok(()) };
+        let why = format!(
+            "an output is written on this machine, and cannot be sent to {site}: run `gridspan \
+             fetch` there, or begin with ./ if the colon is part of a name"
+        );
+        Err(Error::in_file(path, why))
     }
 
     pub fn is_special(&self) -> bool {

@@ -2,15 +2,19 @@
 
 use std::{
     collections::BTreeSet,
+    fmt::Display,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use gridspan_model::{
-    Digest, Site,
+    Digest, InputDigest, Site,
     export::Rules,
-    job::{Divisible, JobSpec, Listing, NamedFile, Origin, Program, SiteFile, Split, Survey, Work},
+    job::{
+        Divisible, JobSpec, Listing, NamedFile, Origin, Program, Selection, SiteFile, Split,
+        Survey, Work,
+    },
     status::Outcome,
 };
 use gridspan_protocol::{
@@ -30,8 +34,9 @@ const SALVAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const SALVAGE_POLL: Duration = Duration::from_millis(100);
 
 impl Client {
-    /// Returns once the job runs again. One that is running or done is attached to, so a retry is
-    /// safe. Without `skip_failed`, the job may skip as many chunks as it might before.
+    /// Returns once the job runs again. One that is running is attached to, so a retry is safe.
+    /// So is one that is done, unless its input has changed.
+    /// Without `skip_failed`, the job may skip as many chunks as it might before.
     pub async fn resume(&self, id: &str, skip_failed: Option<u64>) -> Result<Submitted, Error> {
         let status = self.salvaged(id).await?;
         let Work::Divisible(earlier) = &status.spec.work else {
@@ -50,13 +55,17 @@ impl Client {
                 let why = format!("job {id} is running: cancel it first, to change --skip-failed");
                 return Err(Error::Invalid(why));
             }
-            None | Some(Outcome::Saved(_)) => return Ok(Submitted { status, attached: true }),
+            None => return Ok(Submitted::new(status, true)),
+            Some(Outcome::Saved(_)) => {
+                self.require_current(&status, earlier).await?;
+                return Ok(Submitted::new(status, true));
+            }
         }
         let (files, rules) = self.same_files(&status, earlier).await?;
         let request = ApiRequest::Kept { job: id.into() };
         let kept: KeptWork = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
         if kept.job != status.job {
-            return Ok(Submitted { status: self.status(id).await?, attached: true });
+            return Ok(Submitted::new(self.status(id).await?, true));
         }
         if !kept.partials.is_empty() {
             self.require_same_programs(&status, &earlier.kernel.program).await?;
@@ -80,7 +89,51 @@ impl Client {
         self.confirm().await?;
         let resumption = Resumption { spec: Arc::new(spec), inheritance };
         let status = job_in(self.change(Request::Resume(resumption)).await?, id)?;
-        Ok(Submitted { status, attached: false })
+        Ok(Submitted::new(status, false))
+    }
+
+    /// Refuses unless a job that is done would read the same bytes if it ran now. Its user means
+    /// to have the result of the files as they are.
+    async fn require_current(&self, status: &JobStatus, work: &Divisible) -> Result<(), Error> {
+        let id = &status.spec.name;
+        let stale = |why: &dyn Display| {
+            Error::Invalid(format!(
+                "job {id} is done, and a saved result never changes, but {why}. Run the job again \
+                 under another id"
+            ))
+        };
+        self.same_files(status, work).await?;
+        if *work.survey.has_no_input {
+            return Ok(());
+        }
+        let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {
+            stale(&format_args!("whether its input has changed cannot be told: {error}"))
+        })?;
+        let now = self.list(&WantedInput::of(&work.survey, selection), true).await??;
+        let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
+        let listing = chosen.transpose()?.map_or(now.listing, |(listing, _)| listing);
+        let is_same = match status.job_record.progress.inputs {
+            Some(inputs) if !now.digests.is_empty() => InputDigest::of_all(&now.digests) == inputs,
+            _ => listing == earlier,
+        };
+        if is_same { Ok(()) } else { Err(stale(&"its input has changed since")) }
+    }
+
+    /// The replicas keep a long manifest only for a while after its job is done.
+    pub(crate) async fn manifest(
+        &self,
+        id: &str,
+        work: &Divisible,
+    ) -> Result<(Listing, Selection), Error> {
+        let manifest = &work.survey.manifest;
+        let bytes = match manifest.inline.clone() {
+            Some(bytes) => bytes,
+            None => {
+                let request = ApiRequest::Kept { job: id.into() };
+                self.gateways.call_in_bulk::<KeptWork>(&request).await?.manifest
+            }
+        };
+        Ok(manifest.parse(&bytes)?)
     }
 
     /// The job's status, once a job that has stopped has had time to save what it had finished.
@@ -161,7 +214,7 @@ impl Client {
 fn changed(path: &Path, status: &JobStatus) -> Error {
     let id = &status.spec.name;
     let why = format!(
-        "it has changed since job {id} was submitted, so the work that is kept no longer fits: put \
+        "it has changed since job {id} was submitted, so the work that was done no longer fits: put \
          it back, or run the job again under another id"
     );
     Error::in_file(path, why)

@@ -27,7 +27,7 @@ impl Client {
         }
         let (observe, advances) = (Mutex::new(observe), AtomicU64::new(0));
         let selection = selection(inputs, split, self.site);
-        let wanted = WantedInput { selection, tasks: None, chosen: None };
+        let wanted = WantedInput::whole(selection);
         let attempt = || async {
             let (survey, rules) = self.survey(&wanted, None).await?;
             let mut needs = Needs { sites: sites.clone(), ..Needs::default() };

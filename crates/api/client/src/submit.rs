@@ -30,17 +30,29 @@ pub struct Submitted {
     pub status: JobStatus,
     /// The job was there before this call.
     pub attached: bool,
+    /// For the user to read.
+    pub warnings: Vec<String>,
+}
+
+impl Submitted {
+    pub(crate) fn new(status: JobStatus, attached: bool) -> Self {
+        Self { status, attached, warnings: Vec::new() }
+    }
 }
 
 impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
-        let work = async { Ok(Work::Divisible(Arc::new(self.describe(job).await?))) };
+        let wanted = job.wanted_input(self.site);
+        let work = async { Ok(Work::Divisible(Arc::new(self.describe_with(job, &wanted).await?))) };
         let prepared = self.prepare(work).await?;
-        let submitted = self.propose(&job.id, job.priority, job.own_files(), prepared).await?;
+        let mut submitted = self.propose(&job.id, job.priority, job.own_files(), prepared).await?;
         if submitted.attached {
             self.require_same_bytes(job, &submitted.status).await?;
+        } else if let Some(home) = &self.home {
+            let globs = wanted.globs.into_inner().unwrap();
+            submitted.warnings.extend(globs.iter().filter_map(|glob| glob.record(home)));
         }
         Ok(submitted)
     }
@@ -65,8 +77,7 @@ impl Client {
         };
         let digests =
             self.list(&job.wanted_input(self.site), true).await?.unwrap_or_default().digests;
-        let now = (0..).zip(&digests).map(|(chunk, &digest)| InputDigest::of(chunk, digest));
-        if digests.len() as u64 == work.chunks() && now.sum::<InputDigest>() != inputs {
+        if digests.len() as u64 == work.chunks() && InputDigest::of_all(&digests) != inputs {
             return Err(differs("an input file"));
         }
         Ok(())
@@ -129,6 +140,7 @@ impl Client {
             other => other,
         })?;
         let status = job_in(response, id)?;
-        Ok(Submitted { attached: status.spec.submitted_at != submitted_at, status })
+        let attached = status.spec.submitted_at != submitted_at;
+        Ok(Submitted::new(status, attached))
     }
 }

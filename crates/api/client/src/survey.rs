@@ -1,11 +1,13 @@
 //! Checks a job's listed input, and sums it up for the job's description.
 
+use std::{collections::HashMap, sync::Mutex};
+
 use gridspan_model::{
     ChunkSet, Digest, Tree,
-    job::{Input, Listing, MAX_CHUNK_BYTES, Malformed, Selection, Subset, Survey},
+    job::{Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Subset, Survey},
 };
 
-use crate::Error;
+use crate::{Error, globs::Matched, results::Replaced};
 
 /// A job's input as its user asks for it.
 pub struct WantedInput {
@@ -13,19 +15,34 @@ pub struct WantedInput {
     pub selection: Selection,
     pub tasks: Option<u64>,
     pub chosen: Option<ChunkSet>,
+    /// What the job's output will replace, and which must therefore not be an input.
+    pub replaced: Replaced,
+    /// Filled in as the input is listed.
+    pub globs: Mutex<Vec<Matched>>,
 }
 
 impl WantedInput {
+    pub fn whole(selection: Selection) -> Self {
+        Self {
+            selection,
+            tasks: None,
+            chosen: None,
+            replaced: Replaced::default(),
+            globs: Mutex::default(),
+        }
+    }
+
     /// What an existing job asked for.
     pub fn of(survey: &Survey, selection: Selection) -> Self {
         let tasks = survey.has_no_input.then(|| survey.input_chunks());
-        Self { selection, tasks, chosen: survey.subset.as_ref().map(|it| it.chosen.clone()) }
+        let chosen = survey.subset.as_ref().map(|subset| subset.chosen.clone());
+        Self { tasks, chosen, ..Self::whole(selection) }
     }
 
     /// The survey and its manifest's bytes, unless a file would contribute nothing or too much.
     /// `listing` has the whole input.
     pub fn summarise(&self, listing: &Listing) -> Result<(Survey, Vec<u8>), Error> {
-        require_sound_files(listing)?;
+        require_sound_files(listing, &self.replaced)?;
         let (mut survey, manifest) = match self.chosen.clone() {
             None => Survey::new(listing, &self.selection)?,
             Some(chosen) => {
@@ -58,9 +75,22 @@ impl WantedInput {
     }
 }
 
-fn require_sound_files(listing: &Listing) -> Result<(), Error> {
+fn require_sound_files(listing: &Listing, replaced: &Replaced) -> Result<(), Error> {
+    let mut seen = HashMap::new();
     for segment in listing.segments() {
-        let Input { file, header_bytes, runs } = segment?.input;
+        let Segment { input: Input { file, header_bytes, runs }, offset } = segment?;
+        replaced.spare(&file)?;
+        // A stamp stands for an inode, so this also finds a file that a link names again.
+        if let Some(first) = seen.insert((file.site, file.stamp, offset), file.path.clone()) {
+            let alias = if first == file.path {
+                String::new()
+            } else {
+                format!(" (also as {})", first.display())
+            };
+            let why =
+                format!("--input names it twice{alias}, so it would count twice: name it once");
+            return Err(Error::in_file(&file.path, why));
+        }
         let why = match runs.iter().map(|run| run.bytes).max() {
             None if file.bytes == 0 => "it is empty: repair it, or leave it out of --input",
             None => "it is empty but for its header: repair it, or leave it out of --input",

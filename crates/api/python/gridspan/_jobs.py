@@ -33,7 +33,7 @@ def submit(
     results: Mapping[str, Result | tuple[Any, ...] | DTypeLike] | None = None,
     dtype: DTypeLike | None = None,
     shape: Shape | None = None,
-    reduce: Literal["sum", "min", "max", "concat"] = "sum",
+    reduce: Literal["sum", "min", "max", "concat", "concat:su", "concat:segy"] = "sum",
     windows: bool = False,
     broadcast: Mapping[str, PathName | NDArray[Any]] | None = None,
     modules: str | Iterable[str] = (),
@@ -85,7 +85,7 @@ def submit(
     layout = Layout.of(dtype, shape, output)
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
-    optional.update(tasks=tasks, chunks=_chunk_list(chunks))
+    optional.update(output=output, tasks=tasks, chunks=_chunk_list(chunks))
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
     if optional["software"] is not None and python == sys.executable:
         python = "python3"
@@ -248,8 +248,8 @@ def _outputs(
     if not results:
         if layout.dtype is None:
             raise InvalidJob("dtype: give the result's dtype and shape, or name several with results=")
-        if reduce == "concat":
-            return ["--reduce=concat"], {None: (layout.dtype, ())}
+        if reduce in ("concat", "concat:su", "concat:segy"):
+            return [f"--reduce={reduce}"], {None: (layout.dtype, ())}
         options = [f"--reduce={layout.reduced_by(reduce)}", f"--cells={layout.cells()}"]
         return options, {None: (layout.dtype, layout.shape or ())}
     if layout.dtype is not None or layout.shape is not None or reduce != "sum":

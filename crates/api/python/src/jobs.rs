@@ -50,7 +50,9 @@ impl Client {
 
     fn submit(&self, py: Python, options: Vec<String>, temporary: Vec<String>) -> PyResult<String> {
         let job = ValidJob { temporary_files: temporary, ..job(options)? };
-        block_on(py, async || self.client.submit(&job).await)?;
+        for warning in block_on(py, async || self.client.submit(&job).await)?.warnings {
+            PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 1)?;
+        }
         Ok(job.id)
     }
 
@@ -78,6 +80,9 @@ impl Client {
         let saved = Client::output_of(&status).map_err(raise)?;
         warn(py, &status.job_record.progress)?;
         block_on(py, async || {
+            if let Some(path) = &output {
+                self.client.check_output_path(&status, path).await?;
+            }
             let mut sink = Sink::create(output.as_deref(), output_kind(&status))?;
             self.unless_gone(self.client.collect(id, saved, &mut sink)).await?;
             shortfall(Client::result_of(&status)).and_then(|lack| Ok((sink.finish()?, lack)))

@@ -28,6 +28,12 @@ pub enum Error {
     UnknownKey(String),
     #[error("the key lies beyond the {header_bytes} header bytes of trace {trace}")]
     KeyBeyondHeaders { trace: u64, header_bytes: usize },
+    #[error(
+        "it is not sorted by the key of --split: the value {value} comes back at trace {trace}, \
+         after others. Sort it by that key, or choose the key that it is sorted by. If each stretch \
+         of traces with one value is meant to be a chunk, add `:unsorted` to the key"
+    )]
+    KeyComesBack { value: i64, trace: u64 },
     #[error("its chunks change size more than {0} times; split it into larger ones")]
     TooManyRuns(usize),
     #[error("only IBM and IEEE 4-byte floats can be summed, and its sample format is {0}")]

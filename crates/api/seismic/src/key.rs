@@ -1,6 +1,9 @@
 //! Trace header keys, by name or by position.
 
-use crate::{Error, order::Field};
+use crate::{
+    Error,
+    order::{ByteOrder, Field},
+};
 use std::str::FromStr;
 
 /// The bytes of a trace's headers that tell one gather from the next.
@@ -12,9 +15,9 @@ use std::str::FromStr;
 pub struct Key(Field);
 
 impl Key {
-    /// Keys are only compared for equality, so neither byte order nor sign matters.
-    pub(crate) fn bytes(self, headers: &[u8]) -> Option<&[u8]> {
-        headers.get(self.0.range())
+    /// `None` if the key lies beyond the headers.
+    pub(crate) fn value(self, order: ByteOrder, headers: &[u8]) -> Option<i64> {
+        headers.get(self.0.range()).map(|_| order.signed(headers, self.0))
     }
 }
 

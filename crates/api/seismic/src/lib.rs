@@ -4,12 +4,14 @@
 //!   range; with [`chunk_headers`] in front of it, it is a valid file.
 //! - [`separate`] splits a file's samples from everything else, so that they can be summed as a
 //!   plain array, and [`join`] puts the two together again.
+//! - [`positions`] and [`body`] tell whether two files can be summed, or made into one.
 //!
 //! Everything streams, and no input causes a panic.
 
 mod error;
 mod ibm;
 mod key;
+mod likeness;
 mod order;
 mod samples;
 mod scan;
@@ -19,6 +21,7 @@ mod traces;
 
 pub use error::Error;
 pub use key::Key;
+pub use likeness::{Body, begins_as_segy, body, positions};
 pub use samples::{Separated, join, separate};
 pub use scan::{By, Layout, Run, scan};
 pub use segy::chunk_headers;

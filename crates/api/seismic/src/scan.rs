@@ -2,6 +2,7 @@
 
 use crate::traces::Traces;
 use crate::{Error, Format, Key};
+use std::collections::HashSet;
 use std::io::{Read, Seek};
 use std::num::NonZeroU64;
 
@@ -11,10 +12,22 @@ const MAX_RUNS: usize = 1 << 22;
 /// Where one chunk ends and the next begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum By {
-    /// Wherever the key's value changes: one chunk a gather.
+    /// Wherever the key's value changes: one chunk a gather. No value may come back.
     Key(Key),
+    /// The same, though a value may come back and begin another chunk.
+    UnsortedKey(Key),
     /// After this many traces; the last chunk may have fewer.
     Traces(NonZeroU64),
+}
+
+impl By {
+    /// From a [`Key`], which may be followed by `:unsorted`.
+    pub fn key(text: &str) -> Result<Self, Error> {
+        match text.strip_suffix(":unsorted") {
+            Some(key) => key.parse().map(Self::UnsortedKey),
+            None => text.parse().map(Self::Key),
+        }
+    }
 }
 
 /// A file's chunks, which lie end to end after its leading headers. Trailers belong to no chunk.
@@ -49,18 +62,22 @@ impl Layout {
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
     let mut traces = Traces::open(file, format)?;
     let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
-    let mut gather = Vec::new();
+    let order = traces.shape.order;
+    let mut gather = None;
+    let mut seen = HashSet::new();
     let mut chunk_bytes = 0;
     while let Some(trace) = traces.next()? {
         let starts_chunk = match by {
             By::Traces(count) => (trace.number - 1) % count == 0,
-            By::Key(key) => {
-                let value = key.bytes(trace.headers).ok_or(Error::KeyBeyondHeaders {
+            By::Key(key) | By::UnsortedKey(key) => {
+                let value = key.value(order, trace.headers).ok_or(Error::KeyBeyondHeaders {
                     trace: trace.number,
                     header_bytes: trace.headers.len(),
                 })?;
-                let changed = value != gather;
-                value.clone_into(&mut gather);
+                let changed = gather.replace(value) != Some(value);
+                if changed && by == By::Key(key) && !seen.insert(value) {
+                    return Err(Error::KeyComesBack { value, trace: trace.number });
+                }
                 changed
             }
         };

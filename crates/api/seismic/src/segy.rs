@@ -11,6 +11,7 @@ const FIXED_BYTES: u64 = 3600;
 /// Room for the most extended textual headers that the binary header can count.
 const MAX_HEADER_BYTES: u64 = FIXED_BYTES + i16::MAX as u64 * TEXT_BYTES;
 
+const INTERVAL: Field = Field::at(3217, 2);
 const SAMPLES: Field = Field::at(3221, 2);
 const SAMPLE_FORMAT: Field = Field::at(3225, 2);
 const REVISION: Field = Field::at(3501, 2);
@@ -68,6 +69,7 @@ pub(crate) fn shape(file: &mut (impl Read + Seek), file_bytes: u64) -> Result<Sh
         sample_bytes: header.sample_bytes,
         samples: header.samples(),
         fixed_length: header.fixed_length(),
+        interval: header.get(INTERVAL),
         additional_headers: header.additional_headers()?,
         first_trace,
         end: end.ok_or(Error::TruncatedHeaders { part: "trailers", file_bytes })?,

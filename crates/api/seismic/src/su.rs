@@ -34,6 +34,7 @@ pub(crate) fn shape(
         sample_bytes: SAMPLE_BYTES,
         samples: 0,
         fixed_length: false,
+        interval: 0,
         additional_headers: 0,
         first_trace: 0,
         end: file_bytes,

@@ -32,6 +32,8 @@ pub(crate) struct Shape {
     /// The length of a trace that does not state its own; of every trace, if `fixed_length`.
     pub samples: u64,
     pub fixed_length: bool,
+    /// In microseconds, if the leading headers state it.
+    pub interval: u64,
     pub additional_headers: u16,
     pub first_trace: u64,
     pub end: u64,

@@ -18,6 +18,11 @@ impl InputDigest {
         let hash = blake3::keyed_hash(&content.0, &chunk.to_le_bytes());
         Self(hash.as_bytes().as_chunks().0[0])
     }
+
+    /// Of a whole job, given the hash of each chunk.
+    pub fn of_all(contents: &[Digest]) -> Self {
+        (0..).zip(contents).map(|(chunk, &content)| Self::of(chunk, content)).sum()
+    }
 }
 
 impl Sum for InputDigest {

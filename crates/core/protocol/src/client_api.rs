@@ -37,7 +37,7 @@ pub enum ApiRequest {
     Upload(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
     Download { job: String, offset: u64 },
-    /// Answered in bulk with the [`KeptWork`] of a job that has no result.
+    /// Answered in bulk with the [`KeptWork`] of a job. One that has a result has no partials.
     Kept { job: String },
     /// Answered in bulk with the sites whose nodes have another program installed than the job has run.
     ChangedPrograms { job: String },

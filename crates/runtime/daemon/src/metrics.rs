@@ -51,7 +51,7 @@ struct Page {
     certificate_expiry: Gauge,
     disk_free: Gauge,
     links: [(GaugeVec, Reading); 3],
-    traffic: [(IntCounterVec, Count); 3],
+    traffic: [(IntCounterVec, Count); 4],
     over_tcp: GaugeVec,
 }
 
@@ -158,6 +158,9 @@ impl Page {
                     |link| link.delivered_bytes + link.resent_bytes,
                 )?,
                 total("link_resent_bytes_total", "Lost, and sent again", |link| link.resent_bytes)?,
+                total("link_padding_received_bytes_total", "Sent here by probes", |link| {
+                    link.padding_received_bytes
+                })?,
                 total("link_silences_total", "Times that a neighbour fell silent", |link| {
                     link.silences
                 })?,

@@ -67,7 +67,12 @@ impl Consortium {
             self.sites.iter().map(SiteDescription::config).collect::<Result<_>>()?;
         let (me, entry) = sites[0].gateway_peers().next().expect("parsing has checked that");
         ensure!(
-            entry.outside.is_some() || sites.len() == 1,
+            sites.len() > 1,
+            "a result is saved only once it is at two sites, so a consortium of one could save \
+             none: describe three sites or more, or use `gridspan run --local`"
+        );
+        ensure!(
+            entry.outside.is_some(),
             "{me} will hold the authority, so other sites must reach it: put another site first"
         );
         let membership = first_membership(me, sites, lifetime);

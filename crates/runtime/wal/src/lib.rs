@@ -12,6 +12,7 @@ use std::{
     fmt::Display,
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -22,6 +23,10 @@ use gridspan_storage::{create_synced_folder, sync_folder};
 
 /// The digit is that of the file's layout. Each record has its own version.
 const MAGIC: [u8; 8] = *b"gridlog2";
+
+/// A later layout must put the checksum of its magic here. Otherwise a damaged digit would pass for
+/// a newer release, and keep the replica from starting.
+const MAGIC_CHECKSUM: Range<usize> = 20..24;
 
 /// The seal has a block to itself, so that appending never rewrites it by the way. It lies within
 /// one sector, which a disk writes whole or not at all.
@@ -115,28 +120,28 @@ fn seal(bytes: u64, checksum: u32) -> Vec<u8> {
 }
 
 fn read(file: &[u8]) -> io::Result<Found> {
-    check_layout(file)?;
-    let (Some(mut records), mut disk) = (sealed_records(file), None) else {
-        return Ok(Found::Damaged);
-    };
-    // The checksum is right, so a record that cannot be read is just as it was written.
-    while !records.is_empty() {
-        codec::take::<Write>(&mut records).map_err(from_newer_release)?.apply_to(&mut disk);
+    let Some(magic @ &[.., digit]) = file.first_chunk::<8>() else { return Ok(Found::Damaged) };
+    let is_vouched_for = file.get(MAGIC_CHECKSUM) == Some(&crc32fast::hash(magic).to_le_bytes());
+    if is_vouched_for && *magic != MAGIC {
+        return Err(from_newer_release(format_args!("its layout is number {}", char::from(digit))));
     }
-    Ok(disk.map_or(Found::Damaged, |durable| Found::Sound(durable.into())))
-}
-
-fn check_layout(file: &[u8]) -> io::Result<()> {
-    match file.strip_prefix(&MAGIC[..MAGIC.len() - 1]) {
-        Some([b'1', ..]) => Err(refusal(
+    match (magic, sealed_records(file).map(decode)) {
+        // The checksum is right, so a record that cannot be read is just as it was written.
+        (&MAGIC, Some(found)) => found.map_err(from_newer_release),
+        (b"gridlog1", Some(Err(_))) => Err(refusal(
             "the log is from Gridspan 0.1.0, which later releases cannot read. Nothing has been \
              changed. Fetch the results with 0.1.0, then start the replicas in empty folders",
         )),
-        Some(&[digit @ b'3'..=b'9', ..]) => {
-            Err(from_newer_release(format_args!("its layout is number {}", char::from(digit))))
-        }
-        _ => Ok(()),
+        _ => Ok(Found::Damaged),
     }
+}
+
+fn decode(mut records: &[u8]) -> Result<Found, codec::Error> {
+    let mut disk = None;
+    while !records.is_empty() {
+        codec::take::<Write>(&mut records)?.apply_to(&mut disk);
+    }
+    Ok(disk.map_or(Found::Damaged, |durable| Found::Sound(durable.into())))
 }
 
 fn from_newer_release(why: impl Display) -> io::Error {
@@ -154,5 +159,7 @@ fn refusal(text: &str) -> io::Error {
 fn sealed_records(file: &[u8]) -> Option<&[u8]> {
     let bytes = u64::from_le_bytes(*file.get(MAGIC.len()..)?.first_chunk()?);
     let records = file.get(RECORDS_START..)?.get(..usize::try_from(bytes).ok()?)?;
-    file.starts_with(&seal(bytes, crc32fast::hash(records))).then_some(records)
+    file[MAGIC.len()..]
+        .starts_with(&seal(bytes, crc32fast::hash(records))[MAGIC.len()..])
+        .then_some(records)
 }

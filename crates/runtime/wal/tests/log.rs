@@ -93,6 +93,16 @@ fn a_flipped_bit_or_a_lost_tail_is_damage_and_never_an_older_log() {
 }
 
 #[test]
+fn a_damaged_digit_in_the_header_is_damage_and_not_another_release() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut file = files(folder.path(), &writes()).pop().unwrap();
+    for digit in (0..=u8::MAX).filter(|&digit| digit != b'2') {
+        file[7] = digit;
+        assert_eq!(read(folder.path(), &file), Found::Damaged, "{digit}");
+    }
+}
+
+#[test]
 fn the_log_of_release_0_2_0_is_read() {
     let folder = tempfile::tempdir().unwrap();
     let Found::Sound(disk) = read(folder.path(), include_bytes!("0.2.0/log")) else { panic!() };
@@ -115,14 +125,15 @@ fn the_log_of_release_0_2_0_is_read() {
 fn the_log_of_another_release_is_refused_and_left_alone() {
     let folder = tempfile::tempdir().unwrap();
     let sound = files(folder.path(), &writes()).pop().unwrap();
-    let with_layout = |digit| [b"gridlog", &[digit][..], &sound[8..]].concat();
+    let vouched = crc32fast::hash(b"gridlog3").to_le_bytes();
+    let newer_layout = [b"gridlog3", &sound[8..20], &vouched, &sound[24..]].concat();
     let mut newer_record = sound.clone();
     newer_record[4096] = ProtocolVersion::NEWEST.0 + 1;
     let checksum = crc32fast::hash(&newer_record[4096..]);
     newer_record[16..20].copy_from_slice(&checksum.to_le_bytes());
-    for (file, words) in
-        [(with_layout(b'1'), "0.1.0"), (with_layout(b'3'), "newer"), (newer_record, "newer")]
-    {
+    // Release 0.1.0 had the same seal, and records that later ones cannot read.
+    let older = [b"gridlog1", &newer_record[8..]].concat();
+    for (file, words) in [(older, "0.1.0"), (newer_layout, "newer"), (newer_record, "newer")] {
         fs::write(folder.path().join("log"), &file).unwrap();
         let error = LogFile::open(folder.path()).err().unwrap().to_string();
         assert!(error.contains(words), "{error}");

@@ -13,6 +13,7 @@ fn bad_arguments_and_files_get_one_line_and_leave_no_job_or_output() {
     workstation.write("bare.sgy", &survey[..3600]);
     workstation.write("empty", "");
     workstation.write("job.toml", "input = 'eight'\n\ncels = 3\n");
+    workstation.run("ln -s eight link");
     let cases = [
         ("-i gone --split file --reduce concat -- cat", "gone: no such file"),
         ("-i 'gone*' --split file --reduce concat -- cat", "gone*: no file matches"),
@@ -31,6 +32,8 @@ fn bad_arguments_and_files_get_one_line_and_leave_no_job_or_output() {
         (&format!("{EIGHT} --id 'a b' -- cat"), "--id a b"),
         (&format!("{EIGHT} -- ./absent"), "absent: "),
         (&format!("{EIGHT} -- ./eight"), "eight: the kernel is not executable"),
+        (&format!("-i 'eigh[t]' {EIGHT} -- cat"), "eight: --input names it twice"),
+        (&format!("-i link {EIGHT} -- cat"), "eight: --input names it twice (also as "),
         (EIGHT, "no kernel"),
         ("job.toml", "job.toml:3: unknown field `cels`"),
     ];
@@ -123,4 +126,77 @@ fn an_input_that_changes_during_the_run_fails_the_job() {
         );
         assert!(!workstation.path("out").exists());
     }
+}
+
+#[test]
+fn no_command_writes_over_an_input_or_takes_another_sites_path_for_its_own() {
+    let workstation = Workstation::new();
+    workstation.run("ln -s eight link; echo fast >model");
+    workstation.run(&format!("gridspan run --id done {EIGHT} -- cat"));
+    let files = workstation.run("ls -A; cat *");
+    for (output, words) in [
+        ("eight", "would replace it"),
+        ("link", "would replace it"),
+        ("east:out", "cannot be sent to east"),
+    ] {
+        for flag in ["", "--local"] {
+            workstation.fails(
+                &format!("gridspan run {flag} -o {output} {EIGHT} -- echo"),
+                2,
+                &[words],
+            );
+        }
+        workstation.fails(&format!("gridspan fetch done -o {output}"), 2, &[words]);
+    }
+    for job in [
+        "-o eight -i north:eight --split file --reduce concat",
+        &format!("-o model -b m=model {EIGHT}"),
+    ] {
+        workstation.fails(&format!("gridspan run {job} -- echo"), 2, &["would replace it"]);
+    }
+    for job in ["-i east:eight --split file --reduce concat", &format!("-b m=east:model {EIGHT}")] {
+        workstation.fails(
+            &format!("gridspan run --local -o out {job} -- cat"),
+            2,
+            &["without `east:`"],
+        );
+    }
+    assert_eq!(workstation.run("ls -A; cat *"), files);
+}
+
+#[test]
+fn a_job_that_is_done_is_not_resumed_once_its_input_has_changed() {
+    let workstation = Workstation::new();
+    // So many that their list is not in the job's description.
+    workstation
+        .run("mkdir shots; for n in $(seq 150); do echo $n >shots/$n-$n.su; done; echo 1 >model");
+    let options = "--split file --reduce concat -b m=model -- cat";
+    for (id, input, file) in [
+        ("many", "shots/*", "shots/7-7.su"),
+        ("one", "eight", "eight"),
+        ("model", "eight", "model"),
+    ] {
+        workstation.run(&format!("gridspan run --id {id} -i '{input}' {options}"));
+        workstation.run(&format!("touch {file}; gridspan resume {id}; sed -i 's/^./x/' {file}"));
+        workstation.fails(
+            &format!("gridspan resume {id}"),
+            2,
+            &["has changed since", "another id"],
+        );
+    }
+}
+
+#[test]
+fn a_glob_that_has_lost_files_since_the_last_job_gets_a_warning_that_names_them() {
+    let workstation = Workstation::new();
+    let run = |change: &str| {
+        let job = "gridspan run -i 'shot*' --split file --reduce concat -- cat 2>&1";
+        workstation.run(&format!("{change}; {job}"))
+    };
+    assert!(!run("echo 1 | tee shot1 shot2 shot3").contains("warning"));
+    assert!(!run("echo 4 >shot4").contains("warning"));
+    let said = run("rm shot2 shot4; echo 5 >shot5");
+    let warning = said.lines().find(|line| line.starts_with("warning")).expect(&said);
+    assert!(["lost 2", "/shot2", "/shot4"].iter().all(|it| warning.contains(it)), "{said}");
+    assert!(!run("true").contains("warning"));
 }

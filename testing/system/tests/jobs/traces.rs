@@ -7,6 +7,7 @@ use crate::Workstation;
 const GATHERS: u32 = 5;
 const TRACES: u32 = 3;
 const SAMPLES: u16 = 20;
+const TRACE_BYTES: usize = 240 + 4 * SAMPLES as usize;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -53,6 +54,17 @@ impl Kind {
 
     pub fn survey(self) -> Vec<u8> {
         self.file(GATHERS, |gather, at| 16 + gather + at)
+    }
+
+    /// Each gather begins one cdp after the last, as a moving spread's do.
+    fn moving_survey(self) -> Vec<u8> {
+        let mut file = self.survey();
+        let first = if self == Self::Su { 0 } else { 3600 };
+        for (number, trace) in (0..).zip(file[first..].chunks_mut(TRACE_BYTES)) {
+            let cdp: u32 = 1 + number / TRACES + number % TRACES;
+            trace[20..24].copy_from_slice(&self.ordered(cdp.to_be_bytes()));
+        }
+        file
     }
 
     fn stack(self) -> Vec<u8> {
@@ -125,4 +137,51 @@ fn a_resumed_stack_keeps_its_gathers_and_a_skipped_first_one_leaves_the_next_its
     workstation.run("gridspan resume stack && gridspan wait stack && gridspan fetch stack -o out");
     assert!(workstation.read("out") == Kind::Ibm.stack());
     assert!(std::fs::read_to_string(runs).unwrap().lines().all(|chunk| chunk == "0"));
+}
+
+#[test]
+fn filtered_gathers_make_one_valid_file_even_if_some_are_dropped() {
+    let workstation = Workstation::new();
+    let gather_bytes = TRACES as usize * TRACE_BYTES;
+    for (kind, format, header_bytes) in [(Kind::Su, "su", 0), (Kind::Ibm, "segy", 3600)] {
+        let survey = kind.moving_survey();
+        workstation.write("survey", &survey);
+        let job = format!("-i survey --split {format}:fldr --reduce concat:{format} --");
+        workstation.expect(&format!("{job} cat"), &survey);
+        // The first gather leaves nothing at all, and the second only its file's headers.
+        let filter =
+            format!("case $GRIDSPAN_CHUNK in 0) ;; 1) head -c {header_bytes};; *) cat; esac");
+        let rest = [&survey[..header_bytes], &survey[header_bytes + 2 * gather_bytes..]].concat();
+        workstation.expect(&format!("{job} sh -c '{filter}'"), &rest);
+        workstation.fails(&format!("gridspan run {job} head -c -1"), 1, &["truncated"]);
+    }
+    workstation.write("ieee", Kind::Ieee.survey());
+    for flag in ["", "--local"] {
+        let run = format!("gridspan run {flag} -o out --split segy:fldr -i survey");
+        let mixed = format!("{run} ieee --reduce concat:segy -- cat");
+        workstation.fails(&mixed, 1, &["in format 1", "in format 5"]);
+        let plain = workstation.run(&format!("{run} --reduce concat -- cat 2>&1"));
+        assert!(plain.contains("warning") && plain.contains("concat:segy"), "{plain}");
+        assert!(!workstation.run(&format!("{run} --reduce concat -- wc 2>&1")).contains("concat:"));
+    }
+}
+
+#[test]
+fn traces_at_different_positions_are_not_summed_and_an_unsorted_key_is_refused() {
+    let workstation = Workstation::new();
+    workstation.write("line", Kind::Su.moving_survey());
+    for flag in ["", "--local"] {
+        let run = format!("gridspan run {flag} -o out -i line");
+        let stack = format!("{run} --split su:fldr --reduce sum:su -- cat");
+        workstation.fails(&stack, 1, &["at cdp", "the same traces"]);
+        let by_cdp = format!("{run} --split su:cdp --reduce concat -- echo");
+        workstation.fails(
+            &by_cdp,
+            2,
+            &["line: ", "the value 2 comes back at trace 4", ":unsorted"],
+        );
+        assert!(!workstation.path("out").exists());
+    }
+    let allowed = "-i line --split su:cdp:unsorted --reduce concat -- echo";
+    workstation.expect(allowed, &[b'\n'; (GATHERS * TRACES) as usize]);
 }

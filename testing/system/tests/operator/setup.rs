@@ -106,6 +106,7 @@ fn a_mistake_in_the_file_is_named() {
     for (file, words) in [
         (good.clone() + "export = []", "unknown field `export`"),
         (good.clone() + "ports = '80-90'", "not a range of ports"),
+        (good.clone(), "a consortium of one could save none"),
         (good.repeat(2), "a is described twice"),
         (describe_site("a", "a", &["r0"]), "`a` is not HOST:PORT"),
         (describe_site("b", "b:1,dial-out", &[]) + &good, "other sites must reach it"),

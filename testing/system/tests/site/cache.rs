@@ -34,6 +34,9 @@ const SPLIT: &str = "--split bytes:524288";
 /// As many chunks.
 const MODEL: usize = 16;
 
+/// With this a kernel tells the test that it has started.
+const NOTE_ATTEMPT: &str = "echo $GRIDSPAN_CHUNK >>$OUTSIDE/attempts";
+
 struct Consortium {
     world: World,
     jobs: Cell<u32>,
@@ -55,7 +58,7 @@ impl Consortium {
             _ => (format!("-b m={model}"), "{m}"),
         };
         let options = format!("-i {survey} {SPLIT} {option} --reduce concat");
-        self.world.submit(&id, &options, &format!("cksum; cksum < {path}"));
+        self.world.submit(&id, &options, &format!("{NOTE_ATTEMPT}; cksum; cksum < {path}"));
         String::from_utf8(self.world.result(&id)).unwrap()
     }
 
@@ -69,41 +72,33 @@ impl Consortium {
         (self.entered("east") - before) / CHUNK_BYTES
     }
 
-    /// Runs a job, and returns how many different chunks crossed. On a busy machine one that the cache
-    /// has no room for may cross again, for a speculative attempt.
     #[track_caller]
     fn chunks_missed(&self, survey: &str) -> usize {
-        let before = self.refetched();
-        let crossed = self.run(survey, "/dev/null");
-        let again = self.refetched() - before;
-        assert!(again <= CHUNKS / 8, "{again} chunks crossed again");
-        crossed - again
+        self.different_chunks_crossing(|| _ = self.run(survey, "/dev/null"))
+    }
+
+    /// A chunk that the cache has no room for may cross again, but only for a second attempt. The
+    /// job's kernels must note theirs.
+    #[track_caller]
+    fn different_chunks_crossing(&self, job: impl FnOnce()) -> usize {
+        fs::write(self.world.outside("attempts"), "").unwrap();
+        let (entered, refetched) = (self.entered("east"), self.refetched());
+        job();
+        let attempts = fs::read_to_string(self.world.outside("attempts")).unwrap();
+        let second_attempts =
+            attempts.lines().count() - BTreeSet::from_iter(attempts.lines()).len();
+        let again = self.refetched() - refetched;
+        assert!(again <= second_attempts, "{again} crossed again, for {second_attempts} attempts");
+        (self.entered("east") - entered) / CHUNK_BYTES - again
     }
 
     fn refetched(&self) -> usize {
-        self.metric("east", "gridspan_refetched_bytes_total ") / CHUNK_BYTES
+        self.world.metric("east", "gridspan_refetched_bytes_total ") / CHUNK_BYTES
     }
 
     /// As the site's gateways count it, since the links also carry probes.
     fn entered(&self, at: &str) -> usize {
-        self.metric(at, "gridspan_imported_bytes_total ")
-    }
-
-    fn metric(&self, at: &str, name: &str) -> usize {
-        let hosts = self.world.lab.options().hosts_at(site(at));
-        let gateways = hosts.iter().filter(|host| host.role == Role::Gateway);
-        let counts = gateways.map(|host| {
-            let mut curl = self.world.lab.exec_on(host.site, host.name, "curl");
-            let page = curl
-                .args(["-s", "--noproxy", "*", "127.0.0.1:7490/metrics"])
-                .output()
-                .unwrap()
-                .stdout;
-            let page = String::from_utf8(page).unwrap();
-            let line = page.lines().find_map(|it| it.strip_prefix(name));
-            line.expect("the gateway is up").parse::<usize>().unwrap()
-        });
-        counts.sum()
+        self.world.metric(at, "gridspan_imported_bytes_total ")
     }
 
     fn cache(&self, at: &str) -> Value {
@@ -116,6 +111,18 @@ impl Consortium {
     fn wait_for_bytes(&self, chunks: usize) {
         wait_until(&format!("east has cached {chunks} chunks' worth"), || {
             self.cache("east")["bytes"].as_u64() >= Some((chunks * CHUNK_BYTES) as u64)
+        });
+    }
+
+    /// Waits until the cache's files hold so many of the survey's chunks, and all of each `model`.
+    #[track_caller]
+    fn wait_for_copies(&self, survey: &str, chunks: usize, models: &[&str]) {
+        let read = |name| fs::read(self.world.exported(name)).unwrap();
+        let (survey, models) = (read(survey), Vec::from_iter(models.iter().copied().map(read)));
+        wait_until(&format!("east has {chunks} chunks on its disks"), || {
+            let copies = BTreeSet::from_iter(self.objects().iter().flat_map(fs::read));
+            let held = survey.chunks(CHUNK_BYTES).filter(|&chunk| copies.contains(chunk));
+            held.count() == chunks && models.iter().all(|model| copies.contains(model))
         });
     }
 
@@ -213,12 +220,12 @@ fn only_what_has_changed_crosses_again_even_if_no_stamp_shows_it() {
 #[test]
 fn a_damaged_missing_or_old_cache_costs_only_time() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
-    let warm_up = || {
-        it.run("survey", "model");
-        it.wait_for_bytes(CHUNKS + MODEL);
-        wait_until("a job finds it all cached", || it.run("survey", "model") == 0);
+    let run_warm = || {
+        it.wait_for_copies("survey", CHUNKS, &["model"]);
+        assert_eq!(it.run("survey", "model"), 0);
     };
-    warm_up();
+    it.run("survey", "model");
+    run_warm();
     for (number, object) in it.objects().iter().enumerate() {
         let mut bytes = fs::read(object).unwrap();
         match number % 4 {
@@ -232,16 +239,17 @@ fn a_damaged_missing_or_old_cache_costs_only_time() {
     }
     assert!(it.run("survey", "model") >= CHUNKS + MODEL);
 
-    warm_up();
+    run_warm();
     let folders =
         it.objects().into_iter().map(|object| object.ancestors().nth(2).unwrap().to_owned());
     folders.for_each(|folder| drop(fs::remove_dir_all(folder)));
     assert!(it.run("survey", "model") >= CHUNKS + MODEL);
-    wait_until("the folders are made again", || it.run("survey", "model") == 0);
+    run_warm();
 
     it.world.lab.snapshot().unwrap();
     Mapping::of(&it.world.exported("survey"));
-    warm_up();
+    it.run("survey", "model");
+    run_warm();
     it.restart_east(r#", disk = "old""#);
     assert!(it.run("survey", "model") >= CHUNKS);
     it.restart_east(r#", disk = "corrupt""#);
@@ -257,7 +265,8 @@ fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way
     fs::write(it.world.exported("other"), noise(CHUNKS * CHUNK_BYTES)).unwrap();
     for survey in ["survey", "other"] {
         assert!(it.run(survey, "/dev/null") >= CHUNKS);
-        wait_until("half of it is cached", || it.run(survey, "/dev/null") == CHUNKS / 2);
+        it.wait_for_copies(survey, CHUNKS / 2, &[]);
+        assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
         it.restart_east("");
         assert_eq!(it.objects().len(), CHUNKS / 2);
         assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
@@ -417,7 +426,7 @@ fn software_enters_a_site_once_and_not_again_for_a_later_job() {
 #[test]
 fn a_file_is_found_by_its_bytes_whether_it_was_renamed_uploaded_or_sent_to_ranks() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
-    let hits = || it.metric("east", "gridspan_cache_hit_bytes_total ") / CHUNK_BYTES;
+    let hits = || it.world.metric("east", "gridspan_cache_hit_bytes_total ") / CHUNK_BYTES;
     let run = |script: &str| it.world.lab.run("north", script);
     let job = "gridspan run -i letters --split file --reduce concat -o out";
     let kernel = "-- sh -c 'cksum < {m}' >/dev/null && cat out";
@@ -516,10 +525,12 @@ fn a_large_survey_in_one_hosts_memory_is_verified_there_in_batches() {
 fn subsets_and_the_whole_survey_find_each_others_chunks() {
     let consortium = Consortium::new(ONE_FAR_SITE, |_| {});
     let crossed = |chunks: &str| {
-        let before = consortium.entered("east") / CHUNK_BYTES - consortium.refetched();
         let job = format!("-i survey {SPLIT} --chunks {chunks} --reduce concat");
-        consortium.world.lab.run("north", &format!("gridspan run {job} -- cksum"));
-        consortium.entered("east") / CHUNK_BYTES - consortium.refetched() - before
+        let id = format!("only{}", chunks.replace(',', "+"));
+        consortium.different_chunks_crossing(|| {
+            consortium.world.submit(&id, &job, &format!("{NOTE_ATTEMPT}; cksum"));
+            consortium.world.result(&id);
+        })
     };
     assert_eq!(crossed("1,4-6,30"), 5);
     consortium.wait_for_bytes(5);

@@ -158,23 +158,17 @@ fn a_chunk_that_the_slots_catch_up_with_crosses_a_thin_link_once() {
     let thin = ONE_BUSY_SITE.replace("200", "8");
     let world = World::new(&thin);
     let sent = || ["east", "west"].map(|from| world.lab.bytes_between(from, "north")).iter().sum();
-    let copies_in = |id: &str| {
-        fs::write(world.lab.dir(site("east")).join(id), noise(BYTES as usize)).unwrap();
-        let sums = world.lab.run("east", &format!("split -b 2000000 --filter sha256sum {id}"));
-        let before: u64 = sent();
-        let job = format!("--input east:{id} --split bytes:2000000 --reduce concat");
-        world.submit(id, &job, "sha256sum");
-        assert!(world.result(id) == sums.into_bytes());
-        (sent() - before) as f64 / BYTES as f64
-    };
-    // Now and then the links carry a probe's padding too, which can only add to the count.
-    let mut counts = Vec::new();
-    let is_once = ["first", "second", "third"].into_iter().any(|id| {
-        let copies = copies_in(id);
-        counts.push(copies);
-        copies < 1.1
-    });
-    assert!(is_once, "{counts:?} copies crossed");
+    let padding = || world.metric("north", "gridspan_link_padding_received_bytes_total") as u64;
+    fs::write(world.lab.dir(site("east")).join("input"), noise(BYTES as usize)).unwrap();
+    let sums = world.lab.run("east", "split -b 2000000 --filter sha256sum input");
+    // In this order, no padding is subtracted that the links have not counted.
+    let before: u64 = sent();
+    let padding_before = padding();
+    world.submit("sums", "--input east:input --split bytes:2000000 --reduce concat", "sha256sum");
+    assert!(world.result("sums") == sums.into_bytes());
+    let padded = padding() - padding_before;
+    let copies = (sent() - before - padded) as f64 / BYTES as f64;
+    assert!((1.0..1.1).contains(&copies), "{copies} copies crossed, and {padded} bytes of padding");
 }
 
 /// Only a site's first gateway probes, and its links fall short together at that gateway's limit.

@@ -226,6 +226,7 @@ async fn overview(common: &CommonOptions) -> Result<(), Error> {
 async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     let client = job.common.client()?;
     let status = client.status(&job.id).await?;
+    client.check_output_path(&status, &path).await?;
     let shares_folder = matches!(&status.spec.work, Work::Mpi(work) if work.folder.is_some());
     // Also for a program that has failed.
     if shares_folder && status.outcome.is_some() {
@@ -238,6 +239,7 @@ async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
         let mut output = ResultFiles::create(&path, output_kind(&status))?;
         client.fetch(&job.id, &mut output).await.map(drop).or_else(Error::unless_incomplete)?;
         output.keep()?;
+        run::warn_of_segy_headers(&path, output_kind(&status), status.job_record.progress.chunks);
     }
     eprint!("{}", text::warning(&status.job_record.progress));
     job.common
@@ -251,6 +253,7 @@ async fn fetch_partial(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     if Client::output_of(&status).is_ok() {
         return fetch(job, path).await;
     }
+    client.check_output_path(&status, &path).await?;
     let mut output = ResultFiles::create(&path, output_kind(&status))?;
     let outcome = client.fetch_partial(&job.id, &mut output).await.map(drop);
     outcome.clone().or_else(Error::unless_incomplete)?;

@@ -2,8 +2,10 @@
 
 use std::{
     convert::Infallible,
+    fs::File,
     io,
     num::NonZeroU32,
+    path::Path,
     time::{Duration, Instant},
 };
 
@@ -11,7 +13,7 @@ use gridspan_client::{
     Client, Delivery, Error, JobStatus, ResultFiles, Submitted, ValidJob,
     local::{self, LocalJob},
 };
-use gridspan_model::job::{Blob, Program, Work};
+use gridspan_model::job::{Blob, Output, Program, Work};
 use gridspan_model::status::Progress;
 use indicatif::DecimalBytes;
 use tokio::time::sleep;
@@ -31,10 +33,10 @@ pub async fn resume(
     common: &CommonOptions,
 ) -> Result<(), Error> {
     let outcome = common.client()?.resume(id, skip_failed).await;
-    if let Ok(Submitted { attached: true, status }) = &outcome {
+    if let Ok(Submitted { attached: true, status, .. }) = &outcome {
         eprintln!("Job {id} is {} already.", json::state(status.outcome.as_ref()));
     }
-    if let Ok(Submitted { attached: false, status }) = &outcome
+    if let Ok(Submitted { attached: false, status, .. }) = &outcome
         && let Work::Divisible(work) = &status.spec.work
         && let Program::Installed(name) = &work.kernel.program
         && !name.starts_with('{')
@@ -77,6 +79,9 @@ pub async fn run(job: ValidJob, common: &CommonOptions) -> Result<(), Error> {
     let (status, _) = follow(&client, &job.id).await?;
     let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
     write_output(&client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
+    if let Some(path) = &job.output_path {
+        warn_of_segy_headers(path, &job.output, status.job_record.progress.chunks);
+    }
     report_end(&status, common);
     Client::result_of(&status).map(drop)
 }
@@ -146,6 +151,9 @@ pub async fn locally(
      never = show_forever(progress) => match never {},
     };
     output.map(ResultFiles::keep).transpose()?;
+    if let Some(path) = &job.output_path {
+        warn_of_segy_headers(path, &job.output, local.chunks());
+    }
     eprintln!("{}", text::done(&progress(), result));
     common.report(json::local(&job.id, &progress(), result), String::new);
     local.require_whole(&job.id)
@@ -156,7 +164,21 @@ async fn submit_or_attach(client: &Client, job: &ValidJob) -> Result<Submitted, 
     if submitted.attached {
         eprintln!("Job {} exists already: attached to it.", job.id);
     }
+    submitted.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(submitted)
+}
+
+/// Plain `concat` is right for pieces of one SEG-Y file, and wrong for whole files. Only the user
+/// knows which the kernel writes.
+pub fn warn_of_segy_headers(path: &Path, output: &Output, chunks: u64) {
+    let is_joined = *output == Output::Concat && chunks > 1 && path.is_file();
+    if is_joined && File::open(path).is_ok_and(gridspan_seismic::begins_as_segy) {
+        eprintln!(
+            "warning: {} begins as a SEG-Y file. If each chunk wrote one, their file headers now \
+             lie among the traces: use --reduce concat:segy to get one valid file",
+            path.display()
+        );
+    }
 }
 
 async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Delivery), Error> {

@@ -25,7 +25,7 @@ struct JobFile {
     cells: Option<u64>,
     result: Option<Words>,
     windows: bool,
-    output: Option<PathBuf>,
+    output: Option<String>,
     id: Option<String>,
     chunk_timeout: Option<Time>,
     skip_failed: Option<u64>,
@@ -132,7 +132,7 @@ impl JobFile {
             cells: self.cells,
             result: Words::list(self.result),
             windows: self.windows,
-            output: self.output.map(|path| folder.join(path)),
+            output: self.output.map(|path| beside(path).into()),
             id: self.id,
             chunk_timeout: self.chunk_timeout.map(|time| match time {
                 Time::Seconds(seconds) => seconds.to_string(),

@@ -14,8 +14,10 @@ use gridspan_model::{
     version::{Requires, Since},
 };
 
+use gridspan_storage::input::FileSource;
+
 use super::{JobOptions, Location, values};
-use crate::{Error, survey::WantedInput};
+use crate::{Error, results::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
 
@@ -104,7 +106,28 @@ impl ValidJob {
     /// `site` is the user's own.
     pub(crate) fn wanted_input(&self, site: Site) -> WantedInput {
         let selection = selection(&self.inputs, &self.split, site);
-        WantedInput { selection, tasks: self.tasks, chosen: self.chosen.clone() }
+        let replaced = self.replaced(site);
+        WantedInput {
+            tasks: self.tasks,
+            chosen: self.chosen.clone(),
+            replaced,
+            ..WantedInput::whole(selection)
+        }
+    }
+
+    fn replaced(&self, site: Site) -> Replaced {
+        self.output_path
+            .as_ref()
+            .map(|path| Replaced::by(path, &self.output, site))
+            .unwrap_or_default()
+    }
+
+    /// Refuses an `--output` that is one of the broadcast files, or the kernel.
+    pub(crate) fn spare_own_files(&self, site: Site) -> Result<(), Error> {
+        let source = FileSource::unrestricted(site);
+        let replaced = self.replaced(site);
+        let paths = self.own_files().into_iter().map(|(_, path)| path).filter(|it| it.is_file());
+        paths.flat_map(|path| source.describe(path)).try_for_each(|file| replaced.spare(&file))
     }
 
     pub(crate) fn divisible(

@@ -15,7 +15,7 @@ pub(crate) use job::{one, selection};
 pub use needs::NeedsOptions;
 pub(crate) use packing::software_error;
 pub use values::Location;
-pub(crate) use values::variable;
+pub(crate) use values::{site_prefix, variable};
 
 use crate::Error;
 
@@ -47,7 +47,8 @@ pub struct JobOptions {
     /// Run each chunk as an MPI program, with one rank on each of K nodes of one site
     #[arg(long, value_name = "K")]
     pub nodes: Option<NonZeroU32>,
-    /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; or concat
+    /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; or concat,
+    /// or for seismic files concat:su or concat:segy
     #[arg(long, value_name = "OP:TYPE")]
     pub reduce: Option<String>,
     /// The result's length

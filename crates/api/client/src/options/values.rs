@@ -41,7 +41,7 @@ pub fn site_prefix(text: &str) -> Option<(Site, &str)> {
 }
 
 pub fn split(text: &str) -> Result<Split, String> {
-    let gathers = |format, key: &str| match key.parse::<gridspan_seismic::Key>() {
+    let gathers = |format, key: &str| match gridspan_seismic::By::key(key) {
         Ok(_) => Ok(Split::Gathers(format, key.into())),
         Err(error) => Err(error.to_string()),
     };
@@ -66,10 +66,14 @@ pub fn output(reduce: &str, cells: Option<u64>, windows: bool) -> Result<Output,
     };
     let (operator, kind) = match reduce.split_once(':').unwrap_or((reduce, "")) {
         ("concat", "") => return without_cells(Output::Concat),
+        ("concat", "su") => return without_cells(Output::ConcatTraces(TraceFormat::Su)),
+        ("concat", "segy") => return without_cells(Output::ConcatTraces(TraceFormat::Segy)),
         ("sum", kind) => (Operator::Sum, kind),
         ("min", kind) => (Operator::Min, kind),
         ("max", kind) => (Operator::Max, kind),
-        _ => return Err("use sum:TYPE, min:TYPE, max:TYPE or concat".into()),
+        _ => {
+            return Err("use sum:TYPE, min:TYPE, max:TYPE, concat, concat:su or concat:segy".into());
+        }
     };
     let cell = match kind {
         "su" => return without_cells(Output::Traces { operator, format: TraceFormat::Su }),

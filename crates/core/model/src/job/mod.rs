@@ -109,7 +109,8 @@ pub enum Split {
     File,
     /// The last chunk of each file may be shorter.
     Bytes(NonZeroU64),
-    /// One chunk for each stretch of traces in which this header key keeps its value.
+    /// One chunk for each stretch of traces in which this header key keeps its value. A value may
+    /// come back only if the key ends in `:unsorted`.
     Gathers(TraceFormat, String),
     /// So many SEG-Y or SU traces.
     Traces(NonZeroU64),
@@ -170,6 +171,8 @@ pub enum Output {
         results: Vec<NamedResult>,
         windows: bool,
     },
+    /// The chunks' traces in order, as one file.
+    ConcatTraces(TraceFormat),
 }
 
 /// The operation that combines two cells.

@@ -15,7 +15,7 @@ use super::{
     operations::{self, Next},
     responses::LeaderView,
     retry::difference,
-    room::require_room,
+    room::{require_room, require_two_sites},
     validate::validate,
 };
 use crate::catalog::{Catalog, Command, Ending, Entry};
@@ -290,6 +290,9 @@ impl Pass<'_> {
             Work::Mpi(work) => &work.needs,
         };
         let Environment { network, members, voters, rooms, .. } = self.environment;
+        if let Err(why) = require_two_sites(voters) {
+            return Step::End(Response::Rejected(why));
+        }
         if let Some(why) = self.known.scheduler.refusal(self.catalog(), network, members, needs) {
             return match self.has_had_time_to_fit(open) {
                 true => Step::End(Response::Rejected(why)),

@@ -1,4 +1,4 @@
-//! Refuses a job whose result is known not to fit on the replicas' disks.
+//! Refuses a job whose result the replicas are known to be unable to save.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,6 +6,19 @@ use gridspan_model::{Peer, job::Work};
 
 /// How many more bytes each replica last said that it can store.
 pub type Rooms = BTreeMap<Peer, u64>;
+
+pub fn require_two_sites(voters: &[Peer]) -> Result<(), String> {
+    match voters {
+        [first, others @ ..] if others.iter().all(|other| other.site == first.site) => {
+            Err(format!(
+                "a result is saved only once it is at two sites, and all replicas are at {}: have the \
+             operator add replicas at two more sites (`gridspan invite`), or use --local",
+                first.site
+            ))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// A result is saved on a majority, at two sites. A replica that has not said is taken to have
 /// room. A resumed job that `has_partials` on the disks is not charged for them again.

@@ -204,7 +204,7 @@ impl FileSource {
                 return Ok(divide_by_size(&file, split).expect("it is by size"));
             }
             Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
-            Split::Gathers(format, key) => (seismic_format(*format), key.parse().map(By::Key)),
+            Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
         };
         let opened = self.open(&file)?;
         let layout = by.and_then(|by| gridspan_seismic::scan(&opened, format, by));

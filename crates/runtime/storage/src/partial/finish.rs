@@ -8,7 +8,9 @@ use std::{
 
 use gridspan_model::job::{Cell, Output, Sections};
 
-use super::{Error, Partials, Steps, format::Partial, leaf::seismic_error, merge::Merge};
+use super::{
+    Error, Partials, Steps, format::Partial, leading_part, leaf::seismic_error, merge::Merge,
+};
 
 /// One thread's turn. Each stripe re-reads up to a block of every part, which is then 3% more.
 const STRIPE_BYTES: u64 = 2 << 20;
@@ -42,11 +44,14 @@ pub fn write_result(
             traces.rewind()?;
             Ok(std::io::copy(&mut traces, &mut result)?)
         }
-        Output::Concat => {
-            for part in parts {
-                part.read(part.data(), |bytes| result.write_all(bytes))?;
+        Output::Concat | Output::ConcatTraces(_) => {
+            let headers = leading_part(parts)?.map(|part| (part, part.headers()));
+            let mut written = 0;
+            for (part, range) in headers.into_iter().chain(parts.iter().map(|it| (it, it.data()))) {
+                written += range.end - range.start;
+                part.read(range, |bytes| result.write_all(bytes))?;
             }
-            Ok(parts.iter().map(|part| part.data().end).sum())
+            Ok(written)
         }
     }
 }

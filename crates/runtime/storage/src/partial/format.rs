@@ -40,6 +40,9 @@ pub struct Contents {
     pub marks: Option<Vec<Mark>>,
     pub first_nan: Option<Chunk>,
     pub inputs: InputDigest,
+    /// For seismic traces: what they are like, in words. Parts that differ in it cannot be combined.
+    #[serde(default)]
+    pub likeness: Option<String>,
 }
 
 /// The first window that begins in a block, so that a reader can skip to a cell.
@@ -128,7 +131,7 @@ impl Partial {
         let [length, checksum, magic] = trailer;
         let length = u64::from(u32::from_le_bytes(length));
         // An index takes some 25 bytes a block, so a damaged length cannot cost much memory.
-        (magic == MAGIC && length <= 256 + file_bytes / 1024).then_some(())?;
+        (magic == MAGIC && length <= 512 + file_bytes / 1024).then_some(())?;
         let body_bytes = index_end.checked_sub(length)?;
         let mut encoded = vec![0; length as usize];
         file.read_exact_at(&mut encoded, body_bytes).ok()?;

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{BufReader, Read, Seek, Write},
+    io::{self, BufReader, Read, Seek, SeekFrom, Write},
     ops::Range,
 };
 
@@ -10,6 +10,7 @@ use gridspan_model::{
     Chunk,
     job::{Cell, Output, Sections, TraceFormat},
 };
+use gridspan_seismic::Body;
 use tempfile::NamedTempFile;
 
 use super::{
@@ -32,6 +33,9 @@ pub fn examine(
             examine_cells(partials, output.as_file(), |_, _| {})?
         }
         Output::Traces { format, .. } => return traces(&output, format, partials.scratch()?),
+        Output::ConcatTraces(format) => {
+            return bare_traces(chunk, output.as_file(), format, partials.scratch()?);
+        }
     };
     Ok((output, contents))
 }
@@ -112,10 +116,30 @@ fn traces(
     format: TraceFormat,
     mut leaf: NamedTempFile,
 ) -> Result<(NamedTempFile, Contents), Error> {
-    let separated = gridspan_seismic::separate(output.as_file(), seismic_format(format), &mut leaf)
-        .map_err(|error| seismic_error(error, Error::Malformed))?;
+    let malformed = |error| seismic_error(error, Error::Malformed);
+    let format = seismic_format(format);
+    let separated =
+        gridspan_seismic::separate(output.as_file(), format, &mut leaf).map_err(malformed)?;
     leaf.write_all(&separated.headers)?;
-    Ok((leaf, Contents::bare(separated.samples * Cell::F32.bytes(), 0..separated.samples)))
+    let likeness = Some(gridspan_seismic::positions(output.as_file(), format).map_err(malformed)?);
+    let contents = Contents::bare(separated.samples * Cell::F32.bytes(), 0..separated.samples);
+    Ok((leaf, Contents { likeness, ..contents }))
+}
+
+/// The traces are the data, and the file's leading headers follow them.
+fn bare_traces(
+    chunk: Chunk,
+    mut output: &File,
+    format: TraceFormat,
+    mut leaf: NamedTempFile,
+) -> Result<(NamedTempFile, Contents), Error> {
+    let malformed = |error| seismic_error(error, Error::Malformed);
+    let Body { traces, encoding } =
+        gridspan_seismic::body(output, seismic_format(format)).map_err(malformed)?;
+    output.seek(SeekFrom::Start(traces.start))?;
+    let bytes = io::copy(&mut output.take(traces.end - traces.start), leaf.as_file_mut())?;
+    leaf.write_all(&gridspan_seismic::chunk_headers(output, traces.start).map_err(malformed)?)?;
+    Ok((leaf, Contents { likeness: encoding, ..Contents::bare(bytes, chunk..chunk + 1) }))
 }
 
 /// Separates a fault of this machine's disk from a fault in the traces.

@@ -152,9 +152,7 @@ impl Partials {
         parts: &[Partial],
         steps: &Steps,
     ) -> Result<Extent, Error> {
-        if let Output::Traces { .. } = self.output {
-            require_equal_traces(parts)?;
-        }
+        let leading = leading_part(parts)?;
         let file = self.scratch()?;
         let mut writer = Writer::new(file.as_file());
         let mut contents = match &self.sections {
@@ -162,9 +160,7 @@ impl Partials {
                 let append =
                     |first, run: &[u8]| writer.append_cells(first, sections.at(first), run);
                 Merge::new(parts, steps, sections).run(0..u64::MAX, append)?;
-                let contents = writer.end_cells()?;
-                parts[0].read(parts[0].headers(), |bytes| writer.append(bytes))?;
-                contents
+                writer.end_cells()?
             }
             None => {
                 for part in parts {
@@ -173,6 +169,10 @@ impl Partials {
                 Contents::bare(writer.bytes(), self.tree.span(target))
             }
         };
+        if let Some(part) = leading {
+            part.read(part.headers(), |bytes| writer.append(bytes))?;
+            contents.likeness.clone_from(&part.contents().likeness);
+        }
         contents.inputs = parts.iter().map(|part| part.contents().inputs).sum();
         contents.first_nan = parts.iter().find_map(|part| part.contents().first_nan);
         let checksums = writer.into_checksums();
@@ -227,9 +227,7 @@ impl Partials {
         let steps = self.steps(target, &ids, left_out)?;
         let parts = files.into_iter().map(|(id, file)| self.open_file(id, file));
         let parts: Vec<_> = parts.collect::<Result<_, _>>()?;
-        if let Output::Traces { .. } = self.output {
-            require_equal_traces(&parts)?;
-        }
+        leading_part(&parts)?;
         Ok((parts, steps))
     }
 
@@ -256,14 +254,21 @@ impl Partials {
     }
 }
 
-fn require_equal_traces(parts: &[Partial]) -> Result<(), Error> {
-    let describe = |part: &Partial| (part.id().first_chunk(), part.contents().cells.end);
-    let Some((first, expected)) = parts.first().map(describe) else { return Ok(()) };
-    match parts.iter().map(describe).find(|&(_, samples)| samples != expected) {
-        Some((other, samples)) => Err(Error::Mismatch(format!(
-            "chunk {first} wrote {expected} samples and chunk {other} wrote {samples}: \
-             traces can be combined only if every chunk writes the same ones"
-        ))),
-        None => Ok(()),
-    }
+/// The part whose seismic headers stand for all: the first with traces, or else the first with
+/// headers. Fails unless the traces of all parts are alike.
+fn leading_part(parts: &[Partial]) -> Result<Option<&Partial>, Error> {
+    let mut with_traces =
+        parts.iter().filter_map(|part| Some((part, part.contents().likeness.as_ref()?)));
+    let Some((first, expected)) = with_traces.next() else {
+        return Ok(parts.iter().find(|part| !part.headers().is_empty()));
+    };
+    let Some((other, found)) = with_traces.find(|&(_, likeness)| likeness != expected) else {
+        return Ok(Some(first));
+    };
+    let [one, other] = [first, other].map(|part| part.id().first_chunk());
+    Err(Error::Mismatch(format!(
+        "the chunks from {one} on wrote {expected}, but those from {other} on wrote {found}. To be \
+         summed, every chunk must write the same traces. To be put one after another, with --reduce \
+         concat:su or concat:segy, they must be written in the same way"
+    )))
 }

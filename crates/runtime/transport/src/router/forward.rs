@@ -44,7 +44,12 @@ impl Router {
         let Some(neighbour) = self.neighbour(session) else { return };
         neighbour.heard_at = now;
         match header {
-            Header::Heartbeat | Header::Padding => {}
+            Header::Heartbeat => {}
+            Header::Padding => {
+                let from = neighbour.peer.site;
+                let traffic = self.link_measurement.traffic.entry(from).or_default();
+                traffic.padding_received_bytes += frame.payload.len() as u64;
+            }
             Header::Advert(advert) => self.receive_advert(now, advert, session.incarnation),
             Header::Routed(path, body) => {
                 // Looking only at this member's first place in the path rules out loops.

@@ -69,8 +69,11 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
-        let (peers, now) =
-            (["a", "b", "c"].map(|site| peer(site, Role::Replica, "r")), Time::default());
+        Self::of(["a", "b", "c"].map(|site| peer(site, Role::Replica, "r")))
+    }
+
+    fn of(peers: [Peer; 3]) -> Self {
+        let now = Time::default();
         let start = |(&me, seed)| {
             let disk = Durable::found(me, peers);
             Replica::new(now, Start { me, listed: peers.into(), disk, trust_disk: false, seed })

@@ -235,3 +235,13 @@ fn absurd_jobs_are_rejected() {
         assert!(matches!(response, Response::Rejected(_)), "{response:?}");
     }
 }
+
+#[test]
+fn replicas_that_are_all_at_one_site_refuse_a_job_that_they_could_never_save() {
+    let mut cluster = Cluster::of(["r0", "r1", "r2"].map(|name| peer("a", Role::Replica, name)));
+    let response = cluster.call("ada", Request::Submit(spec("night", |_| {})));
+    assert!(
+        matches!(&response, Response::Rejected(why) if why.contains("two sites")),
+        "{response:?}"
+    );
+}

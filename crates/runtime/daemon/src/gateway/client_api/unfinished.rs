@@ -22,7 +22,7 @@ use crate::{blob_store, calls, transfer::STEP_BYTES};
 type Inventory = Vec<(PartialId, InputDigest)>;
 
 pub async fn kept_work(context: &Context, user: Peer, name: String) -> Result<KeptWork, ApiError> {
-    let (job, work) = find(context, user, name).await?;
+    let (job, work, is_saved) = look_up(context, user, &name).await?;
     let mut manifest = work.survey.manifest.inline.clone().unwrap_or_default();
     if let Some(blob) = work.survey.manifest.stored() {
         let replicas: Vec<_> = context.fabric.config().replicas().collect();
@@ -30,7 +30,8 @@ pub async fn kept_work(context: &Context, user: Peer, name: String) -> Result<Ke
         let loaded = source.read_to_end(&mut manifest).await;
         loaded.map_err(|error| unavailable("the list of input files", error))?;
     }
-    let partials = inventories(context, &job).await?.into_iter().flat_map(|(_, partials)| partials);
+    let inventories = if is_saved { Vec::new() } else { inventories(context, &job).await? };
+    let partials = inventories.into_iter().flat_map(|(_, partials)| partials);
     Ok(KeptWork { job: job.job, manifest, partials: partials.collect() })
 }
 
@@ -112,27 +113,33 @@ async fn begin_preview(
     Err(trouble)
 }
 
-/// The job is named, so that the scheduler decides whose partials these are.
 async fn find(
     context: &Context,
     user: Peer,
     name: String,
 ) -> Result<(UnfinishedJob, Arc<Divisible>), ApiError> {
-    let status = match relay::ask(context, user, Request::Status(name.clone())).await {
-        Response::Job(status) => status,
-        other => return Err(no_result(other, &name)),
-    };
-    match (&status.spec.work, status.outcome.and_then(|outcome| outcome.result())) {
-        (Work::Divisible(work), None) => {
-            let job = UnfinishedJob {
-                job: status.job,
-                chunks: work.chunks(),
-                output: work.output.clone(),
-            };
-            Ok((job, work.clone()))
-        }
+    match look_up(context, user, &name).await? {
+        (job, work, false) => Ok((job, work)),
         _ => Err(ApiError::Invalid(format!("job {name} has no unfinished work"))),
     }
+}
+
+/// The job is named, so that the scheduler decides whose partials these are. Also tells whether it
+/// has a result.
+async fn look_up(
+    context: &Context,
+    user: Peer,
+    name: &str,
+) -> Result<(UnfinishedJob, Arc<Divisible>, bool), ApiError> {
+    let status = match relay::ask(context, user, Request::Status(name.into())).await {
+        Response::Job(status) => status,
+        other => return Err(no_result(other, name)),
+    };
+    let Work::Divisible(work) = &status.spec.work else {
+        return Err(ApiError::Invalid(format!("job {name} has no unfinished work")));
+    };
+    let job = UnfinishedJob { job: status.job, chunks: work.chunks(), output: work.output.clone() };
+    Ok((job, work.clone(), status.outcome.and_then(|outcome| outcome.result()).is_some()))
 }
 
 /// Nearest first. A majority must answer, since a majority has every partial that was salvaged.
