@@ -44,6 +44,8 @@ pub struct Cache {
     /// `None` until they have first been opened.
     disks: watch::Receiver<Option<Vec<Arc<Disk>>>>,
     folders: Vec<PathBuf>,
+    /// Asks for the next round of maintenance at once.
+    maintenance_due: Arc<Notify>,
     /// Told just before entries are cleared on request.
     pub cleared: Arc<Notify>,
 }
@@ -68,8 +70,9 @@ impl Cache {
             folders.iter().cloned().zip(disks.iter().map(CacheDisk::quota_bytes)).collect();
         let most_entries = (memory_bytes / MEMORY_BYTES_AN_ENTRY) as usize / disks.len().max(1);
         let (sender, disks) = watch::channel(None);
-        tokio::spawn(maintain(wanted, most_entries, sender));
-        Self { disks, folders, cleared: Arc::default() }
+        let maintenance_due = Arc::<Notify>::default();
+        tokio::spawn(maintain(wanted, most_entries, sender, maintenance_due.clone()));
+        Self { disks, folders, maintenance_due, cleared: Arc::default() }
     }
 
     pub fn folders(&self) -> &[PathBuf] {
@@ -85,10 +88,21 @@ impl Cache {
         blocking(move || act(&disks.unwrap_or_default())).await
     }
 
+    /// Otherwise a job that begins just after a folder was removed would leave nothing cached.
+    async fn remake_removed_folders(&self) {
+        let mut rounds = self.disks.clone();
+        rounds.mark_unchanged();
+        if !self.with_disks(|disks| disks.iter().all(|disk| disk.is_in_place())).await {
+            self.maintenance_due.notify_one();
+            rounds.changed().await.expect("maintenance lasts as long as the cache");
+        }
+    }
+
     /// Answers one request. The stream may carry another call afterwards.
     pub async fn serve(&self, request: Request, stream: &mut Stream) -> io::Result<()> {
         match request {
             Request::List { files, in_use } => {
+                self.remake_removed_folders().await;
                 let listing = self.with_disks(move |disks| {
                     let room: Room = disks.iter().map(|it| it.with(|it| it.room(&in_use))).sum();
                     let lists = disks.iter().flat_map(|it| it.with(|it| it.list(files.as_deref())));
@@ -233,6 +247,7 @@ async fn maintain(
     wanted: Vec<(PathBuf, Option<u64>)>,
     most_entries: usize,
     sender: watch::Sender<Option<Vec<Arc<Disk>>>>,
+    due: Arc<Notify>,
 ) {
     loop {
         let (wanted, before) = (wanted.clone(), sender.borrow().clone());
@@ -256,6 +271,9 @@ async fn maintain(
         if is_off {
             return sender.closed().await;
         }
-        sleep(MAINTENANCE_INTERVAL).await;
+        tokio::select! {
+            () = sleep(MAINTENANCE_INTERVAL) => {}
+            () = due.notified() => {}
+        }
     }
 }
