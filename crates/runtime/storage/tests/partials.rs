@@ -325,7 +325,7 @@ fn traces_are_summed_under_the_first_chunks_headers() {
 
     leaf(&partials, 2, &trace(3, &[1.0; 3])).unwrap();
     let message = result(&partials, &[pair, ids[2]]).unwrap_err().to_string();
-    assert!(message.contains("chunk 0 wrote 2 samples and chunk 2 wrote 3"), "{message}");
+    assert!(message.contains("from 2 on wrote 1 traces with 3 samples"), "{message}");
 }
 
 #[test]
