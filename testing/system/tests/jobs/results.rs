@@ -93,7 +93,8 @@ fn inputs_keep_their_order_across_sites_and_no_chunk_spans_files() {
     let east = workstation.lab.dir(site("east"));
     fs::write(east.join("b.part"), "456").unwrap();
     fs::write(east.join("a.part"), "123").unwrap();
-    let inputs = format!("-i 'east:*.part' -i eight -i east:{}/a.part", east.display());
+    fs::write(east.join("a.last"), "123").unwrap();
+    let inputs = format!("-i 'east:*.part' -i eight -i east:{}/a.last", east.display());
     let kernel = r#"sh -c 'printf "$GRIDSPAN_CHUNK/$GRIDSPAN_CHUNKS="; cat; printf " "'"#;
     workstation
         .run(&format!("gridspan run {inputs} --split bytes:5 --reduce concat -o out -- {kernel}"));
@@ -151,7 +152,8 @@ fn files_that_only_one_host_can_see_are_found_and_read_there() {
     let survey = Kind::Su.survey();
     fs::write(export("host0").join("b.su"), &survey).unwrap();
     fs::write(export("host1").join("a.su"), &survey[..survey.len() / 5]).unwrap();
-    let inputs = format!("-i 'east:*.su' -i east:{}/b.su", export("host0").display());
+    fs::write(export("host0").join("last"), &survey).unwrap();
+    let inputs = format!("-i 'east:*.su' -i east:{}/last", export("host0").display());
     workstation
         .run(&format!("gridspan run {inputs} --split su:fldr --reduce concat -o out -- cat"));
     assert!(workstation.read("out") == [&survey, &survey[..survey.len() / 5], &survey].concat());
