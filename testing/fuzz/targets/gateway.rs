@@ -82,8 +82,8 @@ fn opening() -> Vec<Step> {
 
 fn examples() -> Vec<Step> {
     let computed = |chunk| {
-        let (extent, took, stderr) = Default::default();
-        let outcome = Ok(Computed { extent, took, stderr });
+        let (extent, took, stderr, fingerprint) = Default::default();
+        let outcome = Ok(Computed { extent, took, stderr, fingerprint });
         Step::Said(chunk % 2 == 1, FromNode::Computed { job: JOB, chunk, outcome })
     };
     opening().into_iter().chain((0..CHUNKS).map(computed)).collect()

@@ -22,7 +22,8 @@ fn end_of(effect: Effect) -> Option<Event> {
         Effect::Prepare { job, .. } => Event::Prepared { job, outcome: Ok(()) },
         Effect::Load { job, chunk, .. } => Event::Loaded { job, chunk, outcome: Ok(()) },
         Effect::Run { job, chunk, .. } => {
-            let computed = Computed { extent, took: Duration::ZERO, stderr: String::new() };
+            let (stderr, fingerprint) = Default::default();
+            let computed = Computed { extent, took: Duration::ZERO, stderr, fingerprint };
             Event::Ran { job, chunk, outcome: Ok(computed) }
         }
         Effect::Combine { job, target, .. } => Event::Combined { job, target, outcome: Ok(extent) },

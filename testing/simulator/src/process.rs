@@ -48,6 +48,8 @@ pub struct Machine {
     /// Kernels take this many times as long.
     pub slowness: Option<f64>,
     pub kernels_fail: bool,
+    /// Kernels exit 0 at once, and every byte of their outputs is this.
+    pub kernels_skip_work: Option<u8>,
     /// What a node that starts here offers besides its cores.
     pub gpus: u32,
     pub cannot_isolate: bool,

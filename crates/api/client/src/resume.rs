@@ -19,6 +19,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::{ApiRequest, Inspected, Inspection, KeptWork},
+    message::TAINTED,
     recovery::{Inheritance, Resumption},
     request::{JobStatus, Request},
 };
@@ -43,7 +44,10 @@ impl Client {
             return Err(Error::Invalid(format!("job {id} is an MPI program: run it again")));
         };
         let skip_failed = skip_failed.unwrap_or(earlier.skip_failed);
-        match status.outcome {
+        match &status.outcome {
+            Some(Outcome::Failed(why)) if why.ends_with(TAINTED) => {
+                return Err(Error::Invalid(format!("job {id} may have kept wrong work: {why}")));
+            }
             Some(Outcome::Failed(_) | Outcome::Cancelled) => {}
             Some(Outcome::Incomplete { .. }) => {
                 return Err(Error::Invalid(format!(

@@ -11,6 +11,7 @@ pub mod codec;
 pub mod config;
 pub mod cost;
 pub mod export;
+mod fingerprint;
 pub mod folder;
 mod ids;
 mod input_digest;
@@ -33,6 +34,7 @@ pub mod volume;
 pub mod workload;
 
 pub use chunks::*;
+pub use fingerprint::*;
 pub use ids::*;
 pub use input_digest::*;
 pub use network::*;

@@ -17,6 +17,10 @@ pub const OUTLIER: u32 = 2;
 /// third of the speed.
 pub const HUNG: f64 = 64.0;
 
+/// Outputs that come this many times sooner than another site's are cross-checked. Sites' slots
+/// differ less, and a needless check costs only one chunk.
+pub const FAR_SOONER: u32 = 8;
+
 /// A site knows its pace once no more than this part of its chunks can be longer than any so far.
 pub const UNSEEN: f64 = 0.25;
 

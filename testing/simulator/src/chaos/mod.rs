@@ -47,8 +47,8 @@ use crate::{
     world::{Trace, World},
 };
 
-/// After healing, for all jobs to end. Undisturbed, they take under 20 s together. If the nodes that
-/// are left need over half of this just to compute them, the limit is twice what those need.
+/// After healing, for all jobs to end. Undisturbed, they take under 20 s together. Only if the nodes
+/// that are left need longer than this just to compute them, the limit is twice what those need.
 const ENDING_LIMIT: Duration = Duration::from_secs(120);
 const TIDYING_LIMIT: Duration = Duration::from_secs(10);
 /// Covers a scrub of every result, which finds the copies that have rotted.
@@ -220,8 +220,9 @@ fn settle(world: &mut World, users: &Users) -> Result<(), String> {
         // The nodes that are left may be too few for the work, however well they are used.
         let floor: Duration =
             jobs.iter().map(|(work_s, job)| computing_time(world, job, *work_s)).sum();
-        let rest = (2 * floor).checked_sub(ENDING_LIMIT);
-        rest.is_some_and(|rest| world.run_until(rest, have_ended)).then_some(()).ok_or(failure)
+        let has_ended =
+            floor > ENDING_LIMIT && world.run_until(2 * floor - ENDING_LIMIT, have_ended);
+        has_ended.then_some(()).ok_or(failure)
     })?;
     users.stop_arriving();
     world.heal();

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, JobId, NodeId, PartialId, Peer, Resources};
+use gridspan_model::{Chunk, Fingerprint, JobId, NodeId, PartialId, Peer, Resources};
 use gridspan_nemesis::{Fault, Phase};
 use gridspan_protocol::message::{ChunkFault, CombineFault, Computed, Hello, Part};
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
@@ -308,6 +308,8 @@ impl World {
         let fails = |why: &str| Err(ChunkFault::Kernel(why.into()));
         if !self.hosts.has_files(node.pid, id) {
             (Duration::ZERO, Err(ChunkFault::Unprepared))
+        } else if machine.kernels_skip_work.is_some() {
+            (took / 100, Ok(()))
         } else if job.is_flaky(chunk) && !machine.kernels_fail && self.chance(0.15) {
             (took * 2, Ok(()))
         } else if machine.kernels_fail || job.doomed.contains(&chunk) {
@@ -325,8 +327,15 @@ impl World {
     }
 
     fn write_leaf(&mut self, Task { node, job, chunk, number }: Task, took: Duration) -> Computed {
+        let filler = self.processes[node.pid].machine.kernels_skip_work;
         let open = self.node(node).open_job(job);
         let (mut leaf, chunks) = (open.job.leaf(chunk, number), open.job.work.chunks());
+        if let Some(filler) = filler {
+            leaf.values = vec![filler; leaf.values.len()].into();
+        }
+        // An output that has only a size is not empty.
+        let fingerprint =
+            Fingerprint::of(None, if leaf.values.is_empty() { b"full" } else { &leaf.values });
         if open.stale.remove(&chunk) {
             leaf.values = vec![0; leaf.values.len()].into();
         }
@@ -349,7 +358,7 @@ impl World {
             .into_iter()
             .filter(|(_, percent)| count == (chunks * percent).div_ceil(100))
             .for_each(|(m, _)| self.reach(m));
-        Computed { extent, took, stderr: String::new() }
+        Computed { extent, took, stderr: String::new(), fingerprint }
     }
 
     /// Reads the parts one by one, from the last.

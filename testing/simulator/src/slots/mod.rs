@@ -3,6 +3,7 @@
 mod allocations;
 mod blame;
 mod costs;
+mod cross_check;
 mod large_sites;
 mod node_sets;
 mod preemption;
@@ -14,6 +15,7 @@ mod stalls;
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
+use gridspan_checkers::CheckedJob;
 use gridspan_model::{
     Needs, Role,
     cost::Costs,
@@ -79,6 +81,8 @@ struct Submission {
     costs: Option<Costs>,
     /// Unless its outputs are tiny.
     image: Option<Image>,
+    /// Its outputs, if their values matter.
+    exact: Option<CheckedJob>,
 }
 
 fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
@@ -94,6 +98,7 @@ fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
         hot,
         costs,
         image: None,
+        exact: None,
     }
 }
 
@@ -112,8 +117,19 @@ impl Submission {
     }
 
     fn enter(self, world: &mut World) -> Rc<SimulatedJob> {
-        let Self { name, chunks, chunk_s, priority, needs, doomed, skip_failed, hot, costs, image } =
-            self;
+        let Self {
+            name,
+            chunks,
+            chunk_s,
+            priority,
+            needs,
+            doomed,
+            skip_failed,
+            hot,
+            costs,
+            image,
+            exact,
+        } = self;
         let survey = [(world.topology.sites[0].name, chunks)];
         let mut work = describe(world.jobs.len(), survey, CHUNK_BYTES, None, None);
         Arc::make_mut(&mut work).needs = needs;
@@ -127,12 +143,10 @@ impl Submission {
         let node_seconds_per_gb = chunk_s * 1e9 / CHUNK_BYTES as f64;
         let compute = Compute { node_seconds_per_gb, spread: 0.2, hot };
         let image = image.unwrap_or(Image { gb: 1e-6, dtype: Dtype::F32, aperture: 1.0 });
-        let outputs = match skip_failed {
-            0 => Outputs::Sized(image),
-            _ => Outputs::Exact {
-                job: gridspan_checkers::CheckedJob::counting(&name, chunks as usize),
-                cell_bytes: 8,
-            },
+        let counting = || CheckedJob::counting(&name, chunks as usize);
+        let outputs = match exact.or_else(|| (skip_failed > 0).then(counting)) {
+            Some(job) => Outputs::Exact { job, cell_bytes: 8 },
+            None => Outputs::Sized(image),
         };
         let job = SimulatedJob { name, priority, work, compute, outputs, doomed };
         world.jobs.push(Rc::new(job));

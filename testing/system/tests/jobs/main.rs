@@ -9,6 +9,7 @@ mod many_files;
 mod named_results;
 mod needs;
 mod node_sets;
+mod odd_sites;
 mod results;
 mod sharing;
 mod software;

@@ -7,7 +7,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Reducers;
+use super::{Check, Clearance, Reducers};
 use crate::{estimate::Estimate, gang};
 
 /// The scheduler's instructions to one gateway, for all jobs.
@@ -78,6 +78,10 @@ pub struct JobDirective {
     /// The chunks that another site started first. Attempts at them are speculative.
     #[serde(default)]
     pub backups: ChunkSet,
+    #[serde(default)]
+    pub clearance: Clearance,
+    #[serde(default)]
+    pub check: Option<Check>,
 }
 
 /// The weights and the priority that decide a job's fair share.

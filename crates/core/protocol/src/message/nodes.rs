@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Capacity, Chunk, Epoch, Extent, HostId, JobId, Name, NodeId, PartialId, Resources,
+    Capacity, Chunk, Epoch, Extent, Fingerprint, HostId, JobId, Name, NodeId, PartialId, Resources,
     job::Divisible,
     mpi::{Incarnation, Rank},
 };
@@ -153,6 +153,8 @@ pub struct Computed {
     pub took: Duration,
     /// The end of the kernel's standard error.
     pub stderr: String,
+    #[serde(default)]
+    pub fingerprint: Fingerprint,
 }
 
 /// Why a node could not compute a chunk.

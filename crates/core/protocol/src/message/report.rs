@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Preempted, Serial};
+use super::{Answer, Outputs, Preempted, Serial};
 use crate::{estimate::Timing, gang};
 
 /// A gateway's report to the scheduler on its site and its jobs.
@@ -82,6 +82,14 @@ pub struct JobReport {
     /// Of all the site's compute hosts, whichever jobs use it.
     #[serde(default)]
     pub memory: MemoryUse,
+    /// Those that this leader has seen since the site last discarded its work.
+    #[serde(default)]
+    pub outputs: Option<Outputs>,
+    /// The site has begun to combine and upload its outputs.
+    #[serde(default)]
+    pub is_released: bool,
+    #[serde(default)]
+    pub answer: Option<Answer>,
 }
 
 /// A chunk that has failed again and again at one site.

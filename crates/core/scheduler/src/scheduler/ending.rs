@@ -84,7 +84,11 @@ impl ScheduledJob {
                 inventory.holding.disk_trouble.as_ref()?
             ))
         });
-        let saved = self.verified_result(view, inventories);
+        let is_doubted = self.doubted_sites().next().is_some();
+        let taint = self.taint();
+        let saved =
+            self.verified_result(view, inventories).filter(|_| !is_doubted && taint.is_none());
+        self.failure = taint.or(self.failure.take());
         let failure = self
             .failure
             .as_ref()

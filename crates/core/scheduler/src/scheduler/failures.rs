@@ -13,7 +13,7 @@ use std::{
 
 use gridspan_model::{Chunk, ChunkSet, Site, Time, planted::Bug};
 
-use super::{job::ScheduledJob, share::Share};
+use super::{cross_check::Standing, job::ScheduledJob, share::Share};
 use crate::View;
 use crate::tuning::{HUNG, LONG_WAIT, MAX_FAILURES, OUTLIER};
 use gridspan_protocol::message::GivenUp;
@@ -74,7 +74,7 @@ impl Share {
         if report.started.contains(chunk) { age } else { Duration::ZERO }
     }
 
-    fn can_try(&self) -> bool {
+    pub(super) fn can_try(&self) -> bool {
         let report = &self.report;
         let lacks_files = report.waiting_for.is_some() && !report.has_files;
         self.present && (report.slots > 0 || report.site_fault.is_some()) && !lacks_files
@@ -87,7 +87,8 @@ impl ScheduledJob {
         let any_proven = self.shares.values().any(Share::is_proven);
         let mut notes = Vec::new();
         for (&site, share) in &mut self.shares {
-            if view.draining.contains(&site) || !self.work.may_reach(view.network, site) {
+            let is_odd = matches!(share.standing, Standing::Odd(_));
+            if is_odd || view.draining.contains(&site) || !self.work.may_reach(view.network, site) {
                 share.drain();
                 self.failures.able.remove(&site);
                 share.report.site_fault = None;

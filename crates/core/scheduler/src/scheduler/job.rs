@@ -12,6 +12,7 @@ use gridspan_planner::{Learner, Plan};
 use gridspan_protocol::estimate::Estimate;
 
 use super::{
+    cross_check::Inquiry,
     failures::Failures,
     fairness::{FairShare, OpenJob},
     inheritance::AwaitedChunks,
@@ -58,6 +59,7 @@ pub struct ScheduledJob {
     pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
+    pub(super) inquiry: Option<Inquiry>,
     preempted: Preempted,
 
     pub(super) stall: Stall,
@@ -117,6 +119,7 @@ impl ScheduledJob {
             fruitless_moves: None,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
+            inquiry: None,
             preempted: Preempted::default(),
 
             stall: Stall::default(),
@@ -201,7 +204,7 @@ impl ScheduledJob {
     }
 
     /// Returns whether some site waits for the next round: this one has just run out of chunks while
-    /// some are in nobody's share, or has given up chunks that are moving.
+    /// some are in nobody's share, has given up chunks that are moving, or has outputs to compare.
     pub fn handle_report(
         &mut self,
         now: Time,
@@ -220,6 +223,9 @@ impl ScheduledJob {
 
         let unclaimed = self.learning.then(|| self.pool());
         let mut share = self.shares.remove(&site).unwrap_or_default();
+        let has_news = (share.report.outputs.is_some(), share.report.answer)
+            != (report.outputs.is_some(), report.answer);
+        share.note_outputs(&mut report);
         if let Some(unclaimed) = unclaimed.filter(|_| !share.has_reported) {
             share.chunks.extend(unclaimed.shared_with(&report.share).ranges());
         }
@@ -255,7 +261,7 @@ impl ScheduledJob {
         let has_given_up = was_leaving && share.leaving().is_empty();
         self.shares.insert(site, share);
         self.plan_is_stale |= has_run_dry;
-        has_given_up || has_run_dry && !self.pool().is_empty()
+        has_news || has_given_up || has_run_dry && !self.pool().is_empty()
     }
 
     /// What is saved stays so for as long as one copy is in reach, and the reducers copy it again.
@@ -301,6 +307,7 @@ impl ScheduledJob {
             self.set_sites_aside(view);
             self.replan(now, view, fair_share.fraction);
             self.back_up_lagging(now, view.network);
+            self.cross_check(now, view);
             self.plan_caches(view);
             for (chunk, why) in self.judge_failures(now) {
                 self.note_fault(view, None, why.clone());
@@ -340,6 +347,8 @@ impl ScheduledJob {
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),
+            clearance: share.map(|share| share.clearance).unwrap_or_default(),
+            check: self.check_for(site),
             condemned: self.failures.condemned.clone(),
             to_cache: self.to_cache(site),
             backups: share.map(|share| share.backups.clone()).unwrap_or_default(),

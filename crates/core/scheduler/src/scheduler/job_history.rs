@@ -11,7 +11,7 @@ use gridspan_model::{
     version::Since,
 };
 
-use super::{job::ScheduledJob, share::Share};
+use super::{cross_check::Standing, job::ScheduledJob, share::Share};
 use crate::View;
 use gridspan_protocol::message::JobReport;
 
@@ -209,7 +209,10 @@ impl ScheduledJob {
             chunks,
             unsaved: share.computed.shared_with(&share.report.started).without(&self.saved).count(),
             planned,
-            set_aside: self.failures.set_aside.get(&site).cloned(),
+            set_aside: match &share.standing {
+                Standing::Odd(why) => Some(why.clone()),
+                _ => self.failures.set_aside.get(&site).cloned(),
+            },
             chunk_s: share.report.pace.map(|pace| pace.mean.as_secs_f64()),
             started_s,
             finished_s,
@@ -220,6 +223,11 @@ impl ScheduledJob {
     fn waiting_for(&self) -> Option<String> {
         if let Some(site) = self.unverified {
             return Some(format!("{site} is hashing the input, to show that it has not changed"));
+        }
+        if let Some(site) = self.doubted_sites().next() {
+            return Some(format!(
+                "the outputs of {site} are empty or quick, and are being compared"
+            ));
         }
         let obstacle = self.present().find_map(|(_, share)| share.report.waiting_for.clone());
         let out_of_reach = |site: Site| format!("the input at {site} is out of reach");

@@ -5,7 +5,9 @@
 
 mod backups;
 mod balance;
+mod blame;
 mod credits;
+mod cross_check;
 mod ending;
 mod failures;
 mod fairness;

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, Site, Time, cost::Pace};
 use gridspan_planner::ChunkQueue;
-use gridspan_protocol::message::JobReport;
+use gridspan_protocol::message::{Clearance, JobReport, Outputs};
+
+use super::cross_check::Standing;
 
 /// One site's part in one job: its chunks and its latest report.
 #[derive(Default)]
@@ -33,6 +35,14 @@ pub struct Share {
     pub least_early_chunks: u64,
     /// Its pace at each of the plans, thinned.
     pub paces: Vec<Pace>,
+    /// As last reported, by this leader or an earlier one.
+    pub outputs: Option<Outputs>,
+    /// When it was first given chunks that it could compute.
+    pub first_chunks_at: Option<Time>,
+    pub standing: Standing,
+    pub clearance: Clearance,
+    /// Its work may have been combined with other sites'.
+    pub is_released: bool,
 }
 
 impl Share {
@@ -51,6 +61,26 @@ impl Share {
         (self.report.slots, self.report.idle_slots, self.report.dispatched) = (0, 0, 0);
     }
 
+    /// Takes up what a new report says of the site's outputs. Work that it is to discard is struck
+    /// from the report.
+    pub fn note_outputs(&mut self, report: &mut JobReport) {
+        self.is_released |= report.is_released;
+        let has_discarded = report.outputs.is_none() && report.computed.is_empty();
+        if self.standing == Standing::Unproven && (has_discarded || self.is_released) {
+            self.standing = Standing::Unchecked;
+        }
+        match self.standing {
+            Standing::Unproven | Standing::Odd(_) => strike_work(report),
+            _ => self.outputs = report.outputs.or(self.outputs),
+        }
+    }
+
+    /// Forgets the site's work, and how fast it seemed.
+    pub fn drop_work(&mut self) {
+        (self.outputs, self.computed, self.chunks, self.paces) = Default::default();
+        strike_work(&mut self.report);
+    }
+
     /// The chunks that have been taken from the site, but that it may still start because it has
     /// not yet been told.
     pub fn leaving(&self) -> ChunkSet {
@@ -60,6 +90,11 @@ impl Share {
     pub fn remove(&mut self, chunks: &ChunkSet) {
         self.chunks = std::mem::take(&mut self.chunks).without(chunks);
     }
+}
+
+fn strike_work(report: &mut JobReport) {
+    (report.started, report.computed, report.pace) = Default::default();
+    (report.slots, report.idle_slots, report.dispatched) = (0, 0, 0);
 }
 
 /// A chunk that moves is given to its new site only once the old one has reported giving it up.

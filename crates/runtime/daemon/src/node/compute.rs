@@ -1,9 +1,9 @@
 //! Runs the kernel on a loaded chunk, and keeps its output as a leaf of the combine tree.
 
-use std::{fmt::Display, io, sync::Arc, time::Instant};
+use std::{fmt::Display, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
 use gridspan_executor::{Error, Runner, Setup, is_disk_full, with_stderr};
-use gridspan_model::Chunk;
+use gridspan_model::{Chunk, Fingerprint};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_storage::partial;
 
@@ -38,7 +38,7 @@ pub async fn compute(
     };
     let bytes = job.partials.measure(&output).map_err(own_fault)?;
     let stderr = judge(&job, &files, &runner, ran).await?;
-    let is_small = bytes.ok_or(ChunkFault::Input)? <= SMALL_BYTES;
+    let bytes = bytes.ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
         return Err(ChunkFault::Kernel(with_stderr(
             "the chunk was changed while the kernel ran",
@@ -51,9 +51,16 @@ pub async fn compute(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
-    let adopt = move || holder.partials.adopt_leaf(chunk, digest, output);
-    match if is_small { adopt() } else { blocking(adopt).await } {
-        Ok(extent) => Ok(Computed { extent, took: began.elapsed(), stderr }),
+    let adopt = move || {
+        let read_at = |buffer: &mut [u8], offset| output.file().read_exact_at(buffer, offset);
+        let length = output.file().metadata()?.len();
+        let fingerprint = Fingerprint::read(&holder.work.output, length, read_at)?;
+        Ok((holder.partials.adopt_leaf(chunk, digest, output)?, fingerprint))
+    };
+    match if bytes <= SMALL_BYTES { adopt() } else { blocking(adopt).await } {
+        Ok((extent, fingerprint)) => {
+            Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint })
+        }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(&job, with_stderr(malformed, &stderr))),
     }

@@ -250,15 +250,8 @@ impl Attempts {
 
     /// Forgets the failures of chunks that need no more attempts. Says whether any was given up.
     pub fn settle(&mut self, chunks: Range<Chunk>) -> bool {
-        let mut any_given_up = false;
-        for chunk in self.failed.extract_if(chunks, |_| true) {
-            let all = self.chunks.remove(&chunk).expect("it has a failed attempt");
-            assert!(
-                !all.iter().any(Attempt::is_live),
-                "attempts are ended before they are settled"
-            );
-            any_given_up |= all.len() >= MAX_FAILURES;
-        }
+        let any_given_up = self.failed.range(chunks.clone()).any(|&chunk| self.is_given_up(chunk));
+        self.forget_failures(chunks);
         any_given_up
     }
 

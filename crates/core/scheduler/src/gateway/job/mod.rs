@@ -5,6 +5,7 @@
 //! (`attempts`, `outcomes`, `health`), and then combined and uploaded (`partials`).
 
 mod attempts;
+mod cross_check;
 mod health;
 mod margins;
 mod node_sets;
@@ -19,6 +20,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
+use cross_check::Evidence;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
     job::{Divisible, JobSpec},
@@ -116,6 +118,7 @@ pub struct SiteJob {
     unfit_nodes: usize,
     margins: Margins,
     health: Health,
+    evidence: Evidence,
     prefetcher: Prefetcher,
     hosts: Hosts,
     partials: Partials,
@@ -173,6 +176,7 @@ impl SiteJob {
             unfit_nodes: 0,
             margins: Margins::new(now),
             health: Health::default(),
+            evidence: Evidence::default(),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::new(work.file_bytes()),
             partials: Partials::new(work.tree()),
@@ -184,6 +188,12 @@ impl SiteJob {
     pub fn apply_directive(&mut self, directive: JobDirective) {
         (self.entitlement, self.is_stale) = (directive.entitlement, true);
         self.is_stopped |= directive.is_stopped;
+        if self.is_stopped {
+            self.evidence.stop();
+        } else {
+            let check = directive.check.filter(|check| check.chunk < self.tree.chunks());
+            self.evidence.apply_directive(directive.clearance, check);
+        }
         self.status.computed.extend(directive.computed.ranges().take(SLICE));
         self.attempts.preempted.merge(&directive.preempted);
         if let Some(share) = directive.share {
@@ -214,6 +224,10 @@ impl SiteJob {
             let live = self.attempts.live_within(..).map(|(chunk, _)| chunk).take(SLICE);
             self.recall_within(cx, 0..live.last().map_or(0, |chunk| chunk + 1));
         }
+        if self.evidence.must_discard() {
+            self.partials.release(cx, &(0..self.tree.chunks()).into());
+            self.status.computed = ChunkSet::default();
+        }
         self.recall_broken_node_sets(cx);
         for range in self.saved.clone().ranges() {
             self.recall_within(cx, range.clone());
@@ -237,6 +251,9 @@ impl SiteJob {
         self.unplaced = share.clone().without(&self.started);
         self.unplaced.extend(self.attempts.stragglers().map(single));
         self.unplaced = std::mem::take(&mut self.unplaced).without(&exhausted);
+        let to_check = self.evidence.chunk_to_check();
+        self.unplaced
+            .extend(to_check.filter(|&it| !self.attempts.live_chunks().contains(it)).map(single));
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
@@ -246,10 +263,15 @@ impl SiteJob {
                 .any(|it| it.contains(chunk))
         };
         cx.site.cached.get(&cx.job).inspect(|cached| self.prefetcher.note_cached(cached));
-        self.prefetcher.order(&self.coming, &self.unplaced, self.pace.estimate(), self.counts.due);
+        let to_run = self.coming.clone().with(&self.unplaced);
+        self.prefetcher.order(&to_run, &self.unplaced, self.pace.estimate(), self.counts.due);
         self.prefetcher.review(cx, &self.unplaced, expected, self.buffer_bytes / self.chunk_bytes);
-        self.repeats =
-            self.attempts.repeats().filter(|&it| self.prefetcher.ready().contains(it)).collect();
+        self.repeats = self
+            .attempts
+            .repeats()
+            .chain(to_check)
+            .filter(|&it| self.prefetcher.ready().contains(it))
+            .collect();
         self.repeats.iter().for_each(|&chunk| self.prefetcher.claim(single(chunk)));
         self.is_stale = self.is_stopped && self.attempts.live_count() > 0;
     }
@@ -270,7 +292,9 @@ impl SiteJob {
             saving_interval: self.saving_interval,
             least_chunks: self.least_early_chunks,
         };
-        self.partials.advance(cx, &self.coming, &policy);
+        if self.evidence.is_released() {
+            self.partials.advance(cx, &self.coming, &policy);
+        }
         let demand = SlotDemand {
             slots: slots.max(self.counts.slots.min(1)),
             idle_slots: slots.saturating_sub(self.attempts.live_count()),
@@ -337,6 +361,7 @@ impl SiteJob {
             ..self.status.report(now)
         };
         self.pace.report(now, &mut report);
+        self.evidence.report(&mut report);
         report
     }
 
@@ -407,7 +432,9 @@ impl SiteJob {
 
     pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
         self.prefetcher.fetched(cx.site.now, chunk, outcome.is_ok(), self.unplaced.contains(chunk));
-        if self.attempts.is_repeat(chunk) && self.prefetcher.ready().contains(chunk) {
+        let is_repeat =
+            self.attempts.is_repeat(chunk) || self.evidence.chunk_to_check() == Some(chunk);
+        if is_repeat && self.prefetcher.ready().contains(chunk) {
             self.prefetcher.claim(chunk..chunk + 1);
             self.repeats.insert(chunk);
             self.candidates = Default::default();
@@ -430,7 +457,7 @@ impl SiteJob {
             return;
         }
         let span = self.tree.span(id);
-        if self.saved.covers(&span) {
+        if self.saved.covers(&span) || self.evidence.must_discard() {
             return cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
         }
         self.partials.accept(cx, node, id, extent);

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::gateway::context::Context;
 use crate::tuning::{LOADING_INERTIA, MAX_FAILURES};
-use gridspan_protocol::message::{ChunkFault, Computed, Hello, ToNode};
+use gridspan_protocol::message::{ChunkFault, Computed, Hello, Specimen, ToNode};
 
 impl SiteJob {
     pub(super) fn begin_attempt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
@@ -46,7 +46,9 @@ impl SiteJob {
     }
 
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
-        let needless = self.attempts.live_within(chunks).map(|(chunk, it)| (it.node, chunk));
+        let to_check = self.evidence.chunk_to_check();
+        let needless = self.attempts.live_within(chunks).filter(|it| Some(it.0) != to_check);
+        let needless = needless.map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {
             self.recall(cx, node, chunk);
         }
@@ -120,6 +122,9 @@ impl SiteJob {
             }
             // It had been recalled.
             (Err(_), None) => {}
+            (Err(ChunkFault::Kernel(_)), _) if self.evidence.chunk_to_check() == Some(chunk) => {
+                self.evidence.note_failure()
+            }
             (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
                 self.failed(cx, &hello, chunk, attempt, &why);
                 // Retries go to trusted nodes. If only the node that reported the failure lost its
@@ -136,6 +141,16 @@ impl SiteJob {
     }
 
     fn succeeded(&mut self, cx: &mut Context, hello: &Hello, chunk: Chunk, computed: Computed) {
+        let is_check = self.evidence.chunk_to_check() == Some(chunk);
+        let specimen = Specimen { chunk, took: computed.took, fingerprint: computed.fingerprint };
+        cx.site.has_news |=
+            self.evidence.note_output(specimen, self.pace.estimate().costs.of(chunk));
+        if is_check && !self.share.contains(chunk) && !self.partials.covered().contains(chunk) {
+            return cx.tell(
+                hello.node,
+                ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
+            );
+        }
         self.pace.record(hello.node, chunk, computed.took);
         if self.health.was_at_fault() {
             // The site has been fixed, so its earlier failures say nothing of their chunks.

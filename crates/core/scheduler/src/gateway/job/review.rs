@@ -156,6 +156,7 @@ impl SiteJob {
                     false => ReviewStage::Hosts,
                 }
             }
+            ReviewStage::Partials(_) if !self.evidence.is_released() => ReviewStage::Due,
             ReviewStage::Partials(mut walk) => {
                 self.partials.review(cx, &mut walk, budget);
                 if walk.is_over() { ReviewStage::Due } else { ReviewStage::Partials(walk) }
@@ -174,7 +175,7 @@ impl SiteJob {
         self.candidates = Default::default();
         let is_idle = self.attempts.live_count() == 0 && self.counts.idle > 0;
         self.hosts.check_sources(cx.site.now, is_idle && self.has_work_ready());
-        self.needs_files |= !self.share.is_empty();
+        self.needs_files |= !self.share.is_empty() || self.evidence.chunk_to_check().is_some();
 
         self.status.review(cx.site.now, self.attempts.live_count() > 0, self.counts.waiting > 0);
         self.is_reviewed = true;

@@ -38,22 +38,11 @@ fn a_report_of_absurd_counts_does_not_stop_the_scheduler() {
 fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
     let me = peer("a", Role::Gateway, "g");
     let order = JobDirective {
-        to_cache: <_>::default(),
-        delivered: <_>::default(),
-        backups: <_>::default(),
-        is_stopped: false,
         job: JobId(1),
         spec: Some(spec("night", |work| work.survey.stretches.clear())),
-        entitlement: <_>::default(),
-        preempted: <_>::default(),
-        condemned: <_>::default(),
-        share: None,
-        estimate: None,
         saving_interval: Duration::MAX,
         least_early_chunks: u64::MAX,
-        finish_in: Duration::ZERO,
-        saved: <_>::default(),
-        computed: <_>::default(),
+        ..JobDirective::default()
     };
     let message = Message::Directive(Directive {
         serial: Serial { term: 1, count: 1 },
