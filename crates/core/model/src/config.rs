@@ -9,7 +9,6 @@ use crate::{Name, Peer, Role, Site, caps::Cap, memory::Memory, ports::Ports};
 pub const FILE_NAME: &str = "gridspan.toml";
 
 const DEFAULT_MEMORY_MIB: u64 = 1024;
-const DEFAULT_READ_AHEAD_MIB: u64 = 8192;
 
 /// A member's settings, as `gridspan.toml` gives them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,8 +24,10 @@ pub struct Config {
     pub exports: Vec<PathBuf>,
     /// What a gateway may keep in memory; the rest goes to its disk.
     pub memory_mib: Option<u64>,
-    /// How much of a survey a gateway may read ahead on to its disk, against a later drop in a link.
-    pub read_ahead_mib: Option<u64>,
+    /// What a daemon may keep on its disk of bytes that can be fetched again: chunks that it has
+    /// read ahead, jobs' files and uploads. By default, half of what is free when it starts.
+    #[serde(alias = "read_ahead_mib")]
+    pub disk_mib: Option<u64>,
     /// This host's part of the site's cache. By default a gateway has one disk and a node has none.
     pub cache: Option<Vec<CacheDisk>>,
     /// Where a gateway or a replica serves `/metrics`. By default, only to its own host.
@@ -146,10 +147,6 @@ impl Config {
 
     pub fn replicas(&self) -> impl Iterator<Item = Peer> {
         self.sites.iter().flat_map(SiteConfig::replica_peers)
-    }
-
-    pub fn read_ahead_bytes(&self) -> u64 {
-        self.read_ahead_mib.unwrap_or(DEFAULT_READ_AHEAD_MIB).saturating_mul(1 << 20)
     }
 
     pub fn cache_disks(&self, role: Role) -> Vec<CacheDisk> {

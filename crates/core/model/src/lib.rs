@@ -5,6 +5,7 @@
 extern crate self as gridspan_model;
 
 pub mod base;
+pub mod blocks;
 pub mod caps;
 mod chunks;
 pub mod codec;

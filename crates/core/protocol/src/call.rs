@@ -15,6 +15,7 @@ use crate::{
     client_api::{HostQuery, Inspection},
     exports::Exports,
     gang::{BaseReader, GangCall, GangId},
+    get::Get,
     message::SessionRequest,
     thumbnail::{Grid, Subject},
 };
@@ -30,10 +31,10 @@ pub enum Call {
     Inspect(Inspection),
     /// Asks a node, or the site's other gateway, about the files that its host can see.
     HostQuery(HostQuery),
-    /// Asks the leader for a chunk that it has dispatched. Answered with a [`Location`].
+    /// Asks for a range of a blob, in the framing of the daemon's module `get`.
+    Get(Get),
+    /// Asks the leader where a chunk is that it has dispatched. Answered with an `Option<Location>`.
     Chunk { job: JobId, chunk: Chunk },
-    /// Asks a gateway for a chunk that it keeps for the leader. It follows, framed like a file.
-    Held(HoldId),
     /// Has another gateway of the site fetch a chunk, and keep it while the stream stays open.
     /// Answered once it is there, with a `Result<Arrival, SourceFault>`.
     Hold(Hold),
@@ -50,11 +51,8 @@ pub enum Call {
     BroadcastData { job: JobId, file: FileId },
     /// Has another gateway of the site carry a stripe of a file's broadcast while the stream stays open.
     Stripe(Stripe),
-    /// Asks for a range of an exported file, with the file's headers in front.
-    Read(Read),
-    /// As `Read`, but compressed by the host that reads it, because the link ahead is congested.
-    ReadPacked(Read),
-    /// Asks for the digest that such a range has now, which the caller has cached in this version.
+    /// Asks for the digest that a range of an exported file has now, which the caller has cached in
+    /// this version.
     Hash(Read, Version),
     /// Asks the leader of the site that exports one of a job's files for its digest and its terms.
     FileDigest { job: JobId, file: FileId },
@@ -85,8 +83,6 @@ pub enum Call {
     NodeSet { attempt: u64 },
     /// Hands a replica a partial. It checks and keeps it, and answers `Result<(), UploadFault>`.
     Store { job: JobId, partial: PartialId },
-    /// Asks a replica for a range of a blob in its blob store.
-    Blob { blob: Blob, range: Range<u64> },
     /// Offers a replica a blob, to keep for `lease` even if no job names it. The replica answers
     /// with a `bool`, whether it has it synced; if not, it takes the bytes and answers again.
     Save { blob: Blob, lease: Duration },
@@ -126,7 +122,7 @@ pub enum Call {
     FolderBlocks(Requires<3>, ReaderKey),
 }
 
-/// The part of an exported file that a [`Call::Read`] asks for.
+/// The part of an exported file that is one chunk, or one block of a job's file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     pub chunk: ChunkLocation,
@@ -200,15 +196,10 @@ pub enum Machine {
 
 /// Where a node finds a chunk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Location {
-    /// On this stream, framed like a file.
-    Follows,
-    /// In another host's cache.
-    Cached { host: Machine, digest: Digest },
-    /// At another gateway.
-    Held { gateway: Peer, id: HoldId },
-    /// In a file of this site, which the node's own host may see, and `reader` can read.
-    Export { read: Read, reader: Machine },
+pub struct Location {
+    pub get: Get,
+    /// A machine that can answer it. For a file of this site, the node's own host may be able to.
+    pub holder: Machine,
 }
 
 /// A job that has no result, with all that is needed to read its partials.
@@ -228,7 +219,8 @@ impl Call {
             (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => {
                 is_same_site
             }
-            (Self::Held(_), Node, Gateway) | (Self::Echo, Gateway, Gateway | Node) => is_same_site,
+            (Self::Get(get), ..) => get.name.may_get(caller, callee),
+            (Self::Echo, Gateway, Gateway | Node) => is_same_site,
             (Self::Hold(_) | Self::Stripe(_) | Self::Upload { .. }, Gateway, Gateway) => {
                 is_same_site
             }
@@ -253,15 +245,12 @@ impl Call {
             (Self::Operate(_), Gateway, Gateway) => caller == callee,
             (Self::Pieces { .. }, Node, Gateway | Node) => is_same_site,
             (Self::BroadcastControl { .. } | Self::BroadcastData { .. }, Gateway, Gateway) => true,
-            (Self::Read(_) | Self::Hash(..), Gateway, Gateway) => true,
-            (Self::Read(_) | Self::Hash(..), Gateway, Node) => is_same_site,
-            (Self::ReadPacked(_), Gateway, Gateway | Node) => is_same_site,
-            (Self::Read(_), Node, Gateway | Node) => is_same_site,
+            (Self::Hash(..), Gateway, Gateway) => true,
+            (Self::Hash(..), Gateway, Node) => is_same_site,
             (Self::FileDigest { .. } | Self::Stage { .. } | Self::MayKeep(_), Gateway, Gateway) => {
                 true
             }
             (Self::Cache(_), Gateway, Gateway | Node) => is_same_site,
-            (Self::Cache(cache::Request::Get(_)), Node, Gateway | Node) => is_same_site,
             (Self::SiteCache { clear }, Gateway, Gateway) => match clear {
                 None | Some(Filter::User(_)) => true,
                 Some(Filter::Export(export)) => export.site == caller.site,
@@ -279,7 +268,7 @@ impl Call {
                 true
             }
             (Self::Store { .. }, Gateway, Replica) => true,
-            (Self::Blob { .. } | Self::Save { .. }, Gateway | Replica, Replica) => true,
+            (Self::Save { .. }, Gateway | Replica, Replica) => true,
             (Self::LargeMessage { .. }, Gateway | Replica, Replica) => true,
             (Self::Request { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),

@@ -10,6 +10,7 @@ pub mod client_api;
 pub mod estimate;
 pub mod exports;
 pub mod gang;
+pub mod get;
 pub mod health;
 pub mod message;
 pub mod recovery;

@@ -2,18 +2,22 @@
 
 use std::{collections::BTreeSet, fs::File, io, ops::Range, path::Path, time::Duration};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridspan_model::{Peer, Priority, Rate, job::Blob};
-use gridspan_protocol::call::Call;
+use gridspan_model::{Peer, Priority, Rate, Route, job::Blob};
+use gridspan_protocol::{
+    call::Call,
+    get::{BlobName, Get},
+};
 use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
-use gridspan_transport::{Fabric, Stream, wire};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use gridspan_transport::{Fabric, wire};
+use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::{
     calls,
-    transfer::{INTER_SITE_STALL, STEP_BYTES, receive_length, send_range, within},
+    get::Answer,
+    transfer::{INTER_SITE_STALL, send_range, within},
 };
 
 /// A replica that is silent for this long may be frozen, so another is tried. If all are silent the
@@ -110,7 +114,7 @@ pub fn load_range(
     priority: Priority,
 ) -> impl AsyncRead + Send + Unpin + use<> {
     let (fabric, sources) = (fabric.clone(), nearest_first(fabric, replicas));
-    let load = Load { fabric, sources, blob, left, priority, stream: None, turn: 0, failures: 0 };
+    let load = Load { fabric, sources, blob, left, priority, answer: None, turn: 0, failures: 0 };
     StreamReader::new(Box::pin(futures::stream::try_unfold(load, |mut load| async {
         io::Result::Ok(load.next().await?.map(|bytes| (bytes, load)))
     })))
@@ -122,7 +126,7 @@ struct Load {
     blob: Blob,
     left: Range<u64>,
     priority: Priority,
-    stream: Option<Stream>,
+    answer: Option<Answer>,
     turn: usize,
     /// Failed attempts since the last byte arrived.
     failures: usize,
@@ -142,7 +146,7 @@ impl Load {
                     (self.left.start, self.failures) = (self.left.start + bytes.len() as u64, 0);
                     return Ok(Some(bytes));
                 }
-                Err(error) => (trouble, self.stream) = (error, None),
+                Err(error) => (trouble, self.answer) = (error, None),
             }
             (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
         }
@@ -150,24 +154,16 @@ impl Load {
     }
 
     async fn read(&mut self) -> io::Result<Bytes> {
-        let (blob, range) = (self.blob, self.left.clone());
-        let wanted = STEP_BYTES.min(range.end - range.start);
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
+        let answer = match &mut self.answer {
+            Some(answer) => answer,
             None => {
                 let source = self.sources[self.turn % self.sources.len()];
-                let call = Call::Blob { blob, range };
-                let mut stream =
-                    calls::call_member(&self.fabric, source, self.priority, &call).await?;
-                receive_length(&mut stream, INTER_SITE_STALL).await?;
-                self.stream.insert(stream)
+                let stream = self.fabric.open(source, self.priority, Route::Any);
+                let get = Get::new(BlobName::Saved(self.blob), self.left.clone());
+                self.answer.insert(Answer::ask(stream, get).await?)
             }
         };
-        let mut bytes = BytesMut::with_capacity(wanted as usize);
-        match stream.take(wanted).read_buf(&mut bytes).await? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(bytes.freeze()),
-        }
+        answer.next().await?.ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 }
 

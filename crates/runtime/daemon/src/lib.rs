@@ -8,6 +8,7 @@ mod calls;
 mod file_lister;
 mod gang;
 pub mod gateway;
+mod get;
 pub mod health;
 mod metrics;
 pub mod node;

@@ -6,6 +6,10 @@ use std::{
 };
 
 use anyhow::Context;
+use gridspan_blob::Store;
+use gridspan_model::config::Config;
+
+use crate::health;
 
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
@@ -16,6 +20,16 @@ pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
         .and_then(|()| fs::create_dir_all(&scratch))
         .and_then(|()| scratch.canonicalize())
         .with_context(|| format!("cannot prepare {}", scratch.display()))
+}
+
+/// Unless its operator says otherwise, a store leaves half of the free disk to everything else.
+const PARTS_OF_FREE_DISK: u64 = 2;
+
+/// The daemon's store, in the folder that [`wipe`] has prepared.
+pub fn open_store(config: &Config, scratch: &Path, memory_bytes: u64) -> io::Result<Store> {
+    let default = || health::free_bytes(scratch).unwrap_or(0) / PARTS_OF_FREE_DISK;
+    let disk_bytes = config.disk_mib.map_or_else(default, |mib| mib.saturating_mul(1 << 20));
+    Store::new(scratch, memory_bytes, disk_bytes)
 }
 
 /// Raises the limit on open files from the usual 1,024 as far as this user may.

@@ -15,6 +15,7 @@ use gridspan_protocol::{
     call::{Call, Hold, HoldId, Read, ReaderKey, Stripe, UnfinishedJob},
     client_api::{HostQuery, Inspection},
     gang::{Console, GangCall, GangId},
+    get::{BlobName, Get},
     message::{Hello, SessionRequest},
     request::{Operation, Request, Response},
     thumbnail::{Grid, Subject},
@@ -70,7 +71,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Pieces { job, file: FileId(0) }, "n>g n>n"),
         (Call::BroadcastControl { job, file: FileId(0) }, "*g>g"),
         (Call::BroadcastData { job, file: FileId(0) }, "*g>g"),
-        (Call::Read(read.clone()), "*g>g g>n n>g n>n"),
+        (Call::Get(read.clone().into()), "*g>g g>n n>g n>n"),
         (
             Call::Hold(Hold {
                 id: HoldId(1),
@@ -82,8 +83,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             }),
             "g>g",
         ),
-        (Call::ReadPacked(read.clone()), "g>g g>n"),
-        (Call::Held(HoldId(1)), "n>g"),
+        (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
         (
             Call::Stripe(Stripe {
                 job,
@@ -98,7 +98,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),
         (Call::FileDigest { job, file: FileId(0) }, "*g>g"),
-        (Call::Cache(cache::Request::Get(blob.digest)), "g>g g>n n>g n>n"),
+        (Call::Get(Get::new(BlobName::Cached(blob.digest), 0..1)), "g>g g>n n>g n>n"),
         (Call::Cache(cache::Request::Usage { clear: None }), "g>g g>n"),
         (Call::SiteCache { clear: None }, "*g>g"),
         (Call::SiteCache { clear: Some(Filter::All) }, "g>g"),
@@ -111,7 +111,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Preview(unfinished), "*g>r"),
         (Call::Thumbnail(Subject::Saved(blob), Grid::default()), "*g>r"),
         (Call::Store { job, partial }, "*g>r"),
-        (Call::Blob { blob, range: 0..1 }, "*g>r *r>r"),
+        (Call::Get(Get::new(BlobName::Saved(blob), 0..1)), "*g>r *r>r"),
         (Call::Save { blob, lease: Duration::ZERO }, "*g>r *r>r"),
         (Call::LargeMessage { bytes: 1 }, "*g>r *r>r"),
         (gang(GangCall::Join(NodeId(1))), "n>g"),

@@ -191,8 +191,6 @@ pub enum Request {
     Remove(Vec<Key>),
     /// Answered, after heartbeats, with the entry's version if its bytes have just been found sound.
     Check(Key),
-    /// Answered with the bytes, framed like a file. The last bytes are withheld if the digest does not match.
-    Get(Digest),
     /// Answered with whether there is room; then the bytes follow, and whether they were kept.
     Put(Put),
     /// Answered with a `Vec<DiskUsage>`, after clearing if there is a filter.

@@ -68,6 +68,12 @@ pub enum SourceFault {
     Fatal(String),
 }
 
+impl From<SourceFault> for std::io::Error {
+    fn from((SourceFault::OutOfReach(why) | SourceFault::Fatal(why)): SourceFault) -> Self {
+        Self::other(why)
+    }
+}
+
 /// Why a partial did not reach a replica.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum UploadFault {

@@ -17,7 +17,7 @@ use gridspan_protocol::cache::{Change, Key, Put, Request, Room, Version};
 use gridspan_transport::{Stream, heartbeat, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::AsyncReadExt,
     sync::{Notify, watch},
     time::sleep,
 };
@@ -25,6 +25,7 @@ use tokio::{
 use self::disk::Disk;
 pub use self::disk::Writer;
 use crate::{
+    get::{self, Refusal},
     tasks::blocking,
     transfer::{self, INTRA_SITE_STALL, within},
 };
@@ -149,7 +150,6 @@ impl Cache {
                 let check = self.with_disks(move |disks| disks.iter().find_map(|it| it.check(key)));
                 heartbeat::answer(stream, check).await
             }
-            Request::Get(digest) => self.send(digest, stream).await,
             Request::Put(put) => self.receive(put, stream).await,
             Request::Usage { clear } => {
                 clear.iter().for_each(|_| self.cleared.notify_one());
@@ -164,8 +164,7 @@ impl Cache {
         }
     }
 
-    /// Sends an object in the format of [`transfer::send_file`], and stops short of its end if it
-    /// is damaged.
+    /// Answers a `Get` for an object, and stops short of its end if it is damaged.
     pub async fn send(&self, digest: Digest, stream: &mut Stream) -> io::Result<()> {
         let first = self.with_disks(move |disks| {
             let (mut reader, mut step) =
@@ -173,13 +172,13 @@ impl Cache {
             reader.step(&mut step).ok().map(|is_last| (reader, step, is_last))
         });
         let Some((mut reader, mut step, mut is_last)) = first.await else {
-            return transfer::send_file(stream, None, INTRA_SITE_STALL).await;
+            return get::refuse(stream, Refusal::Missing).await;
         };
-        within(INTRA_SITE_STALL, wire::write(stream, &Some(reader.bytes()))).await?;
+        get::accept(stream, reader.bytes(), None).await?;
         loop {
-            within(INTRA_SITE_STALL, stream.write_all(&step)).await?;
+            get::send_step(stream, &step).await?;
             if is_last {
-                return within(INTRA_SITE_STALL, stream.flush()).await;
+                return Ok(());
             }
             let next = move || reader.step(&mut step).map(|is_last| (reader, step, is_last));
             (reader, step, is_last) = blocking(next).await?;

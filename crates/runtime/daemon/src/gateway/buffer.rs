@@ -1,100 +1,31 @@
-//! The chunks that wait at this gateway for the site's nodes, in memory or on disk.
+//! The chunks that wait in this gateway's store for the site's nodes.
 
-use std::{io, path::Path, sync::Arc};
+use std::sync::Arc;
 
-use gridspan_model::config::Config;
+use gridspan_blob::{Blob, Medium};
+use gridspan_model::blocks::Blocks;
 use gridspan_protocol::call::Read;
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::{Stream, wire};
-use rustix::process::{Resource, getrlimit};
-use tokio::{
-    io::AsyncWriteExt,
-    sync::{OwnedSemaphorePermit, Semaphore},
-    task::block_in_place,
-};
 
-use super::{Context, spill::Spill};
-use crate::{
-    health,
-    reading::{RangeReader, out_of_reach},
-    transfer::{self, INTRA_SITE_STALL, STEP_BYTES, within},
-};
+use super::Context;
+use crate::{get::Answer, reading::out_of_reach, transfer::STEP_BYTES};
 
-/// Reading ahead leaves the rest of the disk for the jobs' files.
-const PARTS_OF_FREE_DISK: u64 = 3;
-/// Each chunk on disk is an open file, and the leader may keep thousands.
-const LEAST_DESCRIPTORS: u64 = 16_384;
-
-/// How much the gateway may read ahead on to its disk.
-pub fn disk_allowance(config: &Config, data: &Path) -> u64 {
-    if getrlimit(Resource::Nofile).current.is_some_and(|limit| limit < LEAST_DESCRIPTORS) {
-        return 0;
-    }
-    let free = health::free_bytes(data).unwrap_or(0);
-    config.read_ahead_bytes().min(free / PARTS_OF_FREE_DISK)
-}
-
-/// The memory that chunks may take. Those that do not fit go to disk.
-pub struct Budget(Arc<Semaphore>);
-
-/// One whole chunk.
-pub enum Buffered {
-    Memory { bytes: Vec<u8>, _share: OwnedSemaphorePermit },
-    Disk(Spill),
-}
-
-impl Budget {
-    pub fn new(bytes: u64) -> Self {
-        Self(Arc::new(Semaphore::new(bytes as usize)))
-    }
-
-    fn take(&self, bytes: u64) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
-    }
-}
-
+/// One whole chunk, in memory if there is room there.
 pub async fn receive(
     context: &Context,
     request: &Read,
-    answer: &mut RangeReader,
-) -> Result<Buffered, SourceFault> {
-    let length = request.bytes();
-    let is_remote = request.file.site != context.fabric.peer().site;
-    let count = || context.metrics.imported_bytes.inc_by(if is_remote { length } else { 0 });
-    let mut bytes = Vec::new();
-    if let Some(share) = context.budget.take(length) {
-        answer.append(&mut bytes, length as usize).await?;
-        count();
-        return Ok(Buffered::Memory { bytes, _share: share });
+    answer: &mut Answer,
+) -> Result<Arc<Blob>, SourceFault> {
+    let me = context.fabric.peer();
+    let no_room = |error| out_of_reach(&request.file, format!("{me} has no room for it: {error}"));
+    let blocks = Blocks::new(request.bytes(), STEP_BYTES);
+    let chunk = context.store.create(blocks, Medium::Any).await.map_err(no_room)?;
+    for block in blocks.all() {
+        let range = blocks.range(block);
+        chunk.write(block, answer.take(range.end - range.start).await?).await.map_err(no_room)?;
     }
-    let no_room = |error| {
-        out_of_reach(
-            &request.file,
-            format!("{} has no room for it: {error}", context.fabric.peer()),
-        )
-    };
-    let mut spill = Spill::new(&context.data).map_err(no_room)?;
-    for step in transfer::steps(0..length) {
-        bytes.clear();
-        answer.append(&mut bytes, (step.end - step.start) as usize).await?;
-        block_in_place(|| spill.append(&bytes)).map_err(no_room)?;
+    if request.file.site != me.site {
+        context.metrics.imported_bytes.inc_by(request.bytes());
     }
-    count();
-    Ok(Buffered::Disk(spill))
-}
-
-impl Buffered {
-    /// Sends the chunk in the format of [`transfer::send_file`].
-    pub async fn send(&self, stream: &mut Stream) -> io::Result<()> {
-        match self {
-            Self::Disk(spill) => spill.send(stream).await,
-            Self::Memory { bytes, .. } => {
-                within(INTRA_SITE_STALL, wire::write(stream, &Some(bytes.len() as u64))).await?;
-                for step in bytes.chunks(STEP_BYTES as usize) {
-                    within(INTRA_SITE_STALL, stream.write_all(step)).await?;
-                }
-                within(INTRA_SITE_STALL, stream.flush()).await
-            }
-        }
-    }
+    Ok(chunk)
 }

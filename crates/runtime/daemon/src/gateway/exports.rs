@@ -12,17 +12,19 @@ use std::{
 use futures::{StreamExt, stream};
 use gridspan_model::{Peer, Priority, Rate, Role, Site};
 use gridspan_protocol::{
-    cache::Terms,
-    call::{Machine, Read},
+    cache::Version,
+    call::{Call, Machine, Read},
+    get::Get,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::{Stream, wire};
-use tokio::io::AsyncWriteExt;
+use gridspan_transport::{Stream, heartbeat};
+use tokio::time::timeout;
 
 use super::Context;
 use crate::{
-    reading::{self, OpenRange, PATIENCE, ReadMode, ReadResponse, Refusal, fatal, out_of_reach},
-    transfer::{self, INTRA_SITE_STALL, within},
+    get::{self, Answer, Refusal},
+    reading::{self, Hashed, OpenRange, fatal, out_of_reach},
+    transfer::INTRA_SITE_STALL,
 };
 
 /// A site of a thousand hosts is searched in a second or so.
@@ -77,38 +79,59 @@ impl ReaderCache {
     }
 }
 
+/// Answers a [`Get`] for an exported file.
 pub async fn serve(
     context: &Context,
     caller: Peer,
     request: Read,
-    mode: ReadMode,
-    mut stream: Stream,
+    mut is_packed: bool,
+    stream: &mut Stream,
 ) -> io::Result<()> {
-    let (me, exports) = (context.fabric.peer(), &context.home.config.exports);
-    if (caller.site, caller.role) == (me.site, Role::Gateway) && caller != me {
-        // The other gateway is searching, and asks the nodes itself.
-        return reading::serve_here(exports, &request, mode, stream).await;
+    let exports = &context.home.config.exports;
+    if is_searching(context, caller) {
+        return reading::serve_here(exports, &request, is_packed, stream).await;
     }
     let _permit = context.read_limiter.wait(caller, stream.priority()).await;
-    let mode = match mode {
-        ReadMode::Plain if will_queue(context, caller.site, request.bytes()) => ReadMode::Packed,
-        other => other,
-    };
-    let found = match OpenRange::open(exports, &request).await {
+    is_packed |= will_queue(context, caller.site, request.bytes());
+    let here = match OpenRange::open(exports, &request).await {
         Ok(opened) => {
             context.readers.remember(&request, Reader::Here);
-            return opened.serve(mode, &mut stream).await;
+            return opened.serve(is_packed, stream).await;
         }
-        Err(refusal) => elsewhere(context, &request, mode, refusal).await,
+        Err(refusal) => refusal,
     };
-    match found {
-        Ok((_, (terms, mut source))) => {
-            within(PATIENCE, wire::write(&mut stream, &ReadResponse::Ok(terms))).await?;
-            transfer::relay((&mut source, INTRA_SITE_STALL), (&mut stream, PATIENCE)).await?;
-            within(PATIENCE, stream.shutdown()).await
-        }
-        Err(refusal) => reading::refuse(&mut stream, refusal).await,
+    let get = Get { is_packed, ..request.clone().into() };
+    match elsewhere(context, &request, here, |machine| ask(context, machine, get.clone())).await {
+        Ok((_, answer)) => answer.relay(stream).await,
+        Err(refusal) => get::refuse(stream, refusal).await,
     }
+}
+
+/// Answers [`Call::Hash`].
+pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Version) -> Hashed {
+    let here = match OpenRange::hash(&context.home.config.exports, &request, cached).await {
+        Err(refusal) if !is_searching(context, caller) => refusal,
+        Err(refusal) => return Err(refusal),
+        Ok(hashed) => {
+            context.readers.remember(&request, Reader::Here);
+            return Ok(hashed);
+        }
+    };
+    let (request, call) = (&request, &Call::Hash(request.clone(), cached));
+    let ask = |machine| async move {
+        let asking = async {
+            heartbeat::listen::<Hashed>(&mut context.call(machine, Priority::Normal, call).await?)
+                .await
+        };
+        asking.await.map_err(|error| out_of_reach(&request.file, error))?
+    };
+    elsewhere(context, request, here, ask).await.map(|(_, hashed)| hashed)
+}
+
+/// Another gateway of this site asks the nodes itself, if this one does not see the file.
+fn is_searching(context: &Context, caller: Peer) -> bool {
+    let me = context.fabric.peer();
+    (caller.site, caller.role) == (me.site, Role::Gateway) && caller != me
 }
 
 /// Whether a read's bytes will wait for the links. Their measured use lags by half a second, in
@@ -134,27 +157,28 @@ pub async fn find_reader(
         context.readers.remember(request, Reader::Here);
         return Ok(None);
     };
-    let found = elsewhere(context, &nothing, ReadMode::Plain, here).await;
-    found.map(|(machine, _)| Some(machine)).map_err(|refusal| refusal.into_fault(&request.file))
+    let get = Get::from(nothing);
+    let found = elsewhere(context, request, here, |machine| ask(context, machine, get.clone()));
+    found.await.map(|(machine, _)| Some(machine)).map_err(|refusal| refusal.into_fault(&get.name))
 }
 
 /// Hosts may have different files at one path, so this gateway's refusal is not final.
-async fn elsewhere(
+async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
     context: &Context,
     request: &Read,
-    mode: ReadMode,
     here: Refusal,
-) -> Result<(Machine, (Terms, Stream)), Refusal> {
+    ask: impl Fn(Machine) -> F,
+) -> Result<(Machine, T), Refusal> {
     let known = context.readers.known_reader(request);
     let refusal = match known {
         None | Some(Reader::Here) => here,
-        Some(Reader::Other(machine)) => match ask(context, machine, request.clone(), mode).await {
+        Some(Reader::Other(machine)) => match ask(machine).await {
             Ok(answer) => return Ok((machine, answer)),
             Err(refusal) => refusal,
         },
     };
     match (search(context, request, known).await, refusal) {
-        (Some(machine), _) => Ok((machine, ask(context, machine, request.clone(), mode).await?)),
+        (Some(machine), _) => Ok((machine, ask(machine).await?)),
         (None, Refusal::Missing) if known.is_some() => {
             Err(fatal(&request.file, "it has been removed since the job was submitted").into())
         }
@@ -172,7 +196,7 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
     }
     let question = |machine| async move {
         let nothing = request.with_range(0..0);
-        (machine, ask(context, machine, nothing, ReadMode::Plain).await)
+        (machine, ask(context, machine, nothing.into()).await)
     };
     let answers = stream::iter(context.other_machines()).map(question);
     let (mut answers, mut refuser) = (answers.buffer_unordered(CONCURRENT_QUESTIONS), None);
@@ -189,17 +213,8 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
     refuser
 }
 
-async fn ask(
-    context: &Context,
-    machine: Machine,
-    request: Read,
-    mode: ReadMode,
-) -> Result<(Terms, Stream), Refusal> {
-    let (file, call) = (request.file.clone(), reading::call(request, mode));
-    let exchange = async {
-        let mut stream = context.call(machine, Priority::Normal, &call).await?;
-        let response: ReadResponse = wire::read(&mut stream).await?;
-        Ok(response.map(|terms| (terms, stream)))
-    };
-    within(INTRA_SITE_STALL, exchange).await.map_err(|error| out_of_reach(&file, error))?
+async fn ask(context: &Context, machine: Machine, get: Get) -> Result<Answer, Refusal> {
+    let name = get.name.clone();
+    let asking = context.connections.try_get(machine, Priority::Normal, get);
+    timeout(INTRA_SITE_STALL, asking).await.map_err(|late| get::out_of_reach(&name, late))?
 }

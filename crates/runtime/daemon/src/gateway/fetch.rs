@@ -13,26 +13,24 @@ use std::{
     },
 };
 
+use gridspan_blob::Blob;
 use gridspan_model::{Chunk, JobId, Peer, Priority, Route};
 use gridspan_protocol::{
     cache::Put,
     call::{Arrival, Call, Hold, HoldId, Location, Machine},
+    get::{BlobName, Get},
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
 use tokio::sync::watch;
 
 use super::{
-    Context,
-    buffer::{self, Buffered},
+    Context, buffer,
     cache::{self, Found},
     exports,
     job::{ChunkPlace, GatewayJob, TrackedChunk},
 };
-use crate::{
-    reading::{RangeReader, out_of_reach},
-    transfer::{self, INTRA_SITE_STALL, within},
-};
+use crate::{get::Answer, reading::out_of_reach};
 
 /// The ends of a fetch: a gateway of this site, and one of the site that holds the chunk.
 #[derive(Clone, Copy)]
@@ -80,11 +78,16 @@ pub fn fetch(
         if tracked.place.get().is_some() {
             return Ok(());
         }
+        let whole = 0..read.bytes();
         let place = if stays_in_file {
             let reader = exports::find_reader(&context, &read).await?;
-            ChunkPlace::Export { read, reader: reader.unwrap_or(Machine::Gateway(via)) }
-        } else if let Some(found) = job.cache.find(&context, chunk, &read, from).await? {
-            ChunkPlace::Cached(found)
+            let holder = reader.unwrap_or(Machine::Gateway(via));
+            ChunkPlace { location: Location { get: read.into(), holder }, _pin: None }
+        } else if let Some(Found { host, digest }) =
+            job.cache.find(&context, chunk, &read, from).await?
+        {
+            let get = Get::new(BlobName::Cached(digest), whole);
+            ChunkPlace { location: Location { get, holder: host }, _pin: None }
         } else {
             // A changed chunk is cached on the host that has its old version, and replaces that.
             // Otherwise a later job might find the old one.
@@ -94,11 +97,12 @@ pub fn fetch(
             let bytes = read.bytes();
             let hold = Hold { id: tracked.id, attempt, read, from, priority, placement };
             let stream = stream.unwrap_or_else(|| open(&context));
-            let (place, arrival) = match is_here {
-                true => receive(&context, stream, hold, raises)
-                    .await
-                    .map(|it| (ChunkPlace::Here(it.0), it.1))?,
-                false => delegate(stream, via, hold, raises).await?,
+            let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here {
+                let (blob, arrival) = receive(&context, stream, hold, raises).await?;
+                (Box::new(context.holds.keep(tracked.id, blob)), me, arrival)
+            } else {
+                let (stream, arrival) = delegate(stream, hold, raises).await?;
+                (Box::new(stream), via, arrival)
             };
             if from.site != me.site {
                 job.note_compression(arrival.compression_ratio);
@@ -106,7 +110,9 @@ pub fn fetch(
                 context.metrics.refetched_bytes.inc_by(if is_again { bytes } else { 0 });
             }
             room.filter(|_| arrival.is_cached).into_iter().for_each(|room| room.fulfil(&context));
-            place
+            let get = Get::new(BlobName::Chunk(tracked.id), whole);
+            let location = Location { get, holder: Machine::Gateway(holder) };
+            ChunkPlace { location, _pin: Some(pin) }
         };
         tracked.place.get_or_init(|| place);
         Ok(())
@@ -126,13 +132,13 @@ pub async fn receive(
     stream: io::Result<Stream>,
     hold: Hold,
     mut raises: watch::Receiver<Priority>,
-) -> Result<(Arc<Buffered>, Arrival), SourceFault> {
+) -> Result<(Arc<Blob>, Arrival), SourceFault> {
     let priority = stream.as_ref().ok().and_then(Stream::priority);
     let mut receiving = pin!(receive_chunk(context, stream, hold));
     loop {
         tokio::select! {
-                    outcome = &mut receiving => return outcome,
-                    Ok(()) = raises.changed() => priority.iter().for_each(|it| it.raise(*raises.borrow())),
+            outcome = &mut receiving => return outcome,
+            Ok(()) = raises.changed() => priority.iter().for_each(|it| it.raise(*raises.borrow())),
         }
     }
 }
@@ -141,15 +147,16 @@ async fn receive_chunk(
     context: &Arc<Context>,
     stream: io::Result<Stream>,
     Hold { read, placement, .. }: Hold,
-) -> Result<(Arc<Buffered>, Arrival), SourceFault> {
-    let mut answer = RangeReader::begin(stream, read.clone()).await?;
-    let put = placement.and_then(|placement| Put::of(&read, answer.terms().clone(), placement));
-    let buffered = Arc::new(buffer::receive(context, &read, &mut answer).await?);
+) -> Result<(Arc<Blob>, Arrival), SourceFault> {
+    let mut answer = Answer::ask(stream, read.clone().into()).await?;
+    let terms = answer.terms().cloned();
+    let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
+    let buffered = buffer::receive(context, &read, &mut answer).await?;
     let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
     let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
     if let Some(put) = put {
         let copy = buffered.clone();
-        cache::keep_later(context, put, |sink| async move { sink.write_chunk(&copy).await });
+        cache::keep_later(context, put, |sink| async move { sink.write_blob(&copy).await });
     }
     Ok((buffered, arrival))
 }
@@ -157,11 +164,10 @@ async fn receive_chunk(
 /// Waits without a limit, since the leader gives up on a gateway that is out of reach.
 async fn delegate(
     stream: io::Result<Stream>,
-    gateway: Peer,
     hold: Hold,
     mut raises: watch::Receiver<Priority>,
-) -> Result<(ChunkPlace, Arrival), SourceFault> {
-    let (file, id) = (hold.read.file.clone(), hold.id);
+) -> Result<(Stream, Arrival), SourceFault> {
+    let file = hold.read.file.clone();
     let exchange = async {
         let mut stream = stream?;
         wire::write(&mut stream, &Call::Hold(hold)).await?;
@@ -170,45 +176,23 @@ async fn delegate(
             let mut answer = pin!(wire::read::<Result<Arrival, SourceFault>>(&mut from_gateway));
             loop {
                 tokio::select! {
-                                    outcome = &mut answer => break outcome?,
-                                    Ok(()) = raises.changed() => {
-                                        let priority = *raises.borrow();
-                                        wire::write(&mut to_gateway, &priority).await?;
-                                    }
+                    outcome = &mut answer => break outcome?,
+                    Ok(()) = raises.changed() => {
+                        let priority = *raises.borrow();
+                        wire::write(&mut to_gateway, &priority).await?;
+                    }
                 }
             }
         };
-        let place = ChunkPlace::Held { gateway, id, _stream: stream };
-        io::Result::Ok(outcome.map(|arrival| (place, arrival)))
+        io::Result::Ok(outcome.map(|arrival| (stream, arrival)))
     };
     exchange.await.map_err(|error| out_of_reach(&file, error))?
 }
 
-pub async fn serve(
-    context: &Context,
-    job: JobId,
-    chunk: Chunk,
-    stream: &mut Stream,
-) -> io::Result<()> {
-    let job = context.job(job);
-    let tracked = job.as_ref().and_then(|job| job.chunks.lock().unwrap().get(&chunk).cloned());
-    let place = tracked.as_deref().and_then(|tracked| tracked.place.get());
-    let location = match (place, &job) {
-        (Some(&ChunkPlace::Cached(Found { host, digest })), Some(job))
-            if job.cache.has_host(host) =>
-        {
-            Location::Cached { host, digest }
-        }
-        (Some(&ChunkPlace::Held { gateway, id, .. }), _) => Location::Held { gateway, id },
-        (Some(ChunkPlace::Export { read, reader }), _) => {
-            Location::Export { read: read.clone(), reader: *reader }
-        }
-        _ => Location::Follows,
-    };
-    within(INTRA_SITE_STALL, wire::write(stream, &location)).await?;
-    match (place, location) {
-        (Some(ChunkPlace::Here(buffered)), _) => buffered.send(stream).await,
-        (_, Location::Follows) => transfer::send_file(stream, None, INTRA_SITE_STALL).await,
-        _ => Ok(()),
-    }
+/// Answers [`Call::Chunk`].
+pub fn locate(context: &Context, job: JobId, chunk: Chunk) -> Option<Location> {
+    let job = context.job(job)?;
+    let location = job.chunks.lock().unwrap().get(&chunk)?.place.get()?.location.clone();
+    let is_cached = matches!(location.get.name, BlobName::Cached(_));
+    (!is_cached || job.cache.has_host(location.holder)).then_some(location)
 }

@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use gridspan_blob::Blob;
 use gridspan_model::{Peer, Route};
 use gridspan_protocol::call::{Hold, HoldId};
 use gridspan_scheduler::gateway::SourceFault;
@@ -16,8 +17,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, buffer::Buffered, fetch};
-use crate::transfer::{self, INTRA_SITE_STALL};
+use super::{Context, fetch};
 
 /// All that this gateway keeps, or is fetching.
 #[derive(Default)]
@@ -25,13 +25,32 @@ pub struct Holds(Mutex<HashMap<HoldId, Held>>);
 
 #[derive(Default)]
 struct Held {
-    chunk: Option<Arc<Buffered>>,
+    chunk: Option<Arc<Blob>>,
     attempt: u32,
     /// Ends the call that has the chunk in its care, when a later one takes over.
     superseded: CancellationToken,
 }
 
+/// A chunk stays for as long as this does.
+pub struct KeptChunk(Arc<Holds>, HoldId);
+
+impl Drop for KeptChunk {
+    fn drop(&mut self) {
+        self.0.0.lock().unwrap().remove(&self.1);
+    }
+}
+
 impl Holds {
+    /// Lets the site's nodes get a chunk that the leader itself has fetched.
+    pub fn keep(self: &Arc<Self>, id: HoldId, chunk: Arc<Blob>) -> KeptChunk {
+        self.0.lock().unwrap().entry(id).or_default().chunk = Some(chunk);
+        KeptChunk(self.clone(), id)
+    }
+
+    pub fn get(&self, id: HoldId) -> Option<Arc<Blob>> {
+        self.with(id, |held| held.chunk.clone()).flatten()
+    }
+
     fn with<T>(&self, id: HoldId, act: impl FnOnce(&mut Held) -> T) -> Option<T> {
         self.0.lock().unwrap().get_mut(&id).map(act)
     }
@@ -83,11 +102,4 @@ pub async fn hold(
         all.remove(&id);
     }
     Ok(())
-}
-
-pub async fn serve(context: &Context, id: HoldId, stream: &mut Stream) -> io::Result<()> {
-    match context.holds.with(id, |held| held.chunk.clone()).flatten() {
-        Some(buffered) => buffered.send(stream).await,
-        None => transfer::send_file(stream, None, INTRA_SITE_STALL).await,
-    }
 }

@@ -11,17 +11,12 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     cache::Terms,
-    call::{HoldId, Machine, Read},
+    call::{HoldId, Location, Machine},
 };
-use gridspan_transport::Stream;
 use tokio::sync::watch;
 
 use super::{
-    Context,
-    broadcast::handle::BroadcastHandle,
-    buffer::Buffered,
-    cache::{Found, SurveyCache},
-    manifest::ManifestReader,
+    Context, broadcast::handle::BroadcastHandle, cache::SurveyCache, manifest::ManifestReader,
 };
 
 /// A running mean of compression is over about this many chunks.
@@ -62,19 +57,10 @@ pub struct TrackedChunk {
 }
 
 /// Where a chunk is, as the leader knows it.
-pub enum ChunkPlace {
-    Here(Arc<Buffered>),
-    Cached(Found),
-    /// Another gateway keeps it for as long as the stream is open.
-    Held {
-        gateway: Peer,
-        id: HoldId,
-        _stream: Stream,
-    },
-    Export {
-        read: Read,
-        reader: Machine,
-    },
+pub struct ChunkPlace {
+    pub location: Location,
+    /// What keeps it in a gateway's store: a handle here, or a stream that stays open to another.
+    pub _pin: Option<Box<dyn Send + Sync>>,
 }
 
 impl GatewayJob {

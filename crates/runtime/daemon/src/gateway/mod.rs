@@ -21,7 +21,6 @@ mod read_limit;
 mod relay;
 mod serve;
 mod session;
-mod spill;
 mod throughput;
 mod upload;
 mod verification;
@@ -33,6 +32,7 @@ use std::{
     sync::Arc,
 };
 
+use gridspan_blob::Store;
 use gridspan_identity::EnrolmentService;
 use gridspan_model::{JobId, Peer, Priority, Role, Site};
 use gridspan_protocol::call::{Call, Machine};
@@ -41,16 +41,17 @@ use gridspan_transport::{Fabric, Home, Stream};
 use tokio::sync::{mpsc, watch};
 
 use self::{
-    buffer::Budget, cache::SiteCache, driver::Driver, exports::ReaderCache, holds::Holds,
-    hosts::Hosts, job::GatewayJob, read_limit::ReadLimiter,
+    cache::SiteCache, driver::Driver, exports::ReaderCache, holds::Holds, hosts::Hosts,
+    job::GatewayJob, read_limit::ReadLimiter,
 };
 use crate::{
-    cache::Cache, calls, file_lister::FileLister, gang::site_proxy::SiteProxies, metrics, scratch,
+    cache::Cache, calls, file_lister::FileLister, gang::site_proxy::SiteProxies, get::Connections,
+    metrics, scratch,
 };
 
-/// How far a site reads ahead. It is a little more than the chunks' part of memory, and the rest
-/// waits on disk.
-const BUFFER_SHARE_OF_MEMORY: f64 = 0.6;
+/// A site reads ahead by this part of its leader's memory and disk budget. The rest of the disk
+/// budget is for jobs' files and uploads.
+const BUFFER_SHARE: f64 = 0.6;
 
 /// The driver never waits, so this only evens out bursts.
 const QUEUED_NOTIFICATIONS: usize = 1024;
@@ -61,6 +62,7 @@ pub struct Context {
     pub home: Home,
     /// For files that need not outlive the process. It is emptied at each start.
     pub data: PathBuf,
+    pub store: Store,
     site_proxies: SiteProxies,
     folder_clients: base::Clients,
     enrolment: Arc<EnrolmentService>,
@@ -71,9 +73,9 @@ pub struct Context {
     file_lister: FileLister,
     programs: programs::Reported,
     jobs: watch::Sender<HashMap<JobId, Arc<GatewayJob>>>,
-    budget: Budget,
+    connections: Connections,
     cache: SiteCache,
-    holds: Holds,
+    holds: Arc<Holds>,
     stripes: broadcast::Stripes,
     read_limiter: ReadLimiter,
     readers: ReaderCache,
@@ -91,15 +93,17 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let (fabric, inbox) = Fabric::start(&home).await?;
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
     let memory = home.config.memory();
-    let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE_OF_MEMORY) as u64;
-    let gateway =
-        Gateway::new(fabric.peer(), buffer_bytes + buffer::disk_allowance(&home.config, &data));
+    let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE) as u64;
+    let store = scratch::open_store(&home.config, &data, memory.chunks_bytes())?;
+    let disk_bytes = (store.disk.free_bytes() as f64 * BUFFER_SHARE) as u64;
+    let gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
     let context = Arc::new(Context {
         enrolment: EnrolmentService::open(fabric.clone(), inbox.applicants)?,
         metrics: metrics::GatewayMetrics::serve(&fabric, &data).await?,
+        connections: Connections::new(&fabric),
         fabric,
         home,
         data,
@@ -112,8 +116,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         programs: <_>::default(),
         jobs: watch::Sender::default(),
         cache: SiteCache::new(cache, memory),
-        budget: Budget::new(memory.chunks_bytes()),
-        holds: Holds::default(),
+        store,
+        holds: Arc::default(),
         stripes: <_>::default(),
         read_limiter: ReadLimiter::new(memory),
         readers: ReaderCache::default(),
@@ -160,12 +164,7 @@ impl Context {
     }
 
     async fn call(&self, machine: Machine, priority: Priority, call: &Call) -> io::Result<Stream> {
-        match machine {
-            Machine::Node(address) => calls::call_node(&self.fabric, address, call).await,
-            Machine::Gateway(gateway) => {
-                calls::call_member(&self.fabric, gateway, priority, call).await
-            }
-        }
+        calls::make(self.connections.dial(machine, priority).await?, call).await
     }
 
     fn job(&self, job: JobId) -> Option<Arc<GatewayJob>> {

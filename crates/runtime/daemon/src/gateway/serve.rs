@@ -3,28 +3,41 @@
 use std::{io, sync::Arc};
 
 use gridspan_model::{Peer, Role};
-use gridspan_protocol::{call::Call, request::Request};
-use gridspan_transport::{Stream, heartbeat};
+use gridspan_protocol::{
+    call::Call,
+    get::{BlobName, Get},
+    request::Request,
+};
+use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
     Context, base, broadcast, cache, client_api, exports, fetch, holds, hosts, overview, programs,
     relay, session, upload,
 };
-use crate::{calls, health, reading::ReadMode, transfer};
+use crate::{
+    calls, get, health,
+    transfer::{self, INTRA_SITE_STALL, within},
+};
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
     let mut call = calls::accept(&mut stream, caller, me).await?;
-    // A node asks for chunk after chunk on one connection.
+    // A connection inside the site carries one request after another, and a stream on the overlay one.
     loop {
         match call {
             Call::Cache(request) if caller.role == Role::Node => {
                 context.cache.here.serve(request, &mut stream).await?
             }
-            Call::Chunk { job, chunk } => fetch::serve(&context, job, chunk, &mut stream).await?,
-            Call::Held(id) => holds::serve(&context, id, &mut stream).await?,
+            Call::Chunk { job, chunk } => {
+                let location = fetch::locate(&context, job, chunk);
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &location)).await?
+            }
+            Call::Get(get) => give(&context, caller, get, &mut stream).await?,
             _ => break,
+        }
+        if stream.priority().is_some() {
+            return stream.shutdown().await;
         }
         call = calls::accept(&mut stream, caller, me).await?;
     }
@@ -48,14 +61,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
                 .await?;
             stream.shutdown().await
         }
-        Call::Read(request) => {
-            exports::serve(&context, caller, request, ReadMode::Plain, stream).await
-        }
-        Call::ReadPacked(request) => {
-            exports::serve(&context, caller, request, ReadMode::Packed, stream).await
-        }
         Call::Hash(request, cached) => {
-            exports::serve(&context, caller, request, ReadMode::Digest(cached), stream).await
+            calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
         }
         Call::ProgramRun { job, digest } => {
             programs::record(context, job, digest);
@@ -104,6 +111,17 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::ClusterHealth => calls::reply(stream, &overview::everybody(&context).await).await,
         Call::Membership => context.enrolment.serve_membership(stream).await,
         Call::Enrolment => context.enrolment.serve_enrolment_request(caller, stream).await,
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
+
+async fn give(context: &Context, caller: Peer, get: Get, stream: &mut Stream) -> io::Result<()> {
+    if let Some(request) = get.as_read() {
+        return exports::serve(context, caller, request, get.is_packed, stream).await;
+    }
+    match get.name {
+        BlobName::Chunk(id) => get::send_blob(stream, &get, context.holds.get(id).as_deref()).await,
+        BlobName::Cached(digest) => context.cache.here.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }

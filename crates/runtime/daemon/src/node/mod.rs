@@ -39,8 +39,12 @@ use gridspan_executor::{
 };
 use gridspan_launcher::Interconnect;
 pub use gridspan_launcher::PMIX_STORE;
-use gridspan_model::{JobId, NodeId, Peer, Resources, Role, config::NodeConfig};
-use gridspan_protocol::{call::Call, exports::Exports, message::Hello};
+use gridspan_model::{JobId, NodeId, Peer, Priority, Resources, Role, config::NodeConfig};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    exports::Exports,
+    message::Hello,
+};
 use gridspan_software::Store;
 use gridspan_storage::partial::Pool;
 use gridspan_transport::{Fabric, Home, Stream};
@@ -49,7 +53,7 @@ use tokio::sync::{Semaphore, watch};
 pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::NodeJob};
 pub use crate::file_lister::FileLister;
-use crate::{cache::Cache, calls, gang::rank_launcher::Readers, health, scratch};
+use crate::{cache::Cache, calls, gang::rank_launcher::Readers, get::Connections, health, scratch};
 
 /// At least two, so that a small combine need not wait for a large one. One core keeps up with the
 /// outputs of about eight.
@@ -83,6 +87,7 @@ pub struct Context {
     pub options: Options,
     pub interconnect: Interconnect,
     pub scratch: PathBuf,
+    pub store: gridspan_blob::Store,
     pub hello: Hello,
     pub slots: Arc<Slots>,
     pub isolation: Isolation,
@@ -98,7 +103,8 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
-    loader: load::Loader,
+    connections: Connections,
+    loads: Semaphore,
     combines: Semaphore,
     node_sets: node_set::Expected,
     pool: Arc<Pool>,
@@ -147,6 +153,8 @@ pub async fn run(
     let context = Arc::new(Context {
         cache: Cache::start(&disks, &options.host_data, home.config.memory().bytes),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
+        connections: Connections::new(&fabric),
+        store: scratch::open_store(&home.config, &scratch, 0)?,
         fabric,
         home,
         options,
@@ -161,7 +169,7 @@ pub async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
-        loader: load::Loader::default(),
+        loads: Semaphore::new(load::LOADS_AT_ONCE),
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
         combines,
@@ -179,14 +187,8 @@ pub async fn run(
 
 impl Context {
     pub async fn call_gateway(&self, gateway: Peer, call: &Call) -> io::Result<Stream> {
-        calls::make(self.dial_gateway(gateway).await?, call).await
-    }
-
-    async fn dial_gateway(&self, gateway: Peer) -> io::Result<Stream> {
-        let config = self.fabric.config();
-        let address = config.address(self.fabric.peer().site, gateway);
-        let address = address.ok_or(io::ErrorKind::NotFound)?;
-        calls::dial_intra_site(&self.fabric, address, Role::Gateway).await
+        let stream = self.connections.dial(Machine::Gateway(gateway), Priority::Normal).await?;
+        calls::make(stream, call).await
     }
 
     /// The host's unpacked software.

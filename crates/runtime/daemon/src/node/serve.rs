@@ -3,23 +3,30 @@
 use std::{io, sync::Arc};
 
 use gridspan_model::Peer;
-use gridspan_protocol::call::Call;
+use gridspan_protocol::{
+    call::Call,
+    get::{BlobName, Get},
+};
 use gridspan_transport::Stream;
 use tokio::io::AsyncWriteExt;
 
 use super::{Context, parts};
 use crate::{
     calls, health,
-    reading::{self, ReadMode},
+    reading::{self, OpenRange},
     transfer::{self, INTER_SITE_STALL, within},
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let exports = &context.home.config.exports;
     let mut call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
-    // A node asks for chunk after chunk on one connection.
-    while let Call::Cache(request) = call {
-        context.cache.serve(request, &mut stream).await?;
+    // A connection carries one request after another.
+    loop {
+        match call {
+            Call::Cache(request) => context.cache.serve(request, &mut stream).await?,
+            Call::Get(get) => give(&context, get, &mut stream).await?,
+            _ => break,
+        }
         call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
     }
     match call {
@@ -34,14 +41,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
         Call::FolderBlocks(_, key) => context.folder_readers.serve(key, stream).await,
-        Call::Read(request) => {
-            reading::serve_here(exports, &request, ReadMode::Plain, stream).await
-        }
-        Call::ReadPacked(request) => {
-            reading::serve_here(exports, &request, ReadMode::Packed, stream).await
-        }
         Call::Hash(request, cached) => {
-            reading::serve_here(exports, &request, ReadMode::Digest(cached), stream).await
+            calls::reply_after(stream, OpenRange::hash(exports, &request, cached)).await
         }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
@@ -57,6 +58,17 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             health.mount_failure = tokio::task::spawn_blocking(probe).await?;
             calls::reply(stream, &health).await
         }
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
+
+async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()> {
+    if let Some(request) = get.as_read() {
+        let exports = &context.home.config.exports;
+        return reading::serve_here(exports, &request, get.is_packed, stream).await;
+    }
+    match get.name {
+        BlobName::Cached(digest) => context.cache.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }

@@ -16,11 +16,12 @@ use gridspan_protocol::{
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_storage::exports;
-use gridspan_transport::{Stream, heartbeat, wire};
+use gridspan_transport::Stream;
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
-use super::{PACKED, PATIENCE, ReadMode, ReadResponse, Refusal, fatal, out_of_reach};
+use super::{Hashed, fatal, out_of_reach};
 use crate::{
+    get::{self, LENGTH_BYTES, PATIENCE, Refusal},
     packing,
     tasks::blocking,
     transfer::{self, STEP_BYTES, within},
@@ -32,8 +33,6 @@ static HASHING: Semaphore = Semaphore::const_new(3);
 /// Steps that are compressed at once, at 0.5 GB/s each. One that gets no permit goes as it is, so a
 /// link never waits for the processor.
 static PACKING: Semaphore = Semaphore::const_new(2);
-
-const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A range of an exported file that has been opened, and may be read.
 pub struct OpenRange {
@@ -65,16 +64,9 @@ impl OpenRange {
         Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })
     }
 
-    pub async fn serve(self, mut mode: ReadMode, stream: &mut Stream) -> io::Result<()> {
-        within(PATIENCE, wire::write(stream, &ReadResponse::Ok(self.terms.clone()))).await?;
-        if let ReadMode::Digest(cached) = mode {
-            heartbeat::answer(stream, self.digest(cached)).await?;
-            return within(PATIENCE, stream.shutdown()).await;
-        }
-        for step in self.headers.chunks(STEP_BYTES as usize) {
-            let length = (step.len() as u32).to_le_bytes();
-            within(PATIENCE, stream.write_all(&[&length, step].concat())).await?;
-        }
+    pub async fn serve(self, mut is_packed: bool, stream: &mut Stream) -> io::Result<()> {
+        get::accept(stream, self.request.bytes(), Some(self.terms.clone())).await?;
+        get::send_step(stream, &self.headers).await?;
         let opened = Arc::new(self);
         let mut left = opened.request.range.clone();
         while !left.is_empty() {
@@ -82,19 +74,21 @@ impl OpenRange {
             let (opened, start) = (opened.clone(), left.start);
             let length = room.min(left.end - start).min(STEP_BYTES);
             left.start += length;
-            match blocking(move || opened.frame(start, length as u32, mode)).await {
-                Ok((frame, next_mode)) => {
-                    mode = next_mode;
+            match blocking(move || opened.frame(start, length as u32, is_packed)).await {
+                Ok((frame, is_worth_packing)) => {
+                    is_packed = is_worth_packing;
                     within(PATIENCE, stream.put(frame)).await?;
                 }
-                Err(fault) => {
-                    within(PATIENCE, stream.write_u32_le(0)).await?;
-                    within(PATIENCE, wire::write(stream, &fault)).await?;
-                    break;
-                }
+                Err(fault) => return get::send_fault(stream, &fault).await,
             }
         }
-        within(PATIENCE, stream.shutdown()).await
+        within(PATIENCE, stream.flush()).await
+    }
+
+    /// Answers [`Call::Hash`](gridspan_protocol::call::Call::Hash).
+    pub async fn hash(exports: &[PathBuf], request: &Read, cached: Version) -> Hashed {
+        let opened = Self::open(exports, request).await?;
+        Ok((opened.terms.clone(), opened.digest(cached).await?))
     }
 
     async fn digest(self, cached: Version) -> Result<Digest, SourceFault> {
@@ -115,29 +109,23 @@ impl OpenRange {
         .await
     }
 
-    /// Also returns the form for the next step: once one has not shrunk, the rest are not tried.
+    /// Also says whether to compress the next step: once one has not shrunk, the rest are not tried.
     fn frame(
         &self,
         start: u64,
         length: u32,
-        mode: ReadMode,
-    ) -> Result<(BytesMut, ReadMode), SourceFault> {
+        is_packed: bool,
+    ) -> Result<(BytesMut, bool), SourceFault> {
         let mut frame = BytesMut::zeroed(LENGTH_BYTES + length as usize);
         frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         self.read_at(&mut frame[LENGTH_BYTES..], start)?;
-        if let ReadMode::Packed = mode
-            && let Ok(_permit) = PACKING.try_acquire()
-        {
+        if is_packed && let Ok(_permit) = PACKING.try_acquire() {
             let Some(packed) = packing::pack(&frame[LENGTH_BYTES..]) else {
-                return Ok((frame, ReadMode::Plain));
+                return Ok((frame, false));
             };
-            frame = BytesMut::with_capacity(2 * LENGTH_BYTES + packed.len());
-            frame.extend(
-                [PACKED | packed.len() as u32, length].map(u32::to_le_bytes).as_flattened(),
-            );
-            frame.extend_from_slice(&packed);
+            frame = get::step_frame(&packed, Some(length as usize));
         }
-        Ok((frame, mode))
+        Ok((frame, is_packed))
     }
 
     /// What comes before the range in a chunk.
@@ -176,16 +164,11 @@ fn require_unchanged(file: &File, named: &SiteFile) -> Result<(), SourceFault> {
 pub async fn serve_here(
     exports: &[PathBuf],
     request: &Read,
-    mode: ReadMode,
-    mut stream: Stream,
+    is_packed: bool,
+    stream: &mut Stream,
 ) -> io::Result<()> {
     match OpenRange::open(exports, request).await {
-        Ok(opened) => opened.serve(mode, &mut stream).await,
-        Err(refusal) => refuse(&mut stream, refusal).await,
+        Ok(opened) => opened.serve(is_packed, stream).await,
+        Err(refusal) => get::refuse(stream, refusal).await,
     }
-}
-
-pub async fn refuse(stream: &mut Stream, refusal: Refusal) -> io::Result<()> {
-    within(PATIENCE, wire::write(stream, &ReadResponse::Err(refusal))).await?;
-    within(PATIENCE, stream.shutdown()).await
 }

@@ -6,11 +6,12 @@ use gridspan_model::{Peer, Priority, Role, job::Blob};
 use gridspan_scheduler::replica::scrubber::{Effect, Event, UPLOAD_LEASE};
 use gridspan_storage::blob_store::REMOVAL_GRACE;
 use gridspan_transport::{Stream, wire};
-use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::io::AsyncRead;
 
 use super::{Context, receive::receive_into};
 use crate::{
     blob_store,
+    get::{self, Refusal},
     tasks::blocking,
     transfer::{INTER_SITE_STALL, within},
 };
@@ -42,14 +43,13 @@ pub async fn give(
     }
     let blob_store = context.blob_store.clone();
     let reader = checked(context, blob, move || blob_store.reader(blob)).await.map(Arc::new);
-    let length = reader.is_ok().then_some(range.end - range.start);
-    within(INTER_SITE_STALL, wire::write(stream, &length)).await?;
-    let Ok(reader) = reader else { return Ok(()) };
+    let Ok(reader) = reader else { return get::refuse(stream, Refusal::Missing).await };
+    get::accept(stream, range.end - range.start, None).await?;
     while !range.is_empty() {
         let (reader, rest) = (reader.clone(), range.clone());
         // The stream ends early, and is not reset: that would discard the sound bytes on their way.
         let Ok(bytes) = checked(context, blob, move || reader.read(rest)).await else { break };
-        within(INTER_SITE_STALL, stream.write_all(&bytes)).await?;
+        get::send_step(stream, &bytes).await?;
         range.start += bytes.len() as u64;
     }
     Ok(())

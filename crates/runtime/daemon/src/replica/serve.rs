@@ -6,7 +6,11 @@ use std::{
 };
 
 use gridspan_model::{Peer, Role};
-use gridspan_protocol::{call::Call, request::Request};
+use gridspan_protocol::{
+    call::Call,
+    get::{BlobName, Get},
+    request::Request,
+};
 use gridspan_scheduler::replica::Ticket;
 
 use gridspan_transport::{Stream, wire};
@@ -31,7 +35,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             unfinished::thumbnail(context, subject, grid, stream).await?
         }
         Call::Save { blob, lease } => blobs::take(context, blob, lease, stream).await?,
-        Call::Blob { blob, range } => blobs::give(context, blob, range, stream).await?,
+        Call::Get(Get { name: BlobName::Saved(blob), range, .. }) => {
+            blobs::give(context, blob, range, stream).await?
+        }
         Call::LargeMessage { bytes } => {
             messages::receive_large(context, caller, bytes, stream).await?
         }

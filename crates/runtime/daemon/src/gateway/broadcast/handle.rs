@@ -11,7 +11,7 @@ use super::outbound::ControlMessage;
 use crate::{
     arriving::{IncomingFile, Reader},
     gateway::Context,
-    reading::PATIENCE,
+    get::PATIENCE,
     transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within},
 };
 

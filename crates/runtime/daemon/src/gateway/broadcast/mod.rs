@@ -30,7 +30,7 @@ use self::{
     swarm::Swarm,
 };
 use super::{Context, job::GatewayJob, notification::Notification};
-use crate::{arriving::IncomingFile, reading::PATIENCE};
+use crate::{arriving::IncomingFile, get::PATIENCE};
 
 /// The pause before a file is read again, or a full disk is tried again.
 const RETRY: Duration = Duration::from_secs(1);

@@ -28,7 +28,8 @@ use crate::{
     arriving::IncomingFile,
     blob_store,
     gateway::{relay, verification},
-    reading::{OpenRange, RangeReader},
+    get::Answer,
+    reading::OpenRange,
     transfer::{INTER_SITE_STALL, within},
 };
 
@@ -152,16 +153,15 @@ impl SourceReader<'_> {
         let read = |range| {
             let request = request.with_range(range);
             async move {
-                let (length, mut bytes) = (request.bytes() as usize, Vec::new());
                 let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
-                let mut answer = RangeReader::begin(stream, request).await?;
-                answer.append(&mut bytes, length).await.map(|()| (answer.terms().clone(), bytes))
+                let mut answer = Answer::ask(stream, request.clone().into()).await?;
+                answer.take(request.bytes()).await.map(|bytes| (answer.terms().cloned(), bytes))
             }
         };
         let mut blocks =
             stream::iter(blocks.collect::<Vec<_>>()).map(read).buffered(BLOCKS_AT_ONCE);
         while let Some((terms, block)) = blocks.try_next().await? {
-            self.terms = Some(terms);
+            self.terms = terms;
             let mut rest = &block[..];
             while let Some(piece) = self.next_length().and_then(|it| rest.split_off(..it)) {
                 self.store(piece)?;

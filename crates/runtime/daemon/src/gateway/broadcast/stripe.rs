@@ -24,7 +24,8 @@ use tokio::{
 use super::{Context, outbound::OutboundStreams};
 use crate::{
     arriving::IncomingFile,
-    reading::{OpenRange, PATIENCE},
+    get::PATIENCE,
+    reading::OpenRange,
     tasks::blocking,
     transfer::{INTRA_SITE_STALL, within},
 };

@@ -18,14 +18,11 @@ use gridspan_model::{
 use gridspan_protocol::cache::{
     Dataset, DatasetId, Export, FileKey, Host, Key, Kind, Put, Request,
 };
-use gridspan_scheduler::cache::Directory;
-use tokio::{io::AsyncReadExt, sync::OnceCell};
+use gridspan_scheduler::{cache::Directory, gateway::SourceFault};
+use tokio::{sync::OnceCell, time::timeout};
 
-use super::{Context, InUse, PATIENCE, ask, ask_each, call, chunks, hosts, keep_later};
-use crate::{
-    gang::site_proxy::{Cache, CachedBlock},
-    transfer::{self, INTRA_SITE_STALL, within},
-};
+use super::{Context, InUse, PATIENCE, ask, ask_each, chunks, get, hosts, keep_later};
+use crate::gang::site_proxy::{Cache, CachedBlock};
 
 /// One gang's view of the cache.
 pub struct BlockCache {
@@ -103,17 +100,11 @@ impl BlockCache {
         (all.entry(id).or_insert_with(start), is_first)
     }
 
-    async fn load(&self, host: Host, block: &CachedBlock) -> std::io::Result<Bytes> {
-        let (context, range) = (&self.context, block_range(block.block, block.file_bytes));
-        let mut stream = call(context, host, Request::Get(block.digest)).await?;
-        if transfer::receive_length(&mut stream, INTRA_SITE_STALL).await? != range.end - range.start
-        {
-            return Err(std::io::ErrorKind::InvalidData.into());
-        }
-        let mut bytes = vec![0; range.count()];
-        within(INTRA_SITE_STALL, stream.read_exact(&mut bytes)).await?;
-        context.metrics.cached_bytes.inc_by(bytes.len() as u64);
-        Ok(bytes.into())
+    async fn load(&self, host: Host, block: &CachedBlock) -> Result<Bytes, SourceFault> {
+        let length = block_range(block.block, block.file_bytes).count() as u64;
+        let bytes = get(&self.context, host, block.digest, length).await?.take(length).await?;
+        self.context.metrics.cached_bytes.inc_by(length);
+        Ok(bytes)
     }
 }
 
@@ -137,12 +128,12 @@ impl Cache for BlockCache {
             if let Some(dataset) = first_use {
                 let _ = ask::<()>(&self.context, host, Request::Use(dataset, Vec::new())).await;
             }
-            let loaded = self.load(host, block).await;
-            if loaded.as_ref().is_err_and(|it| it.kind() == std::io::ErrorKind::TimedOut) {
+            let loaded = timeout(PATIENCE, self.load(host, block)).await;
+            if loaded.is_err() {
                 // A frozen host must not hold up block after block.
                 listed.lock().unwrap().entries.retain(|_, (at, _)| *at != host);
             }
-            loaded.ok()
+            loaded.ok()?.ok()
         }
         .boxed()
     }

@@ -14,10 +14,10 @@ use gridspan_protocol::cache::{
     Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Put, Request, Terms, Version,
 };
 use gridspan_scheduler::cache::Directory;
-use tokio::{io::AsyncReadExt, task::block_in_place};
+use tokio::task::block_in_place;
 
-use super::{Context, InUse, PATIENCE, Sink, ask, ask_each, call, check, chunks, hosts};
-use crate::transfer::{self, INTRA_SITE_STALL, within};
+use super::{Context, InUse, PATIENCE, Sink, ask, ask_each, check, chunks, get, hosts};
+use crate::transfer::{INTRA_SITE_STALL, within};
 
 /// One file of one job, and the cached files that it may turn out to equal.
 pub struct FileCache {
@@ -70,15 +70,11 @@ impl FileCache {
         let found = self.candidates.iter().find(|(_, _, version)| version.digest == digest);
         let &(host, key, _) = found.ok_or(io::ErrorKind::NotFound)?;
         let loading = async {
-            let mut stream = call(context, host, Request::Get(digest)).await?;
-            if transfer::receive_length(&mut stream, INTRA_SITE_STALL).await? != self.bytes {
-                return Err(io::ErrorKind::InvalidData.into());
-            }
-            let (pieces, mut bytes) = (Pieces::of(self.bytes), Vec::new());
+            let mut answer = get(context, host, digest, self.bytes).await?;
+            let pieces = Pieces::of(self.bytes);
             for (piece, range) in pieces.all().filter_map(|it| Some((it, pieces.range(it)?))) {
-                bytes.resize((range.end - range.start) as usize, 0);
-                within(INTRA_SITE_STALL, stream.read_exact(&mut bytes)).await?;
-                store(piece, &bytes)?;
+                let taking = async { Ok(answer.take(range.end - range.start).await?) };
+                store(piece, &within(INTRA_SITE_STALL, taking).await?)?;
             }
             context.metrics.cached_bytes.inc_by(self.bytes);
             Ok(())

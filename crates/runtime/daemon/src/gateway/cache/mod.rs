@@ -18,15 +18,19 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{Chunk, Priority, memory::Memory};
+use gridspan_model::{Chunk, Digest, Priority, memory::Memory};
 use gridspan_protocol::{
     cache::{Dataset, DatasetId, Host, Key, Placement, Request, Version},
     call::Call,
+    get::{BlobName, Get},
 };
-use gridspan_scheduler::cache::Directory;
+use gridspan_scheduler::{cache::Directory, gateway::SourceFault};
 use gridspan_transport::{Stream, heartbeat, wire};
 use serde::de::DeserializeOwned;
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 pub use self::{
     blocks::BlockCache,
@@ -40,6 +44,7 @@ pub use self::{
 use super::{Context, notification::SessionId};
 use crate::{
     cache::Cache,
+    get::{Answer, out_of_reach},
     transfer::{INTRA_SITE_STALL, within},
 };
 
@@ -135,10 +140,26 @@ fn hosts(context: &Context) -> Vec<Host> {
 
 async fn call(context: &Context, host: Host, request: Request) -> io::Result<Stream> {
     let priority = match request {
-        Request::Get(_) | Request::Put(_) => Priority::Normal,
+        Request::Put(_) => Priority::Normal,
         _ => Priority::Interactive,
     };
     within(INTRA_SITE_STALL, context.call(host, priority, &Call::Cache(request))).await
+}
+
+/// Begins to read an object of this length from a cache host.
+async fn get(
+    context: &Context,
+    host: Host,
+    digest: Digest,
+    bytes: u64,
+) -> Result<Answer, SourceFault> {
+    let get = Get::new(BlobName::Cached(digest), 0..bytes);
+    let name = get.name.clone();
+    let asking = timeout(INTRA_SITE_STALL, context.connections.get(host, Priority::Normal, get));
+    let answer = asking.await.map_err(|late| out_of_reach(&name, late))??;
+    (answer.bytes() == bytes)
+        .then_some(answer)
+        .ok_or_else(|| out_of_reach(&name, "its length is wrong"))
 }
 
 async fn ask<T: DeserializeOwned>(

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc};
 
+use gridspan_blob::Blob;
 use gridspan_protocol::cache::{Host, Put, Request};
 use gridspan_transport::{Stream, wire};
 use tokio::{io::AsyncWriteExt, task::block_in_place};
@@ -9,12 +10,8 @@ use tokio::{io::AsyncWriteExt, task::block_in_place};
 use super::{Context, call};
 use crate::{
     cache::Writer,
-    gateway::buffer::Buffered,
     transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within},
 };
-
-/// The bytes that are handed to the cache at a time.
-const CACHING_STEP_BYTES: usize = 4 << 20;
 
 /// The destination of the bytes of one [`Put`], which it takes in order.
 pub enum Sink {
@@ -40,20 +37,10 @@ impl Sink {
         }
     }
 
-    /// Writes a whole chunk, and finishes.
-    pub async fn write_chunk(mut self, chunk: &Buffered) -> io::Result<()> {
-        match chunk {
-            Buffered::Memory { bytes, .. } => {
-                for step in bytes.chunks(CACHING_STEP_BYTES) {
-                    self.append(step).await?;
-                }
-            }
-            Buffered::Disk(spill) => {
-                let (mut reader, mut step) = (spill.reader(), Vec::new());
-                while block_in_place(|| reader.step(&mut step))? {
-                    self.append(&step).await?;
-                }
-            }
+    /// Writes a whole blob, and finishes.
+    pub async fn write_blob(mut self, blob: &Blob) -> io::Result<()> {
+        for block in blob.blocks().all() {
+            self.append(&blob.read(block).await?).await?;
         }
         self.finish().await
     }

@@ -35,7 +35,8 @@ use super::{Context, Sink, SurveyCache};
 use crate::{
     calls,
     gateway::{buffer, manifest::ManifestReader, notification::Notification, relay},
-    reading::{self, RangeReader},
+    get::Answer,
+    reading,
     transfer::{INTER_SITE_STALL, within},
 };
 
@@ -259,16 +260,17 @@ async fn fetch(
     };
     let from = context.leader_of(read.file.site);
     let from = from.ok_or_else(|| reading::out_of_reach(&read.file, "its site has no leader"))?;
-    let mut answer = RangeReader::begin(
+    let mut answer = Answer::ask(
         context.fabric.open(from, Priority::Background, read.access.route(Route::Any)),
-        read.clone(),
+        read.clone().into(),
     )
     .await?;
-    let Some(put) = Put::of(&read, answer.terms().clone(), room.placement.clone()) else {
+    let terms = answer.terms().cloned();
+    let Some(put) = terms.and_then(|terms| Put::of(&read, terms, room.placement.clone())) else {
         return Err(reading::fatal(&read.file, "its export does not let other sites keep it"));
     };
     let place = buffer::receive(context, &read, &mut answer).await?;
-    match async { Sink::open(context, put).await?.write_chunk(&place).await }.await {
+    match async { Sink::open(context, put).await?.write_blob(&place).await }.await {
         Ok(()) => room.fulfil(context),
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {
             return Ok(cache::Outcome::NoRoom);

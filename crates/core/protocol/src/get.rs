@@ -1,0 +1,84 @@
+//! The one request for bulk bytes: a range of a named blob, which any holder may answer.
+
+use std::{fmt, ops::Range, sync::Arc};
+
+use gridspan_model::{
+    Digest, Peer, Role,
+    export::Access,
+    job::{Blob, ChunkLocation, SiteFile},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::call::{HoldId, Read};
+
+/// Asks for a range of a blob.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Get {
+    pub name: BlobName,
+    pub range: Range<u64>,
+    /// The holder should compress the bytes if that pays, because the link ahead is congested.
+    pub is_packed: bool,
+}
+
+/// Names some bytes. A name grants no access: [`BlobName::may_get`] says who may ask whom.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BlobName {
+    /// A user's file with a known stamp, under its export's rules. Its first `header_bytes` are sent
+    /// in front of the range.
+    Export { file: SiteFile, header_bytes: u64, access: Arc<Access> },
+    /// A chunk that waits at a gateway for the site's nodes.
+    Chunk(HoldId),
+    /// An object in a host's cache. It is checked as a whole, so the range must be all of it.
+    Cached(Digest),
+    /// A result or an upload, which the replicas have synced.
+    Saved(Blob),
+}
+
+impl Get {
+    pub fn new(name: BlobName, range: Range<u64>) -> Self {
+        Self { name, range, is_packed: false }
+    }
+
+    /// The same request, if it is for an exported file.
+    pub fn as_read(&self) -> Option<Read> {
+        let BlobName::Export { file, header_bytes, access } = self.name.clone() else {
+            return None;
+        };
+        Some(Read {
+            chunk: ChunkLocation { file, header_bytes, range: self.range.clone() },
+            access,
+        })
+    }
+}
+
+impl From<Read> for Get {
+    fn from(Read { chunk: ChunkLocation { file, header_bytes, range }, access }: Read) -> Self {
+        Self::new(BlobName::Export { file, header_bytes, access }, range)
+    }
+}
+
+impl BlobName {
+    /// Whether a member with the `caller`'s certificate may ask the `callee` for it.
+    pub fn may_get(&self, caller: Peer, callee: Peer) -> bool {
+        use Role::*;
+        let is_same_site = caller.site == callee.site;
+        match (self, caller.role, callee.role) {
+            (Self::Export { .. }, Gateway, Gateway) => true,
+            (Self::Export { .. } | Self::Cached(_), Gateway | Node, Gateway | Node) => is_same_site,
+            (Self::Chunk(_), Node, Gateway) => is_same_site,
+            (Self::Saved(_), Gateway | Replica, Replica) => true,
+            _ => false,
+        }
+    }
+}
+
+impl fmt::Display for BlobName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Export { file, .. } => write!(f, "{}:{}", file.site, file.path.display()),
+            Self::Chunk(_) => write!(f, "a chunk at a gateway"),
+            Self::Cached(digest) => write!(f, "the cached copy of {digest}"),
+            Self::Saved(blob) => write!(f, "the saved copy of {}", blob.digest),
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! Bytes that arrive block by block, in any order, and can be read while others are still to come.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use gridspan_model::blocks::{Block, Blocks};
+use rustix::fs::{FallocateFlags, fallocate};
+use tokio::sync::watch;
+
+use crate::{Reservation, Store};
+
+/// Some or all of the blocks of one chunk or file.
+///
+/// The transport protects a block in transit. On a disk it is protected by a checksum, which stays
+/// in memory. A block that fails it is no longer held, and so can be fetched again.
+pub struct Blob {
+    store: Store,
+    blocks: Blocks,
+    /// `None` only while the blob is dropped.
+    place: Option<Place>,
+    contents: watch::Sender<Contents>,
+}
+
+/// Where a blob's bytes are.
+pub(crate) enum Place {
+    Memory {
+        _reservation: Reservation,
+    },
+    File {
+        reader: Arc<File>,
+        writer: Mutex<Option<Arc<File>>>,
+        /// Where the blob begins in the file.
+        offset: u64,
+        /// `None` for a file that has a name.
+        charge: Option<Mutex<Reservation>>,
+    },
+}
+
+struct Contents {
+    slots: Vec<Slot>,
+    held_count: usize,
+    /// The blocks in the order of their arrival. One that was fetched again is here twice.
+    arrivals: Vec<Block>,
+    was_damaged: bool,
+}
+
+#[derive(Clone)]
+enum Slot {
+    Absent,
+    InMemory(Bytes),
+    InFile {
+        checksum: u32,
+    },
+    /// It has failed its checksum. Only the same bytes may take its place.
+    Damaged {
+        checksum: u32,
+    },
+}
+
+impl Slot {
+    fn is_held(&self) -> bool {
+        matches!(self, Self::InMemory(_) | Self::InFile { .. })
+    }
+}
+
+impl Blob {
+    pub(crate) fn new(store: &Store, blocks: Blocks, place: Place) -> Arc<Self> {
+        let slots = vec![Slot::Absent; blocks.count()];
+        let contents = Contents { slots, held_count: 0, arrivals: Vec::new(), was_damaged: false };
+        let contents = watch::Sender::new(contents);
+        let blob = Self { store: store.clone(), blocks, place: Some(place), contents };
+        if blob.is_whole() {
+            blob.close();
+        }
+        Arc::new(blob)
+    }
+
+    pub fn blocks(&self) -> Blocks {
+        self.blocks
+    }
+
+    pub fn has(&self, block: Block) -> bool {
+        self.contents.borrow().slots[block].is_held()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.contents.borrow().held_count == self.blocks.count()
+    }
+
+    /// Keeps a block, unless it is held already. `InvalidData` means that the bytes differ from
+    /// those that the block had before. Any other error is this host's disk's.
+    pub async fn write(&self, block: Block, bytes: Bytes) -> io::Result<()> {
+        let range = self.blocks.range(block);
+        assert_eq!(bytes.len() as u64, range.end - range.start, "the length of block {block}");
+        let before = self.contents.borrow().slots[block].clone();
+        let slot = match (self.place(), before) {
+            (_, Slot::InMemory(_) | Slot::InFile { .. }) => return Ok(()),
+            (Place::Memory { .. }, _) => Slot::InMemory(bytes),
+            (Place::File { writer, offset, charge, .. }, before) => {
+                let checksum = crc32fast::hash(&bytes);
+                match (before, charge) {
+                    (Slot::Damaged { checksum: old }, _) if old != checksum => {
+                        return Err(invalid("a block differs from its earlier copy"));
+                    }
+                    (Slot::Absent, Some(charge)) => {
+                        charge.lock().unwrap().grow(bytes.len() as u64)?
+                    }
+                    _ => {}
+                }
+                let writer = writer.lock().unwrap().clone();
+                let writer = writer.ok_or_else(|| io::Error::other("the file is closed"))?;
+                let start = offset + range.start;
+                self.store.io(move || writer.write_all_at(&bytes, start)).await?;
+                Slot::InFile { checksum }
+            }
+        };
+        self.contents.send_modify(|contents| {
+            if !std::mem::replace(&mut contents.slots[block], slot).is_held() {
+                contents.held_count += 1;
+                contents.arrivals.push(block);
+            }
+            // Before those who wait for the blob are woken, since they may run the file.
+            if contents.held_count == self.blocks.count() {
+                self.close();
+            }
+        });
+        Ok(())
+    }
+
+    /// Fails with `NotFound` if the block is not held, and with `InvalidData` if it is damaged.
+    pub async fn read(&self, block: Block) -> io::Result<Bytes> {
+        let slot = self.contents.borrow().slots[block].clone();
+        let (file, offset, checksum) = match (slot, self.place()) {
+            (Slot::InMemory(bytes), _) => return Ok(bytes),
+            (Slot::InFile { checksum }, Place::File { reader, offset, .. }) => {
+                (reader.clone(), *offset, checksum)
+            }
+            _ => return Err(io::ErrorKind::NotFound.into()),
+        };
+        let range = self.blocks.range(block);
+        let read = self.store.io(move || {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut bytes, offset + range.start)?;
+            let is_sound = crc32fast::hash(&bytes) == checksum;
+            is_sound.then_some(bytes).ok_or_else(|| invalid("a block fails its checksum"))
+        });
+        read.await.map(Bytes::from).map_err(|error| {
+            tracing::error!(%error, "a block is damaged on the disk");
+            self.contents.send_modify(|contents| {
+                let slot =
+                    std::mem::replace(&mut contents.slots[block], Slot::Damaged { checksum });
+                contents.held_count -= usize::from(slot.is_held());
+                contents.was_damaged = true;
+            });
+            invalid(error)
+        })
+    }
+
+    /// The length and the checksum of a file that has been whole, as its blocks arrived.
+    pub fn checksum(&self) -> (u64, u32) {
+        let mut whole = crc32fast::Hasher::new();
+        for (block, slot) in self.contents.borrow().slots.iter().enumerate() {
+            let (Slot::InFile { checksum } | Slot::Damaged { checksum }) = *slot else {
+                panic!("block {block} has never been in a file");
+            };
+            let range = self.blocks.range(block);
+            whole.combine(&crc32fast::Hasher::new_with_initial_len(
+                checksum,
+                range.end - range.start,
+            ));
+        }
+        (self.blocks.bytes(), whole.finalize())
+    }
+
+    /// The blocks that have arrived since the first `known` did.
+    pub fn arrivals(&self, known: usize) -> Vec<Block> {
+        self.contents.borrow().arrivals[known..].to_vec()
+    }
+
+    /// Waits until more than `known` blocks have arrived.
+    pub async fn grown(&self, known: usize) {
+        self.wait_for(|contents| contents.arrivals.len() > known).await;
+    }
+
+    /// Waits until the block is held.
+    pub async fn arrival(&self, block: Block) {
+        self.wait_for(|contents| contents.slots[block].is_held()).await;
+    }
+
+    /// Waits until every block is held.
+    pub async fn whole(&self) {
+        self.wait_for(|contents| contents.held_count == contents.slots.len()).await;
+    }
+
+    /// Waits until a read has found some block damaged.
+    pub async fn damaged(&self) {
+        self.wait_for(|contents| contents.was_damaged).await;
+    }
+
+    async fn wait_for(&self, is_met: impl FnMut(&Contents) -> bool) {
+        self.contents.subscribe().wait_for(is_met).await.expect("the sender is here");
+    }
+
+    fn place(&self) -> &Place {
+        self.place.as_ref().expect("it is not being dropped")
+    }
+
+    /// A file with no name stays open, so that a damaged block can be replaced.
+    fn close(&self) {
+        if let Place::File { writer, charge: None, .. } = self.place() {
+            *writer.lock().unwrap() = None;
+        }
+    }
+}
+
+impl Drop for Blob {
+    /// Freeing a large file's pages would hold up every other task.
+    fn drop(&mut self) {
+        let Some(Place::File { reader, offset, charge, .. }) = self.place.take() else { return };
+        let bytes = self.blocks.bytes();
+        drop(self.store.threads.run(move || {
+            // Where a file system cannot do this, the room comes back with the file's last blob.
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            if charge.is_some()
+                && let Err(error) = fallocate(&reader, punch, offset, bytes)
+            {
+                tracing::debug!(%error, "cannot free a part of a file");
+            }
+        }));
+    }
+}
+
+fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use super::*;
+    use crate::Medium;
+
+    fn store(memory_bytes: u64, disk_bytes: u64) -> Store {
+        Store::new(&std::env::temp_dir(), memory_bytes, disk_bytes).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_block_that_has_changed_on_the_disk_is_not_passed_on_and_can_be_replaced() {
+        let blob = store(0, 8).create(Blocks::new(8, 4), Medium::Any).await.unwrap();
+        blob.write(1, "last".into()).await.unwrap();
+        blob.write(0, "good".into()).await.unwrap();
+        assert_eq!(blob.checksum(), (8, crc32fast::hash(b"goodlast")));
+        let Place::File { reader, .. } = blob.place() else { panic!("no memory was offered") };
+        reader.write_all_at(b"f", 0).unwrap();
+
+        assert_eq!(blob.read(0).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        blob.damaged().await;
+        assert!(!blob.has(0) && !blob.is_whole());
+        assert_eq!(blob.read(1).await.unwrap(), "last");
+        assert!(blob.write(0, "evil".into()).await.is_err());
+        blob.write(0, "good".into()).await.unwrap();
+        assert_eq!(blob.read(0).await.unwrap(), "good");
+    }
+
+    #[tokio::test]
+    async fn blobs_fill_the_memory_and_then_the_disk_and_give_both_back() {
+        let store = store(4, 4);
+        let create = async || {
+            let blob = store.create(Blocks::new(4, 4), Medium::Any).await?;
+            blob.write(0, "four".into()).await.map(|()| blob)
+        };
+        let held = [create().await.unwrap(), create().await.unwrap()];
+        assert_eq!(create().await.err().unwrap().kind(), io::ErrorKind::StorageFull);
+        drop(held);
+        while !store.disk_delay().is_zero() {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!([store.memory.free_bytes(), store.disk.free_bytes()], [4, 4]);
+    }
+
+    #[tokio::test]
+    async fn a_disk_that_hangs_shows_and_does_not_stop_blobs_in_memory() {
+        let store = store(4, 0);
+        let (release, hung) = mpsc::channel::<()>();
+        let work = store.threads.run(move || hung.recv());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert!(store.disk_delay() >= Duration::from_millis(20));
+        let blob = store.create(Blocks::new(4, 4), Medium::Any).await.unwrap();
+        blob.write(0, "four".into()).await.unwrap();
+        drop(release);
+        work.await.unwrap_err();
+        assert!(store.disk_delay().is_zero());
+    }
+}

@@ -1,0 +1,55 @@
+//! A count of bytes that may be in use at once.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+/// The bytes of memory or of disk that are left to give out. Its clones share the count.
+#[derive(Clone)]
+pub struct Budget(Arc<AtomicU64>);
+
+/// Bytes taken from a [`Budget`]. They go back when this is dropped.
+pub struct Reservation {
+    budget: Budget,
+    bytes: u64,
+}
+
+impl Budget {
+    pub fn new(bytes: u64) -> Self {
+        Self(Arc::new(AtomicU64::new(bytes)))
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    /// Fails with `StorageFull` if fewer are left.
+    pub fn reserve(&self, bytes: u64) -> io::Result<Reservation> {
+        let mut reservation = Reservation { budget: self.clone(), bytes: 0 };
+        reservation.grow(bytes)?;
+        Ok(reservation)
+    }
+}
+
+impl Reservation {
+    pub fn grow(&mut self, bytes: u64) -> io::Result<()> {
+        if let Err(free) =
+            self.budget.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+        {
+            let why = format!("{bytes} more bytes are needed, and the budget has {free} left");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.0.fetch_add(self.bytes, Relaxed);
+    }
+}

@@ -1,0 +1,66 @@
+//! The threads that wait for a store's disk.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use tokio::runtime::{Builder, Runtime};
+
+/// Enough to keep a fast disk busy. They start only when there is work, and end when there is none.
+const THREADS: usize = 4;
+
+/// A pool of threads apart from the runtime's, which a disk that hangs could otherwise use up.
+pub struct DiskThreads {
+    /// Only its pool for blocking work is used. `None` while this is dropped.
+    pool: Option<Runtime>,
+    /// When each unfinished piece of work was handed in, in that order.
+    unfinished: Arc<Mutex<BTreeMap<u64, Instant>>>,
+}
+
+impl DiskThreads {
+    pub fn new() -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        let pool = builder.max_blocking_threads(THREADS).thread_name("disk").build()?;
+        Ok(Self { pool: Some(pool), unfinished: Arc::default() })
+    }
+
+    /// The work starts at once, and goes on if the future is dropped.
+    pub fn run<T, W>(&self, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let unfinished = self.unfinished.clone();
+        let mut all = self.unfinished.lock().unwrap();
+        let number = all.last_key_value().map_or(0, |(last, _)| last + 1);
+        all.insert(number, Instant::now());
+        drop(all);
+        let task = self.pool.as_ref().expect("it is not being dropped").spawn_blocking(move || {
+            let outcome = work();
+            unfinished.lock().unwrap().remove(&number);
+            outcome
+        });
+        async {
+            match task.await {
+                Ok(outcome) => outcome,
+                // Panics abort, so the pool is shutting down.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    pub fn delay(&self) -> Duration {
+        self.unfinished.lock().unwrap().values().next().map(Instant::elapsed).unwrap_or_default()
+    }
+}
+
+impl Drop for DiskThreads {
+    fn drop(&mut self) {
+        if let Some(pool) = self.pool.take() {
+            pool.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A daemon's one store for the bulk bytes that can be fetched again: chunks, jobs' files and
+//! spools.
+//!
+//! The store has one budget for memory, one for disk, and threads of its own for the disk. So a disk
+//! that hangs stops only those who wait for it, and never a heartbeat. A [`Blob`] stays for as long
+//! as somebody holds it. Nothing here is synced, and nothing outlives the process.
+
+mod blob;
+mod budget;
+mod disk;
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use gridspan_model::blocks::Blocks;
+
+pub use self::{
+    blob::Blob,
+    budget::{Budget, Reservation},
+};
+use self::{blob::Place, disk::DiskThreads};
+
+/// Blobs that overflow the memory share files of about this size, so that tens of thousands of
+/// chunks do not take as many descriptors.
+const SHARED_FILE_BYTES: u64 = 256 << 20;
+
+/// A handle on a daemon's store.
+#[derive(Clone)]
+pub struct Store {
+    folder: Arc<Path>,
+    pub memory: Budget,
+    pub disk: Budget,
+    threads: Arc<DiskThreads>,
+    /// The file to which blobs that do not fit in memory now go, and its length.
+    overflow: Arc<tokio::sync::Mutex<(Weak<File>, u64)>>,
+}
+
+/// Where a new blob may lie.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Medium {
+    /// In memory if the budget has room for all of it, and otherwise on the disk.
+    Any,
+    /// In a file of its own.
+    Disk,
+}
+
+impl Store {
+    /// Its files lie in `folder`, and have no names there.
+    pub fn new(folder: &Path, memory_bytes: u64, disk_bytes: u64) -> io::Result<Self> {
+        Ok(Self {
+            folder: folder.into(),
+            memory: Budget::new(memory_bytes),
+            disk: Budget::new(disk_bytes),
+            threads: Arc::new(DiskThreads::new()?),
+            overflow: Arc::default(),
+        })
+    }
+
+    /// An empty blob. On the disk, each block is charged to the budget as it is written.
+    pub async fn create(&self, blocks: Blocks, medium: Medium) -> io::Result<Arc<Blob>> {
+        if medium == Medium::Any
+            && let Ok(reservation) = self.memory.reserve(blocks.bytes())
+        {
+            return Ok(Blob::new(self, blocks, Place::Memory { _reservation: reservation }));
+        }
+        let (file, offset) = match medium {
+            Medium::Any => self.share_file(blocks.bytes()).await?,
+            Medium::Disk => (self.new_file().await?, 0),
+        };
+        let charge = Some(Mutex::new(self.disk.reserve(0)?));
+        let writer = Mutex::new(Some(file.clone()));
+        Ok(Blob::new(self, blocks, Place::File { reader: file, writer, offset, charge }))
+    }
+
+    async fn new_file(&self) -> io::Result<Arc<File>> {
+        let folder = self.folder.clone();
+        self.io(move || tempfile::tempfile_in(folder)).await.map(Arc::new)
+    }
+
+    async fn share_file(&self, bytes: u64) -> io::Result<(Arc<File>, u64)> {
+        let mut latest = self.overflow.lock().await;
+        let (file, offset) = match latest.0.upgrade().filter(|_| latest.1 < SHARED_FILE_BYTES) {
+            Some(file) => (file, latest.1),
+            None => (self.new_file().await?, 0),
+        };
+        *latest = (Arc::downgrade(&file), offset.saturating_add(bytes));
+        Ok((file, offset))
+    }
+
+    /// An empty blob in a new file, for programs to read. Whoever chose the folder accounts for its
+    /// room, and removes the file. The file is closed for writing once the blob is whole, since
+    /// Linux runs no program that is open for writing.
+    pub async fn create_at(&self, path: PathBuf, blocks: Blocks) -> io::Result<Arc<Blob>> {
+        let open = move || io::Result::Ok((File::create(&path)?, File::open(&path)?));
+        let (writer, reader) = self.io(open).await?;
+        let writer = Mutex::new(Some(Arc::new(writer)));
+        let place = Place::File { reader: Arc::new(reader), writer, offset: 0, charge: None };
+        Ok(Blob::new(self, blocks, place))
+    }
+
+    /// Runs work that waits for the disk, on the store's own threads.
+    pub async fn io<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.threads.run(work).await
+    }
+
+    /// How long the oldest unfinished piece of disk work has waited or run.
+    pub fn disk_delay(&self) -> Duration {
+        self.threads.delay()
+    }
+}

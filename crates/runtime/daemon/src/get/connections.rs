@@ -1,0 +1,123 @@
+//! Reaches the other machines of a site. Connections are used again, since a handshake costs more
+//! than a small blob.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use gridspan_model::{Priority, Role, Route};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    get::Get,
+};
+use gridspan_scheduler::gateway::SourceFault;
+use gridspan_transport::{Fabric, Stream, wire};
+use serde::de::DeserializeOwned;
+
+use super::{Answer, Refusal, out_of_reach};
+use crate::{
+    calls,
+    transfer::{INTRA_SITE_STALL, within},
+};
+
+/// A few to each gateway, and to each of the hosts from which bytes have lately come.
+const MOST_IDLE: usize = 32;
+
+/// A daemon's idle connections inside its site.
+#[derive(Clone)]
+pub struct Connections {
+    fabric: Fabric,
+    /// The latest used last.
+    idle: Arc<Mutex<Vec<(Machine, Stream)>>>,
+}
+
+/// Takes a connection back when its answer is over.
+pub(super) struct Keeper(Connections, Machine);
+
+impl Connections {
+    pub fn new(fabric: &Fabric) -> Self {
+        Self { fabric: fabric.clone(), idle: Arc::default() }
+    }
+
+    /// A new stream. One gateway reaches another on the overlay, where the priority counts.
+    pub async fn dial(&self, machine: Machine, priority: Priority) -> io::Result<Stream> {
+        let (me, config) = (self.fabric.peer(), self.fabric.config());
+        match machine {
+            Machine::Node(address) => calls::dial_node(&self.fabric, address).await,
+            Machine::Gateway(gateway) if me.role == Role::Node => {
+                let address = config.address(me.site, gateway).ok_or(io::ErrorKind::NotFound)?;
+                calls::dial_intra_site(&self.fabric, address, Role::Gateway).await
+            }
+            Machine::Gateway(gateway) => self.fabric.open(gateway, priority, Route::Any),
+        }
+    }
+
+    pub async fn get(
+        &self,
+        machine: Machine,
+        priority: Priority,
+        get: Get,
+    ) -> Result<Answer, SourceFault> {
+        let name = get.name.clone();
+        self.try_get(machine, priority, get).await.map_err(|refusal| refusal.into_fault(&name))
+    }
+
+    /// As [`Self::get`], for a caller that may ask another machine next.
+    pub async fn try_get(
+        &self,
+        machine: Machine,
+        priority: Priority,
+        get: Get,
+    ) -> Result<Answer, Refusal> {
+        let ask =
+            |stream| Answer::try_ask(stream, get.clone(), Some(Keeper(self.clone(), machine)));
+        let response = self.exchange(machine, priority, ask).await;
+        response.map_err(|error| out_of_reach(&get.name, error))?
+    }
+
+    /// Makes a call that has one short answer, and after which the connection takes another.
+    pub async fn ask<T: DeserializeOwned>(&self, machine: Machine, call: &Call) -> io::Result<T> {
+        let ask = |stream| async {
+            let mut stream = calls::make(stream, call).await?;
+            let answer = within(INTRA_SITE_STALL, wire::read(&mut stream)).await?;
+            Keeper(self.clone(), machine).keep(stream);
+            Ok(answer)
+        };
+        self.exchange(machine, Priority::Interactive, ask).await
+    }
+
+    async fn exchange<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        machine: Machine,
+        priority: Priority,
+        ask: impl Fn(Stream) -> F,
+    ) -> io::Result<T> {
+        if let Some(stream) = self.take(machine) {
+            match ask(stream).await {
+                // The machine has closed a connection that was idle.
+                Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
+                outcome => return outcome,
+            }
+        }
+        ask(self.dial(machine, priority).await?).await
+    }
+
+    fn take(&self, machine: Machine) -> Option<Stream> {
+        let mut idle = self.idle.lock().unwrap();
+        let place = idle.iter().rposition(|&(other, _)| other == machine)?;
+        Some(idle.remove(place).1)
+    }
+}
+
+impl Keeper {
+    /// A stream on the overlay is not kept: it costs nothing to open, and has its own priority.
+    pub(super) fn keep(self, stream: Stream) {
+        if stream.priority().is_none() {
+            let mut idle = self.0.idle.lock().unwrap();
+            idle.push((self.1, stream));
+            let excess = idle.len().saturating_sub(MOST_IDLE);
+            idle.drain(..excess);
+        }
+    }
+}
