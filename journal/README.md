@@ -136,3 +136,4 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [A site from the same pages](a-site-from-the-same-pages.md)
 - [A picture of a job](a-picture-of-a-job.md)
 - [The scheduler's constants, and what sweeping them found](the-constants.md)
+- [Running what the user's shell would](the-users-environment.md)

@@ -60,7 +60,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 fs::write(target.draft(number), "draft").unwrap();
             }
         }
-        let _ = commit(target, Some(&changes), "job", is_own);
+        let _ = commit(target, Some(&changes), "job", is_own, None);
         yard.assert_untouched();
     }
 });

@@ -124,6 +124,7 @@ fn mpi() -> Work {
         outage_limit: Duration::from_secs(5),
         folder: Default::default(),
         programs: Default::default(),
+inherited: Default::default(),
     }))
 }
 

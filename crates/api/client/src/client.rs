@@ -230,8 +230,12 @@ impl Client {
     /// The whole saved result, or why there is none.
     pub fn result_of(status: &JobStatus) -> Result<Blob, Error> {
         let id = &status.spec.name;
+        let shortfall =
+            status.job_record.progress.mpi.as_ref().and_then(|mpi| mpi.shortfall.as_ref());
         match &status.outcome {
-            Some(Outcome::Saved(result)) => Ok(*result),
+            Some(Outcome::Saved(result)) => shortfall.map_or(Ok(*result), |why| {
+                Err(Error::incomplete(format!("job {id} is done, but {why}")))
+            }),
             Some(Outcome::Incomplete { skipped, .. }) => {
                 Err(Error::skipped(id, status.job_record.progress.chunks, skipped.clone()))
             }

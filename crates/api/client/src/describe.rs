@@ -34,7 +34,7 @@ impl Client {
     ) -> Result<Divisible, Error> {
         job.spare_own_files(self.site)?;
         let job = job.clone();
-        let packing = tokio::task::spawn_blocking(|| job.packed());
+        let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
         let (job, _archives) = &packing.await.expect("packing does not panic")?;
         let files = job.files.iter().map(|(name, location)| async move {
             let (origin, rules) = match job.is_archive(name) || job.temporary_files.contains(name) {

@@ -50,6 +50,11 @@ impl Error {
         Self::Incomplete { why, missing: skipped }
     }
 
+    /// For an MPI job's output, which has no chunks.
+    pub(crate) fn incomplete(why: String) -> Self {
+        Self::Incomplete { why, missing: ChunkSet::default() }
+    }
+
     pub(crate) fn in_file(path: &Path, reason: impl Display) -> Self {
         Self::Invalid(format!("{}: {reason}", path.display()))
     }

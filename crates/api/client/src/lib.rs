@@ -16,6 +16,7 @@
 
 mod client;
 mod describe;
+mod environment;
 mod error;
 mod fetch;
 mod gateways;

@@ -12,15 +12,16 @@ from typing import Any, Literal
 import numpy
 from numpy.typing import DTypeLike, NDArray
 
-from . import _future, _native, _pickling
+from . import _changes, _future, _native, _pickling
 from ._errors import InvalidJob, argument
 from ._future import Future
-from ._kernel import MODULES, TASK, Chunk, Task
-from ._lab import Lab, connect
+from ._kernel import CHANGES, MODULES, TASK, Chunk, Task
+from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 
 # This very interpreter on the nodes that have it, and else the one on their PATH.
 _LAUNCH = 'python=$(command -v "$0" || echo python3); exec "$python" -u -m gridspan._serve "$@"'
+_NO_SOFTWARE = "none"
 
 
 def submit(
@@ -61,8 +62,9 @@ def submit(
 
     It returns an array of the result's `shape`; with `windows`, pairs of a first cell and an array;
     under `concat`, an array or bytes of any length. It travels with whatever it refers to, and with
-    those of your own modules that it imports; `modules` names any others. The nodes need this package
-    under the same version of Python, unless `software=True` sends your virtual environment.
+    those of your own modules that it imports; `modules` names any others. Values that you have changed in
+    them go too. Your virtual environment is sent as the job's `software`. With `software=False`, or
+    outside one, the nodes need this package under the same version of Python.
 
     In place of `dtype`, `shape` and `reduce`, `results` names several arrays, each with a `Result`.
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
@@ -86,8 +88,10 @@ def submit(
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(output=output, tasks=tasks, chunks=_chunk_list(chunks))
+    if software is None and (local or python != sys.executable or is_lab(home)):
+        software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
-    if optional["software"] is not None and python == sys.executable:
+    if optional["software"] not in (None, _NO_SOFTWARE) and python == sys.executable:
         python = "python3"
     options = [
         *(f"--{name}={value}" for name, value in optional.items() if value is not None),
@@ -107,7 +111,7 @@ def submit(
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
         files, arrays = _broadcast_files(broadcast or {}, folder)
         task = Task(function, arrays_out, windows, tuple(arrays))
-        temporary = {**arrays, **_code_files(task, _words("modules", modules), folder)}
+        temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder)}
         files.update(temporary)
         if costs is not None:
             with argument("costs", "give a number for each chunk"):
@@ -197,8 +201,10 @@ def _chunk_list(chunks: Iterable[int] | None) -> str | None:
 
 
 def _software(software: PathName | bool | None) -> str | None:
-    if software is None or software is False:
-        return None
+    if software is None:
+        return sys.prefix if Path(sys.prefix, "pyvenv.cfg").exists() else None
+    if software is False:
+        return _NO_SOFTWARE
     if software is not True:
         with argument("software", "give a path, or True for this virtual environment"):
             return os.fsdecode(software)
@@ -229,16 +235,21 @@ def _broadcast_files(
     return files, arrays
 
 
-def _code_files(task: Task, modules: list[str], folder: Path) -> dict[str, str]:
+def _code_files(task: Task, modules: list[str], env: Mapping[str, str], folder: Path) -> dict[str, str]:
     """Writes the function and the user's own modules to `folder`."""
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-        pickled, needed = _pickling.pickle(task)
+        pickled, needed, names = _pickling.pickle(task)
         (folder / TASK).write_bytes(pickled)
     with argument("modules", "make its files readable"):
-        has_modules = _pickling.copy_own_modules(needed, modules, folder / MODULES)
-    return {name: str(folder / name) for name in [TASK, *([MODULES] if has_modules else [])]}
+        own, installed = _pickling.copy_own_modules(needed, modules, folder / MODULES)
+    if changed := _changes.find(own, installed, names, env):
+        pickled, needed, _ = _pickling.pickle(changed)
+        _pickling.copy_own_modules(needed, [], folder / MODULES)
+        # Beside the modules, so that kernels are not kept warm for a job with other values.
+        _pickling.write_dated(folder / MODULES / CHANGES, pickled)
+    return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}
 
 
 def _outputs(

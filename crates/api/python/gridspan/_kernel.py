@@ -17,6 +17,8 @@ from . import _native
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
+# Among those modules, the file with the values that the user has changed in any.
+CHANGES = "gridspan-changes.pickle"
 
 
 @dataclass(frozen=True)

@@ -113,6 +113,11 @@ class Lab:
             raise LabError("this lab is closed: start another with gridspan.Lab()")
 
 
+def is_lab(home: "PathName | Lab | None") -> bool:
+    """Whether jobs go to a lab of this program's, whose nodes can read its environment."""
+    return isinstance(home, Lab) or home is None and bool(_open)
+
+
 def connect(home: "PathName | Lab | None") -> _native.Client:
     """A client for this home, or else for the lab that is open, or else for $GRIDSPAN_HOME."""
     home = _open[-1] if home is None and _open else home

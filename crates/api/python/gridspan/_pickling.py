@@ -34,11 +34,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
         self.modules: set[str] = set()
+        self.names: set[str] = set()
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
             self.modules.add(value.__name__)
         elif isinstance(value, CodeType):
+            self.names.update(value.co_names)
             steps = dis.get_instructions(value)
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
         reduced = super().reducer_override(value)
@@ -56,19 +58,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return (make, tuple(untagged), *rest)
 
 
-def pickle(value: Any) -> tuple[bytes, set[str]]:
-    """The value's bytes, and the names of the modules that it needs."""
+def pickle(value: Any) -> tuple[bytes, set[str], set[str]]:
+    """The value's bytes, the modules that it needs, and the names that its code uses."""
     file = io.BytesIO()
     pickler = _Pickler(file)
     pickler.dump(value)
-    return file.getvalue(), pickler.modules
+    return file.getvalue(), pickler.modules, pickler.names
 
 
-def copy_own_modules(needed: Iterable[str], named: Iterable[str], folder: Path) -> bool:
+def copy_own_modules(needed: Iterable[str], named: Iterable[str], folder: Path) -> tuple[set[str], set[str]]:
     """Copies the `named` packages, the user's own among the `needed`, and the user's own that these
-    import. False if there are none."""
+    import. Returns the names of those, and of the installed packages among the needed."""
     forced = {name.partition(".")[0] for name in named}
     seen, pending = {"", "__main__", "gridspan"}, [*needed, *forced]
+    own: set[str] = set()
     while pending:
         name = pending.pop().partition(".")[0]
         if name in seen:
@@ -77,6 +80,8 @@ def copy_own_modules(needed: Iterable[str], named: Iterable[str], folder: Path) 
         places = [it for it in _places(name) if name in forced or not _is_installed(it)]
         if name in forced and not places:
             raise InvalidJob(f"modules: there is no module `{name}` here; put its folder in sys.path")
+        if places:
+            own.add(name)
         for source, relative in (file for place in places for file in _files(place)):
             copy = folder / relative
             if not copy.exists():
@@ -84,7 +89,14 @@ def copy_own_modules(needed: Iterable[str], named: Iterable[str], folder: Path) 
                 shutil.copy(source, copy)
                 os.utime(copy, (_FIXED_DATE_S, _FIXED_DATE_S))
                 pending.extend(_imports(copy))
-    return folder.exists()
+    # NumPy has no settings of this kind, and nearly every job would wait for its import.
+    return own, seen - own - sys.stdlib_module_names - {"", "__main__", "gridspan", "numpy", "cloudpickle"}
+
+
+def write_dated(file: Path, contents: bytes) -> None:
+    file.parent.mkdir(exist_ok=True)
+    file.write_bytes(contents)
+    os.utime(file, (_FIXED_DATE_S, _FIXED_DATE_S))
 
 
 def _places(name: str) -> list[Path]:

@@ -4,7 +4,8 @@ import pickle
 import sys
 from pathlib import Path
 
-from ._kernel import MODULES, TASK, next_job
+from . import _changes
+from ._kernel import CHANGES, MODULES, TASK, next_job
 
 if __name__ == "__main__":
     own = "{}.{}".format(*sys.version_info)
@@ -15,7 +16,10 @@ if __name__ == "__main__":
         )
     files = {name: Path(path) for name, path in (entry.split("=", 1) for entry in sys.argv[2:])}
     if MODULES in files:
-        sys.path.insert(0, str(files.pop(MODULES)))
+        modules = files.pop(MODULES)
+        sys.path.insert(0, str(modules))
+        if (modules / CHANGES).exists():
+            _changes.apply(pickle.loads((modules / CHANGES).read_bytes()))
     task, has_job = files.pop(TASK), True
     while has_job:
         pickle.loads(task.read_bytes()).serve(files)

@@ -199,3 +199,28 @@ def test_the_wheel_s_own_libraries_carry_mpi_between_sites(compiler):
     subprocess.run([compiler, "sum.c", "-o", compiler], check=True)
     said = subprocess.check_output(["gridspan", "mpirun", "-n", "4", f"./{compiler}"], stdin=subprocess.DEVNULL)
     assert said.split() == [b"6"] * 4
+
+
+def test_a_value_that_was_changed_after_import_reaches_the_nodes_or_is_refused(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "params.py").write_text(
+        "import os\nHERE, FMAX, GRID = os.path.dirname(__file__), 5, {'nx': 1}\n"
+        "class Wavelet:\n    peak = 2\n"
+        "def product(chunk, grid=GRID):\n"
+        "    assert HERE == os.path.dirname(__file__)\n"
+        "    return [FMAX * grid['nx'] * Wavelet.peak]\n"
+    )
+    params = __import__("params")
+    job = dict(tasks=1, dtype="i8", shape=1)
+    params.FMAX, params.GRID["nx"], params.Wavelet.peak = 12, 10, 3
+    assert [gridspan.submit(params.product, local=it, **job).result() for it in (True, False)] == [[360]] * 2
+    params.FMAX = threading.Lock()
+    with pytest.raises(gridspan.InvalidJob, match="params.FMAX has changed"):
+        gridspan.submit(params.product, **job)
+
+
+def test_a_virtual_environment_is_sent_unasked():
+    def is_in_the_copy(chunk):
+        return [numpy.__file__.startswith(os.environ["GRIDSPAN_SOFTWARE"])]
+
+    assert gridspan.submit(is_in_the_copy, software=None, sites="north", **JOB).result() == [4]

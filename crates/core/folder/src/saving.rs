@@ -107,6 +107,16 @@ impl Tree {
         spans(changed.iter().map(|id| &self.inodes[id]), |it| matches!(it, Store::Original(_)))
     }
 
+    /// The user's files that the job has changed, moved or removed, by their absolute paths.
+    pub fn replaced(&self) -> impl Iterator<Item = RawPath> {
+        let paths = self.paths().into_iter();
+        let kept = BTreeSet::from_iter(
+            paths.filter(|(path, id)| self.is_original(path, *id)).map(|it| it.1),
+        );
+        let own = self.found.iter().filter(|(_, it)| it.path.starts_with(&*self.directory));
+        own.filter(move |(id, _)| !kept.contains(id)).map(|(_, it)| it.path.clone())
+    }
+
     /// The user's folders that have moved, and whose entries a result therefore needs.
     pub fn moved_unlisted(&self) -> Vec<InodeId> {
         let is_wanted =
@@ -160,6 +170,10 @@ impl Tree {
                 None => match inode.content() {
                     Some(content) => content,
                     None => {
+                        if let Some(content) = inode.patch() {
+                            let now = Some(Entry { mode, modified, content });
+                            changes.push(Change { path: path.clone(), was, now });
+                        }
                         left_out.push(path);
                         only_copies.extend(self.found.get(&id).map(|it| it.path.to_path_buf()));
                         continue;
@@ -205,22 +219,32 @@ impl Tree {
 }
 
 impl Inode {
+    /// What packs hold of a file. `None` if that is nothing.
+    fn patch(&self) -> Option<Content> {
+        let mut extents = Vec::from_iter(self.extents.iter().filter_map(packed_extent));
+        let start = extents.first()?.offset;
+        extents.iter_mut().for_each(|extent| extent.offset -= start);
+        let bytes = extents.last().map(|last| last.offset + last.bytes)?;
+        Some(Content::Patch { start, bytes, extents })
+    }
+
     /// `None` for a file that is not all in packs, or a folder whose entries are not all known.
     fn content(&self) -> Option<Content> {
-        let extent = |(range, source): (&Range<u64>, &Source)| {
-            let Store::Pack(pack) = source.store else { return None };
-            let (offset, bytes) = (range.start, range.end - range.start);
-            Some(Extent { offset, bytes, pack, pack_offset: source.locate(range).start })
-        };
         Some(match &self.kind {
             Kind::Directory => self.is_listed.then_some(Content::Directory)?,
             Kind::Link(target) => Content::Link(target.clone()),
             Kind::File => {
-                let extents = self.extents.iter().map(extent).collect::<Option<_>>()?;
+                let extents = self.extents.iter().map(packed_extent).collect::<Option<_>>()?;
                 Content::File { bytes: self.bytes, extents }
             }
         })
     }
+}
+
+fn packed_extent((range, source): (&Range<u64>, &Source)) -> Option<Extent> {
+    let Store::Pack(pack) = source.store else { return None };
+    let bytes = range.end - range.start;
+    Some(Extent { offset: range.start, bytes, pack, pack_offset: source.locate(range).start })
 }
 
 /// Neighbours in a store are joined, so that a piece that was scattered over a file is one span.

@@ -21,6 +21,16 @@ pub struct SharedFolder {
     pub site: Site,
     /// The working directory's, by which a host tells it from another of the same path.
     pub inode: u64,
+    /// The user's own programs and libraries. Ranks may read these folders too.
+    #[serde(default)]
+    pub software: Vec<PathBuf>,
+}
+
+impl SharedFolder {
+    /// The folders that ranks see besides the working directory.
+    pub fn others(&self) -> Vec<PathBuf> {
+        [&self.exports[..], &self.software].concat()
+    }
 }
 
 /// A path or a file's name, which need not be UTF-8.
@@ -104,6 +114,13 @@ pub enum Content {
     },
     /// The same file as at this path, which is earlier in the change set.
     HardLink(RawPath),
+    /// Only what the job wrote to a file, whose other bytes changed before they could be saved. It
+    /// begins at the file's offset `start`, and is delivered beside the file.
+    Patch {
+        start: u64,
+        bytes: u64,
+        extents: Vec<Extent>,
+    },
 }
 
 /// A stretch of a file, and where in which pack its bytes are.

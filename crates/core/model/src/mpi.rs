@@ -42,6 +42,7 @@ pub struct Mpi {
     pub reproducible: bool,
     /// The program, then its arguments. Those of several [`programs`](Self::programs) follow each other.
     pub command: Vec<String>,
+    /// The variables that `-x` gives.
     pub environment: Vec<(String, String)>,
     /// The user's working directory. Ranks that cannot see it get a folder of their own.
     pub directory: PathBuf,
@@ -65,6 +66,19 @@ pub struct Mpi {
     /// Empty unless the world has several.
     #[serde(default)]
     pub programs: Since<3, Vec<AppContext>>,
+    #[serde(default)]
+    pub inherited: Inherited,
+}
+
+/// The user's variables that ranks get without `-x`. They are no part of a job's identity, are never
+/// shown, and are forgotten when the job ends.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inherited(pub BTreeMap<String, String>);
+
+impl fmt::Debug for Inherited {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_set().entries(self.0.keys()).finish()
+    }
 }
 
 /// One of several programs in a world. Its place among them is its ranks' `MPI_APPNUM`.
@@ -200,6 +214,9 @@ pub struct MpiProgress {
     pub exit_code: Option<u8>,
     /// Whether the output folder was saved. A job that fails for losing other files still has it.
     pub has_outputs: bool,
+    /// What is missing from a done job's result, or in doubt. Its commands then exit with 5.
+    #[serde(default)]
+    pub shortfall: Option<String>,
 }
 
 /// Whether a folder may have a file of this name.

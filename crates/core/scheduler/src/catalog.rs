@@ -316,6 +316,9 @@ impl Catalog {
         entry.ending = Some(ending);
         (entry.kept.is_salvaging, entry.kept.inheritance) = (entry.resumable().is_some(), None);
         entry.gang.close();
+        if let Work::Mpi(work) = &mut Arc::make_mut(&mut entry.spec).work {
+            Arc::make_mut(work).inherited.0.clear();
+        }
         entry.credits.clear();
         let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
         for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_JOB_RECORDS) {

@@ -2,7 +2,7 @@
 
 use std::{
     env,
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs,
     path::{Path, PathBuf},
 };
@@ -39,6 +39,7 @@ impl Setup {
         if let Some(file) = &self.environment_file {
             command.envs(fs::read_to_string(file)?.lines().filter_map(|line| line.split_once('=')));
         }
+        self.require_expected(&command)?;
         command.envs(self.kernel.environment.iter().cloned());
         command.env("GRIDSPAN_CHUNKS", self.chunks.to_string());
         command.env("GRIDSPAN_SITE", self.site.to_string());
@@ -53,6 +54,24 @@ impl Setup {
             command.program = command.arguments[0].clone();
         }
         Ok(command)
+    }
+
+    /// `command` has the node's own `PATH`.
+    fn require_expected(&self, command: &Command) -> Result<(), Error> {
+        let search_path = command.environment.get(OsStr::new("PATH")).cloned().unwrap_or_default();
+        let is_here = |program: &PathBuf| {
+            env::split_paths(&search_path).any(|folder| program.parent() == Some(&folder))
+                && program.exists()
+        };
+        let Some(program) = self.kernel.expected.iter().find(|it| !is_here(it)) else {
+            return Ok(());
+        };
+        Err(Error::Kernel(format!(
+            "your shell would run {}, which {} has not installed. Name it by its path, send it with \
+             --software, or give `--software none` to run the site's program of that name",
+            program.display(),
+            self.site
+        )))
     }
 
     fn file<'a>(&'a self, files: &'a Files, name: &str) -> Option<&'a Path> {

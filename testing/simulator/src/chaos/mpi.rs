@@ -93,6 +93,7 @@ pub fn arrive_as(
         outage_limit,
         folder: Default::default(),
         programs: Default::default(),
+        inherited: Default::default(),
     };
     let spec = Arc::new(JobSpec {
         name: name.clone(),

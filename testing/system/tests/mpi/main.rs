@@ -1,6 +1,8 @@
 //! MPI jobs as their users see them: through `gridspan mpirun`, on three sites of two nodes.
 
 mod changes;
+mod conflicts;
+mod environment;
 mod errors;
 mod files;
 mod launching;

@@ -123,3 +123,19 @@ fn a_mistake_in_the_file_is_named() {
         "belongs to the host",
     );
 }
+
+#[test]
+fn ranks_run_on_one_node_that_uses_ipv6_and_on_several_say_why_they_cannot() {
+    let world = &mut World::whole("");
+    for node in ["b/node/n1", "b/node/n2"] {
+        let port = std::net::TcpListener::bind("[::1]:0").unwrap().local_addr().unwrap().port();
+        let (invitation, name) = (world.invite("b/node"), &node["b/node/".len()..]);
+        world.run(node, &format!("gridspan join --name {name} --listen [::1]:{port} {invitation}"));
+        world.start(node);
+    }
+    world.kill("b/node/n0");
+    world.wait_for_nodes(4);
+    let mpirun = "mkdir -p job; cd job; timeout 100 gridspan mpirun --sites b";
+    assert_eq!(world.run(USER, &format!("{mpirun} -n 1 echo ran")), "ran\n");
+    world.fails(USER, &format!("{mpirun} -n 2 true"), "need IPv4");
+}

@@ -97,7 +97,7 @@ fn equivalent(
             );
         }
         "wdir" | "wd" => return refuse("ranks work in your own folder; change to it first"),
-        "genvall" | "envall" => return refuse("name each variable with -x"),
+        "genvall" | "envall" => Vec::new(),
         _ => return Ok(None),
     }))
 }

@@ -76,11 +76,21 @@ impl Command {
     }
 
     async fn execute(&self, client: &Client, id: &str) -> Result<u8, Error> {
+        if let withheld @ [_, ..] = &self.options.withheld()[..] {
+            let names = withheld.join(", ");
+            eprintln!(
+                "gridspan: these variables look secret, so ranks get them only by -x: {names}"
+            );
+        }
         let mut mark = client.mark_directory(id)?;
         let submitted =
             client.submit_work(id, self.priority, client.describe_mpi(&self.options, &mark)).await;
         mark.is_in_use |= matches!(submitted, Ok(_) | Err(Error::Unknown(_)));
         let submitted = submitted?;
+        if mark.is_new() && submitted.status.outcome.is_some() {
+            // An earlier command has delivered the job's changes, so they are no conflict now.
+            mark.remove();
+        }
         if submitted.attached {
             eprintln!("gridspan: job {id} exists already: attached to it");
         } else if self.id.is_none() && self.options.output_dir.is_some() {
@@ -88,14 +98,17 @@ impl Command {
         }
         let mut reporter = WaitReporter::default();
         let is_terminal = std::io::stdin().is_terminal();
-        let status = client
+        let (status, printed) = client
             .attach_console(&submitted, input(), is_terminal, |update| reporter.observe(id, update))
             .await?;
         let delivery = client.deliver(&status).await;
         mark.is_in_use = delivery.is_err();
         let has_outputs =
             status.job_record.progress.mpi.as_ref().is_some_and(|mpi| mpi.has_outputs);
-        let mut exit_code = delivery.map_or_else(|error| report_error(&error), |()| 0);
+        let mut exit_code = 0;
+        for error in [printed, delivery].into_iter().filter_map(Result::err) {
+            exit_code = report_error(&error);
+        }
         if let Some(folder) = self.options.output_dir.as_ref().filter(|_| has_outputs)
             && let Some(copies) = client.deliver_outputs(&status, folder).await?
         {
@@ -110,7 +123,9 @@ impl Command {
         if let Err(error) = Client::result_of(&status) {
             let own = status.job_record.progress.mpi.as_ref().and_then(|mpi| mpi.exit_code);
             let code = report_error(&error);
-            return Ok(own.filter(|_| status.outcome != Some(Outcome::Cancelled)).unwrap_or(code));
+            return Ok(own
+                .filter(|_| matches!(status.outcome, Some(Outcome::Failed(_))))
+                .unwrap_or(code));
         }
         Ok(exit_code)
     }

@@ -1,10 +1,16 @@
 //! Acts as the terminal of an MPI job's ranks, through every restart.
 
+use std::{collections::BTreeMap, sync::Mutex};
+
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use gridspan_model::{Peer, mpi::Incarnation};
+use gridspan_model::{
+    Peer,
+    mpi::{Incarnation, Printer},
+};
 use gridspan_protocol::{
     client_api::ApiRequest,
-    gang::{Console, GangId, InputBlock, Printed, Receipt, RecordKind},
+    gang::{Checkpoints, Console, GangId, InputBlock, Printed, Receipt, RecordKind},
     request::JobStatus,
 };
 use tokio::{
@@ -15,6 +21,7 @@ use tokio::{
 use super::{
     input::Input,
     printed::{Positions, echo},
+    rollback::Rollback,
 };
 use crate::{Client, Error, Submitted, gateways::Connection};
 
@@ -34,6 +41,9 @@ struct Terminal<'a, R> {
     /// Every incarnation before this one is over.
     live: watch::Sender<u32>,
     seen: Positions,
+    /// The latest mark in each stream.
+    marks: Mutex<BTreeMap<Printer, Checkpoints>>,
+    rollback: Option<Mutex<Rollback>>,
     /// Why some output could not be written. No more is tried.
     write_error: std::sync::OnceLock<Error>,
 }
@@ -41,14 +51,15 @@ struct Terminal<'a, R> {
 impl Client {
     /// As [`watch`](Self::watch), while giving rank 0 `input`, and printing what the ranks print.
     /// It succeeds only if it has printed all that is saved of that, and if rank 0 was given no
-    /// other input, as it may have been by an earlier command with the same id.
+    /// other input, as it may have been by an earlier command with the same id. Beside the job's
+    /// status it returns an error if standard output holds rows that a restart has undone.
     pub async fn attach_console(
         &self,
         submitted: &Submitted,
         input: impl AsyncRead + Unpin,
         is_terminal: bool,
         observe: impl FnMut(Result<&JobStatus, &Error>),
-    ) -> Result<JobStatus, Error> {
+    ) -> Result<(JobStatus, Result<(), Error>), Error> {
         let (id, is_attached) = (&*submitted.status.spec.name, submitted.attached);
         let input = Input::new(input, is_terminal && is_attached).map_err(Error::in_scratch)?;
         let terminal = &Terminal {
@@ -59,10 +70,12 @@ impl Client {
             input_differs: Notify::new(),
             live: watch::Sender::new(0),
             seen: Positions::default(),
+            marks: Mutex::default(),
+            rollback: Rollback::of_standard_output().map(Mutex::new),
             write_error: <_>::default(),
         };
         tokio::select! {
-            ended = self.serve_console(terminal, observe) => ended,
+            ended = self.serve_console(terminal, observe) => Ok((ended?, terminal.roll_back())),
             () = terminal.input_differs.notified() => Err(Error::Invalid(format!(
                 "job {id} was given other standard input by another command: use another id. \
                  `gridspan logs {id}` shows what it has printed"
@@ -109,7 +122,7 @@ impl Client {
             }
         };
         let status = tokio::join!(watch, serve).0?;
-        let show = async |printed: &Printed| terminal.show(printed).await;
+        let show = async |printer, printed: &Printed| terminal.show(printer, printed).await;
         while let Err(error) = self.print_unseen(id, &terminal.seen, &show).await {
             // A job that has failed says so even if its output is out of reach.
             if Self::result_of(&status).is_err() {
@@ -130,6 +143,11 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
         known: &mut u32,
         found: &mpsc::UnboundedSender<(GangId, Peer, bool)>,
     ) {
+        if let Some((rollback, progress)) =
+            self.rollback.as_ref().zip(status.job_record.progress.mpi.as_ref())
+        {
+            rollback.lock().unwrap().follow(progress);
+        }
         let incarnations = status.job_record.progress.mpi.iter().flat_map(|mpi| &mpi.incarnations);
         for (number, period) in (0..).zip(incarnations) {
             if period.halted.is_some() {
@@ -179,7 +197,7 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
             .open_console(gang, gateway, Console::Output(self.seen.get(printer)))
             .await?;
         while let Some(printed) = connection.answer::<Option<Printed>>().await? {
-            self.show(&printed).await?;
+            self.show(printer, &printed).await?;
             self.seen.set(printer, printed.next);
         }
         Ok(())
@@ -198,19 +216,43 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
     }
 
     /// A failed write to the terminal does not stop the job; it is reported at the end.
-    async fn show(&self, printed: &Printed) -> Result<(), Error> {
+    async fn show(&self, printer: Printer, printed: &Printed) -> Result<(), Error> {
         self.compare_input(printed).await?;
-        if let Some(Err(error)) = self.write_error.get().is_none().then(|| echo(printed)) {
+        let mut marks = self.marks.lock().unwrap();
+        let mark = marks.entry(printer).or_default();
+        let written = match (printed.kind, &self.rollback) {
+            (RecordKind::Mark, _) => {
+                *mark = printed.bytes.first_chunk().copied().map(u64::from_le_bytes);
+                Ok(())
+            }
+            _ if self.write_error.get().is_some() => Ok(()),
+            (RecordKind::Output, Some(rollback)) => {
+                let write = |rows: &[u8]| {
+                    echo(&Printed { bytes: Bytes::copy_from_slice(rows), ..*printed })
+                };
+                rollback.lock().unwrap().write((printer.0.0, *mark), &printed.bytes, write)
+            }
+            _ => echo(printed),
+        };
+        if let Err(error) = written {
             let _ = self.write_error.set(error);
         }
         Ok(())
+    }
+
+    fn roll_back(&self) -> Result<(), Error> {
+        let Some(rollback) = &self.rollback else { return Ok(()) };
+        let flawed = |why| {
+            Error::incomplete(format!("standard output is not what one run would print: {why}"))
+        };
+        rollback.lock().unwrap().finish().map_err(flawed)
     }
 
     async fn send_input(&self, gang: GangId, gateway: Peer) -> Result<(), Error> {
         let is_attached = self.is_attached;
         if is_attached && gang.incarnation.0 > 0 {
             // The checkpoint from which the ranks go on was made from what they were given before.
-            let compare = async |printed: &Printed| self.compare_input(printed).await;
+            let compare = async |_, printed: &Printed| self.compare_input(printed).await;
             self.client.print_unseen(self.id, &Positions::default(), &compare).await?;
         }
         let (mut connection, mut offset) =

@@ -7,8 +7,11 @@ mod marker;
 mod named;
 mod options;
 mod outputs;
+mod own_software;
 mod printed;
 mod programs;
+mod rollback;
+mod variables;
 
 pub use folder::Delivery;
 pub use marker::DirectoryMarker;

@@ -13,8 +13,7 @@ use gridspan_storage::{
     exports,
 };
 
-/// What ends a path in `key=path`, in a list or in a line of shell.
-const SEPARATORS: &str = " \t\n=,:;|&<>()'\"`@";
+use crate::environment::{is_own, parts};
 
 /// A program that names a file here means that of the machine on which it runs.
 const EACH_MACHINES_OWN: [&str; 6] = ["/proc", "/sys", "/etc", "/run", "/dev/fd", "/dev/stdin"];
@@ -54,15 +53,19 @@ fn places_on_a_node(path: &Path, roots: &[PathBuf]) -> Vec<PathBuf> {
     [name(), path.canonicalize().ok()].into_iter().flatten().filter(|it| is_outside(it)).collect()
 }
 
-/// All that may be a path in a word.
-pub fn parts(word: &str) -> impl Iterator<Item = &Path> {
-    word.split(|it| SEPARATORS.contains(it)).chain([word]).map(Path::new)
-}
-
 /// Whether ranks find this file under this name, since they share these `roots`.
 pub fn is_shared(path: &Path, roots: &[PathBuf]) -> bool {
     let is_inside = |path: PathBuf| roots.iter().any(|root| path.starts_with(root));
     std::path::absolute(path).is_ok_and(is_inside) && path.canonicalize().is_ok_and(is_inside)
+}
+
+/// Whether ranks can start the program under this name. A link, such as a virtual environment's
+/// `python`, must be started where it is: a copy of what it leads to would be another program.
+pub fn is_shared_program(path: &Path, roots: &[PathBuf]) -> bool {
+    let folder = path.parent().and_then(|folder| folder.canonicalize().ok());
+    let is_installed = |real: PathBuf| !real.parent().is_some_and(is_own);
+    folder.is_some_and(|folder| is_shared(&folder, roots))
+        && path.canonicalize().is_ok_and(is_installed)
 }
 
 /// Digests of the named files in the shared folder, under their relative names. They tell a retry

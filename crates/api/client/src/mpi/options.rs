@@ -16,7 +16,7 @@ use gridspan_launcher::Linkage;
 use gridspan_model::{
     Site,
     job::Work,
-    mpi::{Abi, File, MapBy, Mpi, SOFTWARE_PATH, Trigger},
+    mpi::{Abi, File, Inherited, MapBy, Mpi, SOFTWARE_PATH, Trigger},
     software::Software,
     version::Since,
 };
@@ -24,11 +24,13 @@ use gridspan_software::Packed;
 use gridspan_storage::{base::Working, input::FileSource};
 
 use super::{
-    DirectoryMarker, named,
+    DirectoryMarker, named, own_software,
     programs::{Segment, exported},
+    variables::Variables,
 };
 use crate::{
     Client, Error,
+    environment::{self, NO_SOFTWARE, SearchPath},
     options::{NeedsOptions, software_error},
 };
 
@@ -37,9 +39,6 @@ const SMALL_FILE_BYTES: u64 = 16 << 20;
 
 const RETIRED: &str = "--send and --output-dir are no longer needed: every rank sees your working \
     folder, and all that the ranks write there comes back. Leave them out, or add --no-shared-folder";
-
-/// As under the MPIs' own launchers, their settings need no `-x`.
-const FORWARDED_PREFIXES: [&str; 2] = ["OMPI_MCA_", "MPIR_CVAR_"];
 
 /// The options of `gridspan mpirun`, as the user wrote them.
 #[derive(Clone, Debug, clap::Args)]
@@ -59,7 +58,8 @@ pub struct MpiOptions {
     /// Make floating-point reductions independent of which ranks share a site
     #[arg(long)]
     reproducible: bool,
-    /// Give the ranks this variable, with the value that it has here or with another
+    /// Give the ranks this variable, with this value or with yours. They get yours anyway, unless
+    /// it looks secret or describes this host
     #[arg(short = 'x', value_name = "VAR[=VALUE]")]
     export: Vec<String>,
     /// The same, for the first of several programs alone
@@ -109,7 +109,7 @@ impl Client {
         let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
         let (mut segments, mut needs) = (options.segments(&directory)?, options.needs.check()?);
         needs.ranks_per_node = options.ranks_per_node;
-        let folder = match options.no_shared_folder {
+        let mut folder = match options.no_shared_folder {
             true => None,
             false => Some(self.describe_folder(&directory).await?),
         };
@@ -120,13 +120,18 @@ impl Client {
         let mut sites = self.sites_for(&options.needs.sites_in_order()?)?;
         let mut paths =
             BTreeSet::from_iter(segments.iter().flat_map(|it| options.files(&it.command)));
-        let mut environment = options.environment()?;
+        let mut environment = options.exported()?;
         let mut programs = segments.iter().map(Segment::program).collect::<Result<Vec<_>, _>>()?;
         if programs.len() == 1 {
             environment.extend(programs.remove(0).environment);
         }
+        let mut inherited = Variables::of_user(&environment).inherited;
+        if let Some((base, _)) = environment::user_packages() {
+            inherited.0.insert("PYTHONUSERBASE".into(), base.display().to_string());
+        }
+        let mut own = own_software(options, &segments, &environment, &inherited);
         let mut software = None;
-        if let Some(path) = options.software.clone() {
+        if let Some(path) = options.software.clone().filter(|path| path != NO_SOFTWARE) {
             let packed = tokio::task::spawn_blocking(move || pack(&path));
             let packed = packed.await.expect("packing does not panic")?;
             for name in segments.iter_mut().map(|it| &mut it.command[0]) {
@@ -145,11 +150,24 @@ impl Client {
         let arguments = segments.iter().flat_map(|it| &it.command[1..]);
         let words = Vec::from_iter(arguments.chain(variables.map(|(_, value)| value)).cloned());
         let (mut shared, mut roots) = (Vec::new(), Vec::new());
-        if let Some(folder) = &folder {
-            let named = words.iter().flat_map(|word| named::parts(word)).chain([&*directory]);
+        if let Some(folder) = &mut folder {
+            let named = words.iter().flat_map(|word| environment::parts(word)).chain([&*directory]);
             self.confine(folder, named, (&mut needs, &mut sites))?;
             roots = [&folder.exports[..], std::slice::from_ref(&directory)].concat();
-            shared.extend(paths.extract_if(.., |path| named::is_shared(path, &roots)));
+            own.retain(|path| !roots.iter().any(|root| path.starts_with(root)));
+            folder.software.extend(own);
+            roots.extend(folder.software.iter().cloned());
+            let is_program = |path: &Path| segments.iter().any(|it| it.command[0] == *path);
+            shared.extend(paths.extract_if(.., |path| {
+                named::is_shared(path, &roots)
+                    || is_program(path) && named::is_shared_program(path, &roots)
+            }));
+        } else if let Some(path) = own.iter().find(|path| {
+            software.is_none() && environment::environment_of(&path.join("bin")).is_some()
+        }) {
+            let why =
+                format!("the ranks cannot see your environment: add --software {}", path.display());
+            return Err(Error::Invalid(why));
         }
         let (sent, working) = (paths.clone(), Working::of(&directory, mark.name.as_deref()));
         let pinning = move || {
@@ -181,6 +199,7 @@ impl Client {
             outage_limit: Duration::from_secs(options.outage_limit.into()),
             folder: Since(folder),
             programs: Since(programs),
+            inherited,
         })))
     }
 
@@ -243,12 +262,32 @@ impl MpiOptions {
         program.into_iter().chain(named).chain(self.send.iter().cloned()).collect()
     }
 
-    fn environment(&self) -> Result<Vec<(String, String)>, Error> {
-        let own = env::vars_os().filter_map(|(name, value)| {
-            Some((name.into_string().ok()?, value.into_string().ok()?))
-        });
-        let settings =
-            own.filter(|(name, _)| FORWARDED_PREFIXES.iter().any(|it| name.starts_with(it)));
-        settings.map(Ok).chain(self.export.iter().map(|it| exported(it))).collect()
+    fn exported(&self) -> Result<Vec<(String, String)>, Error> {
+        self.export.iter().map(|entry| exported(entry)).collect()
     }
+
+    /// The names of the user's variables that the ranks do not get, unless `-x` names them.
+    pub fn withheld(&self) -> Vec<String> {
+        Variables::of_user(&self.exported().unwrap_or_default()).withheld
+    }
+}
+
+/// The user's own software that the ranks may need, and that neither they nor `--software` have.
+fn own_software(
+    options: &MpiOptions,
+    segments: &[Segment],
+    exported: &[(String, String)],
+    inherited: &Inherited,
+) -> BTreeSet<PathBuf> {
+    if options.software.as_deref() == Some(NO_SOFTWARE.as_ref()) {
+        return BTreeSet::new();
+    }
+    let search_path = SearchPath::of_job(exported);
+    let mentions = |segment: &Segment| {
+        let arguments = segment.command[1..].iter().map(String::as_str);
+        search_path.mentions(segment.command[0].as_ref(), arguments)
+    };
+    let mentions = Vec::from_iter(segments.iter().map(mentions));
+    let variables = exported.iter().map(|(name, value)| (name, value)).chain(&inherited.0);
+    own_software::folders(&search_path, &mentions, variables)
 }

@@ -40,7 +40,7 @@ impl Client {
         id: &str,
         show: impl Fn(&Printed) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (seen, show) = (Positions::default(), async |printed: &Printed| show(printed));
+        let (seen, show) = (Positions::default(), async |_, printed: &Printed| show(printed));
         self.retry_while_changing(|| self.print_unseen(id, &seen, &show), || seen.all()).await
     }
 
@@ -48,7 +48,7 @@ impl Client {
         &self,
         id: &str,
         seen: &Positions,
-        show: &impl AsyncFn(&Printed) -> Result<(), Error>,
+        show: &impl AsyncFn(Printer, &Printed) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut connection =
             self.gateways.open(&ApiRequest::Printed { job: id.into(), seen: seen.all() }).await?;
@@ -60,7 +60,7 @@ impl Client {
                     let position = seen.get(printer).max(segment.offset);
                     let printed = Printed::decode(position, segment.end(), read_at)
                         .map_err(Error::in_scratch)?;
-                    show(&printed).await?;
+                    show(printer, &printed).await?;
                     seen.set(printer, printed.next);
                 }
             }
@@ -80,7 +80,7 @@ async fn receive(connection: &mut Connection, segment: Segment) -> Result<std::f
 /// Writes to the stream that the rank wrote to. A reader that has gone, such as `head`, wants no more.
 pub fn echo(printed: &Printed) -> Result<(), Error> {
     let written = match printed.kind {
-        RecordKind::Input => Ok(()),
+        RecordKind::Input | RecordKind::Mark => Ok(()),
         RecordKind::Error => io::stderr().write_all(&printed.bytes),
         RecordKind::Output => {
             io::stdout().write_all(&printed.bytes).and_then(|()| io::stdout().flush())

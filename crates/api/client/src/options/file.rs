@@ -9,7 +9,7 @@ use std::{
 use serde::Deserialize;
 
 use super::{JobOptions, NeedsOptions, values};
-use crate::Error;
+use crate::{Error, environment::NO_SOFTWARE};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -126,7 +126,9 @@ impl JobFile {
                 Chunks::Text(text) => text,
             }),
             broadcast: broadcast.collect(),
-            software: self.software.map(|path| folder.join(path)),
+            software: self
+                .software
+                .map(|path| if path == *NO_SOFTWARE { path } else { folder.join(path) }),
             nodes: self.nodes,
             reduce: self.reduce,
             cells: self.cells,

@@ -17,7 +17,7 @@ use gridspan_model::{
 use gridspan_storage::input::FileSource;
 
 use super::{JobOptions, Location, values};
-use crate::{Error, results::Replaced, survey::WantedInput};
+use crate::{Error, environment::NO_SOFTWARE, results::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
 
@@ -158,7 +158,8 @@ impl ValidJob {
     /// The paths of the files that are on the user's machine, by their names in the job.
     pub(crate) fn own_files(&self) -> Vec<(String, PathBuf)> {
         let own = self.files.iter().filter(|(_, location)| location.site.is_none());
-        let software = self.software.iter().flat_map(std::path::absolute);
+        let software =
+            self.software.iter().filter(|path| *path != NO_SOFTWARE).flat_map(std::path::absolute);
         let software = software.map(|path| (gridspan_model::software::FILE_NAME.into(), path));
         own.map(|(name, location)| (name.clone(), location.path.clone())).chain(software).collect()
     }
@@ -262,6 +263,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         warm: Since(options.warm),
         software: None,
         folders: Vec::new(),
+        expected: Vec::new(),
     })
 }
 

@@ -41,7 +41,8 @@ pub struct JobOptions {
     /// {NAME} in the kernel's arguments becomes its path there
     #[arg(short, long, value_name = "NAME=[SITE:]PATH")]
     pub broadcast: Vec<String>,
-    /// A folder, an archive or an image file with the kernel's software; its `bin` leads the PATH
+    /// A folder, an archive or an image file with the kernel's software; its `bin` leads the PATH.
+    /// By default, your active environment if the kernel uses it; `none` for what each site has
     #[arg(long, value_name = "PATH")]
     pub software: Option<PathBuf>,
     /// Run each chunk as an MPI program, with one rank on each of K nodes of one site

@@ -1,6 +1,9 @@
 //! Makes a job's software and its broadcast folders into files like its others.
 
-use std::path::Path;
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use gridspan_model::{
     job::Program,
@@ -9,9 +12,63 @@ use gridspan_model::{
 use tempfile::TempPath;
 
 use super::{Location, ValidJob};
-use crate::Error;
+use crate::{
+    Error,
+    environment::{NO_SOFTWARE, SearchPath, environment_of, is_own, user_packages},
+};
 
 impl ValidJob {
+    /// Makes the nodes run what the user's shell would. An environment that the command uses becomes
+    /// the job's software. Any other program of the user's own is expected on the nodes. Blocks.
+    pub(crate) fn with_users_environment(mut self) -> Result<Self, Error> {
+        // Nothing is known of what an archive, an image or `none` holds.
+        if self.software.as_ref().is_some_and(|path| !path.is_dir() || path == NO_SOFTWARE) {
+            return Ok(self);
+        }
+        let program = match &self.kernel.program {
+            Program::Installed(name) => PathBuf::from(name),
+            Program::Sent(name) => {
+                let sent = self.files.iter().find(|(known, _)| known == name);
+                sent.map(|(_, location)| location.path.clone()).unwrap_or_default()
+            }
+        };
+        let search_path = SearchPath::of_job(&self.kernel.environment);
+        let mentions = search_path.mentions(&program, self.kernel.arguments.iter().map(|it| &**it));
+        let mut own = BTreeSet::new();
+        for word in mentions.certain.iter().chain(&mentions.words) {
+            let Some(found) = search_path.find(word) else { continue };
+            let bin = found.parent().unwrap_or(&found);
+            let is_name = word.components().count() == 1;
+            let is_certain = mentions.certain.contains(word);
+            if let Some(prefix) = environment_of(bin).filter(|_| is_name || is_certain) {
+                self.software.get_or_insert_with(|| prefix.into());
+            }
+            // Where no other program has the name, a node without it fails by itself.
+            if is_name && is_own(bin) && (is_certain || search_path.has_installed(word)) {
+                own.insert((word, found));
+            }
+        }
+        let brings = |name| {
+            let folders = self.software.iter().flat_map(|it| [it.join("bin"), it.join("usr/bin")]);
+            folders.into_iter().any(|bin| bin.join(name).symlink_metadata().is_ok())
+        };
+        own.retain(|(name, _)| !brings(*name));
+        self.kernel.expected = own.into_iter().map(|(_, found)| found).collect();
+        let is_python = |word: &PathBuf| {
+            word.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"))
+        };
+        match user_packages()
+            .filter(|_| self.software.is_none() && mentions.certain.iter().any(is_python))
+        {
+            None => Ok(self),
+            Some((base, _)) => Err(Error::Invalid(format!(
+                "your Python finds packages in {}, which the nodes lack. Work in a virtual \
+                 environment, which is sent to them, or give `--software none` to use each site's",
+                base.display()
+            ))),
+        }
+    }
+
     /// The same job with archives for its folders, which last as long as the returned paths. Blocks.
     pub(crate) fn packed(mut self) -> Result<(Self, Vec<TempPath>), Error> {
         let mut archives = Vec::new();
@@ -25,7 +82,7 @@ impl ValidJob {
                 archives.push(archive);
             }
         }
-        if let Some(path) = self.software.take() {
+        if let Some(path) = self.software.take().filter(|path| path != NO_SOFTWARE) {
             archives.extend(self.pack_software(&path)?);
         }
         Ok((self, archives))

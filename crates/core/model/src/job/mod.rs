@@ -139,6 +139,10 @@ pub struct Kernel {
     /// Whether a long-lived one may stay alive for its user's next job.
     #[serde(default)]
     pub warm: Since<4, bool>,
+    /// Programs of the user's own that their shell would run for this command, and that are not
+    /// sent. A node must have each on its `PATH`, or it would run another of the same name.
+    #[serde(default)]
+    pub expected: Vec<PathBuf>,
 }
 
 /// Where a kernel's executable is.
@@ -252,6 +256,7 @@ impl Kernel {
             software: None,
             folders: Vec::new(),
             warm: Since(false),
+            expected: Vec::new(),
         }
     }
 }

@@ -101,7 +101,12 @@ pub enum RecordKind {
     Error,
     /// A [`Receipt`], encoded.
     Input,
+    /// The [`Checkpoints`] of the ranks whose output follows, as eight bytes or none.
+    Mark,
 }
+
+/// How many checkpoints a rank had taken when it printed something. `None` if it takes none itself.
+pub type Checkpoints = Option<u64>;
 
 /// A record that rank 0 was given these bytes of standard input, or with no bytes its end. It
 /// precedes whatever the rank printed in answer, so `mpirun` can tell whether saved output came
@@ -162,7 +167,8 @@ impl Printed {
         let kind = match header & 3 {
             0 => RecordKind::Output,
             1 => RecordKind::Error,
-            _ => RecordKind::Input,
+            2 => RecordKind::Input,
+            _ => RecordKind::Mark,
         };
         Ok(Self { kind, bytes: bytes.into(), next: start + length })
     }

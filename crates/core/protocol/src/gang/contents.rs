@@ -57,6 +57,17 @@ pub enum Loss {
     Restart,
     /// The checkpoint that the job restarted from may hold later writes to a file in this folder.
     Mapping(Requires<3>),
+    /// It is in the ranks' own `/tmp` or `/var/tmp`, and may be scratch or an output.
+    Temporary,
+    /// Ranks read this file of the user's, and nobody could confirm that it has not changed since.
+    Unchecked,
+}
+
+impl Loss {
+    /// Whether it fails the job. Otherwise the job is done, and its commands exit with 5.
+    pub fn is_fatal(self) -> bool {
+        !matches!(self, Self::Temporary | Self::Unchecked)
+    }
 }
 
 impl FileGroup {
@@ -86,9 +97,9 @@ impl Contents {
         files.chain(printed).chain(self.changes.blobs())
     }
 
-    /// Merges the output folders of a job that began from the checkpoint `start`. Also returns a
-    /// message that names the files which the merged folder lacks, if there are any.
-    pub fn outputs(&self, start: &Self) -> (Folder, Option<String>) {
+    /// Merges the output folders of a job that began from the checkpoint `start`. Also returns
+    /// messages that name the fatal losses and the others, if there are any.
+    pub fn outputs(&self, start: &Self) -> (Folder, Option<String>, Option<String>) {
         let (mut outputs, mut writers, mut lost) =
             (Folder::new(), BTreeMap::new(), self.lost.clone());
         // The groups of written files come first, so a leftover never hides one.
@@ -105,11 +116,14 @@ impl Contents {
         }
         let gone = start.written.keys().filter(|&name| !outputs.contains_key(name));
         lost.extend(gone.map(|name| (Loss::Restart, name.clone())));
-        for (_, name) in lost.iter().filter(|(loss, _)| *loss != Loss::Uncollected) {
+        for (_, name) in
+            lost.iter().filter(|(loss, _)| loss.is_fatal() && *loss != Loss::Uncollected)
+        {
             outputs.remove(name);
         }
         lost.extend(start.lost.iter().cloned());
-        (outputs, describe(&lost))
+        let (fatal, others) = lost.into_iter().partition(|(loss, _)| loss.is_fatal());
+        (outputs, describe(&fatal).map(|it| format!("files were lost: {it}")), describe(&others))
     }
 }
 
@@ -132,6 +146,16 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
              checkpoint that the job restarted from. Give each rank a file of its own, or call \
              msync and a barrier before each checkpoint and a barrier after it. The file is in",
         ),
+        (
+            Loss::Temporary,
+            "ranks left these in their own /tmp or /var/tmp, which are gone. Have outputs written \
+             to the job's folder (for Madagascar, DATAPATH=./), and scratch to $TMPDIR",
+        ),
+        (
+            Loss::Unchecked,
+            "your site could not confirm that these inputs stayed as the ranks read them, so check \
+             that nobody changed them while the job ran",
+        ),
     ];
     let sentence = |(loss, reason): (Loss, &str)| {
         let files = lost.iter().filter(|(why, _)| *why == loss);
@@ -142,5 +166,5 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
         (!names.is_empty()).then(|| format!("{reason}: {}", names.join(", ")))
     };
     let sentences: Vec<_> = reasons.into_iter().filter_map(sentence).collect();
-    (!sentences.is_empty()).then(|| format!("files were lost: {}", sentences.join("; ")))
+    (!sentences.is_empty()).then(|| sentences.join("; "))
 }

@@ -59,6 +59,9 @@ pub struct Record {
     pub replicating: Since<3, Option<FileSet>>,
     #[serde(default)]
     pub cancellation_note: Since<3, Option<String>>,
+    /// What is missing from the result, or in doubt, although the job is done.
+    #[serde(default)]
+    pub shortfall: Option<String>,
 }
 
 impl Record {
@@ -128,8 +131,9 @@ impl Record {
         match file_set {
             FileSet::Checkpoint(number) => self.checkpoint = Checkpoint { number, contents },
             FileSet::Outputs => {
-                let (outputs, lost) = contents.outputs(&self.resumed);
+                let (outputs, lost, shortfall) = contents.outputs(&self.resumed);
                 (self.outputs, self.lost) = (Some(Arc::new(outputs)), lost);
+                self.shortfall = shortfall;
             }
             FileSet::Printed => self.failed = Some(incarnation),
         }

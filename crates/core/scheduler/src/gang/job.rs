@@ -141,6 +141,7 @@ impl GangJob {
             incarnations: record.incarnations.clone(),
             exit_code: None,
             has_outputs: record.outputs.is_some(),
+            shortfall: record.shortfall.clone(),
         });
     }
 
@@ -157,7 +158,10 @@ impl GangJob {
         let command = match (&record.outputs, &self.run) {
             (Some(outputs), _) => match record.lost.clone() {
                 Some(lost) => self.end(Outcome::Failed(lost), 1),
-                None => self.end(Outcome::Saved(record::summary(outputs)), 0),
+                None => self.end(
+                    Outcome::Saved(record::summary(outputs)),
+                    if record.shortfall.is_some() { 5 } else { 0 },
+                ),
             },
             _ if is_abandoned => self.end(Outcome::Cancelled, 1),
             (None, Some(_)) => self.supervise(now, view, availabilities, record)?,

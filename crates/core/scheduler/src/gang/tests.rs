@@ -68,6 +68,7 @@ impl Consortium {
             outage_limit: LIMIT,
             folder: Default::default(),
             programs: Default::default(),
+            inherited: Default::default(),
         }));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {

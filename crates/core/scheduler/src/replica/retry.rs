@@ -51,9 +51,11 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
         return Some(format!("{} has changed", path.display()));
     }
     now.pins.clone_from(&earlier.pins);
+    now.inherited.clone_from(&earlier.inherited);
     // Hosts come and go, and their exports with them.
     if let (Some(now), Some(earlier)) = (&mut *now.folder, &*earlier.folder) {
         now.exports.clone_from(&earlier.exports);
+        now.software.clone_from(&earlier.software);
     }
     (*earlier != now).then(|| "its program, arguments, folder or options differ".into())
 }

@@ -19,7 +19,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Contents, Failure, FileSet, FolderId, TunnelRequest},
+    gang::{Checkpoints, Contents, Failure, FileSet, FolderId, TunnelRequest},
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ pub enum FromRankLauncher {
     Heartbeat,
     Fence(Contribution),
     Printed {
-        is_error: bool,
+        stream: Stream,
         bytes: Bytes,
     },
     /// Every rank here has taken this checkpoint.
@@ -124,6 +124,13 @@ pub enum FromRankLauncher {
     Failed(Failure),
     Lost(String),
     Stopped,
+}
+
+/// Where a rank has printed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Stream {
+    Output(Checkpoints),
+    Error,
 }
 
 /// The data that some rank launchers contribute to a fence. The first fence comes before any rank

@@ -84,8 +84,8 @@ pub async fn serve(context: Arc<Context>, reader: BaseReader, stream: Stream) ->
 
 impl Session {
     async fn answer(self: Arc<Self>, query: Query) -> Reply {
-        let BaseReader { job, access, directory, .. } = &self.reader;
-        if !query.path.starts_with(directory) {
+        let BaseReader { job, access, directory, folder, .. } = &self.reader;
+        if !folder.software.iter().chain([directory]).any(|root| query.path.starts_with(root)) {
             return self.ask_hosts(&query).await.unwrap_or(Err(Refusal::Missing));
         }
         let (mut clients, key) = (self.context.folder_clients.0.subscribe(), (*job, access.user));

@@ -77,9 +77,9 @@ impl Followed {
     }
 
     /// Follows each write to the copy of `path`.
-    pub fn sign(path: &Path, copy: &File) -> io::Result<()> {
+    pub fn sign(&self, path: &Path, copy: &File) -> io::Result<()> {
         let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        copy.set_modified(UNIX_EPOCH + Duration::new(seconds, signature(path)))
+        copy.set_modified(UNIX_EPOCH + Duration::new(seconds, self.signature(path)))
     }
 
     /// Records that what is at `place` now is the client's own work.
@@ -94,7 +94,8 @@ impl Followed {
     /// Whether the path is followed, and the user has not touched what was `found` there.
     pub fn is_untouched(&self, path: &Path, found: Option<&Original>) -> bool {
         let written = self.before(path).and_then(|_| self.record(&hash(path)));
-        let is_signed = |it: &Original| it.modified % NANOSECONDS as i64 == signature(path) as i64;
+        let is_signed =
+            |it: &Original| it.modified % NANOSECONDS as i64 == self.signature(path) as i64;
         written.is_some_and(|(_, stamp)| {
             stamp == found.map(|it| it.stamp) || found.is_some_and(is_signed)
         })
@@ -107,15 +108,17 @@ impl Followed {
         all
     }
 
+    /// Never a whole second, which is what a file system without nanoseconds would show. Another
+    /// job that follows the same path has another.
+    fn signature(&self, path: &Path) -> u32 {
+        let signed = self.folder.join(path);
+        let [a, b, c, d, ..] = *blake3::hash(signed.as_os_str().as_encoded_bytes()).as_bytes();
+        (u32::from_le_bytes([a, b, c, d]) % NANOSECONDS) | 1
+    }
+
     fn record(&self, hash: &str) -> Option<(RawPath, Option<u64>)> {
         codec::decode(&fs::read(self.folder.join(hash)).ok()?).ok()
     }
-}
-
-/// Never a whole second, which is what a file system without nanoseconds would show.
-fn signature(path: &Path) -> u32 {
-    let [a, b, c, d, ..] = *blake3::hash(path.as_os_str().as_encoded_bytes()).as_bytes();
-    (u32::from_le_bytes([a, b, c, d]) % NANOSECONDS) | 1
 }
 
 fn hash(path: &Path) -> String {

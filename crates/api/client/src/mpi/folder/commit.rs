@@ -11,7 +11,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use gridspan_model::folder::{Change, ChangeSet, Content, Entry, Kind, Original};
+use gridspan_model::{
+    codec,
+    folder::{Change, ChangeSet, Content, Entry, Kind, Original},
+};
 use gridspan_storage::base::{Followed, original};
 
 use super::Target;
@@ -34,8 +37,11 @@ enum Found {
     Expected,
     /// The copy of a file that was followed while the job ran.
     Followed,
-    /// Something that the user has put there meanwhile.
+    /// Something else, which an earlier delivery of this job may have put there.
     Other,
+    /// What the user or another job has done meanwhile. It is a conflict even if the job did the
+    /// same: both may have taken one lock, or added one row.
+    Foreign,
 }
 
 struct Commit<'a> {
@@ -44,6 +50,8 @@ struct Commit<'a> {
     id: &'a str,
     /// This is the folder that the job worked on, and not just one to fetch into.
     is_own: bool,
+    /// The job's marker, which is there until its changes have been delivered once.
+    marker: Option<&'a Path>,
     conflicts: Conflicts,
 }
 
@@ -53,11 +61,17 @@ pub fn commit(
     changes: Option<&ChangeSet>,
     id: &str,
     is_own: bool,
+    marker: Option<&Path>,
 ) -> Result<Conflicts, Error> {
     let (followed, conflicts) = (Followed::load(&target.state), Conflicts::default());
-    let mut commit = Commit { target: &target, followed, id, is_own, conflicts };
-    let outcome = commit.run(changes.map_or(&[], |it| &it.changes), changes.is_some());
+    let mut commit = Commit { target: &target, followed, id, is_own, marker, conflicts };
+    let all = changes.map_or(&[][..], |it| &it.changes);
+    let outcome = finish_drafts(&target, all).and_then(|()| {
+        let outcome = target.alone(|| commit.run(all, changes.is_some()));
+        outcome.map_err(|error| Error::in_file(&target.root, error))?
+    });
     outcome.inspect_err(|_| target.remove_drafts())?;
+    let _ = marker.map(fs::remove_file);
     let _ = fs::remove_dir_all(&target.state);
     Ok(commit.conflicts)
 }
@@ -71,8 +85,8 @@ impl Commit<'_> {
             self.note(&change.path, "was left alone, since a job may not write there");
         }
         // Before any change, since one name of a file changes the stamp under its others.
-        let found = Vec::from_iter(all.iter().map(|(_, change)| self.compare(change)));
-        finish_drafts(target, &all)?;
+        let mut found = Vec::from_iter(all.iter().map(|(_, change)| self.compare(change)));
+        self.find_foreign(&all, &mut found).map_err(at(&*target.root))?;
         let stays = |(_, change): &(_, &Change), found| {
             matches!(
                 (change.now.as_ref().map(|it| &it.content), found),
@@ -83,7 +97,8 @@ impl Commit<'_> {
         let staying = all.iter().zip(&found).filter(|(it, found)| stays(it, **found));
         let staying: HashSet<&Path> = staying.map(|((_, change), _)| &*change.path).collect();
         for path in self.followed.paths().iter().rev().filter(|it| !staying.contains(&***it)) {
-            self.unfollow(path, are_saved).map_err(|error| Error::in_file(path, error))?;
+            let was = changes.iter().find(|it| it.path == *path).and_then(|it| it.was.as_ref());
+            self.unfollow(path, was, are_saved).map_err(|error| Error::in_file(path, error))?;
         }
         for (&(_, change), &found) in all.iter().zip(&found).rev().filter(|it| it.0.1.now.is_none())
         {
@@ -110,6 +125,27 @@ impl Commit<'_> {
             .map_err(|error| Error::in_file(&target.root, error))
     }
 
+    /// Only the first attempt can tell others' changes from the job's own, so it records them.
+    fn find_foreign(&self, all: &[(usize, &Change)], found: &mut [Found]) -> io::Result<()> {
+        if !self.marker.is_some_and(Path::is_symlink) {
+            return Ok(());
+        }
+        let record = self.target.state.join("foreign");
+        let earlier = fs::read(&record).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        let is_foreign = |&place: &usize| {
+            let Change { path, now, .. } = all[place].1;
+            let is_gone = || self.target.root.join(&**path).symlink_metadata().is_err();
+            found[place] == Found::Other || now.is_none() && is_gone()
+        };
+        let foreign: Vec<usize> =
+            earlier.unwrap_or_else(|| (0..all.len()).filter(is_foreign).collect());
+        fs::write(&record, codec::encode(&foreign))?;
+        for place in foreign {
+            found.get_mut(place).into_iter().for_each(|it| *it = Found::Foreign);
+        }
+        Ok(())
+    }
+
     fn compare(&self, Change { path, was, now }: &Change) -> Found {
         let found = self.target.place(path).and_then(|it| original(&it.path)).ok().flatten();
         let is_same = |found: &Original| {
@@ -124,6 +160,8 @@ impl Commit<'_> {
         match before {
             // A fetch replaces files, as it does any output, but removes only copies of the originals.
             Some(it) if !self.is_own && now.is_some() && it.kind == Kind::File => Found::Expected,
+            // Python makes its own again whenever they are missing, and any copy will do.
+            Some(_) if path.iter().any(|part| part == "__pycache__") => Found::Expected,
             Some(before) if !is_same(&before) => Found::Other,
             _ if is_followed && found.is_some_and(|it| it.kind == Kind::File) => Found::Followed,
             _ => Found::Expected,
@@ -132,12 +170,21 @@ impl Commit<'_> {
 
     /// Undoes the copying of a log that is not among the job's final files. If the job saved no
     /// changes, the copies of its new logs are all that is left of them, so those stay.
-    fn unfollow(&self, path: &Path, are_saved: bool) -> io::Result<()> {
+    fn unfollow(&mut self, path: &Path, was: Option<&Original>, are_saved: bool) -> io::Result<()> {
         let Ok(place) = self.target.place(path) else { return Ok(()) };
         let is_untouched =
             self.followed.is_untouched(path, original(&place.path).ok().flatten().as_ref());
         match self.followed.before(path).flatten() {
             Some((kept, _)) if is_untouched => fs::rename(kept, &place.path),
+            // The copy took the place of somebody else's work, and has been replaced in turn.
+            Some((kept, stamp)) if was.is_none_or(|was| was.stamp != stamp) && kept.exists() => {
+                let aside = self.free_name(path, &place.path, "before");
+                self.note(
+                    path,
+                    &format!("was changed meanwhile, and an earlier one is {}", aside.0.display()),
+                );
+                fs::rename(kept, aside.1)
+            }
             None if are_saved && is_untouched && place.path.is_file() => {
                 fs::remove_file(&place.path)
             }
@@ -150,13 +197,18 @@ impl Commit<'_> {
 
     fn remove(&mut self, path: &Path, found: Found) -> io::Result<()> {
         let removal = self.target.place(path).and_then(|place| match found {
-            Found::Other => Err(ErrorKind::DirectoryNotEmpty.into()),
+            Found::Other | Found::Foreign => {
+                place.path.symlink_metadata().and(Err(ErrorKind::DirectoryNotEmpty.into()))
+            }
             _ if place.path.symlink_metadata()?.is_dir() => fs::remove_dir(&place.path),
             _ => fs::remove_file(&place.path),
         });
         match removal.as_ref().map_err(io::Error::kind) {
             Err(ErrorKind::DirectoryNotEmpty) => {
                 self.note(path, "was removed by the job, but is kept")
+            }
+            Err(ErrorKind::NotFound) if found == Found::Foreign => {
+                self.note(path, "was removed by the job, and by somebody else meanwhile")
             }
             Err(ErrorKind::NotFound) => {}
             _ => return removal,
@@ -175,9 +227,29 @@ impl Commit<'_> {
         let place = self.target.place(path)?;
         let (place, there) = (&place.path, place.path.symlink_metadata().ok());
         let is_file = there.as_ref().is_some_and(|it| it.is_file());
+        let is_same = match &entry.content {
+            Content::Directory => there.as_ref().is_some_and(|it| it.is_dir()),
+            Content::Link(to) => place.read_link().is_ok_and(|it| it == **to),
+            _ => false,
+        };
         match &entry.content {
-            Content::Directory if there.as_ref().is_some_and(|it| it.is_dir()) => return Ok(()),
-            Content::Link(to) if place.read_link().is_ok_and(|it| it == **to) => return Ok(()),
+            _ if is_same => {
+                if found == Found::Foreign {
+                    self.note(path, "was made by the job, and by somebody else meanwhile");
+                }
+                return Ok(());
+            }
+            Content::Patch { start, .. } => {
+                let (name, aside) = self.free_name(path, place, "from");
+                let name = name.display();
+                self.note(
+                    path,
+                    &format!(
+                        "changed meanwhile. What the job wrote from byte {start} on is in {name}"
+                    ),
+                );
+                return rename(draft, &aside, entry);
+            }
             Content::Link(to) => symlink(&**to, draft)?,
             Content::HardLink(first) => {
                 let first = self.target.place(first)?;
@@ -188,7 +260,9 @@ impl Commit<'_> {
             }
             // A log is completed in place, so that `tail -f` sees its end. Any other file may be
             // whole already, from an earlier attempt.
-            Content::File { bytes, .. } if is_file && found != Found::Expected => {
+            Content::File { bytes, .. }
+                if is_file && matches!(found, Found::Followed | Found::Other) =>
+            {
                 let length = there.as_ref().map_or(0, |it| it.len());
                 if (found == Found::Followed || length == *bytes)
                     && begins_with(draft, place, length)?
@@ -199,8 +273,8 @@ impl Commit<'_> {
             _ => {}
         }
         if let Some(there) = there {
-            let is_in_the_way =
-                found == Found::Other || there.is_dir() && fs::remove_dir(place).is_err();
+            let is_in_the_way = matches!(found, Found::Other | Found::Foreign)
+                || there.is_dir() && fs::remove_dir(place).is_err();
             if is_in_the_way {
                 self.move_aside(path, place)?;
             } else if entry.content == Content::Directory {
@@ -231,18 +305,20 @@ impl Commit<'_> {
     }
 
     fn move_aside(&mut self, path: &Path, place: &Path) -> io::Result<()> {
-        let suffix = |n| format!(".before-{}{}", self.id, "~".repeat(n));
+        let (name, aside) = self.free_name(path, place, "before");
+        self.note(path, &format!("is now the job's, and yours is {}", name.display()));
+        fs::rename(place, aside)
+    }
+
+    /// An unused name such as `table.before-ID`, for a path and for the place that it leads to.
+    fn free_name(&self, path: &Path, place: &Path, word: &str) -> (PathBuf, PathBuf) {
+        let suffix = |n| format!(".{word}-{}{}", self.id, "~".repeat(n));
         let beside = |path: &Path, suffix: &str| {
             PathBuf::from(OsString::from_iter([path.as_os_str(), suffix.as_ref()]))
         };
         let suffix = (0..).map(suffix).find(|it| beside(place, it).symlink_metadata().is_err());
         let suffix = suffix.expect("some name is free");
-        fs::rename(place, beside(place, &suffix))?;
-        self.note(
-            path,
-            &format!("is now the job's, and yours is {}", beside(path, &suffix).display()),
-        );
-        Ok(())
+        (beside(path, &suffix), beside(place, &suffix))
     }
 
     fn note(&mut self, path: &Path, what: &str) {
@@ -260,17 +336,15 @@ impl Conflicts {
              touch. Compare them:\n  {}",
             self.0.join("\n  ")
         );
-        self.0
-            .is_empty()
-            .then_some(())
-            .ok_or(Error::Incomplete { why, missing: Default::default() })
+        self.0.is_empty().then_some(()).ok_or(Error::incomplete(why))
     }
 }
 
 /// Gives the drafts their modes and times, and makes them durable.
-fn finish_drafts(target: &Target, all: &[(usize, &Change)]) -> Result<(), Error> {
+fn finish_drafts(target: &Target, changes: &[Change]) -> Result<(), Error> {
+    let all = Vec::from_iter(changes.iter().enumerate());
     let finish = |&(number, change): &(usize, &Change)| match &change.now {
-        Some(entry @ Entry { content: Content::File { .. }, .. }) => {
+        Some(entry @ Entry { content: Content::File { .. } | Content::Patch { .. }, .. }) => {
             File::open(target.draft(number))
                 .and_then(|it| set_attributes(&it, entry).and_then(|()| it.sync_all()))
                 .map_err(|error| Error::in_file(&change.path, error))
@@ -314,7 +388,9 @@ fn complete(place: &Path, draft: &Path, length: u64, entry: &Entry) -> io::Resul
 /// Copies instead, where another file system is mounted inside the folder.
 fn rename(draft: &Path, place: &Path, entry: &Entry) -> io::Result<()> {
     match (fs::rename(draft, place), &entry.content) {
-        (Err(error), Content::File { .. }) if error.kind() == ErrorKind::CrossesDevices => {
+        (Err(error), Content::File { .. } | Content::Patch { .. })
+            if error.kind() == ErrorKind::CrossesDevices =>
+        {
             let mut copy = tempfile::NamedTempFile::new_in(place.parent().unwrap_or(place))?;
             io::copy(&mut File::open(draft)?, &mut copy)?;
             set_attributes(copy.as_file(), entry).and_then(|()| copy.as_file().sync_all())?;

@@ -102,7 +102,11 @@ fn create_drafts(changes: &ChangeSet, target: &Target) -> io::Result<Packs> {
     let mut packs = Packs::new();
     target.remove_drafts();
     for (number, change) in changes.changes.iter().enumerate() {
-        let Some(Entry { content: Content::File { bytes, extents }, .. }) = &change.now else {
+        let Some(Entry {
+            content: Content::File { bytes, extents } | Content::Patch { bytes, extents, .. },
+            ..
+        }) = &change.now
+        else {
             continue;
         };
         File::create_new(target.draft(number))?.set_len(*bytes)?;

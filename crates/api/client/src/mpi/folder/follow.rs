@@ -122,7 +122,7 @@ async fn copy(
             break;
         }
         let overlap = if start == 0 { 0 } else { bytes.len().min(OVERLAP_BYTES as usize) };
-        match write(target, path, start, bytes.split_at(overlap)) {
+        match target.alone(|| write(target, path, start, bytes.split_at(overlap))).flatten() {
             Ok(true) => return Ok(Some(start + bytes.len() as u64)),
             Ok(false) => {}
             Err(_) => break,
@@ -169,7 +169,7 @@ fn write(target: &Target, path: &Path, start: u64, (old, new): (&[u8], &[u8])) -
         }
         let at = start + old.len() as u64;
         file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64))?;
-        Followed::sign(path, &file).map(|()| true)
+        followed.sign(path, &file).map(|()| true)
     });
     followed.note_written(path, &place.path).and(outcome)
 }

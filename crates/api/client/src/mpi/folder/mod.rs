@@ -47,7 +47,7 @@ impl Client {
         }
         let exports = self.retry_from_start(|| self.gateways.call(&ApiRequest::Exports)).await?;
         let inode = directory.metadata().map_err(|error| Error::in_file(directory, error))?.ino();
-        Ok(SharedFolder { exports, site: self.site, inode })
+        Ok(SharedFolder { exports, site: self.site, inode, software: Vec::new() })
     }
 
     /// Narrows a job to what the exports of its directory allow, and of the files that it names.
@@ -121,21 +121,21 @@ impl Client {
         let changes = self.change_set(id).await.map_err(undelivered)?;
         let has_work =
             changes.as_ref().is_some_and(|it| !it.changes.is_empty()) || target.has_state();
+        let marker = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0));
         let mut conflicts = commit::Conflicts::default();
         if has_work {
             target.lock().await.map_err(undelivered)?;
             if let Some(changes) = &changes {
                 self.download_drafts(id, changes, &target).await.map_err(undelivered)?;
             }
-            let id = id.clone();
-            let committing = move || commit::commit(target, changes.as_ref(), &id, is_own);
+            let (id, marker) = (id.clone(), marker.clone());
+            let committing =
+                move || commit::commit(target, changes.as_ref(), &id, is_own, marker.as_deref());
             let committed =
                 tokio::task::spawn_blocking(committing).await.expect("it does not panic");
             conflicts = committed.map_err(undelivered)?;
         }
-        if let Some(marker) = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0)) {
-            let _ = fs::remove_file(marker);
-        }
+        let _ = marker.map(fs::remove_file);
         Ok(conflicts)
     }
 
@@ -161,7 +161,7 @@ fn undelivered(job: &JobStatus, folder: &Path, error: Error) -> Error {
         "the files of job {id} are saved, but not all are in {folder}: {error}. Fix that, and run \
          `gridspan fetch {id} --output FOLDER`"
     );
-    Error::Incomplete { why, missing: Default::default() }
+    Error::incomplete(why)
 }
 
 /// The marker in the job's folder, which is there from the submission until its changes have been delivered.

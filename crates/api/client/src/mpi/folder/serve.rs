@@ -23,7 +23,8 @@ impl Client {
     /// Does nothing for a job whose folder is not on this machine.
     pub(crate) async fn serve_folder(&self, job: &JobStatus) -> Infallible {
         if let Some((work, folder)) = self.own_folder(job) {
-            let (roots, exports) = (vec![work.directory.clone()], folder.exports.clone());
+            let roots = [std::slice::from_ref(&work.directory), &folder.software].concat();
+            let exports = folder.exports.clone();
             let server = &Arc::new(Server { roots, exports, secrets: self.secrets() });
             let working = &Arc::new(Working::of(&work.directory, work.mark.as_deref()));
             let through = async |gateway| loop {

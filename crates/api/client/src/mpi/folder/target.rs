@@ -44,26 +44,30 @@ impl Target {
 
     /// Makes the state folder, and waits until no other command writes this job's files here.
     pub async fn lock(&mut self) -> Result<(), Error> {
-        while self.lock.is_none()
-            && !self.try_lock().map_err(|error| Error::in_file(&self.root, error))?
-        {
-            tokio::time::sleep(LOCK_POLL).await;
+        while self.lock.is_none() {
+            let locked =
+                fs::create_dir_all(&self.state).and_then(|()| try_lock(&self.state.join("lock")));
+            // The last holder may just have removed the state folder.
+            let locked = locked
+                .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(None) } else { Err(it) });
+            self.lock = locked.map_err(|error| Error::in_file(&self.root, error))?;
+            if self.lock.is_none() {
+                tokio::time::sleep(LOCK_POLL).await;
+            }
         }
         Ok(())
     }
 
-    fn try_lock(&mut self) -> io::Result<bool> {
-        fs::create_dir_all(&self.state)?;
-        let path = self.state.join("lock");
-        let file = match File::options().create(true).append(true).open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-            other => other?,
-        };
-        // A file system that has no locks is used without. The last holder removes the file.
-        let is_held = !matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
-            && path.metadata().ok().map(|it| it.ino()) == Some(file.metadata()?.ino());
-        self.lock = is_held.then_some(file);
-        Ok(is_held)
+    /// Runs `work` while no other job's files are being written here. Blocks.
+    pub fn alone<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        let path = self.root.join(format!("{STATE_PREFIX}+lock"));
+        loop {
+            if let Some(_held) = try_lock(&path)? {
+                let outcome = work();
+                return fs::remove_file(path).map(|()| outcome);
+            }
+            std::thread::sleep(LOCK_POLL / 10);
+        }
     }
 
     /// Where the change of this number waits until all are whole.
@@ -105,4 +109,12 @@ impl Target {
             _ => Err(io::Error::new(ErrorKind::NotFound, "its folder is gone, or is a link")),
         }
     }
+}
+
+/// A file system that has no locks is used without. A holder removes the file before it lets go.
+fn try_lock(path: &Path) -> io::Result<Option<File>> {
+    let file = File::options().create(true).append(true).open(path)?;
+    let is_held = !matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
+        && path.metadata().ok().map(|it| it.ino()) == Some(file.metadata()?.ino());
+    Ok(is_held.then_some(file))
 }

@@ -26,7 +26,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use gridspan_executor::sandbox::View;
 use gridspan_model::{Capacity, Peer, Site, mpi::Rank};
 use gridspan_protocol::{
@@ -111,8 +111,6 @@ async fn join(
     gateway: Peer,
     drained: impl Future,
 ) -> Result<()> {
-    let IpAddr::V4(address) = node.hello.address.ip() else { bail!("MPI jobs need IPv4") };
-    let address = node.interconnect.address.unwrap_or(address);
     let call = Call::Gang(gang, GangCall::Join(node.hello.node));
     let connection = node.call_gateway(gateway, &call).await?;
     let (mux, incoming, carry) = mux::start(connection, yamux::Mode::Client);
@@ -120,20 +118,20 @@ async fn join(
         // First, so that no rank outlives the connection and reads the end of its tunnels.
         biased;
         () = carry => Ok(()),
-        outcome = serve_gang(node, gang, address, mux, incoming, drained) => outcome,
+        outcome = serve_gang(node, gang, mux, incoming, drained) => outcome,
     }
 }
 
 async fn serve_gang(
     node: Arc<node::Context>,
     gang: GangId,
-    address: Ipv4Addr,
     mux: Mux,
     mut incoming: mpsc::UnboundedReceiver<Incoming>,
     drained: impl Future,
 ) -> Result<()> {
     let (mut reader, mut writer) = tokio::io::split(mux.open(&ChannelToProxy::Control).await?);
     let spec: LaunchSpec = within(INTER_SITE_STALL, wire::read(&mut reader)).await?;
+    let address = own_address(&node).unwrap_or(Ipv4Addr::LOCALHOST);
     let (outbox, to_say) = mpsc::channel(OUTBOX_MESSAGES);
     let launcher = Arc::new(RankLauncher::new(node, gang, spec, address, mux, outbox)?);
     let _ends_its_tasks = launcher.over.clone().drop_guard();
@@ -152,6 +150,14 @@ async fn serve_gang(
         outcome = speak(&mut writer, to_say) => Ok(outcome?),
         () = accept => Ok(()),
         never = ranks::run(&launcher, drained, completed) => match never {},
+    }
+}
+
+/// Where other nodes' ranks reach this one's. Ranks speak only IPv4.
+fn own_address(node: &node::Context) -> Option<Ipv4Addr> {
+    match node.hello.address.ip() {
+        IpAddr::V4(address) => node.interconnect.address.or(Some(address)),
+        IpAddr::V6(_) => node.interconnect.address,
     }
 }
 

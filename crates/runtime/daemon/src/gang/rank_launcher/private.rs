@@ -1,6 +1,6 @@
 //! The folders in which ranks may write but which go with the job, and what they have left there.
 //!
-//! What a program puts in `$TMPDIR`, in `/tmp` or under a name with a dot in `$HOME` is scratch or
+//! What a program puts in `$TMPDIR`, or under a name with a dot in `$HOME` or `/tmp`, is scratch or
 //! a cache. On one cluster, the user would find any other file when the job has ended.
 
 use std::{
@@ -19,11 +19,15 @@ use super::RankLauncher;
 /// A rank launcher names no more of the files that it would drop, since the list goes into the log.
 const MAX_LOST: usize = 32;
 
+/// The ranks' own `/tmp` is their `/var/tmp` too.
+const TEMPORARY: &str = "[/var]/tmp";
+
 /// Where one rank launcher's ranks may leave a file that would be lost.
 pub struct PrivateFolders {
     /// Each with the name that the user knows it by. The longest that encloses a file names it.
     folders: Vec<(PathBuf, PathBuf)>,
     home: PathBuf,
+    temporary: PathBuf,
     exempt: BTreeSet<PathBuf>,
 }
 
@@ -38,13 +42,13 @@ impl PrivateFolders {
             (scratch.root().to_owned(), "..".into()),
             (home.clone(), "~".into()),
         ];
-        if let Some((folder, name)) = in_temporary(sandbox.view(), &launcher.spec.work.directory) {
-            // Files are there already if others are mounted on them.
-            let entries = WalkDir::new(&folder).into_iter().flatten();
-            exempt.extend(entries.filter(|it| !it.file_type().is_dir()).map(DirEntry::into_path));
-            folders.push((folder, name));
-        }
-        Self { folders, home, exempt }
+        let temporary = sandbox.view().temporary().to_owned();
+        // Files are there already if others are mounted on them.
+        let entries = WalkDir::new(&temporary).into_iter().flatten();
+        exempt.extend(entries.filter(|it| !it.file_type().is_dir()).map(DirEntry::into_path));
+        folders.extend(in_temporary(sandbox.view(), &launcher.spec.work.directory));
+        folders.push((temporary.clone(), TEMPORARY.into()));
+        Self { folders, home, temporary, exempt }
     }
 
     /// Each file's name and path. Any link counts, and so does a folder that is unreadable.
@@ -67,8 +71,9 @@ impl PrivateFolders {
     }
 
     fn is_harmless(&self, entry: &DirEntry) -> bool {
-        let is_setting = entry.path().parent() == Some(&self.home)
-            && entry.file_name().as_encoded_bytes().starts_with(b".");
+        let is_setting =
+            [&self.home, &self.temporary].iter().any(|it| entry.path().parent() == Some(it))
+                && entry.file_name().as_encoded_bytes().starts_with(b".");
         // Python makes its own again whenever they are missing.
         is_setting || entry.file_name() == "__pycache__" || self.exempt.contains(entry.path())
     }
@@ -102,10 +107,16 @@ pub fn unsaved(launcher: &RankLauncher, file_set: FileSet) -> Result<Contents> {
     };
     let made = launcher.private.get().into_iter().flat_map(PrivateFolders::files);
     let made = made.filter(|(_, path)| is_lost(path) && fetched.iter().all(|it| it.path != *path));
+    // An empty file in /tmp is a lock or a flag.
+    let has_bytes =
+        |path: &Path| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+    let made = made.filter(|(name, path)| !name.starts_with(TEMPORARY) || has_bytes(path));
     let rewritten = fetched.iter().filter(|it| !is_collected(&it.place) && it.is_rewritten());
     let rewritten = rewritten.map(|it| it.place.strip_prefix(&folder).unwrap_or(&it.place).into());
     let names = made.map(|(name, _)| name).chain(rewritten);
-    contents.lost.extend(names.take(MAX_LOST).map(|name| (Loss::Uncollected, name)));
+    let loss =
+        |name: &Path| if name.starts_with(TEMPORARY) { Loss::Temporary } else { Loss::Uncollected };
+    contents.lost.extend(names.take(MAX_LOST).map(|name| (loss(&name), name)));
     if let Some(outputs) = outputs {
         contents.lost.extend(outputs.truncated()?.into_iter().map(|name| (Loss::Restart, name)));
         if let FileSet::Checkpoint(_) = file_set {

@@ -39,7 +39,12 @@ impl Program {
                     copy.map(TempPath::keep).transpose()?
                 }
                 Resolved::Elsewhere(file) => {
-                    gridspan_launcher::locate(&file.to_string_lossy(), "", directory).ok()
+                    // The user chooses the path, and it may lead to what their ranks cannot see.
+                    let seen = launcher.view()?.resolve(&directory.join(file)).ok();
+                    let locate = |file: PathBuf| {
+                        gridspan_launcher::locate(&file.to_string_lossy(), "", directory).ok()
+                    };
+                    seen.and_then(locate)
                 }
                 Resolved::Shared { .. } | Resolved::Missing => None,
             };

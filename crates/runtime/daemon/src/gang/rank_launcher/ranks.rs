@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt,
@@ -80,6 +80,12 @@ async fn run_ranks<'a>(
     tasks: &mut RankTasks<'a>,
     workspace: &mut Option<Workspace>,
 ) -> Result<()> {
+    ensure!(
+        super::own_address(&launcher.node).is_some()
+            || launcher.spec.ranks.len() == launcher.spec.work.ranks as usize,
+        "ranks on several nodes need IPv4, and this node uses IPv6. Leave its site out with \
+         --sites, or have its operator set `interconnect` to an interface with an IPv4 address"
+    );
     let workspace = workspace.insert(Workspace::prepare(launcher).await?);
     let mut drained = pin!(maybe_done(drained));
     let (sandbox, work) = (&workspace.sandbox, &launcher.spec.work);
@@ -112,11 +118,12 @@ async fn run_ranks<'a>(
         let mut process =
             mpi.start(rank, sandbox, command).await.context("a rank could not be started")?;
         launcher.folder.get().inspect(|it| it.note_start(rank, process.child.inner_id()));
-        launcher.spawn(service::answer_rank(launcher.clone(), rank, socket, process.tree()));
+        let answering = service::answer_rank(launcher.clone(), rank, socket, process.tree());
         if let Some(input) = process.input.take() {
             let _ = launcher.input.set(Mutex::new(Some(input)));
         }
-        tasks.push(supervise(launcher, rank, process).boxed());
+        tasks.push(supervise(launcher, rank, process));
+        launcher.spawn(answering);
     }
     let stages = launcher.spec.ranks.keys().map(|&rank| (rank, Stage::Started)).collect();
     let mut ranks = LocalRanks { launcher, stages, waiting: VecDeque::new(), absent: None };
@@ -243,10 +250,17 @@ impl LocalRanks<'_> {
     }
 }
 
-async fn supervise(launcher: &RankLauncher, rank: Rank, mut process: Process) -> (Rank, bool) {
+/// The rank's output is registered at once, since the rank may take a checkpoint before this is polled.
+fn supervise(
+    launcher: &RankLauncher,
+    rank: Rank,
+    mut process: Process,
+) -> BoxFuture<'_, (Rank, bool)> {
     let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
     let ended = CancellationToken::new();
-    let ending = async {
+    let stdout = printing::forward(launcher, stdout, Some(rank), ended.clone());
+    let stderr = printing::forward(launcher, stderr, None, ended.clone());
+    let ending = async move {
         let ending = wait(launcher, rank, &mut process).await;
         drop(process);
         ended.cancel();
@@ -255,12 +269,7 @@ async fn supervise(launcher: &RankLauncher, rank: Rank, mut process: Process) ->
             None => false,
         }
     };
-    let (succeeded, (), ()) = tokio::join!(
-        ending,
-        printing::forward(launcher, stdout, false, &ended),
-        printing::forward(launcher, stderr, true, &ended),
-    );
-    (rank, succeeded)
+    async move { (rank, tokio::join!(ending, stdout, stderr).0) }.boxed()
 }
 
 /// `None` if the rank launcher itself has killed the rank.

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::gang::{
     identify, lock,
-    protocol::{FromRankLauncher, LaunchSpec},
+    protocol::{FromRankLauncher, LaunchSpec, Stream},
 };
 
 /// A rank that is this many checkpoints ahead of the one being saved waits, which bounds the disk
@@ -98,6 +98,7 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
     if let Some(folder) = launcher.folder.get() {
         folder.mark_point(rank).await;
     }
+    launcher.flushes.mark_checkpoint(rank).await;
     let snapshot = copy(launcher, files).await?;
     drop(local_copy);
     let (number, by_all) = {
@@ -122,7 +123,7 @@ async fn wait_for_room(launcher: &RankLauncher, rank: Rank, number: u64) {
             "gridspan: rank {rank} waits at checkpoint {number}: saving is far behind, \
              or another rank takes no checkpoints\n"
         );
-        launcher.say(FromRankLauncher::Printed { is_error: true, bytes: text.into() }).await;
+        launcher.say(FromRankLauncher::Printed { stream: Stream::Error, bytes: text.into() }).await;
     }
 }
 

@@ -171,6 +171,11 @@ fn environment(launcher: &RankLauncher) -> Result<Vec<(String, String)>> {
         let lines = text.lines().filter_map(|line| line.split_once('='));
         environment.extend(lines.map(|(name, value)| (name.to_owned(), value.to_owned())));
     }
+    for (name, users) in &launcher.spec.work.inherited.0 {
+        let nodes = environment.iter().rfind(|(known, _)| known == name).map(|(_, value)| value);
+        let merged = nodes.filter(|_| name.ends_with("PATH")).map(|nodes| merge(users, nodes));
+        environment.push((name.clone(), merged.unwrap_or_else(|| users.clone())));
+    }
     environment.extend(launcher.spec.work.environment.iter().cloned());
     environment.extend([
         ("GRIDSPAN_SITE".into(), launcher.site().to_string()),
@@ -178,4 +183,17 @@ fn environment(launcher: &RankLauncher) -> Result<Vec<(String, String)>> {
         ("GRIDSPAN_RESTARTS".into(), launcher.gang.incarnation.to_string()),
     ]);
     Ok(environment)
+}
+
+/// One search path from the user's and the node's. The node's folders go just before the system's,
+/// so that the user's own programs come first, and then the site's builds of installed ones.
+fn merge(users: &str, nodes: &str) -> String {
+    let is_system =
+        |folder: &&str| ["/usr/", "/bin", "/sbin"].iter().any(|it| folder.starts_with(it));
+    let mut folders = Vec::from_iter(users.split(':').filter(|_| !users.is_empty()));
+    let place = folders.iter().position(is_system).unwrap_or(folders.len());
+    folders.splice(place..place, nodes.split(':').filter(|folder| !folder.is_empty()));
+    let mut seen = BTreeSet::new();
+    folders.retain(|folder| seen.insert(*folder));
+    folders.join(":")
 }

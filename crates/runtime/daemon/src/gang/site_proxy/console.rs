@@ -13,14 +13,17 @@ use std::{
 use gridspan_model::{NodeId, job::Blob, mpi::Segment};
 use gridspan_protocol::{
     client_api::ApiError,
-    gang::{Console, Failure, Printed, Receipt, RecordKind},
+    gang::{Checkpoints, Console, Failure, Printed, Receipt, RecordKind},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{io::AsyncWriteExt, sync::watch};
 
 use super::{SiteProxy, event::Event, input};
-use crate::gang::{identify, lock, protocol::FromRankLauncher};
+use crate::gang::{
+    identify, lock,
+    protocol::{self, FromRankLauncher},
+};
 
 /// A program that prints without end must not fill the gateway's disk.
 const MAX_OUTPUT_BYTES: u64 = 4 << 30;
@@ -33,6 +36,8 @@ pub struct Terminal {
     /// Held while listing, which uses the position of `spool`.
     listing: std::sync::Mutex<()>,
     extent: watch::Sender<Extent>,
+    /// The stream's latest mark.
+    mark: std::sync::Mutex<Checkpoints>,
     pub(super) input: input::Input,
 }
 
@@ -45,8 +50,8 @@ struct Extent {
 impl Terminal {
     pub fn new(folder: &Path) -> io::Result<Self> {
         let spool = tempfile::tempfile_in(folder)?;
-        let (segments, listing, extent, input) = Default::default();
-        Ok(Self { spool, segments, listing, extent, input })
+        let (segments, listing, extent, mark, input) = Default::default();
+        Ok(Self { spool, segments, listing, extent, mark, input })
     }
 
     fn append(&self, record: &[u8]) -> io::Result<()> {
@@ -59,6 +64,16 @@ impl Terminal {
             extent.bytes += if outcome.is_ok() { record.len() as u64 } else { 0 };
         });
         outcome
+    }
+
+    fn append_output(&self, taken: Checkpoints, bytes: &[u8]) -> io::Result<()> {
+        let mut mark = lock(&self.mark);
+        if *mark != taken {
+            let number = Vec::from_iter(taken.into_iter().flat_map(u64::to_le_bytes));
+            self.append(&Printed::encode(RecordKind::Mark, &number))?;
+            *mark = taken;
+        }
+        self.append(&Printed::encode(RecordKind::Output, bytes))
     }
 
     /// Cuts all that has been printed into segments. The new one absorbs those before it that are
@@ -105,9 +120,14 @@ impl Terminal {
 
 impl SiteProxy {
     /// Output is never dropped: too much of it fails the job, and a disk's fault restarts it.
-    pub(super) fn print(&self, node: NodeId, is_error: bool, bytes: &[u8]) {
-        let kind = if is_error { RecordKind::Error } else { RecordKind::Output };
-        let Err(error) = self.terminal.append(&Printed::encode(kind, bytes)) else { return };
+    pub(super) fn print(&self, node: NodeId, stream: protocol::Stream, bytes: &[u8]) {
+        let appended = match stream {
+            protocol::Stream::Output(taken) => self.terminal.append_output(taken, bytes),
+            protocol::Stream::Error => {
+                self.terminal.append(&Printed::encode(RecordKind::Error, bytes))
+            }
+        };
+        let Err(error) = appended else { return };
         if error.kind() != io::ErrorKind::FileTooLarge {
             return self.lose_output(&error);
         }

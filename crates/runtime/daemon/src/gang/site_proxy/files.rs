@@ -90,7 +90,7 @@ async fn load(proxy: &SiteProxy, blob: Blob) -> io::Result<TempPath> {
 
 /// Adds the changes to the shared folder, and what the ranks have printed, to the rank launchers' contents.
 pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Contents) {
-    match folder::list(&proxy, file_set).await {
+    match folder::list(&proxy, file_set, &mut contents.lost).await {
         Ok(changes) => contents.changes.0 = changes,
         Err(error) => {
             let why = format!("{} cannot save the ranks' files: {error}", proxy.me());

@@ -29,7 +29,10 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::services::{Cache, CachedBlock, Services};
 use self::{base::Base, console::Terminal, event::Event};
-use super::{mux::Mux, protocol::FromRankLauncher};
+use super::{
+    mux::Mux,
+    protocol::{self, FromRankLauncher},
+};
 use crate::transfer::{INTER_SITE_STALL, within};
 
 /// For how long the ranks' output can still be read once their gang is over.
@@ -225,7 +228,11 @@ impl SiteProxy {
 
     /// Puts a line in the job's log.
     fn print_note(&self, line: &str) {
-        self.print(self.any_node(), true, format!("gridspan: {line}\n").as_bytes());
+        self.print(
+            self.any_node(),
+            protocol::Stream::Error,
+            format!("gridspan: {line}\n").as_bytes(),
+        );
     }
 
     fn any_node(&self) -> NodeId {

@@ -90,9 +90,7 @@ async fn control(proxy: &SiteProxy, node: NodeId, channel: &mut Channel) -> io::
         loop {
             match within(patience, wire::read(&mut reader)).await? {
                 FromRankLauncher::Heartbeat => {}
-                FromRankLauncher::Printed { is_error, bytes } => {
-                    proxy.print(node, is_error, &bytes)
-                }
+                FromRankLauncher::Printed { stream, bytes } => proxy.print(node, stream, &bytes),
                 message => proxy.note(Event::Said(node, message)),
             }
         }

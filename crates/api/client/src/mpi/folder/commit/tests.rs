@@ -46,7 +46,7 @@ impl Scene {
             fs::write(target.draft(number), text).unwrap();
         }
         let changes = ChangeSet { changes: self.1.iter().map(|it| it.0.clone()).collect() };
-        commit(target, Some(&changes), "j", true).unwrap().0
+        commit(target, Some(&changes), "j", true, Some(&self.at("../marker"))).unwrap().0
     }
 }
 
@@ -96,7 +96,7 @@ fn a_hostile_change_set_touches_nothing_outside_and_no_key() {
         scene.change(name, Some(content), text);
         let (target, changes) = (scene.target(), scene.1.iter().map(|it| it.0.clone()).collect());
         fs::create_dir_all(&target.state).and_then(|()| fs::write(target.draft(1), text)).unwrap();
-        assert!(commit(target, Some(&ChangeSet { changes }), "j", true).is_err(), "{name}");
+        assert!(commit(target, Some(&ChangeSet { changes }), "j", true, None).is_err(), "{name}");
     }
     assert_eq!([scene.text("../outside/file"), scene.text(".ssh/authorized_keys")], ["old"; 2]);
     assert_ne!(scene.at("../outside").metadata().unwrap().mtime(), 0);
@@ -127,10 +127,24 @@ fn a_copy_whose_record_a_crash_prevented_is_no_conflict_unless_the_user_edits_it
     for name in ["log", "edited", "scratch"] {
         followed.begin(name.as_ref(), &scene.at(name)).unwrap();
         fs::write(scene.at(name), "\0\0\0").unwrap();
-        Followed::sign(name.as_ref(), &File::open(scene.at(name)).unwrap()).unwrap();
+        followed.sign(name.as_ref(), &File::open(scene.at(name)).unwrap()).unwrap();
     }
     fs::write(scene.at("edited"), "user").unwrap();
     assert_eq!(scene.commit().len(), 1);
     let names = ["log", "edited.before-j", "scratch"];
     assert_eq!(names.map(|it| scene.text(it)), ["one two", "user", "-"]);
+}
+
+#[test]
+fn the_same_change_by_another_job_is_a_conflict_but_only_at_the_first_delivery() {
+    let mut scene = Scene::new(&["table", "task"]);
+    scene.change("lock", Some(Content::Directory), "");
+    scene.change("owner", Some(Content::Link(RawPath::new("me"))), "");
+    scene.write("table", "old row");
+    scene.change("task", None, "");
+    assert_eq!(scene.commit(), [""; 0]);
+    symlink("ada", scene.at("../marker")).unwrap();
+    assert_eq!(scene.commit().len(), 4);
+    assert_eq!([scene.text("table"), scene.text("table.before-j")], ["old row"; 2]);
+    assert_eq!(scene.commit(), [""; 0]);
 }

@@ -40,7 +40,7 @@ use super::{
 use crate::gang::{
     folder_protocol::{Reply, Request, Submission},
     lock,
-    protocol::FromRankLauncher,
+    protocol::{FromRankLauncher, Stream},
 };
 
 /// How soon a user who follows a log sees a line of it.
@@ -90,7 +90,16 @@ impl Folder {
     pub async fn mount(launcher: &Arc<RankLauncher>, policy: &mut Policy) -> Result<Sandbox> {
         let (spec, directory) = (&launcher.spec, &launcher.spec.work.directory);
         let shared = spec.work.folder.as_ref().context("the job shares no folder")?;
-        let roots = mount_points(directory, &shared.exports);
+        let mut roots = mount_points(directory, &shared.others());
+        // Folders on the node's own path are its operator's, and the site's build is used.
+        let lists = ["PATH", "LD_LIBRARY_PATH"].into_iter().flat_map(std::env::var_os);
+        let installed =
+            Vec::from_iter(lists.flat_map(|list| Vec::from_iter(std::env::split_paths(&list))));
+        roots.retain(|(root, _)| {
+            directory.starts_with(root)
+                || !shared.software.contains(root)
+                || !installed.iter().any(|bin| bin.starts_with(root))
+        });
         ensure!(
             roots[0].0.parent().is_some(),
             "ranks cannot share `/`: work in a folder of your own"
@@ -265,7 +274,7 @@ impl Folder {
             && notes.insert(why.into())
         {
             let bytes = format!("gridspan: {}: {why}\n", launcher.name(self.first_rank())).into();
-            let note = FromRankLauncher::Printed { is_error: true, bytes };
+            let note = FromRankLauncher::Printed { stream: Stream::Error, bytes };
             launcher.clone().spawn(async move { launcher.say(note).await });
         }
         errno

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use gridspan_model::{
     Digest, Peer, Route,
     base::{Answer, Listing, Query, Question, Refusal},
@@ -121,7 +121,8 @@ impl Base {
         }
     }
 
-    /// Short at the file's end. A file that has changed fails the job.
+    /// Short at the file's end. This is for saving the job's changes, so it is no rank's reading:
+    /// a file that has changed does not fail the job.
     pub async fn read(
         &self,
         path: &Path,
@@ -131,38 +132,40 @@ impl Base {
         let (base, stamp, file_bytes) = (self.get()?, file.stamp, file.bytes);
         let read =
             |block| base.read(BlockRead { path: RawPath::new(path), stamp, file_bytes, block });
-        base.report(path, read_blocks(range, file_bytes, read).await)
+        read_blocks(range, file_bytes, read).await
     }
 
-    /// Fails the job if one of these files has changed, or one that was read here. The ranks have
-    /// read one version of each in any case, so the check is passed over if the submitter's site
-    /// stays silent: the `last` after the job's outage limit, and a checkpoint's soon.
+    /// Fails the job if a file that ranks have read has changed. Those that the job has `replaced`
+    /// are compared when its changes are delivered. Returns the files that could not be checked
+    /// within the job's outage limit, if this is the `last` check, or else soon.
     pub async fn verify(
         &self,
         files: &[(PathBuf, Original)],
+        replaced: &HashSet<RawPath>,
         last: Option<Duration>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<RawPath>, Refusal> {
         let base = &self.get()?;
         let mut pins: HashSet<_> =
             files.iter().map(|(it, file)| (RawPath::new(it), file.stamp)).collect();
         pins.extend(lock(&self.files).values().map(|it| (it.path.clone(), it.stamp)));
+        pins.retain(|(path, _)| !replaced.contains(path));
+        let mut unchecked =
+            HashSet::<RawPath>::from_iter(pins.iter().map(|(path, _)| path.clone()));
         let check = |(path, stamp): (RawPath, u64)| async move {
             let query = Query { path, what: Question::Check { stamp } };
-            match timeout(
-                last.unwrap_or(CHECK_PATIENCE),
-                base.links.ask(&query, Route::Any, |_| {}),
-            )
-            .await
-            {
-                Ok(changed @ Err(Refusal::Changed)) => {
-                    base.report(&query.path, changed).map(drop).map_err(Some)
-                }
-                Ok(_) => Ok(()),
-                Err(_) => Err(None),
-            }
+            (base.links.ask(&query, Route::Any, |_| {}).await, query.path)
         };
-        let checks = stream::iter(pins).map(check).buffer_unordered(8 * CALLS_AT_ONCE);
-        checks.try_collect::<()>().boxed().await.err().flatten().map_or(Ok(()), Err)
+        let mut checks = stream::iter(pins).map(check).buffer_unordered(8 * CALLS_AT_ONCE).boxed();
+        while let Ok(Some((reply, path))) =
+            timeout(last.unwrap_or(CHECK_PATIENCE), checks.next()).await
+        {
+            match reply {
+                Ok(_) => _ = unchecked.remove(&path),
+                Err(Refusal::Changed) => return base.report(&path, Err(Refusal::Changed)),
+                Err(_) => {}
+            }
+        }
+        Ok(unchecked.into_iter().collect())
     }
 
     pub async fn serve_node(&self, channel: &mut Channel) -> io::Result<()> {

@@ -80,7 +80,7 @@ struct State {
 impl Folder {
     /// `None` if the job shares no folder.
     pub fn new(launch: &Launch, me: Peer) -> Option<Self> {
-        let tree = Tree::new(&launch.work.directory, &launch.work.folder.as_ref()?.exports);
+        let tree = Tree::new(&launch.work.directory, &launch.work.folder.as_ref()?.others());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
         let (waiting, pending, mounts) = Default::default();

@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
+    path::PathBuf,
     sync::{Arc, Mutex},
 };
 
@@ -15,10 +16,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_folder::{Packed, Span, Store, Tree};
 use gridspan_model::{
     Digest, Priority, codec,
-    folder::{ChangeSet, Content, SavedChanges},
+    folder::{Change, ChangeSet, Content, Entry, SavedChanges},
     job::Blob,
 };
-use gridspan_protocol::gang::FileSet;
+use gridspan_protocol::gang::{FileSet, Loss};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{io::AsyncReadExt, sync::watch, task::spawn_blocking};
 
@@ -39,6 +40,9 @@ const PACK_BYTES: u64 = 32 << 20;
 const PACKS_AT_ONCE: usize = 8;
 
 const BLOCKS_AT_ONCE: usize = 8;
+
+/// No more are named, since the list goes into the log.
+const MAX_UNCHECKED: usize = 32;
 
 /// What a site has packed, and at the sequencer what the sites have said of their packs.
 #[derive(Default)]
@@ -100,8 +104,12 @@ pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
     Ok(Some(codec::decode(&files::retry(proxy, load).await?)?))
 }
 
-/// Names the blobs that this site answers for in a file set.
-pub async fn list(proxy: &Arc<SiteProxy>, file_set: FileSet) -> io::Result<SavedChanges> {
+/// Names the blobs that this site answers for in a file set, and adds to what it has `lost`.
+pub async fn list(
+    proxy: &Arc<SiteProxy>,
+    file_set: FileSet,
+    lost: &mut BTreeSet<(Loss, PathBuf)>,
+) -> io::Result<SavedChanges> {
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
     let mut own = tree.written();
@@ -124,10 +132,14 @@ pub async fn list(proxy: &Arc<SiteProxy>, file_set: FileSet) -> io::Result<Saved
     if file_set != FileSet::Printed {
         let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
         let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
-        if proxy.base.verify(&Vec::from_iter(read), last).await.is_err() {
+        let replaced = tree.replaced().collect();
+        let Ok(unchecked) = proxy.base.verify(&Vec::from_iter(read), &replaced, last).await else {
             // That has failed the job.
             return std::future::pending().await;
-        }
+        };
+        // A checkpoint's inputs are checked again at the end.
+        let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_UNCHECKED);
+        lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
     }
     let mut packed = folder.saving.of_all_sites(file_set, proxy.launch.parts.len()).await;
     if !matches!(file_set, FileSet::Checkpoint(_)) {
@@ -150,7 +162,7 @@ fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Res
         lock(&proxy.shared_folder()?.saving.unstored).insert(blob, recipe);
         io::Result::Ok(blob)
     };
-    let (changes, left_out) = tree.change_set();
+    let (changes, mut left_out) = tree.change_set();
     if let FileSet::Checkpoint(_) = file_set {
         // It is the result of a job that cannot restart.
         let manifest = left_out.is_empty().then(|| keep(codec::encode(&changes))).transpose()?;
@@ -160,6 +172,11 @@ fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Res
             packs: tree.packs(),
         });
     }
+    // What the job wrote to a file whose original is lost is delivered beside that file.
+    let is_patch =
+        |change: &&Change| matches!(change.now, Some(Entry { content: Content::Patch { .. }, .. }));
+    let patches = BTreeSet::from_iter(changes.changes.iter().filter(is_patch).map(|it| &it.path));
+    left_out.retain(|path| !patches.contains(path));
     if let [first, others @ ..] = &left_out[..] {
         let more = others.len();
         let why =
@@ -237,10 +254,20 @@ async fn make_whole(
             let _ = sequencer::list(proxy, id).await;
         }
     };
-    match pack(proxy, tree.inherited(), packed).await {
-        Err(error) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
-        _ => Ok(tree),
+    let inherited = tree.inherited();
+    let is_denied = |error: &io::Error| error.kind() == io::ErrorKind::PermissionDenied;
+    match pack(proxy, inherited, packed).await {
+        Err(error) if is_denied(&error) => {}
+        outcome => return outcome.map(|()| tree),
     }
+    // One file that has changed must not cost the others.
+    for spans in tree.inherited().chunk_by(|one, other| one.0 == other.0) {
+        let lacking = spans.iter().flat_map(|span| packed.lacking(span)).collect();
+        pack(proxy, lacking, packed)
+            .await
+            .or_else(|it| if is_denied(&it) { Ok(()) } else { Err(it) })?;
+    }
+    Ok(tree)
 }
 
 /// Only hashes the packs. Their bytes are read again when they are stored.
@@ -308,7 +335,7 @@ pub(super) async fn block_of(proxy: &SiteProxy, store: Store, block: u64) -> io:
 
 fn packs_of(changes: &ChangeSet) -> BTreeSet<Blob> {
     let extents = changes.changes.iter().filter_map(|change| match &change.now.as_ref()?.content {
-        Content::File { extents, .. } => Some(extents),
+        Content::File { extents, .. } | Content::Patch { extents, .. } => Some(extents),
         _ => None,
     });
     extents.flatten().map(|extent| extent.pack).collect()

@@ -83,7 +83,7 @@ async fn read(
 
 fn find(proxy: &SiteProxy, tree: &Tree, path: &Path) -> Option<InodeId> {
     let work = &proxy.launch.work;
-    let mut mounts = mount_points(&work.directory, &work.folder.as_ref()?.exports).into_iter();
+    let mut mounts = mount_points(&work.directory, &work.folder.as_ref()?.others()).into_iter();
     let (below, top) =
         mounts.find_map(|(at, id)| Some((work.directory.strip_prefix(at).ok()?, id)))?;
     let step = |folder, name| tree.look_up(&Place { folder, name: RawPath::new(name) }).ok();

@@ -1,0 +1,71 @@
+//! The user's own programs, libraries and environments that ranks may need. Ranks read those through
+//! the shared folder, at the paths that they have here, and only as far as they use them.
+
+use std::{
+    collections::BTreeSet,
+    env, fs,
+    path::{Path, PathBuf},
+};
+
+use crate::environment::{
+    Mentions, SearchPath, environment_of, is_own, is_too_wide, user_packages,
+};
+
+/// A folder of programs with one of these names has what they need beside it.
+const PROGRAM_FOLDERS: [&str; 3] = ["bin", "sbin", "shims"];
+
+/// The folders to serve. One on the `PATH` is left out if the command does not mention its programs
+/// and none has an installed program's name: a rank that wants one then fails to find it, and says so.
+pub fn folders<'a>(
+    search_path: &SearchPath,
+    mentions: &[Mentions],
+    variables: impl Iterator<Item = (&'a String, &'a String)>,
+) -> BTreeSet<PathBuf> {
+    let mut bins = BTreeSet::from_iter(search_path.overriding().cloned());
+    for word in mentions.iter().flat_map(|mentions| &mentions.words) {
+        let Some(program) = search_path.find(word) else { continue };
+        let Some(bin) = program.parent() else { continue };
+        // A lone program that is named by its path is sent as a file.
+        if word.components().count() == 1 || environment_of(bin).is_some() {
+            bins.insert(without_dots(bin));
+            bins.extend(program.canonicalize().ok().and_then(|real| Some(real.parent()?.into())));
+        }
+    }
+    let interpreters = Vec::from_iter(bins.iter().flat_map(|bin| interpreters_folder(bin)));
+    let bins = bins.into_iter().chain(interpreters).filter(|bin| is_own(bin));
+    let mut folders = BTreeSet::from_iter(bins.map(with_its_prefix));
+    for (name, value) in variables {
+        if name.ends_with("PATH") && name != "PATH" || ["PERL5LIB", "PYTHONHOME"].contains(&&**name)
+        {
+            folders.extend(env::split_paths(value).filter(|folder| is_own(folder)));
+        } else if name == "LD_PRELOAD" {
+            let homes = value.split([':', ' ']).flat_map(|library| Path::new(library).parent());
+            folders.extend(homes.filter(|folder| is_own(folder)).map(PathBuf::from));
+        }
+    }
+    folders.extend(user_packages().into_iter().flat_map(|(_, folders)| folders));
+    let absolute = folders.iter().flat_map(std::path::absolute);
+    absolute.map(|folder| without_dots(&folder)).filter(|folder| !is_too_wide(folder)).collect()
+}
+
+/// Where the Python is that a virtual environment was made with.
+fn interpreters_folder(bin: &Path) -> Option<PathBuf> {
+    let config = fs::read_to_string(environment_of(bin)?.join("pyvenv.cfg")).ok()?;
+    let mut settings = config.lines().filter_map(|line| line.split_once('='));
+    Some(settings.find(|(name, _)| name.trim() == "home")?.1.trim().into())
+}
+
+fn with_its_prefix(bin: PathBuf) -> PathBuf {
+    let has_prefix = PROGRAM_FOLDERS.iter().any(|name| bin.ends_with(name));
+    // `~/.local` also holds the data of the user's desktop.
+    let is_narrow = |prefix: &&Path| !is_too_wide(prefix) && !prefix.ends_with(".local");
+    bin.parent().filter(|prefix| has_prefix && is_narrow(prefix)).map_or(bin.clone(), PathBuf::from)
+}
+
+/// Links stay, since scripts and variables name the folder through them.
+fn without_dots(folder: &Path) -> PathBuf {
+    match folder.iter().any(|part| part == "..") {
+        true => folder.canonicalize().unwrap_or_else(|_| folder.into()),
+        false => folder.components().collect(),
+    }
+}
