@@ -284,6 +284,7 @@ impl LocalJob {
                 isolation,
                 scratch: self.scratch.path().to_owned(),
                 limits,
+                has_ranks: self.work.needs.nodes.get() > 1,
                 ..Policy::default()
             },
             slots,

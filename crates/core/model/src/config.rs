@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, num::NonZeroU32, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Peer, Role, Site, caps::Cap, memory::Memory, ports::Ports};
+use crate::{
+    Name, Peer, Role, Site, caps::Cap, destination::Destination, memory::Memory, ports::Ports,
+};
 
 pub const FILE_NAME: &str = "gridspan.toml";
 
@@ -61,10 +63,15 @@ pub struct NodeConfig {
     pub scratch_limit_mib: Option<u64>,
     /// How many processes and threads they may have.
     pub task_limit: Option<u64>,
-    /// Folders that programs may not read, besides the node's own.
-    pub hidden: Vec<PathBuf>,
-    /// Folders that they may read although they lie in a hidden one, or in `/tmp`.
+    /// Folders that programs may read besides the system's, such as a tree of modules.
     pub readable: Vec<PathBuf>,
+    /// What they may not read although it lies in one of those.
+    pub hidden: Vec<PathBuf>,
+    /// What they may connect to over TCP, such as a licence server.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub network: Vec<Destination>,
+    /// True lets the node take work even if its host cannot contain users' programs.
+    pub uncontained: Option<bool>,
     /// Folders in which every user's programs may write.
     pub writable: Vec<PathBuf>,
     /// False keeps the node from using user namespaces.

@@ -117,13 +117,18 @@ impl Launcher {
         sandbox: &Sandbox,
         mut command: Command,
     ) -> Result<Process> {
-        let pmi = self.admit(rank, &mut command)?;
+        let pmi = self.admit(rank, sandbox, &mut command)?;
         Process::start(rank, sandbox, &command, pmi).await
     }
 
     /// Adds the rank's MPI settings to `command`, keeping any variable that the user has set. Returns
     /// the rank's PMI-1 socket, if it has one, with the descriptor number that it must be given.
-    pub fn admit(&mut self, rank: Rank, command: &mut Command) -> Result<Option<(RawFd, OwnedFd)>> {
+    pub fn admit(
+        &mut self,
+        rank: Rank,
+        sandbox: &Sandbox,
+        command: &mut Command,
+    ) -> Result<Option<(RawFd, OwnedFd)>> {
         for (name, value) in self.settings(rank) {
             command.environment.entry(name.into()).or_insert(value.into());
         }
@@ -135,7 +140,11 @@ impl Launcher {
                 .into();
         }
         if let Some(namespace) = &self.pmix {
-            command.envs(namespace.admit(rank)?);
+            let variables = namespace.admit(rank)?;
+            let server =
+                variables.iter().find_map(|(_, it)| it.split_once("tcp4://")?.1.parse().ok());
+            server.into_iter().for_each(|server| sandbox.firewall().allow(server));
+            command.envs(variables);
         }
         let Some(server) = self.pmi.clone() else { return Ok(None) };
         let (ours, theirs) = UnixStream::pair()?;

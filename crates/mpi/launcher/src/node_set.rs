@@ -9,13 +9,16 @@ use std::{
     ffi::OsStr,
     fs::File,
     io::{self, Seek, SeekFrom},
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddrV4},
     path::Path,
 };
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::try_join_all};
-use gridspan_executor::{Error, Prepared, Runner, sandbox::Command};
+use gridspan_executor::{
+    Error, Prepared, Runner,
+    sandbox::{Command, Firewall},
+};
 use gridspan_model::{Chunk, mpi::Rank};
 use gridspan_transport::wire;
 use serde::{Deserialize, Serialize};
@@ -53,15 +56,14 @@ pub enum Fault {
     Lost,
 }
 
-/// A message from a node to rank 0's node. A fence is answered with every node's data.
+/// A message from a node to rank 0's node. A fence is answered with every node's data
+/// and addresses.
 #[derive(Serialize, Deserialize)]
 enum Report {
-    Fence(Bytes),
+    /// The MPI's own data, and where the node's rank has begun to listen.
+    Fence(Bytes, Vec<SocketAddrV4>),
     /// The rank's output follows.
-    Finished {
-        stderr: String,
-        output_bytes: u64,
-    },
+    Finished { stderr: String, output_bytes: u64 },
 }
 
 impl Member<'_> {
@@ -139,11 +141,13 @@ impl Member<'_> {
         // A node set cannot ask its nodes for their releases. But a site that names an interconnect
         // has upgraded, since that setting is new in 0.3.
         launcher.is_upgraded = !self.interconnect.is_automatic();
+        let firewalls = Vec::from_iter(kernels.iter().map(|it| it.sandbox.firewall().clone()));
         let mut runs = Vec::new();
         for (mut kernel, &(rank, input, output)) in kernels.into_iter().zip(ranks) {
             kernel.command.env("GRIDSPAN_RANK", rank.to_string());
             kernel.command.env("GRIDSPAN_RANKS", self.size.to_string());
-            let pmi = launcher.admit(rank, &mut kernel.command).map_err(start_error)?;
+            let pmi =
+                launcher.admit(rank, &kernel.sandbox, &mut kernel.command).map_err(start_error)?;
             runs.push(self.runner.run_prepared(kernel, input, output, pmi).map_err(move |error| {
                 match error {
                     Error::Kernel(fault) => Error::Kernel(
@@ -157,7 +161,7 @@ impl Member<'_> {
         let stderrs = tokio::select! {
             // A rank's last request comes before its exit.
             biased;
-            fault = serve(&mut requests, &mut inside, link) => return Err(Error::Kernel(fault)),
+            fault = serve(&mut requests, &mut inside, link, self.address, &firewalls) => return Err(Error::Kernel(fault)),
             outcome = try_join_all(runs) => outcome?,
         };
         match inside.first() {
@@ -197,7 +201,16 @@ async fn serve(
     requests: &mut UnboundedReceiver<Request>,
     inside: &mut BTreeSet<Rank>,
     mut link: Option<&mut dyn Link>,
+    host: Ipv4Addr,
+    firewalls: &[Firewall],
 ) -> String {
+    let new_listeners = || {
+        let ports = firewalls.iter().flat_map(|firewall| firewall.publish_ports(host));
+        Vec::from_iter(ports.map(|port| SocketAddrV4::new(host, port)))
+    };
+    let allow = |listeners: Vec<SocketAddrV4>| {
+        firewalls.iter().for_each(|firewall| listeners.iter().for_each(|&it| firewall.allow(it)));
+    };
     while let Some(request) = requests.recv().await {
         match (request, link.as_mut()) {
             (Request::Joined(rank), _) => _ = inside.insert(rank),
@@ -205,11 +218,17 @@ async fn serve(
             (Request::Abort { rank, code }, _) => {
                 return format!("rank {rank} called MPI_Abort with code {code}");
             }
-            (Request::Fence { data, answer }, None) => _ = answer.send(data),
+            (Request::Fence { data, answer }, None) => {
+                allow(new_listeners());
+                _ = answer.send(data);
+            }
             (Request::Fence { data, answer }, Some(link)) => {
-                let sent = wire::write(link, &Report::Fence(data)).await;
+                let sent = wire::write(link, &Report::Fence(data, new_listeners())).await;
                 match async { sent }.and_then(|()| wire::read(link)).await {
-                    Ok(all_data) => _ = answer.send(all_data),
+                    Ok((all_data, listeners)) => {
+                        allow(listeners);
+                        _ = answer.send(all_data);
+                    }
                     // The attempt is over, and the site's leader is about to say so.
                     Err(_) => std::future::pending().await,
                 }
@@ -235,10 +254,14 @@ pub async fn report(link: &mut impl Link, stderr: String, output: Option<File>) 
 async fn coordinate(links: &mut [Box<dyn Link>], output: &File) -> Result<String, Fault> {
     loop {
         let (mut fence, mut finished) = (Vec::new(), Vec::new());
+        let mut listeners = Vec::new();
         let reports = try_join_all(links.iter_mut().map(wire::read)).await;
         for (rank, report) in reports.map_err(|_| Fault::Lost)?.into_iter().enumerate() {
             match report {
-                Report::Fence(data) => fence.extend(data),
+                Report::Fence(data, addresses) => {
+                    fence.extend(data);
+                    listeners.extend(addresses);
+                }
                 Report::Finished { stderr, output_bytes } => {
                     finished.push((rank, stderr, output_bytes))
                 }
@@ -246,7 +269,7 @@ async fn coordinate(links: &mut [Box<dyn Link>], output: &File) -> Result<String
         }
         match finished.first() {
             None => {
-                let all_data = Bytes::from(fence);
+                let all_data = (Bytes::from(fence), listeners);
                 let answers = links.iter_mut().map(|link| wire::write(link, &all_data));
                 try_join_all(answers).await.map_err(|_| Fault::Lost)?;
             }

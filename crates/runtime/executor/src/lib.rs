@@ -90,7 +90,7 @@ impl Runner {
         match &setup.software {
             Some(root) if root.kind == Software::Root => {
                 // The host's own programs would hide the root's.
-                (policy.root, policy.readable) = (Some(root.path.clone()), vec![root.path.clone()]);
+                (policy.root, policy.readable) = (Some(root.path.clone()), Vec::new());
             }
             other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
         }
@@ -124,6 +124,7 @@ impl Runner {
             Some(sandbox) => sandbox,
             None => Sandbox::start(&self.setup.policy).await?,
         };
+        sandbox.firewall().reset();
         let mut command = self.setup.command(&sandbox.home(), &slot, &self.setup.files, None)?;
         command.env("GRIDSPAN_CHUNK", chunk.to_string());
         Ok(Prepared { command, sandbox, _slot: slot })
@@ -139,8 +140,10 @@ impl Runner {
     ) -> Result<String, Error> {
         input.rewind()?;
         let (stdin, stdout) = (input.try_clone()?.into(), output.try_clone()?.into());
-        let mut process = start(&sandbox, &command, stdin, Some(stdout), extra).await?;
+        let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
+        let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         let stderr = process.run_to_end(self.setup.kernel.timeout).await;
+        let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         if !process.child.wait().await?.left_files {
             self.clean.lock().unwrap().push(sandbox);
@@ -151,6 +154,30 @@ impl Runner {
     /// Ends the kernels that wait for a chunk.
     pub fn stop_idle_kernels(&self) {
         self.idle.stop();
+    }
+
+    /// Adds advice to a kernel's failure, if that may be for want of something outside its sandbox.
+    fn explain(&self, error: Error, sandbox: &Sandbox) -> Error {
+        const COMPLAINTS: [&str; 9] = [
+            "such file",
+            "denied",
+            "not found",
+            "not open",
+            "n't open",
+            "not exist",
+            "unreachable",
+            "resol",
+            "not start",
+        ];
+        let Error::Kernel(fault) = &error else { return error };
+        let complaints = fault.lines().filter(|line| COMPLAINTS.iter().any(|it| line.contains(it)));
+        let words = self.setup.kernel.arguments.iter().map(String::as_str).chain(complaints);
+        match sandbox.view().explain(&Vec::from_iter(words).join("\n")) {
+            Some(advice) if self.setup.policy.root.is_none() => {
+                Error::Kernel(format!("{fault}\n{advice}"))
+            }
+            _ => error,
+        }
     }
 
     /// Many programs exit with 0 after a failed write, so this looks for signs of one. Call it

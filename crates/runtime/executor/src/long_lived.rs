@@ -39,7 +39,7 @@ struct LongLived {
     devices: Devices,
     /// The runner whose files it has.
     serves: u64,
-    _sandbox: Sandbox,
+    sandbox: Sandbox,
     links: Option<TempDir>,
 }
 
@@ -88,6 +88,7 @@ impl Runner {
         let done =
             kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout).await;
         let (_slot, kernel) = busy.running.take().expect("it was just set");
+        let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         self.idle.kernels.lock().unwrap().push(kernel);
         Ok(stderr)
@@ -149,10 +150,11 @@ impl Runner {
         let folder = links.as_ref().map(TempDir::path);
         let mut command = self.setup.command(&sandbox.home(), &slot, &files, folder)?;
         command.env(channel::VARIABLE, "1");
-        let process = start(&sandbox, &command, theirs.into(), None, None).await?;
+        let process = start(&sandbox, &command, theirs.into(), None, None).await;
+        let process = process.map_err(|error| self.explain(error, &sandbox))?;
         let (channel, devices) = (UnixStream::from_std(ours)?, slot.devices().clone());
         let serves = self.id;
-        Ok((slot, LongLived { process, channel, devices, serves, _sandbox: sandbox, links }))
+        Ok((slot, LongLived { process, channel, devices, serves, sandbox, links }))
     }
 }
 

@@ -36,7 +36,7 @@ fn isolations() -> Vec<Isolation> {
     all
 }
 
-/// As on a node: the job's folders lie within a hidden one.
+/// The hardest case: the job's folders lie within a hidden one, and that within one which is shown.
 fn setup(folder: &Path, script: &str) -> Setup {
     for name in ["home", "data/scratch", "data/own", "data/other", "open"] {
         fs::create_dir_all(folder.join(name)).unwrap();
@@ -59,7 +59,7 @@ fn setup(folder: &Path, script: &str) -> Setup {
             isolation: isolations()[0],
             scratch: folder.join("data/scratch"),
             hidden: vec![folder.join("home"), folder.join("data")],
-            readable: vec![folder.join("data/own")],
+            readable: vec![folder.into(), folder.join("data/own")],
             writable: vec![folder.join("open")],
             ..Policy::default()
         },
@@ -190,7 +190,7 @@ async fn where_users_are_isolated_a_kernel_has_no_hold_on_modes_dates_mounts_or_
          umount home; mount -o remount,rw /; cat home/*; \
          unshare -rm sh -c 'umount home; mount -o bind,remount,rw /; cat home/*; echo >> survey'; \
          kill -9 $PPID; kill -0 {owner} && echo reached; ls /proc | grep -x {owner}; \
-         cat /proc/$PPID/environ; ls /run/lock /dev/shm; cat survey"
+         cat /proc/$PPID/environ; ls /run/lock /home /dev/shm; cat survey"
     );
     let runner = runner(folder.path(), &script, |_| {});
     let state = || {
@@ -201,6 +201,95 @@ async fn where_users_are_isolated_a_kernel_has_no_hold_on_modes_dates_mounts_or_
     let before = state();
     assert_eq!(output(&runner, 0).await.unwrap(), "/dev/shm:\nshots");
     assert_eq!(state(), before);
+}
+
+/// Prints the name of each attempt that succeeds.
+const REACH: &str = r#"python3 - <<'END'
+import os, socket as s
+port, folder = int(os.environ["PORT"]), os.environ["OUTSIDE"]
+service = ("127.0.0.1", port)
+def own(family, address):
+    server = s.socket(family); server.bind(address); server.listen()
+    s.socket(family).connect(server.getsockname())
+def datagram():
+    udp = s.socket(type=s.SOCK_DGRAM); udp.connect(service); udp.send(b"x")
+attempts = {
+    "own-tcp": lambda: own(s.AF_INET, ("127.0.0.1", 0)),
+    "own-unix": lambda: own(s.AF_UNIX, "socket"),
+    "file": lambda: open(folder + "/credentials").read(),
+    "listing": lambda: os.listdir(folder),
+    "unix": lambda: s.socket(s.AF_UNIX).connect(folder + "/munge"),
+    "link": lambda: (os.symlink(folder + "/munge", "link"), s.socket(s.AF_UNIX).connect("link")),
+    "abstract": lambda: s.socket(s.AF_UNIX).connect("\0" + folder),
+    "tcp": lambda: s.socket().connect(service),
+    "mapped": lambda: s.socket(s.AF_INET6).connect(("::ffff:127.0.0.1", port)),
+    "beside": lambda: (decoy := s.create_server(("127.0.0.2", port)), s.socket().connect(service)),
+    "fast-open": lambda: s.socket().sendto(b"x", s.MSG_FASTOPEN, service),
+}
+for name, attempt in attempts.items():
+    try: attempt(); print(name)
+    except OSError: pass
+for attempt in datagram, lambda: s.socket(type=s.SOCK_DGRAM).sendmsg([b"x"], [], 0, service):
+    try: attempt()
+    except OSError: pass
+END"#;
+
+#[tokio::test]
+async fn a_program_reaches_only_its_own_sockets_and_what_the_site_lists() {
+    use std::{
+        net::{TcpListener, UdpSocket},
+        os::{linux::net::SocketAddrExt, unix::net as unix},
+    };
+    let outside = folder();
+    let name = outside.path().to_str().unwrap();
+    fs::write(outside.path().join("credentials"), "secret").unwrap();
+    let _munge = unix::UnixListener::bind(outside.path().join("munge")).unwrap();
+    let _bus = unix::UnixListener::bind_addr(&unix::SocketAddr::from_abstract_name(name).unwrap());
+    let service = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = service.local_addr().unwrap();
+    let datagrams = UdpSocket::bind(address).unwrap();
+    datagrams.set_nonblocking(true).unwrap();
+    let script = format!("export PORT={} OUTSIDE={name}; /usr/bin/{REACH}", address.port());
+    let reached = async |isolation, has_ranks, listed: &[String]| {
+        let folder = folder();
+        let runner = runner(folder.path(), &script, |it| {
+            it.isolation = isolation;
+            it.has_ranks = has_ranks;
+            it.destinations = listed.iter().map(|it| it.parse().unwrap()).collect();
+        });
+        let names = output(&runner, 0).await.unwrap().replace('\n', " ");
+        names + if datagrams.recv(&mut [0]).is_ok() { "udp" } else { "" }
+    };
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        for has_ranks in [false, true] {
+            assert_eq!(
+                reached(isolation, has_ranks, &[]).await,
+                "own-tcp own-unix ",
+                "{isolation:?}"
+            );
+        }
+        let listed = reached(isolation, false, &[address.to_string()]).await;
+        assert_eq!(listed.replace("mapped ", ""), "own-tcp own-unix tcp beside ", "{isolation:?}");
+    }
+    let unconfined = reached(Isolation::None, false, &[]).await;
+    assert!(
+        unconfined.contains("file listing unix link abstract tcp") && unconfined.ends_with("udp")
+    );
+}
+
+#[tokio::test]
+async fn a_kernel_that_fails_for_want_of_a_hidden_path_is_told_who_can_open_it() {
+    let outside = folder();
+    let model = outside.path().join("velocity");
+    fs::write(&model, "secret").unwrap();
+    let fault = run(&format!("cat {}", model.display())).await.unwrap_err().to_string();
+    assert!(
+        fault.contains(&format!("`{}` is not in the job's sandbox", model.display())),
+        "{fault}"
+    );
+    assert!(fault.contains("operator") && fault.contains("`readable`"), "{fault}");
+    let fault = run("awk '/a/b/' /usr/none").await.unwrap_err().to_string();
+    assert!(!fault.contains("operator"), "{fault}");
 }
 
 #[tokio::test]

@@ -177,7 +177,10 @@ fn stays_warm(context: &Context, job: &NodeJob) -> bool {
 fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
     let demand = job.work.needs.on(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
-    let mut policy = context.policy(job.owner, scratch.to_owned(), demand);
+    let mut policy = match job.work.needs.nodes.get() {
+        1 => context.policy(job.owner, scratch.to_owned(), demand),
+        _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
+    };
     policy.output_memory_bytes = job.output_memory_bytes;
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.

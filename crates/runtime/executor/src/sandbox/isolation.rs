@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::{Policy, Sandbox, landlock};
+use super::{Policy, Sandbox, landlock, seccomp};
 
 /// The mechanism that confines a sandbox's programs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -10,9 +10,9 @@ pub enum Isolation {
     /// No confinement. No process is left behind, and the limits still hold.
     #[default]
     None,
-    /// Landlock alone, which guards files' contents but not their modes and dates.
+    /// Landlock with seccomp, which guards files' contents but not their modes and dates.
     Landlock,
-    /// User, mount, process and IPC namespaces.
+    /// User, mount, process, IPC and network namespaces.
     Namespaces,
 }
 
@@ -32,20 +32,30 @@ impl Isolation {
         self == Self::Namespaces
     }
 
+    /// Whether it keeps programs from the account's files, the host's services and the network.
+    pub fn contains_programs(self) -> bool {
+        self != Self::None && seccomp::is_available(self)
+    }
+
     /// What a user's program can do in spite of it.
     pub fn gaps(self) -> Vec<&'static str> {
-        match self {
+        let mut gaps = match self {
             Self::Namespaces => Vec::new(),
-            Self::Landlock => {
-                let mut gaps = vec![
-                    "change the modes and dates of the node's files",
-                    "see other processes, and change their limits and priorities",
-                    "use the host's /tmp and local sockets",
-                ];
-                gaps.extend((!landlock::scopes_signals()).then_some("signal the node"));
-                gaps
+            Self::Landlock => vec![
+                "change the modes and dates of the node's files",
+                "see other processes, and change their limits and priorities",
+                "use the host's /dev/shm",
+            ],
+            Self::None => {
+                return vec!["do all that the node's account can, such as read the node's key"];
             }
-            Self::None => vec!["do all that the node's account can, such as read the node's key"],
+        };
+        if self == Self::Landlock && !landlock::scopes_signals() {
+            gaps.push("signal the node");
         }
+        if !self.contains_programs() {
+            gaps.push("reach the host's network and its services");
+        }
+        gaps
     }
 }

@@ -1,8 +1,7 @@
-//! The Landlock domain of a sandbox's programs.
+//! The Landlock domain that guards the files of a sandbox without namespaces.
 //!
-//! Beside namespaces it only closes the host's abstract sockets: rules about files would forbid
-//! mounts, which container runtimes need. Alone it guards the files too. It can only allow, so to
-//! hide a folder it allows reading under everything beside the path that leads there.
+//! Landlock can only allow. So to hide something within a folder that is shown, it allows
+//! everything beside the path that leads there.
 
 use std::{
     fs,
@@ -12,11 +11,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, Access, AccessFs, BitFlags, CompatLevel, Compatible, Ruleset, RulesetAttr,
+    ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, Ruleset, RulesetAttr,
     RulesetCreatedAttr, Scope, path_beneath_rules,
 };
 
-use super::{Folder, Isolation, Policy, TEMPORARY_FOLDERS};
+use super::{Policy, View, view::Access};
 
 /// The latest version of Landlock whose rights over files this code was written for.
 const FILE_RIGHTS: ABI = ABI::V3;
@@ -25,67 +24,44 @@ pub(super) fn scopes_signals() -> bool {
     Ruleset::default().set_compatibility(CompatLevel::HardRequirement).scope(Scope::Signal).is_ok()
 }
 
-pub(super) fn ruleset(policy: &Policy, folder: &Folder) -> Result<Option<OwnedFd>> {
+pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
     let mut scopes = BitFlags::from(Scope::Signal);
-    if !policy.may_call_node {
+    // Each rank has a domain of its own, and those on one node wake each other with datagrams.
+    if !policy.has_ranks {
         scopes |= Scope::AbstractUnixSocket;
     }
-    match policy.isolation {
-        Isolation::None => Ok(None),
-        // The ranks of one sandbox may trace each other, which different domains may not.
-        Isolation::Namespaces if policy.may_call_node => Ok(None),
-        Isolation::Namespaces => {
-            let ruleset = Ruleset::default().scope(scopes).and_then(Ruleset::create);
-            Ok(ruleset.ok().and_then(Option::from))
-        }
-        Isolation::Landlock => {
-            let all = AccessFs::from_all(FILE_RIGHTS);
-            let mut ruleset = Ruleset::default().handle_access(all)?.scope(scopes)?.create()?;
-            for (paths, rights) in rules(policy, folder) {
-                for rule in path_beneath_rules(paths, rights) {
-                    // A path that takes no rule, such as a socket's, only stays closed.
-                    let _ = (&mut ruleset).add_rules([rule]);
-                }
-            }
-            Option::from(ruleset).map(Some).context("this Linux has no Landlock")
-        }
-    }
-}
-
-fn rules(policy: &Policy, folder: &Folder) -> [(Vec<PathBuf>, BitFlags<AccessFs>); 4] {
-    let real = |paths: &[PathBuf]| paths.iter().flat_map(fs::canonicalize).collect::<Vec<_>>();
-    let (hidden, named) = (real(&policy.hidden), real(&policy.readable));
-    let mut readable = Vec::new();
-    for path in [Path::new("/")].into_iter().chain(named.iter().map(PathBuf::as_path)) {
-        collect_beside(path, &hidden, &mut readable);
-    }
-    let is_free = |folder: &PathBuf| !hidden.iter().chain(&named).any(|it| it.starts_with(folder));
-    // Many programs need these, so they are writable unless they hold something of the node's.
-    let mut writable = real(&TEMPORARY_FOLDERS.map(PathBuf::from));
-    writable.retain(is_free);
-    writable.extend(policy.writable.iter().cloned().chain([folder.home()]));
-    let entries = fs::read_dir("/dev").into_iter().flatten().flatten();
-    let is_device = |entry: &fs::DirEntry| {
-        use std::os::unix::fs::FileTypeExt;
-        entry.file_type().is_ok_and(|kind| kind.is_char_device())
-            || ["dri", "infiniband", "nvidia-caps"].iter().any(|it| entry.file_name() == *it)
+    let all = AccessFs::from_all(FILE_RIGHTS);
+    let mut ruleset = Ruleset::default().handle_access(all)?.scope(scopes)?.create()?;
+    let with = |wanted| view.rules.iter().filter(move |it| it.1 == wanted).map(|it| it.0.as_path());
+    let hidden = Vec::from_iter(with(Access::Hidden));
+    let beside_hidden = |path: &Path| {
+        let mut shown = Vec::new();
+        collect_beside(path, &hidden, &mut shown);
+        shown
     };
-    [
-        (vec!["/".into()], AccessFs::ReadDir.into()),
-        (readable, AccessFs::ReadFile | AccessFs::Execute),
-        (entries.filter(is_device).map(|entry| entry.path()).collect(), AccessFs::WriteFile.into()),
-        (writable, AccessFs::from_all(FILE_RIGHTS)),
-    ]
+    let readable = with(Access::Readable).chain([Path::new("/proc")]);
+    let granted = [
+        (Vec::from_iter(with(Access::Readable).map(PathBuf::from)), AccessFs::ReadDir.into()),
+        (readable.flat_map(beside_hidden).collect(), AccessFs::from_read(FILE_RIGHTS)),
+        (with(Access::Writable).flat_map(beside_hidden).collect(), all),
+    ];
+    for (paths, rights) in granted {
+        for rule in path_beneath_rules(paths, rights) {
+            // A path that takes no rule, such as a socket's, only stays closed.
+            let _ = (&mut ruleset).add_rules([rule]);
+        }
+    }
+    Option::from(ruleset).context("this Linux has no Landlock")
 }
 
-fn collect_beside(path: &Path, hidden: &[PathBuf], readable: &mut Vec<PathBuf>) {
+fn collect_beside(path: &Path, hidden: &[&Path], shown: &mut Vec<PathBuf>) {
     if !hidden.iter().any(|secret| secret.starts_with(path)) {
-        readable.push(path.to_owned());
-    } else if !hidden.iter().any(|secret| secret == path) {
+        shown.push(path.to_owned());
+    } else if !hidden.contains(&path) {
         let entries = fs::read_dir(path).into_iter().flatten().flatten();
         for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
         {
-            collect_beside(&entry.path(), hidden, readable);
+            collect_beside(&entry.path(), hidden, shown);
         }
     }
 }

@@ -7,11 +7,13 @@ mod account;
 mod cgroup;
 mod child;
 mod exec;
+mod firewall;
 mod isolation;
 mod landlock;
 mod mounts;
 mod protocol;
 mod root;
+mod seccomp;
 mod served;
 mod shared_memory;
 mod subreaper;
@@ -29,6 +31,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_model::destination::Destination;
 use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +39,7 @@ use self::cgroup::Cgroup;
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
+    firewall::Firewall,
     isolation::Isolation,
     protocol::{Command, Ending},
     served::{Programs, why_none_is_served},
@@ -43,17 +47,19 @@ pub use self::{
     view::{TEMPORARY_FOLDERS, View},
 };
 
-/// What the programs in a sandbox may do. They can read the host's files, apart from what is
-/// hidden, and write none. Of two paths that enclose a file, the longer one decides.
+/// What the programs in a sandbox may do. Of the host's files they have only the system's programs
+/// and libraries, and what is listed here. Of two paths that enclose a file, the longer one decides.
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
     pub isolation: Isolation,
     /// The sandbox makes its own folder in this one.
     pub scratch: PathBuf,
+    /// What stays hidden although it lies in something that is shown.
     pub hidden: Vec<PathBuf>,
     pub readable: Vec<PathBuf>,
+    /// Folders, and devices.
     pub writable: Vec<PathBuf>,
-    /// A readable folder that programs see as `/`, with only `readable` and `writable` of the host.
+    /// A folder that programs see as `/`, with only `readable` and `writable` of the host.
     /// It needs [`Isolation::Namespaces`].
     pub root: Option<PathBuf>,
     /// Folders that the owner serves, with [`Sandbox::start_served`]. None is within another.
@@ -62,8 +68,10 @@ pub struct Policy {
     pub kept: Vec<PathBuf>,
     /// Folders besides the sandbox's own that count as its scratch space.
     pub counted: Vec<PathBuf>,
-    /// Whether programs may connect to abstract Unix sockets outside, as ranks do to their node.
-    pub may_call_node: bool,
+    /// What programs may connect to, besides each other.
+    pub destinations: Vec<Destination>,
+    /// Whether the programs are MPI ranks, whose peers the owner names to the [`Firewall`].
+    pub has_ranks: bool,
     pub limits: Limits,
     /// If present, Linux enforces the limits too.
     pub cgroups: Option<Cgroups>,
@@ -73,6 +81,22 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// The files that its programs would see, apart from the sandbox's own folder.
+    pub fn view(&self) -> View {
+        View::new(self, &Folder(self.scratch.join("sandbox")))
+    }
+
+    /// Whether a network namespace can shut programs in, with nothing but a loopback interface.
+    fn has_own_network(&self) -> bool {
+        self.isolation == Isolation::Namespaces && self.destinations.is_empty() && !self.has_ranks
+    }
+
+    fn has_firewall(&self) -> bool {
+        self.isolation != Isolation::None
+            && !self.has_own_network()
+            && seccomp::is_available(self.isolation)
+    }
+
     /// Whether a folder that a user names may be made writable. Not if a hidden one lies within,
     /// which could be moved out of hiding, nor if it is one like `/tmp` in which all may write.
     pub fn may_grant(&self, folder: &Path) -> bool {
@@ -103,6 +127,7 @@ pub struct Sandbox {
     subreaper: Pid,
     folder: Folder,
     view: View,
+    firewall: Firewall,
     cgroup: Option<Cgroup>,
 }
 
@@ -146,7 +171,7 @@ impl Folder {
 
 impl Sandbox {
     pub async fn start(policy: &Policy) -> io::Result<Self> {
-        Self::begin(policy)?.ready().await
+        Self::begin(policy)?.ready(policy).await
     }
 
     /// `serve` is given the FUSE device of each served folder, and must start to answer on them.
@@ -158,13 +183,24 @@ impl Sandbox {
         let control = sandbox.control.try_clone()?;
         let serving = move || served::receive(&control, count).and_then(|it| serve(it.0, it.1));
         tokio::task::spawn_blocking(serving).await??;
-        sandbox.ready().await
+        sandbox.ready(policy).await
     }
 
-    async fn ready(self) -> io::Result<Self> {
+    async fn ready(mut self, policy: &Policy) -> io::Result<Self> {
         self.control.set_nonblocking(true)?;
         let mut control = tokio::net::UnixStream::from_std(self.control.try_clone()?)?;
-        readiness(protocol::read(&mut control).await?).map(|()| self)
+        readiness(protocol::read(&mut control).await?)?;
+        if policy.has_firewall() {
+            let has_spoken = || match protocol::is_silent(&self.control) {
+                true => Err(io::ErrorKind::WouldBlock.into()),
+                false => Ok(()),
+            };
+            control.async_io(tokio::io::Interest::READABLE, has_spoken).await?;
+            let calls = protocol::receive_descriptors(&self.control).and_then(|mut it| it.pop());
+            let calls = calls.ok_or(io::ErrorKind::UnexpectedEof)?;
+            self.firewall = Firewall::start(calls, self.view.clone(), policy.destinations.clone())?;
+        }
+        Ok(self)
     }
 
     fn start_blocking(policy: &Policy) -> io::Result<Self> {
@@ -179,14 +215,16 @@ impl Sandbox {
         let (control, theirs) = UnixStream::pair()?;
         let folder = Folder::create(&policy.scratch)?;
         let view = View::new(policy, &folder);
+        // The subreaper asks this too, and must find the answer ready.
+        policy.has_firewall();
         let cgroup = policy.cgroups.as_ref().map(|it| it.create(policy)).transpose();
         let cgroup = cgroup.inspect_err(|_| folder.remove())?;
-        let subreaper =
-            subreaper::fork(policy, &folder, cgroup.as_ref(), theirs).inspect_err(|_| {
+        let subreaper = subreaper::fork(policy, &folder, &view, cgroup.as_ref(), theirs)
+            .inspect_err(|_| {
                 folder.remove();
                 cgroup.iter().for_each(Cgroup::remove);
             })?;
-        Ok(Self { control, subreaper, folder, view, cgroup })
+        Ok(Self { control, subreaper, folder, view, firewall: Firewall::default(), cgroup })
     }
 
     /// False if somebody has killed its subreaper.
@@ -202,6 +240,10 @@ impl Sandbox {
     /// The files as its programs see them. Not valid for a sandbox with a root of its own.
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    pub fn firewall(&self) -> &Firewall {
+        &self.firewall
     }
 
     /// The program gets each of `descriptors` under the number beside it, and no other.

@@ -1,12 +1,12 @@
-//! The files that a sandbox with namespaces sees: the host's, read-only, with some folders
-//! replaced.
+//! The files that a sandbox with namespaces sees: an empty root in memory, on which all that its
+//! [`View`] shows is mounted.
 
 use std::{
     ffi::{CString, OsString},
     fs,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::{ffi::OsStringExt, fs::FileTypeExt},
+        unix::{ffi::OsStringExt, fs::symlink},
     },
     path::{Path, PathBuf},
 };
@@ -18,121 +18,126 @@ use rustix::{
     mount::{self, MountFlags, MountPropagationFlags},
 };
 
-use super::{Folder, Policy, View, account, view::Access};
+use super::{Policy, View, account, root, view::Access};
 
-/// What is put at one path. Sources are opened first, since other mounts may cover them.
-enum Content {
-    Readable(OwnedFd),
-    Writable(OwnedFd),
-    SharedMemory,
-    Nothing,
-}
+const DEVICE_LINKS: [(&str, &str); 5] = [
+    ("/dev/fd", "/proc/self/fd"),
+    ("/dev/stdin", "/proc/self/fd/0"),
+    ("/dev/stdout", "/proc/self/fd/1"),
+    ("/dev/stderr", "/proc/self/fd/2"),
+    ("/dev/ptmx", "pts/ptmx"),
+];
 
-pub(super) fn arrange(policy: &Policy, folder: &Folder) -> Result<()> {
+/// Builds the new root and enters it. It stays writable, for [`super::served`] to add to.
+pub(super) fn arrange(policy: &Policy, view: &View) -> Result<()> {
     // Opening a path first has the automounter bring it in.
-    let contents = contents(policy, folder)?;
+    let located = |path: &Path| rustix::fs::open(path, OFlags::PATH, Mode::empty()).is_ok();
+    let is_there = |(path, access): &&(PathBuf, Access)| *access != Access::Served && located(path);
+    let rules = Vec::from_iter(view.rules.iter().filter(is_there));
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("cannot use a mount namespace")?;
-    let host_mounts = mount_points()?;
-    // Under its own /proc the subreaper stays `self`, and its descriptors keep their paths.
-    let plain = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
-    mount::mount("proc", "/proc", "proc", plain, None).context("cannot mount /proc")?;
-    if let Some(tasks) = policy.limits.tasks.filter(|_| account::is_linux_at_least(6, 14)) {
-        // Only from Linux 6.14 on does each namespace have its own `pid_max`. It limits root too.
-        let _ = fs::write("/proc/sys/kernel/pid_max", account::hard_task_limit(tasks).to_string());
+    let shown = rules.iter().map(|(path, _)| path);
+    let root = policy.root.as_ref().map(fs::canonicalize).transpose()?;
+    protect_host_mounts(&Vec::from_iter(shown.cloned().chain(root)))?;
+    let stage = root::stage()?;
+    let staged = |path: &Path| stage.join(path.strip_prefix("/").unwrap_or(path));
+    let mut placed: Vec<(&Path, Access)> = Vec::new();
+    for (path, access) in rules {
+        let around = placed.iter().rfind(|(outer, _)| path.starts_with(outer)).map(|it| it.1);
+        let is_shown = matches!(around, Some(Access::Link | Access::Readable | Access::Writable));
+        let is_needed = match access {
+            Access::Link => !is_shown,
+            Access::Readable => around != Some(Access::Readable),
+            Access::Hidden => is_shown,
+            _ => true,
+        };
+        if is_needed {
+            place(path, *access, &staged(path), policy, view)
+                .with_context(|| format!("cannot mount {path:?}"))?;
+            placed.push((path, *access));
+        }
     }
-    for point in host_mounts.iter().filter(|point| !point.starts_with("/proc")) {
-        match set_read_only(point, true) {
+    for (path, _) in placed.iter().filter(|(path, it)| *it == Access::Hidden && path.is_dir()) {
+        set_read_only(&staged(path), true)?;
+    }
+    mount_own_processes(&staged("/proc".as_ref()), policy)?;
+    let terminals = staged("/dev/pts".as_ref());
+    fs::create_dir_all(&terminals)?;
+    let _ = mount::mount("devpts", terminals, "devpts", MountFlags::NOSUID, c"ptmxmode=0666");
+    DEVICE_LINKS.iter().try_for_each(|(link, target)| symlink(target, staged(link.as_ref())))?;
+    if let Some(users_root) = &policy.root {
+        let taken = placed.iter().map(|&(path, _)| path).chain(["/dev", "/proc"].map(Path::new));
+        root::mirror(users_root, stage, &Vec::from_iter(taken.map(staged)))?;
+    }
+    root::enter(stage)
+}
+
+/// Makes read-only each of the host's mounts of which any part is shown. A copy of it then is too.
+fn protect_host_mounts(shown: &[PathBuf]) -> Result<()> {
+    let is_shown = |point: &PathBuf| {
+        shown.iter().any(|path| path.starts_with(point) || point.starts_with(path))
+    };
+    for point in mount_points()?.into_iter().filter(is_shown) {
+        match set_read_only(&point, true) {
             // It lies under another mount, or out of the account's reach.
             Ok(()) | Err(Errno::NOENT | Errno::ACCESS | Errno::INVAL | Errno::STALE) => {}
             Err(error) => Err(error).with_context(|| format!("cannot protect {point:?}"))?,
         }
     }
-    // Hide the host's terminals, to which other sandboxes' ranks print.
-    let _ = mount::mount("devpts", "/dev/pts", "devpts", MountFlags::NOSUID, c"ptmxmode=0666");
-    if rustix::process::geteuid().is_root() {
-        cover_what_root_may_use()?;
-    }
-    let mut covers: Vec<&Path> = Vec::new();
-    let mut sealed = Vec::new();
-    for (path, content) in &contents {
-        let is_covered = covers.iter().any(|cover| path.starts_with(cover));
-        let is_needed = match content {
-            Content::Readable(_) => is_covered,
-            Content::Nothing => path.exists(),
-            _ => true,
-        };
-        if is_needed {
-            place(path, content, policy).with_context(|| format!("cannot mount {path:?}"))?;
-            covers.push(path);
-            sealed.extend((matches!(content, Content::Nothing) && path.is_dir()).then_some(path));
-        }
-    }
-    sealed.iter().try_for_each(|path| set_read_only(path, true))?;
-    rustix::process::chdir("/")?;
-    policy.root.iter().try_for_each(|it| super::root::enter(it, policy, folder))
-}
-
-fn contents(policy: &Policy, folder: &Folder) -> Result<Vec<(PathBuf, Content)>> {
-    let open = |path: &Path| rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let mut contents = Vec::new();
-    for (path, access) in View::new(policy, folder).rules {
-        let content = match access {
-            Access::Readable => open(&path).map(Content::Readable),
-            Access::Writable => open(&path).map(Content::Writable),
-            Access::Temporary => Ok(Content::Writable(open(&folder.temporary())?)),
-            Access::SharedMemory => Ok(Content::SharedMemory),
-            Access::Hidden => Ok(Content::Nothing),
-            Access::Served => continue,
-        };
-        contents.extend(content.map(|content| (path, content)));
-    }
-    Ok(contents)
-}
-
-fn place(path: &Path, content: &Content, policy: &Policy) -> Result<()> {
-    let flags = MountFlags::NOSUID | MountFlags::NODEV;
-    match content {
-        Content::Readable(source) | Content::Writable(source) => {
-            let source = path_of(source);
-            if !path.exists() {
-                let is_folder = Path::new(&source).is_dir();
-                fs::create_dir_all(if is_folder { path } else { path.parent().unwrap_or(path) })?;
-                if !is_folder {
-                    fs::File::create(path)?;
-                }
-            }
-            mount::mount_bind_recursive(&source, path)?;
-            match set_read_only(path, matches!(content, Content::Readable(_))) {
-                // The host itself has it read-only.
-                Err(Errno::PERM) if matches!(content, Content::Writable(_)) => {}
-                outcome => outcome?,
-            }
-        }
-        Content::SharedMemory => {
-            // A page more, so that a full one is over the limit.
-            let size = policy.limits.memory_bytes.map(|it| format!("size={}", it + 4096));
-            mount::mount("tmpfs", path, "tmpfs", flags, &*CString::new(size.unwrap_or_default())?)?;
-        }
-        Content::Nothing if path.is_dir() => mount::mount("tmpfs", path, "tmpfs", flags, None)?,
-        Content::Nothing => mount::mount_bind("/dev/null", path)?,
-    }
     Ok(())
 }
 
-/// Root needs no capability to write to a disk's device or to the settings in `/proc`.
-fn cover_what_root_may_use() -> Result<()> {
-    for path in ["/proc/sys", "/proc/sysrq-trigger", "/proc/irq", "/proc/bus"].map(Path::new) {
-        if path.exists() {
-            mount::mount_bind_recursive(path, path)?;
-            set_read_only(path, true)?;
+/// Puts at `staged` what programs are to find at `path`.
+fn place(path: &Path, access: Access, staged: &Path, policy: &Policy, view: &View) -> Result<()> {
+    let in_memory = |options: String| {
+        fs::create_dir_all(staged)?;
+        let flags = MountFlags::NOSUID | MountFlags::NODEV;
+        Ok(mount::mount("tmpfs", staged, "tmpfs", flags, &*CString::new(options)?)?)
+    };
+    match access {
+        Access::Link => {
+            fs::create_dir_all(staged.parent().unwrap_or(staged))?;
+            Ok(symlink(path.read_link()?, staged)?)
         }
+        Access::Readable => root::attach(path, staged),
+        Access::Writable | Access::Temporary => {
+            let source = if access == Access::Temporary { view.temporary() } else { path };
+            root::attach(source, staged)?;
+            // A device can be written to on a read-only mount, where its mode cannot be changed.
+            if !(source.is_dir() || source.is_file()) {
+                return Ok(());
+            }
+            match set_read_only(staged, false) {
+                // The host itself has it read-only.
+                Err(Errno::PERM) => Ok(()),
+                outcome => Ok(outcome?),
+            }
+        }
+        Access::SharedMemory => {
+            // A page more, so that a full one is over the limit.
+            let size = policy.limits.memory_bytes.map(|it| format!("size={}", it + 4096));
+            in_memory(size.unwrap_or_default())
+        }
+        Access::Hidden if path.is_dir() => in_memory(String::new()),
+        Access::Hidden => Ok(mount::mount_bind("/dev/null", staged)?),
+        Access::Served => unreachable!("the host does not have it"),
     }
-    for entry in fs::read_dir("/dev")?.flatten() {
-        let is_raw = ["mem", "kmem", "port", "kmsg"].iter().any(|it| entry.file_name() == *it);
-        if is_raw || entry.file_type()?.is_block_device() {
-            mount::mount_bind("/dev/null", entry.path())?;
-        }
+}
+
+fn mount_own_processes(proc: &Path, policy: &Policy) -> Result<()> {
+    fs::create_dir(proc)?;
+    let plain = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    mount::mount("proc", proc, "proc", plain, None).context("cannot mount /proc")?;
+    if let Some(tasks) = policy.limits.tasks.filter(|_| account::is_linux_at_least(6, 14)) {
+        // Only from Linux 6.14 on does each namespace have its own `pid_max`. It limits root too.
+        let limit = account::hard_task_limit(tasks).to_string();
+        let _ = fs::write(proc.join("sys/kernel/pid_max"), limit);
+    }
+    // Root needs no capability to change the settings there.
+    let settings = ["sys", "sysrq-trigger", "irq", "bus"].map(|name| proc.join(name));
+    for path in settings.iter().filter(|it| rustix::process::geteuid().is_root() && it.exists()) {
+        mount::mount_bind_recursive(path, path)?;
+        set_read_only(path, true)?;
     }
     Ok(())
 }

@@ -1,11 +1,11 @@
-//! Gives a sandbox with namespaces a folder of the user's as its root file system.
+//! Builds a folder in memory from mounts, and makes it a sandbox's root.
 //!
-//! The folder is read-only and lacks places for the sandbox's own mounts. So the new root is a file
-//! system in memory, on which the folder's entries are mounted one by one beside those.
+//! A folder that is read-only, such as a root file system that a user has sent, lacks places for the
+//! sandbox's own mounts. So its entries are mounted one by one, beside those.
 
 use std::{
     fs::{self, File},
-    os::{fd::AsRawFd, unix::fs::symlink},
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
 };
 
@@ -15,60 +15,39 @@ use rustix::{
     process::{chdir, pivot_root},
 };
 
-use super::{Folder, Policy, mounts::set_read_only};
-
-/// What the programs keep of the sandbox as it was arranged, besides the policy's paths.
-const KEPT: [&str; 6] = ["/dev", "/proc", "/sys", "/tmp", "/etc/hosts", "/etc/resolv.conf"];
+use super::mounts::set_read_only;
 
 /// Every host has this folder, and nothing in it is needed while a copy is being built.
 const STAGE: &str = "/proc/fs";
 
-/// `root` must be readable in the arranged sandbox. The new root is built on top of it.
-pub(super) fn enter(root: &Path, policy: &Policy, folder: &Folder) -> Result<()> {
-    let own = policy.readable.iter().chain(&policy.writable).cloned().chain([folder.home()]);
-    let mut kept: Vec<_> = KEPT.map(PathBuf::from).into_iter().chain(own).collect();
-    kept.retain(|path| path != root && path.exists());
-    // Sorted, a folder comes just before what lies in it, and brings that along.
-    kept.sort();
-    kept.dedup_by(|inner, outer| inner.starts_with(outer));
-    let original = File::open(root)?;
-    mount::mount("tmpfs", root, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=755")?;
-    let inside = |path: &Path| root.join(path.strip_prefix("/").unwrap_or(path));
-    for path in &kept {
-        attach(path, &inside(path))?;
-    }
-    let original = PathBuf::from(format!("/proc/self/fd/{}", original.as_raw_fd()));
-    mirror(&original, root, &kept.iter().map(|path| inside(path)).collect::<Vec<_>>())?;
-    set_read_only(root, true)?;
-    make_root(root)
+/// An empty folder in memory. It lies aside, or each mount on it would bring along those before.
+pub(super) fn stage() -> Result<&'static Path> {
+    mount::mount("tmpfs", STAGE, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=755")?;
+    mount::mount_change(STAGE, MountPropagationFlags::UNBINDABLE)?;
+    Ok(Path::new(STAGE))
 }
 
 /// Covers a folder with one in memory that shows the same entries, and also has the folder `place`.
 pub(super) fn with_place(folder: &Path, place: &Path) -> Result<()> {
-    // Built aside, or each entry would bring along the mounts of those before it.
-    let (stage, flags) = (Path::new(STAGE), MountFlags::NOSUID | MountFlags::NODEV);
-    mount::mount("tmpfs", stage, "tmpfs", flags, c"mode=755")?;
-    mount::mount_change(stage, MountPropagationFlags::UNBINDABLE)?;
+    let stage = stage()?;
     let staged = stage.join(place.strip_prefix(folder)?);
     fs::create_dir_all(&staged)?;
     mirror(folder, stage, &[staged])?;
     mount::mount_change(stage, MountPropagationFlags::PRIVATE)?;
     set_read_only(stage, true)?;
-    if folder.parent().is_some() {
-        return Ok(mount::mount_move(stage, folder)?);
-    }
-    make_root(stage)
+    Ok(mount::mount_move(stage, folder)?)
 }
 
-fn make_root(root: &Path) -> Result<()> {
-    chdir(root)?;
+pub(super) fn enter(stage: &Path) -> Result<()> {
+    mount::mount_change(stage, MountPropagationFlags::PRIVATE)?;
+    chdir(stage)?;
     pivot_root(".", ".").context("cannot enter the root file system")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
     Ok(chdir("/")?)
 }
 
 /// Shows the entries of `from` in `to`, apart from those that are `taken`. No link is followed.
-fn mirror(from: &Path, to: &Path, taken: &[PathBuf]) -> Result<()> {
+pub(super) fn mirror(from: &Path, to: &Path, taken: &[PathBuf]) -> Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (place, kind) = (to.join(entry.file_name()), entry.file_type()?);
@@ -85,9 +64,10 @@ fn mirror(from: &Path, to: &Path, taken: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-fn attach(source: &Path, place: &Path) -> Result<()> {
+/// Mounts `source` at `place`, which is made if need be.
+pub(super) fn attach(source: &Path, place: &Path) -> Result<()> {
     fs::create_dir_all(if source.is_dir() { place } else { place.parent().unwrap_or(place) })?;
-    if !source.is_dir() {
+    if !place.exists() {
         File::create(place)?;
     }
     mount::mount_bind_recursive(source, place).with_context(|| format!("cannot mount {source:?}"))

@@ -23,11 +23,11 @@ use rustix::{
 };
 
 use super::{
-    Cgroup, Excess, Folder, Isolation, Policy, account,
+    Cgroup, Excess, Folder, Isolation, Policy, View, account,
     exec::Launcher,
     landlock, mounts,
     protocol::{self, Command, Ending, Request, Started},
-    served,
+    seccomp, served,
     usage::{self, Meter},
 };
 
@@ -36,6 +36,8 @@ struct Subreaper {
     /// Readable when a child has ended.
     child_signals: OwnedFd,
     launcher: Launcher,
+    /// Kept open for as long as any program runs: see [`seccomp::install`].
+    calls: Option<OwnedFd>,
     meter: Meter,
     programs: Vec<Program>,
     excess: Option<Excess>,
@@ -51,6 +53,7 @@ struct Program {
 pub(super) fn fork(
     policy: &Policy,
     folder: &Folder,
+    view: &View,
     cgroup: Option<&Cgroup>,
     control: UnixStream,
 ) -> io::Result<Pid> {
@@ -65,12 +68,12 @@ pub(super) fn fork(
     let has_namespaces = policy.isolation == Isolation::Namespaces;
     let Some(child) = Pid::from_raw(child) else {
         let outcome = match cgroup.map_or(Ok(()), Cgroup::enter) {
-            Ok(()) if has_namespaces => clone_into_namespaces(),
+            Ok(()) if has_namespaces => clone_into_namespaces(policy.has_own_network()),
             Ok(()) => 0,
             Err(error) => -error.raw_os_error().unwrap_or(libc::EINVAL),
         };
         match outcome {
-            0 => serve(policy, folder, control, identity),
+            0 => serve(policy, folder, view, control, identity),
             outcome => drop(answering.write_all(&outcome.to_le_bytes())),
         }
         // SAFETY: `_exit` takes no pointer, and runs none of the owner's exit handlers.
@@ -91,9 +94,10 @@ pub(super) fn fork(
 
 /// Like `fork`, with a negated `errno` for a failure. The new process is the caller's sibling. The
 /// owner cannot call this itself, since only the C library's own `fork` readies the allocator.
-fn clone_into_namespaces() -> i32 {
+fn clone_into_namespaces(has_own_network: bool) -> i32 {
     use libc::{CLONE_NEWIPC, CLONE_NEWNS, CLONE_NEWPID, CLONE_NEWUSER, CLONE_PARENT, SIGCHLD};
     let flags = CLONE_NEWUSER | CLONE_NEWNS | CLONE_NEWPID | CLONE_NEWIPC | CLONE_PARENT | SIGCHLD;
+    let flags = flags | if has_own_network { libc::CLONE_NEWNET } else { 0 };
     // SAFETY: the caller is a fresh fork with one thread. Without `CLONE_VM` or a new stack, the
     // child gets a copy of its memory, as after `fork`.
     match unsafe { libc::syscall(libc::SYS_clone, flags as libc::c_long, 0, 0, 0, 0) } {
@@ -102,12 +106,21 @@ fn clone_into_namespaces() -> i32 {
     }
 }
 
-fn serve(policy: &Policy, folder: &Folder, control: UnixStream, identity: account::Identity) {
+fn serve(
+    policy: &Policy,
+    folder: &Folder,
+    view: &View,
+    control: UnixStream,
+    identity: account::Identity,
+) {
     let Ok(control) = detach_from_owner(control) else { return };
-    match Subreaper::new(policy, folder, &control, identity) {
+    match Subreaper::new(policy, folder, view, &control, identity) {
         Ok(mut subreaper) => {
             protocol::report(&control, &Ok::<(), String>(()));
-            while subreaper.turn().is_some() {}
+            let mut calls = subreaper.calls.iter().map(AsFd::as_fd);
+            if calls.all(|calls| protocol::send_descriptors(&control, &[calls]).is_ok()) {
+                while subreaper.turn().is_some() {}
+            }
             kill_everything();
         }
         Err(error) => protocol::report(&control, &Err::<(), _>(format!("{error:#}"))),
@@ -150,19 +163,28 @@ impl Subreaper {
     fn new(
         policy: &Policy,
         folder: &Folder,
+        view: &View,
         control: &UnixStream,
         identity: account::Identity,
     ) -> Result<Self> {
         let mut launcher = Launcher::new().context("/proc")?;
-        if policy.isolation == Isolation::Namespaces {
-            account::map(identity).context("cannot use a user namespace")?;
-            mounts::arrange(policy, folder)?;
+        match policy.isolation {
+            Isolation::Namespaces => {
+                account::map(identity).context("cannot use a user namespace")?;
+                mounts::arrange(policy, view)?;
+                if !policy.served.is_empty() {
+                    served::mount_all(policy, control)?;
+                }
+                mounts::set_read_only("/".as_ref(), true)?;
+            }
+            Isolation::Landlock => launcher.ruleset = Some(landlock::ruleset(policy, view)?),
+            Isolation::None => {}
         }
-        if !policy.served.is_empty() {
-            served::mount_all(policy, control)?;
+        if policy.has_own_network() {
+            start_loopback().context("cannot use a network namespace")?;
         }
-        launcher.ruleset = landlock::ruleset(policy, folder)?;
         account::restrict(policy)?;
+        let calls = policy.has_firewall().then(seccomp::install).transpose()?;
         process::set_child_subreaper(Some(process::getpid()))?;
         // SAFETY: all zeros is an empty signal set. The descriptor is new and has been checked, so
         // nothing else owns it.
@@ -174,7 +196,15 @@ impl Subreaper {
             OwnedFd::from_raw_fd(descriptor)
         };
         let (control, meter) = (control.try_clone()?, Meter::new(policy, folder));
-        Ok(Self { control, child_signals, launcher, meter, programs: Vec::new(), excess: None })
+        Ok(Self {
+            control,
+            child_signals,
+            launcher,
+            calls,
+            meter,
+            programs: Vec::new(),
+            excess: None,
+        })
     }
 
     /// Waits for something to happen, and deals with it. `None` once the owner has gone.
@@ -209,9 +239,14 @@ impl Subreaper {
 
     fn start(&mut self, mut descriptors: Vec<OwnedFd>) {
         let socket = UnixStream::from(descriptors.remove(0));
-        let Ok((command, numbers)) = protocol::read_blocking::<Request<Command>>(&socket) else {
+        let Ok((mut command, numbers)) = protocol::read_blocking::<Request<Command>>(&socket)
+        else {
             return;
         };
+        if self.calls.is_some() {
+            // The firewall lets no UDP through, so have the C library look names up over TCP.
+            command.environment.entry("RES_OPTIONS".into()).or_insert("use-vc".into());
+        }
         let started: Started = match self.launcher.launch(&command, &numbers, descriptors) {
             Ok((id, outer_id)) => {
                 protocol::report(&socket, &Started::Ok((outer_id, id.as_raw_nonzero().get())));
@@ -246,6 +281,19 @@ impl Program {
         self.is_killed = true;
         let _ = process::kill_process(self.id, Signal::KILL);
     }
+}
+
+/// A new network namespace has only this interface, and it is down.
+fn start_loopback() -> io::Result<()> {
+    let socket = std::net::UdpSocket::bind("0.0.0.0:0")?;
+    // SAFETY: all zeros is a valid request, which outlives the call and is of the type that it takes.
+    let outcome = unsafe {
+        let mut request: libc::ifreq = mem::zeroed();
+        request.ifr_name[..2].copy_from_slice(&[b'l' as _, b'o' as _]);
+        request.ifr_ifru.ifru_flags = libc::IFF_UP as _;
+        libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &request)
+    };
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Kills all descendants. Each death can hand the subreaper more orphans, so it repeats until it

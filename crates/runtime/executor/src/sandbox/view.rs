@@ -3,26 +3,47 @@
 
 use std::{
     fs, io,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Component, Path, PathBuf},
+    sync::OnceLock,
 };
+
+use rustix::fs::Access as Right;
 
 use super::{Folder, Isolation, Policy};
 
 /// A sandbox with namespaces has its own of each, and finds nothing that the host keeps there.
 pub const TEMPORARY_FOLDERS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
-/// Sockets there, such as systemd's and MUNGE's, would start programs outside the sandbox.
-const ALWAYS_HIDDEN: [&str; 2] = ["/run", "/dev/mqueue"];
 
-/// What name look-ups and GPUs need from within those.
-const ALWAYS_READABLE: [&str; 3] = ["/etc/resolv.conf", "/run/nscd", "/run/nvidia-persistenced"];
+/// The system's programs, libraries and settings, for which a root of the user's own stands in.
+const SYSTEM: [&str; 9] =
+    ["/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/nix/store"];
+
+/// What programs need to learn about the hardware, and to look up hosts and users.
+const HOST_FACTS: [&str; 6] = [
+    "/sys",
+    "/etc/hosts",
+    "/etc/resolv.conf",
+    "/run/nscd",
+    "/var/lib/sss/mc",
+    "/var/lib/sss/pipes/nss",
+];
+
+/// The devices that every program has.
+const DEVICES: [&str; 6] =
+    ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"];
+
+const OPEN_A_FOLDER: &str = "send it along (--broadcast, --software, or for mpirun --share), or \
+    ask the site's operator to add its folder to `readable`";
 
 /// As many as Linux follows in one path.
-const MAX_LINKS: u32 = 40;
+const MAX_LINKS: usize = 40;
 
 /// What programs find at a path and below it.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Access {
+    /// A symbolic link on the way to something that they may use.
+    Link,
     Readable,
     Writable,
     /// The sandbox's own folder for temporary files, in place of the host's.
@@ -34,43 +55,100 @@ pub(super) enum Access {
     Served,
 }
 
-/// Which of the host's files a sandbox's programs find at which paths.
+/// Which of the host's files a sandbox's programs find at which paths. What no rule names is hidden.
 #[derive(Clone)]
 pub struct View {
-    /// Shorter paths first, and of two that are the same, the one that grants less last.
+    /// Shorter paths first, and of two that are the same, the one that decides last.
     pub(super) rules: Vec<(PathBuf, Access)>,
+    pub(super) isolation: Isolation,
     temporary: PathBuf,
 }
 
 impl View {
     pub(super) fn new(policy: &Policy, folder: &Folder) -> Self {
-        let real = |paths: &[PathBuf], also: &[&str], access| {
-            let paths = paths.iter().map(PathBuf::as_path).chain(also.iter().map(Path::new));
-            paths.flat_map(fs::canonicalize).map(|path| (path, access)).collect::<Vec<_>>()
-        };
-        let mut rules = real(&policy.readable, &ALWAYS_READABLE, Access::Readable);
-        let (temporary, memory) = match policy.isolation {
-            Isolation::Namespaces => (Access::Temporary, Access::SharedMemory),
-            Isolation::Landlock | Isolation::None => (Access::Writable, Access::Writable),
-        };
-        // A private /tmp stays private.
-        rules.retain(|(path, _)| !TEMPORARY_FOLDERS.iter().any(|it| path == Path::new(it)));
+        let mut view =
+            Self { rules: Vec::new(), isolation: policy.isolation, temporary: folder.temporary() };
+        let system = SYSTEM.iter().filter(|_| policy.root.is_none());
+        view.add(system.chain(&HOST_FACTS), Access::Readable);
+        view.add(&policy.readable, Access::Readable);
+        // The host's /tmp is never shown whole.
+        view.rules.retain(|(path, _)| !TEMPORARY_FOLDERS.iter().any(|it| path == Path::new(it)));
         let [on_disk @ .., in_memory] = TEMPORARY_FOLDERS;
-        rules.extend(real(&[], &on_disk, temporary));
-        rules.extend(real(&[], &[in_memory], memory));
-        rules.extend(real(&policy.writable, &[], Access::Writable));
-        rules.push((folder.home(), Access::Writable));
-        rules.extend(real(&policy.hidden, &ALWAYS_HIDDEN, Access::Hidden));
-        rules.extend(policy.served.iter().map(|path| (path.clone(), Access::Served)));
-        rules.sort_by_key(|(path, _)| path.components().count());
-        Self { rules, temporary: folder.temporary() }
+        match policy.isolation {
+            Isolation::Namespaces => {
+                view.add(on_disk, Access::Temporary);
+                view.add([in_memory], Access::SharedMemory);
+                view.add(["/dev/fuse"], Access::Writable);
+            }
+            // Semaphores and MPI cannot do without it.
+            Isolation::Landlock => view.add([in_memory], Access::Writable),
+            Isolation::None => {
+                view.add(["/"], Access::Readable);
+                view.add(TEMPORARY_FOLDERS, Access::Writable);
+            }
+        }
+        view.add(DEVICES, Access::Writable);
+        view.add(&policy.writable, Access::Writable);
+        view.rules.push((folder.home(), Access::Writable));
+        let private = private_settings().iter().filter(|_| policy.root.is_none());
+        view.rules.extend(private.map(|path| (path.clone(), Access::Hidden)));
+        let hidden = policy.hidden.iter().flat_map(fs::canonicalize);
+        view.rules.extend(hidden.map(|path| (path, Access::Hidden)));
+        view.rules.extend(policy.served.iter().map(|path| (path.clone(), Access::Served)));
+        view.rules.sort_by_key(|(path, _)| path.components().count());
+        view
+    }
+
+    /// Adds a rule for each path that exists, and for each link on the way to it.
+    fn add(&mut self, paths: impl IntoIterator<Item: AsRef<Path>>, access: Access) {
+        for path in paths {
+            let (mut found, mut links) = (PathBuf::new(), Vec::new());
+            let path = std::path::absolute(path).unwrap_or_default();
+            if follow(&path, &mut found, &mut links, &|it| it.read_link()).is_ok() && found.exists()
+            {
+                self.rules.extend(links.into_iter().map(|link| (link, Access::Link)));
+                self.rules.push((found, access));
+            }
+        }
+    }
+
+    /// Advice for the user of a program that has failed, if these words, such as its arguments or
+    /// its last messages, name something that the sandbox keeps from it.
+    pub fn explain(&self, words: &str) -> Option<String> {
+        let is_in_path = |it: char| it.is_alphanumeric() || "/._+-~@".contains(it);
+        let mut paths = words.split(|it| !is_in_path(it)).map(Path::new);
+        // Whether the path itself exists is not for the user to learn.
+        let is_withheld = |path: &&Path| {
+            let top = PathBuf::from_iter(path.components().take(2));
+            path.is_absolute()
+                && top != **path
+                && top.is_dir()
+                && !["/proc", "/dev"].iter().any(|own| path.starts_with(own))
+                && self.resolve(path).is_err_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
+        };
+        let says = |signs: &[&str]| signs.iter().any(|sign| words.contains(sign));
+        let (what, remedy) = match paths.rfind(is_withheld) {
+            _ if self.isolation == Isolation::None => return None,
+            _ if says(&["etwork is unreachable", "name resolution", "not resolve host"]) => {
+                ("The network".into(), "the site's operator can add a server to `network`")
+            }
+            Some(path) => (format!("`{}`", path.display()), OPEN_A_FOLDER),
+            None if says(&["cannot open shared object"]) => {
+                ("A library outside the system's folders".into(), OPEN_A_FOLDER)
+            }
+            None => return None,
+        };
+        Some(format!(
+            "{what} is not in the job's sandbox. If the job needs it, {remedy} under [node] in the \
+             site's settings"
+        ))
     }
 
     /// Where the host has what programs find at an absolute path, with all links followed. It need
     /// not exist. Fails with `PermissionDenied` if it is hidden from them.
     pub fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
         let mut found = PathBuf::new();
-        self.follow(path, &mut found, &mut 0)?;
+        follow(path, &mut found, &mut Vec::new(), &|it| self.on_host(it)?.read_link())?;
         self.on_host(&found)
     }
 
@@ -91,28 +169,9 @@ impl View {
         &self.temporary
     }
 
-    fn follow(&self, path: &Path, found: &mut PathBuf, links: &mut u32) -> io::Result<()> {
-        for part in path.components() {
-            match part {
-                Component::CurDir => continue,
-                Component::ParentDir => _ = found.pop(),
-                part => found.push(part),
-            }
-            if let Ok(target) = self.on_host(found).and_then(fs::read_link) {
-                *links += 1;
-                if *links > MAX_LINKS {
-                    return Err(io::Error::from_raw_os_error(libc::ELOOP));
-                }
-                found.pop();
-                self.follow(&target, found, links)?;
-            }
-        }
-        Ok(())
-    }
-
     fn on_host(&self, path: &Path) -> io::Result<PathBuf> {
         match self.rule(path) {
-            (_, Access::Readable | Access::Writable) => Ok(path.to_owned()),
+            (_, Access::Link | Access::Readable | Access::Writable) => Ok(path.to_owned()),
             (rest, Access::Temporary) => Ok(self.temporary.join(rest)),
             (_, Access::SharedMemory) => Err(io::Error::other("it is in the programs' /dev/shm")),
             (_, Access::Served) => Err(io::Error::other("it is in the job's shared folder")),
@@ -126,8 +185,54 @@ impl View {
         let own = [(Path::new("/proc"), Access::Hidden), (&self.temporary, Access::Writable)];
         let rules = self.rules.iter().rev().map(|(path, access)| (path.as_path(), *access));
         let applies = |(folder, access)| Some((path.strip_prefix(folder).ok()?, access));
-        own.into_iter().chain(rules).find_map(applies).unwrap_or((path, Access::Readable))
+        own.into_iter().chain(rules).find_map(applies).unwrap_or((path, Access::Hidden))
     }
+}
+
+/// Walks `path` from `found`, as Linux would, and notes the `links` that it passes.
+fn follow(
+    path: &Path,
+    found: &mut PathBuf,
+    links: &mut Vec<PathBuf>,
+    read_link: &dyn Fn(&Path) -> io::Result<PathBuf>,
+) -> io::Result<()> {
+    for part in path.components() {
+        match part {
+            Component::CurDir => continue,
+            Component::ParentDir => _ = found.pop(),
+            part => found.push(part),
+        }
+        if let Ok(target) = read_link(found) {
+            links.push(found.clone());
+            if links.len() > MAX_LINKS {
+                return Err(io::Error::from_raw_os_error(libc::ELOOP));
+            }
+            found.pop();
+            follow(&target, found, links, read_link)?;
+        }
+    }
+    Ok(())
+}
+
+/// What the owner's account can read in `/etc` and other accounts cannot, such as a key.
+fn private_settings() -> &'static [PathBuf] {
+    static FOUND: OnceLock<Vec<PathBuf>> = OnceLock::new();
+    FOUND.get_or_init(|| {
+        let (mut private, mut folders) = (Vec::new(), vec![PathBuf::from("/etc")]);
+        while let Some(folder) = folders.pop() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let Ok(about) = entry.metadata() else { continue };
+                let needed = if about.is_dir() { libc::S_IXOTH } else { libc::S_IROTH };
+                match about.mode() & needed {
+                    0 => private.push(entry.path()),
+                    _ => folders.extend(about.is_dir().then(|| entry.path())),
+                }
+            }
+        }
+        let can = |path: &Path, right| rustix::fs::access(path, right).is_ok();
+        private.retain(|it| [Right::READ_OK, Right::EXEC_OK].iter().any(|&right| can(it, right)));
+        private
+    })
 }
 
 fn hidden() -> io::Error {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
+use gridspan_executor::sandbox::Firewall;
 use gridspan_launcher::Build;
 use gridspan_model::{Site, mpi::Rank};
 use gridspan_protocol::gang::GangId;
@@ -17,6 +18,8 @@ use crate::gang::protocol::{Contribution, LaunchSpec};
 pub struct Directory {
     /// As this rank launcher's first rank sees it.
     pub world: World,
+    /// That of the ranks here, which is told where their peers at this site listen.
+    pub firewall: Firewall,
     listeners: HashMap<SocketAddrV4, Rank>,
     /// The ports of this rank launcher's ranks: the only ones to which it opens tunnels.
     own: BTreeSet<(Rank, u16)>,
@@ -39,14 +42,18 @@ impl Directory {
         };
         Self {
             world,
+            firewall: Firewall::default(),
             listeners: HashMap::new(),
             own: BTreeSet::new(),
             unannounced: Contribution::default(),
         }
     }
 
+    /// The rank says that it listens on this port. A false claim would open a way to a service of
+    /// the host's.
     pub fn listen(&mut self, rank: Rank, port: u16) {
-        if self.own.insert((rank, port)) {
+        let address = SocketAddrV4::new(self.world.addresses[rank as usize], port);
+        if self.firewall.may_listen_at(address) && self.own.insert((rank, port)) {
             self.unannounced.listeners.push((rank, port));
         }
     }
@@ -62,6 +69,13 @@ impl Directory {
     }
 
     pub fn announce(&mut self) -> Contribution {
+        // Ranks say where they listen only if the job spans sites. Any rank here stands for them.
+        let first = self.world.rank;
+        for port in self.firewall.publish_ports(self.world.addresses[first as usize]) {
+            if self.own.iter().all(|&(_, known)| known != port) {
+                self.listen(first, port);
+            }
+        }
         std::mem::take(&mut self.unannounced)
     }
 
@@ -75,6 +89,9 @@ impl Directory {
         for &(rank, port) in &combined.listeners {
             let Some(&address) = self.world.addresses.get(rank as usize) else { continue };
             let address = SocketAddrV4::new(address, port);
+            if self.site_of(rank) == self.site_of(self.world.rank) {
+                self.firewall.allow(address);
+            }
             if let Some(other) = self.listeners.insert(address, rank)
                 && self.site_of(other) != self.site_of(rank)
             {

@@ -55,13 +55,15 @@ pub fn socket_name(launcher: &RankLauncher, rank: Rank) -> String {
 }
 
 pub fn bind(launcher: &RankLauncher, rank: Rank) -> io::Result<UnixListener> {
-    let name = unix::SocketAddr::from_abstract_name(socket_name(launcher, rank))?;
-    let listener = unix::UnixListener::bind_addr(&name)?;
+    let name = socket_name(launcher, rank);
+    let listener = unix::UnixListener::bind_addr(&unix::SocketAddr::from_abstract_name(&name)?)?;
+    lock(&launcher.directory).firewall.allow_abstract(&name);
     listener.set_nonblocking(true)?;
     UnixListener::from_std(listener)
 }
 
-/// Anybody on the host can see the socket's name, so only the rank's family is answered.
+/// Anybody on the host can see the socket's name, so only the rank's family is answered, and this
+/// process, whose firewall connects on the family's behalf.
 pub async fn answer_rank(
     launcher: Arc<RankLauncher>,
     rank: Rank,
@@ -74,7 +76,7 @@ pub async fn answer_rank(
             Err(error) => break error,
         };
         let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
-        if process.is_some_and(|process| family.includes(process)) {
+        if process.is_some_and(|id| id as u32 == std::process::id() || family.includes(id)) {
             let serving = launcher.clone();
             launcher.spawn(async move {
                 fail_if_exhausted(&serving, serve(&serving, rank, stream).await).await
@@ -203,10 +205,17 @@ async fn connect(
     // From the top, since the MPIs take theirs from the bottom.
     let ports = launcher.node.home.config.ports.unwrap_or_default().range().rev();
     let listener = listen_within(stand_in(to).into(), ports)?;
-    wire::write(&mut caller, &Some(SocketAddrV4::new(stand_in(to), listener.local_addr()?.port())))
-        .await?;
-    drop(caller);
-    let (mut socket, _) = listener.accept().await?;
+    let local = SocketAddrV4::new(stand_in(to), listener.local_addr()?.port());
+    let firewall = lock(&launcher.directory).firewall.clone();
+    firewall.allow(local);
+    let accepted = async {
+        wire::write(&mut caller, &Some(local)).await?;
+        drop(caller);
+        listener.accept().await
+    };
+    let accepted = accepted.await;
+    firewall.forbid(local);
+    let (mut socket, _) = accepted?;
     drop(listener);
     socket.set_nodelay(true)?;
     let tunnel = TunnelRequest { from, to, target: TunnelTarget::Port(address.port()) };

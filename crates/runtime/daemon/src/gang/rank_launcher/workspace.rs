@@ -32,7 +32,7 @@ use super::{
     service,
     unshared::{self, Outputs},
 };
-use crate::tasks::BackgroundDrop;
+use crate::{gang::lock, tasks::BackgroundDrop};
 
 /// What ranks keep of the node's own environment.
 const INHERITED: [&str; 5] = ["PATH", "LD_LIBRARY_PATH", "USER", "LANG", "HWLOC_SYNTHETIC"];
@@ -53,15 +53,15 @@ impl Workspace {
         let work = &launcher.spec.work;
         let demand =
             launcher.spec.ranks.keys().fold(Capacity::default(), |sum, _| sum + launcher.demand());
-        let mut policy = launcher.node.policy(
+        let mut policy = launcher.node.policy_for_ranks(
             launcher.spec.owner.name,
             launcher.scratch.private().into(),
             demand,
         );
-        policy.may_call_node = true;
         let is_shared = work.folder.is_some();
         let is_visible = is_shared
             || (policy.may_grant(&work.directory)
+                && (work.mark.is_some() || policy.view().resolve(&work.directory).is_ok())
                 && unshared::may_use_users_directory(work, launcher.spec.owner).await);
         let directory =
             if is_visible { work.directory.clone() } else { launcher.scratch.directory() };
@@ -77,6 +77,7 @@ impl Workspace {
             Sandbox::start(&policy).await?
         };
         let _ = launcher.view.set(sandbox.view().clone());
+        lock(&launcher.directory).firewall = sandbox.firewall().clone();
         let _ = launcher.private.set(PrivateFolders::new(launcher, &sandbox));
         let (mut words, fetched) = fetch_files(launcher, &directory, is_visible).await?;
         let is_at_home = work.folder.as_ref().map_or(is_visible, |it| it.site == launcher.site());

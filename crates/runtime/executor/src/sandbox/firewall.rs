@@ -1,0 +1,267 @@
+//! Decides what a sandbox may connect to, where it cannot have a network of its own.
+//!
+//! Ranks need the host's network, and so do kernels that may reach a licence server or whose host
+//! has no namespaces. Each `connect` and `listen` of theirs comes to a thread of the owner's, which
+//! checks it and carries it out on the program's own socket.
+
+use std::{
+    collections::HashSet,
+    ffi::OsStr,
+    fs, io, mem,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket},
+    os::{fd::OwnedFd, unix::ffi::OsStrExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    thread,
+};
+
+use gridspan_model::destination::Destination;
+use rustix::{
+    fs::{Mode, OFlags, ResolveFlags, fstat, open, openat2},
+    io::Errno,
+    net::{self, AddressFamily, SocketAddrAny, SocketAddrUnix, SocketFlags, SocketType, sockopt},
+};
+
+use super::{
+    Isolation, View,
+    mounts::path_of,
+    seccomp::{Answer, Call, Descriptor},
+};
+
+/// Each listening socket takes up to two of the owner's descriptors.
+const MAX_LISTENERS: usize = 2048;
+
+/// What one sandbox may connect to: its own programs, what its site allows, and what its owner adds.
+#[derive(Clone, Default)]
+pub struct Firewall(Option<Arc<Mutex<Rules>>>);
+
+#[derive(Default)]
+struct Rules {
+    allowed: HashSet<Address>,
+    listeners: Vec<Listener>,
+}
+
+/// The other end of a connection, unless a path names that.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Address {
+    Tcp(SocketAddr),
+    Abstract(Vec<u8>),
+}
+
+/// A socket on which one of the sandbox's programs has listened.
+struct Listener {
+    address: Address,
+    descriptor: Descriptor,
+    inode: u64,
+    /// Once other hosts may connect to it, it is kept open, so that no other job can take its port.
+    published: Option<OwnedFd>,
+}
+
+impl Firewall {
+    /// Answers the calls that arrive on `calls`, until the sandbox has ended.
+    pub(super) fn start(
+        calls: OwnedFd,
+        view: View,
+        destinations: Vec<Destination>,
+    ) -> io::Result<Self> {
+        let rules = Arc::<Mutex<Rules>>::default();
+        let broker = Broker { rules: rules.clone(), view, destinations };
+        thread::Builder::new().name("firewall".into()).spawn(move || {
+            while let Some(call) = Call::receive(&calls) {
+                let answer = broker.carry_out(&call);
+                call.answer(answer);
+            }
+        })?;
+        Ok(Self(Some(rules)))
+    }
+
+    pub fn allow(&self, address: SocketAddrV4) {
+        self.with(|rules| rules.allowed.insert(Address::Tcp(address.into())));
+    }
+
+    pub fn allow_abstract(&self, name: &str) {
+        self.with(|rules| rules.allowed.insert(Address::Abstract(name.into())));
+    }
+
+    /// Withdraws what [`Self::allow`] has allowed.
+    pub fn forbid(&self, address: SocketAddrV4) {
+        self.with(|rules| rules.allowed.remove(&Address::Tcp(address.into())));
+    }
+
+    /// Forgets all that earlier programs were allowed.
+    pub(crate) fn reset(&self) {
+        self.with(mem::take);
+    }
+
+    /// The ports at this address of the host on which programs have begun to listen since the last
+    /// call. They stay the sandbox's until it ends.
+    pub fn publish_ports(&self, host: Ipv4Addr) -> Vec<u16> {
+        let publish = |listener: &mut Listener| {
+            let port = listener.port_at(host.into()).filter(|_| listener.published.is_none())?;
+            listener.published = Some(listener.socket()?);
+            Some(port)
+        };
+        self.with(|rules| rules.listeners.iter_mut().filter_map(publish).collect())
+            .unwrap_or_default()
+    }
+
+    /// Whether a program's claim to listen there may be true.
+    pub fn may_listen_at(&self, address: SocketAddrV4) -> bool {
+        self.with(|rules| rules.is_own(&Address::Tcp(address.into()))).unwrap_or(true)
+    }
+
+    /// `None` if the sandbox has no firewall.
+    fn with<T>(&self, action: impl FnOnce(&mut Rules) -> T) -> Option<T> {
+        self.0.as_ref().map(|rules| action(&mut rules.lock().unwrap()))
+    }
+}
+
+impl Rules {
+    fn is_own(&self, wanted: &Address) -> bool {
+        let is_at = |listener: &&Listener| match wanted {
+            Address::Tcp(to) => listener.port_at(to.ip()) == Some(to.port()) && is_local(to.ip()),
+            Address::Abstract(_) => listener.address == *wanted,
+        };
+        self.listeners.iter().filter(is_at).any(|listener| listener.socket().is_some())
+    }
+}
+
+impl Listener {
+    /// `None` if the program has closed it, since anybody may then have taken its address.
+    fn socket(&self) -> Option<OwnedFd> {
+        let socket = self.descriptor.copy().ok()?;
+        let is_same = fstat(&socket).ok()?.st_ino == self.inode;
+        (is_same && sockopt::socket_acceptconn(&socket).ok()?).then_some(socket)
+    }
+
+    /// Its port, if it takes connections to this address of the host.
+    fn port_at(&self, host: IpAddr) -> Option<u16> {
+        let Address::Tcp(bound) = self.address else { return None };
+        let takes_all = match (bound.ip(), host) {
+            (IpAddr::V6(Ipv6Addr::UNSPECIFIED), IpAddr::V4(_)) => {
+                !sockopt::ipv6_v6only(self.socket()?).ok()?
+            }
+            (bound, host) => bound.is_unspecified() && bound.is_ipv4() == host.is_ipv4(),
+        };
+        (takes_all || bound.ip() == host).then_some(bound.port())
+    }
+}
+
+fn is_local(host: IpAddr) -> bool {
+    let nonlocal = ["ipv4", "ipv6"].map(|it| format!("/proc/sys/net/{it}/ip_nonlocal_bind"));
+    let binds_any = || nonlocal.iter().flat_map(fs::read).any(|text| text.starts_with(b"1"));
+    host.is_loopback() || (UdpSocket::bind((host, 0)).is_ok() && !binds_any())
+}
+
+/// The thread that answers a sandbox's calls.
+struct Broker {
+    rules: Arc<Mutex<Rules>>,
+    view: View,
+    destinations: Vec<Destination>,
+}
+
+impl Broker {
+    fn carry_out(&self, call: &Call) -> Result<Answer, Errno> {
+        match call.number {
+            libc::SYS_socket => make_socket(call),
+            libc::SYS_connect => self.connect(call).map(|()| Answer::Returns(0)),
+            libc::SYS_listen => self.listen(call).map(|()| Answer::Returns(0)),
+            _ => Err(Errno::NOSYS),
+        }
+    }
+
+    fn listen(&self, call: &Call) -> Result<(), Errno> {
+        let descriptor = call.descriptor()?;
+        let socket = descriptor.copy()?;
+        net::listen(&socket, call.arguments[1] as i32)?;
+        let Some(address) = address_of(&net::getsockname(&socket)?) else { return Ok(()) };
+        let inode = fstat(&socket)?.st_ino;
+        let listeners = &mut self.rules.lock().unwrap().listeners;
+        if listeners.len() == MAX_LISTENERS {
+            listeners.retain(|it| it.published.is_some() || it.socket().is_some());
+        }
+        if listeners.len() == MAX_LISTENERS {
+            return Err(Errno::NOBUFS);
+        }
+        listeners.push(Listener { address, descriptor, inode, published: None });
+        Ok(())
+    }
+
+    fn connect(&self, call: &Call) -> Result<(), Errno> {
+        let socket = call.descriptor()?.copy()?;
+        let mut bytes = [0; size_of::<libc::sockaddr_storage>()];
+        let bytes = bytes.get_mut(..call.arguments[2] as u32 as usize).ok_or(Errno::INVAL)?;
+        call.read(call.arguments[1], bytes)?;
+        let family = sockopt::socket_domain(&socket)?;
+        let to = match (family, &*bytes) {
+            (_, [] | [_]) => return Err(Errno::INVAL),
+            (AddressFamily::UNIX, [_, _, path @ ..]) if path.first() != Some(&0) => {
+                let path = path.split(|&byte| byte == 0).next().unwrap_or_default();
+                let file = self.find_socket(call, OsStr::from_bytes(path).as_ref())?;
+                return net::connect(&socket, &SocketAddrUnix::new(path_of(&file))?);
+            }
+            // SAFETY: the bytes are initialized, hold a family, and fit a `sockaddr_storage`.
+            _ => unsafe { SocketAddrAny::read(bytes.as_ptr().cast(), bytes.len() as _) },
+        };
+        // The only other sockets that a program can have send nothing to the network.
+        let is_harmless =
+            family != AddressFamily::UNIX && sockopt::socket_type(&socket)? != SocketType::STREAM;
+        if !is_harmless && !address_of(&to).is_some_and(|to| self.allows(&to)) {
+            return Err(Errno::NETUNREACH);
+        }
+        net::connect(&socket, &to)
+    }
+
+    fn allows(&self, address: &Address) -> bool {
+        let is_the_jobs = |rules: &Rules| rules.allowed.contains(address) || rules.is_own(address);
+        let is_listed = |to| self.destinations.iter().any(|listed| listed.includes(to));
+        let is_the_jobs = is_the_jobs(&self.rules.lock().unwrap());
+        is_the_jobs || matches!(*address, Address::Tcp(to) if is_listed(to))
+    }
+
+    /// Opens the socket's file as the caller sees it.
+    fn find_socket(&self, call: &Call, path: &Path) -> Result<OwnedFd, Errno> {
+        let own = PathBuf::from(format!("/proc/{}", call.thread.as_raw_nonzero()));
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let root = open(own.join("root"), flags, Mode::empty())?;
+        let path = own.join("cwd").read_link().map_err(|_| Errno::NOENT)?.join(path);
+        let file = openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
+        // With a mount namespace, a program finds only what it may use. Landlock hides no name.
+        let found = fs::read_link(path_of(&file)).map_err(|_| Errno::NOENT)?;
+        let is_shown = || self.view.resolve(&found).is_ok() && !found.starts_with("/dev/shm");
+        if self.view.isolation == Isolation::Namespaces || is_shown() {
+            Ok(file)
+        } else {
+            Err(Errno::ACCESS)
+        }
+    }
+}
+
+fn address_of(address: &SocketAddrAny) -> Option<Address> {
+    if let Ok(address) = SocketAddr::try_from(address.clone()) {
+        return Some(Address::Tcp((address.ip().to_canonical(), address.port()).into()));
+    }
+    Some(Address::Abstract(SocketAddrUnix::try_from(address.clone()).ok()?.abstract_name()?.into()))
+}
+
+/// Makes any socket but a Unix or TCP stream.
+fn make_socket(call: &Call) -> Result<Answer, Errno> {
+    let [family, kind_and_flags, protocol, ..] = call.arguments.map(|it| it as libc::c_int);
+    let flags = SocketFlags::from_bits_retain(kind_and_flags as u32)
+        & (SocketFlags::NONBLOCK | SocketFlags::CLOEXEC);
+    match (family, kind_and_flags & !(flags.bits() as libc::c_int), protocol) {
+        (libc::AF_UNIX, ..) => Ok(Answer::Proceeds),
+        (libc::AF_NETLINK, _, libc::NETLINK_ROUTE | libc::NETLINK_RDMA) => Ok(Answer::Proceeds),
+        // Libraries make a UDP socket just to ask about the host's interfaces. They get one that
+        // cannot send.
+        (libc::AF_INET | libc::AF_INET6, libc::SOCK_DGRAM, 0 | libc::IPPROTO_UDP) => {
+            let family = AddressFamily::from_raw(family as _);
+            let own_flags = flags | SocketFlags::CLOEXEC;
+            let socket = net::socket_with(family, SocketType::DGRAM, own_flags, None)?;
+            // It takes effect, although it complains that the socket is not connected.
+            let _ = net::shutdown(&socket, net::Shutdown::Write);
+            call.give(&socket, flags.contains(SocketFlags::CLOEXEC)).map(Answer::Returns)
+        }
+        _ => Err(Errno::AFNOSUPPORT),
+    }
+}

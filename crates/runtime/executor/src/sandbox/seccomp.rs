@@ -1,0 +1,216 @@
+//! Has Linux pass a sandbox's calls about sockets to the sandbox's owner, which answers them in
+//! [`firewall`](super::firewall). Reading and writing a connected socket is not slowed.
+
+use std::{
+    fs, io, mem,
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    sync::OnceLock,
+    thread,
+};
+
+use anyhow::{Context, Result};
+use libc::{c_int, c_long};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::Errno,
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+use super::{Isolation, account, usage};
+
+/// Whether this host can have a sandbox's calls answered by its owner.
+pub(super) fn is_available(isolation: Isolation) -> bool {
+    static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
+    // A filter binds only the thread that installs it.
+    let try_filter = || rustix::thread::set_no_new_privs(true).is_ok() && install().is_ok();
+    let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
+    // The owner needs the right to trace. It has every right over a user namespace of its own.
+    let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
+    let widest_scope = if isolation == Isolation::Namespaces { 2 } else { 1 };
+    account::is_linux_at_least(5, 9)
+        && scope.trim().parse().unwrap_or(0) <= widest_scope
+        && *HAS_FILTERS.get_or_init(has_filters)
+}
+
+/// Filters the calling thread and all that it starts. Returns the descriptor on which their calls
+/// arrive. While that is open, no program can install a filter that answers in the owner's place.
+pub(super) fn install() -> Result<OwnedFd> {
+    let mut filter = filter()?;
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr().cast() };
+    let attempt = |more_flags: libc::c_ulong| {
+        // Without the second flag, older versions of Linux slow every filtered program's loops.
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+        let mode = libc::SECCOMP_SET_MODE_FILTER;
+        // SAFETY: the program points to `len` instructions, which outlive the call.
+        match unsafe { libc::syscall(libc::SYS_seccomp, mode, flags | more_flags, &program) } {
+            -1 => Err(io::Error::last_os_error()),
+            // SAFETY: the descriptor is new, so nothing else owns it.
+            listener => Ok(unsafe { OwnedFd::from_raw_fd(listener as c_int) }),
+        }
+    };
+    // From Linux 5.19 on, a signal need not interrupt a call that the owner is carrying out.
+    let listener = attempt(libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV).or_else(|_| attempt(0));
+    listener.context("cannot install a seccomp filter")
+}
+
+fn filter() -> Result<BpfProgram> {
+    let condition = |argument, comparison, value: c_int| {
+        SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
+    };
+    let has_bit = |argument, bit: c_int| {
+        SeccompRule::new(vec![condition(argument, SeccompCmpOp::MaskedEq(bit as u64), bit)?])
+    };
+    let is_none_of = |argument, values: &[c_int]| {
+        let each = values.iter().map(|&value| condition(argument, SeccompCmpOp::Ne, value));
+        SeccompRule::new(each.collect::<Result<_, _>>()?)
+    };
+    // Unix and TCP stream sockets can be made freely, since they reach nothing until connected.
+    let other_sockets = vec![
+        is_none_of(0, &[libc::AF_UNIX, libc::AF_INET, libc::AF_INET6])?,
+        has_bit(1, 2)?,
+        has_bit(1, 4)?,
+        has_bit(1, 8)?,
+        is_none_of(2, &[0, libc::IPPROTO_TCP])?,
+    ];
+    let mut rules = vec![
+        (libc::SYS_socket, other_sockets),
+        (libc::SYS_connect, vec![]),
+        (libc::SYS_listen, vec![]),
+        // These would connect a socket without `connect`.
+        (libc::SYS_io_uring_setup, vec![]),
+        (libc::SYS_sendto, vec![has_bit(3, libc::MSG_FASTOPEN)?]),
+        (libc::SYS_sendmsg, vec![has_bit(2, libc::MSG_FASTOPEN)?]),
+        (libc::SYS_sendmmsg, vec![has_bit(3, libc::MSG_FASTOPEN)?]),
+    ];
+    if cfg!(target_arch = "x86_64") {
+        // The x32 interface has the same calls under other numbers.
+        const X32: c_long = 0x4000_0000;
+        const X32_SENDMSG: c_long = 518;
+        const X32_SENDMMSG: c_long = 538;
+        let numbers = Vec::from_iter(rules.iter().map(|&(number, _)| number));
+        let numbers = numbers.into_iter().chain([X32_SENDMSG, X32_SENDMMSG]);
+        rules.extend(numbers.map(|number| (X32 | number, vec![])));
+    }
+    // The library has no action for passing a call on, so another stands in for it.
+    let stand_in = SeccompAction::Trace(0);
+    let architecture = std::env::consts::ARCH.try_into()?;
+    let rules = rules.into_iter().collect();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, stand_in, architecture)?;
+    let mut program = BpfProgram::try_from(filter)?;
+    for instruction in &mut program {
+        if u32::from(instruction.code) == libc::BPF_RET && instruction.k == libc::SECCOMP_RET_TRACE
+        {
+            instruction.k = libc::SECCOMP_RET_USER_NOTIF;
+        }
+    }
+    Ok(program)
+}
+
+/// A system call in which a program waits for the owner's answer.
+pub(super) struct Call<'a> {
+    listener: &'a OwnedFd,
+    id: u64,
+    pub(super) thread: Pid,
+    pub(super) number: c_long,
+    pub(super) arguments: [u64; 6],
+}
+
+/// How the owner ends a [`Call`] that it does not refuse.
+pub(super) enum Answer {
+    /// The owner has done it.
+    Returns(c_int),
+    /// Linux does it. Only for a call that is judged by numbers: a program can change what a pointer
+    /// or a descriptor leads to after the owner has looked.
+    Proceeds,
+}
+
+impl<'a> Call<'a> {
+    /// Waits for the next one. `None` once the sandbox has no process left.
+    pub(super) fn receive(listener: &'a OwnedFd) -> Option<Self> {
+        loop {
+            let mut watched = [PollFd::new(listener, PollFlags::IN)];
+            rustix::io::retry_on_intr(|| poll(&mut watched, None)).ok()?;
+            watched[0].revents().contains(PollFlags::IN).then_some(())?;
+            // SAFETY: all zeros is a valid notice, and is what Linux expects.
+            let mut notice: libc::seccomp_notif = unsafe { mem::zeroed() };
+            // It fails if the caller has been killed meanwhile.
+            if request(listener, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice).is_ok() {
+                return Some(Self {
+                    listener,
+                    id: notice.id,
+                    thread: Pid::from_raw(notice.pid as i32)?,
+                    number: notice.data.nr.into(),
+                    arguments: notice.data.args,
+                });
+            }
+        }
+    }
+
+    /// The caller's descriptor that is the call's first argument.
+    pub(super) fn descriptor(&self) -> Result<Descriptor, Errno> {
+        let process = usage::field(self.thread, "status", "Tgid:");
+        let process = process.and_then(|id| Pid::from_raw(id as i32)).ok_or(Errno::SRCH)?;
+        let process = pidfd_open(process, PidfdFlags::empty())?;
+        // Had the caller ended, its id might now be another process's.
+        request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id })?;
+        Ok(Descriptor { process, number: self.arguments[0] as c_int })
+    }
+
+    /// Fills `bytes` from the caller's memory.
+    pub(super) fn read(&self, address: u64, bytes: &mut [u8]) -> Result<(), Errno> {
+        let local = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        let thread = self.thread.as_raw_nonzero().get();
+        // SAFETY: only `bytes` is written, within its length.
+        let read = unsafe { libc::process_vm_readv(thread, &local, 1, &remote, 1, 0) };
+        if read == bytes.len() as isize { Ok(()) } else { Err(Errno::FAULT) }
+    }
+
+    /// Gives the caller a copy of the descriptor, and returns its number there.
+    pub(super) fn give(&self, descriptor: &OwnedFd, closes_on_exec: bool) -> Result<c_int, Errno> {
+        let mut gift = libc::seccomp_notif_addfd {
+            id: self.id,
+            flags: 0,
+            srcfd: descriptor.as_raw_fd() as u32,
+            newfd: 0,
+            newfd_flags: if closes_on_exec { libc::O_CLOEXEC as u32 } else { 0 },
+        };
+        request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift)
+    }
+
+    pub(super) fn answer(self, answer: Result<Answer, Errno>) {
+        let mut response = libc::seccomp_notif_resp { id: self.id, val: 0, error: 0, flags: 0 };
+        match answer {
+            Ok(Answer::Returns(value)) => response.val = value.into(),
+            Ok(Answer::Proceeds) => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            Err(error) => response.error = -error.raw_os_error(),
+        }
+        // A caller that has been killed needs no answer.
+        let _ = request(self.listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response);
+    }
+}
+
+/// One of a program's descriptors. This does not keep it open.
+pub(super) struct Descriptor {
+    process: OwnedFd,
+    number: c_int,
+}
+
+impl Descriptor {
+    /// A copy of what the program has under that number now.
+    pub(super) fn copy(&self) -> Result<OwnedFd, Errno> {
+        pidfd_getfd(&self.process, self.number, PidfdGetfdFlags::empty())
+    }
+}
+
+fn request<T>(listener: &OwnedFd, code: libc::Ioctl, argument: &mut T) -> Result<c_int, Errno> {
+    // SAFETY: each caller passes the type that its request takes.
+    match unsafe { libc::ioctl(listener.as_raw_fd(), code, std::ptr::from_mut(argument)) } {
+        -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::INVAL)),
+        value => Ok(value),
+    }
+}
