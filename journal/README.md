@@ -137,3 +137,4 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [A picture of a job](a-picture-of-a-job.md)
 - [The scheduler's constants, and what sweeping them found](the-constants.md)
 - [Running what the user's shell would](the-users-environment.md)
+- [A sandbox that starts empty](a-sandbox-that-starts-empty.md)
