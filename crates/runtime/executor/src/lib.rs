@@ -158,21 +158,8 @@ impl Runner {
 
     /// Adds advice to a kernel's failure, if that may be for want of something outside its sandbox.
     fn explain(&self, error: Error, sandbox: &Sandbox) -> Error {
-        const COMPLAINTS: [&str; 9] = [
-            "such file",
-            "denied",
-            "not found",
-            "not open",
-            "n't open",
-            "not exist",
-            "unreachable",
-            "resol",
-            "not start",
-        ];
         let Error::Kernel(fault) = &error else { return error };
-        let complaints = fault.lines().filter(|line| COMPLAINTS.iter().any(|it| line.contains(it)));
-        let words = self.setup.kernel.arguments.iter().map(String::as_str).chain(complaints);
-        match sandbox.view().explain(&Vec::from_iter(words).join("\n")) {
+        match sandbox.view().explain(&self.setup.kernel.arguments, fault) {
             Some(advice) if self.setup.policy.root.is_none() => {
                 Error::Kernel(format!("{fault}\n{advice}"))
             }

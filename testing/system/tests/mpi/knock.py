@@ -18,6 +18,8 @@ def knock(address):
     try:
         with socket.create_connection((host, int(port)), timeout=20) as connection:
             return connection.recv(9).decode()
+    except TimeoutError:
+        return "unanswered"
     except OSError:
         return "refused"
 

@@ -172,6 +172,23 @@ fn the_tunnel_joins_only_the_ranks_of_one_job() {
 }
 
 #[test]
+fn within_a_site_a_rank_reaches_its_own_job_and_not_another() {
+    let user = User::at("north");
+    let knock = format!("/usr/bin/python3 {SOURCES}/knock.py");
+    let mut first =
+        user.start("first", &format!("-n 2 --map-by round-robin {knock} {}", user.gate()));
+    first.wait_for_lines(1);
+    let output = first.output();
+    let address = output.split_whitespace().nth(1).unwrap();
+    // The first job's listener is at `east`, and so is one rank of the second.
+    let second =
+        user.mpirun(&format!("-n 2 --sites east,west --map-by round-robin {knock} / {address}"));
+    assert!(second[0].starts_with("refused welcome"), "{second:?}");
+    user.open_gate();
+    first.expect_exit(0);
+}
+
+#[test]
 fn ranks_bring_their_own_software() {
     let user = User::at("north");
     user.run(&format!(

@@ -5,6 +5,7 @@ mod certificates;
 mod changes;
 mod doctor;
 mod guide;
+mod hostile;
 mod invitations;
 mod links;
 mod queue;

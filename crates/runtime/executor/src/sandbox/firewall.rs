@@ -39,6 +39,7 @@ pub struct Firewall(Option<Arc<Mutex<Rules>>>);
 struct Rules {
     allowed: HashSet<Address>,
     listeners: Vec<Listener>,
+    has_run_out: bool,
 }
 
 /// The other end of a connection, unless a path names that.
@@ -69,6 +70,9 @@ impl Firewall {
         thread::Builder::new().name("firewall".into()).spawn(move || {
             while let Some(call) = Call::receive(&calls) {
                 let answer = broker.carry_out(&call);
+                if let Err(Errno::MFILE | Errno::NFILE) = answer {
+                    broker.rules.lock().unwrap().has_run_out = true;
+                }
                 call.answer(answer);
             }
         })?;
@@ -108,6 +112,11 @@ impl Firewall {
     /// Whether a program's claim to listen there may be true.
     pub fn may_listen_at(&self, address: SocketAddrV4) -> bool {
         self.with(|rules| rules.is_own(&Address::Tcp(address.into()))).unwrap_or(true)
+    }
+
+    /// Whether a call has failed because the owner had no descriptor left.
+    pub fn has_run_out_of_descriptors(&self) -> bool {
+        self.with(|rules| rules.has_run_out).unwrap_or(false)
     }
 
     /// `None` if the sandbox has no firewall.

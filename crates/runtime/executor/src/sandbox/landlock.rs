@@ -40,8 +40,9 @@ pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
         shown
     };
     let readable = with(Access::Readable).chain([Path::new("/proc")]);
+    let listable = with(Access::Readable).filter(|it| it.is_dir()).map(PathBuf::from);
     let granted = [
-        (Vec::from_iter(with(Access::Readable).map(PathBuf::from)), AccessFs::ReadDir.into()),
+        (Vec::from_iter(listable), AccessFs::ReadDir.into()),
         (readable.flat_map(beside_hidden).collect(), AccessFs::from_read(FILE_RIGHTS)),
         (with(Access::Writable).flat_map(beside_hidden).collect(), all),
     ];

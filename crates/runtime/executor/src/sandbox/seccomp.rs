@@ -20,7 +20,7 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account, usage};
+use super::{Isolation, account};
 
 /// Whether this host can have a sandbox's calls answered by its owner.
 pub(super) fn is_available(isolation: Isolation) -> bool {
@@ -152,8 +152,11 @@ impl<'a> Call<'a> {
 
     /// The caller's descriptor that is the call's first argument.
     pub(super) fn descriptor(&self) -> Result<Descriptor, Errno> {
-        let process = usage::field(self.thread, "status", "Tgid:");
-        let process = process.and_then(|id| Pid::from_raw(id as i32)).ok_or(Errno::SRCH)?;
+        let status = fs::read(format!("/proc/{}/status", self.thread.as_raw_nonzero()));
+        let status = status.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::SRCH))?;
+        let status = String::from_utf8_lossy(&status);
+        let process = status.lines().find_map(|it| it.strip_prefix("Tgid:")?.trim().parse().ok());
+        let process = process.and_then(Pid::from_raw).ok_or(Errno::SRCH)?;
         let process = pidfd_open(process, PidfdFlags::empty())?;
         // Had the caller ended, its id might now be another process's.
         request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id })?;

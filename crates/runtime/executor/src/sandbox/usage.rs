@@ -205,7 +205,7 @@ fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
-pub(super) fn field(process: Pid, file: &str, name: &str) -> Option<u64> {
+fn field(process: Pid, file: &str, name: &str) -> Option<u64> {
     let text = fs::read(format!("/proc/{}/{file}", process.as_raw_nonzero())).ok()?;
     let text = String::from_utf8_lossy(&text);
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()

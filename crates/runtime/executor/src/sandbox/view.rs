@@ -33,6 +33,19 @@ const HOST_FACTS: [&str; 6] = [
 const DEVICES: [&str; 6] =
     ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"];
 
+/// Parts of the lines in which programs say that they cannot get at something.
+const COMPLAINTS: [&str; 9] = [
+    "such file",
+    "denied",
+    "not found",
+    "not open",
+    "n't open",
+    "not exist",
+    "unreachable",
+    "resol",
+    "not start",
+];
+
 const OPEN_A_FOLDER: &str = "send it along (--broadcast, --software, or for mpirun --share), or \
     ask the site's operator to add its folder to `readable`";
 
@@ -112,9 +125,13 @@ impl View {
         }
     }
 
-    /// Advice for the user of a program that has failed, if these words, such as its arguments or
-    /// its last messages, name something that the sandbox keeps from it.
-    pub fn explain(&self, words: &str) -> Option<String> {
+    /// Advice for the user of a program that has failed, if its arguments or its last messages name
+    /// something that the sandbox keeps from it.
+    pub fn explain(&self, arguments: &[String], messages: &str) -> Option<String> {
+        let is_complaint = |line: &&str| COMPLAINTS.iter().any(|it| line.contains(it));
+        let texts =
+            arguments.iter().map(String::as_str).chain(messages.lines().filter(is_complaint));
+        let words = Vec::from_iter(texts).join("\n");
         let is_in_path = |it: char| it.is_alphanumeric() || "/._+-~@".contains(it);
         let mut paths = words.split(|it| !is_in_path(it)).map(Path::new);
         // Whether the path itself exists is not for the user to learn.

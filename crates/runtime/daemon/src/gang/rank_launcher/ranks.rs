@@ -311,6 +311,10 @@ async fn report_ending(launcher: &RankLauncher, rank: Rank, ending: Ending) -> b
     }
     match (status.code(), status.signal()) {
         (Some(0), _) => {}
+        _ if lock(&launcher.directory).firewall.has_run_out_of_descriptors() => {
+            let error = std::io::Error::from_raw_os_error(libc::EMFILE);
+            service::fail_if_exhausted(launcher, Err(error)).await;
+        }
         (_, Some(signal)) if OUTSIDE_SIGNALS.contains(&signal) => {
             launcher.say(FromRankLauncher::Lost(format!("{name} was killed ({status})"))).await;
         }
@@ -319,7 +323,12 @@ async fn report_ending(launcher: &RankLauncher, rank: Rank, ending: Ending) -> b
         }
         (code, None) => {
             let code = code.unwrap_or(1);
-            launcher.blame_rank(code as u8, format!("{name} exited with code {code}")).await;
+            let words = &launcher.spec.work.command;
+            let advice = launcher.view.get().and_then(|view| view.explain(words, ""));
+            let advice = advice.map(|it| format!(". {it}")).unwrap_or_default();
+            launcher
+                .blame_rank(code as u8, format!("{name} exited with code {code}{advice}"))
+                .await;
         }
     }
     status.success()

@@ -116,7 +116,7 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
 }
 
 /// Most errors here are a rank closing a socket. These would leave the job hanging.
-async fn fail_if_exhausted(launcher: &RankLauncher, outcome: io::Result<()>) {
+pub async fn fail_if_exhausted(launcher: &RankLauncher, outcome: io::Result<()>) {
     let Err(error) = outcome else { return };
     let advice = match error.raw_os_error() {
         Some(libc::EMFILE | libc::ENFILE) => "the node has run out of file descriptors (ulimit -n)",
