@@ -12,7 +12,7 @@ use gridspan_model::{
     Digest, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, JobSpec, Listing, NamedFile, Origin, Program, Selection, SiteFile, Split,
+        Divisible, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split,
         Survey, Work,
     },
     status::Outcome,
@@ -26,7 +26,8 @@ use gridspan_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Error, Submitted, client::job_in, survey::WantedInput, upload::digest_as_sent,
+    Client, Error, Submitted, client::job_in, installations::Comparison, survey::WantedInput,
+    upload::digest_as_sent,
 };
 
 /// How long to wait for a job that has just stopped to save its finished work on the replicas. Work
@@ -67,12 +68,18 @@ impl Client {
         }
         let (files, rules) = self.same_files(&status, earlier).await?;
         let request = ApiRequest::Kept { job: id.into() };
-        let kept: KeptWork = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
+        let mut kept: KeptWork =
+            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
         }
         if !kept.partials.is_empty() {
-            self.require_same_programs(&status, &earlier.kernel.program).await?;
+            match self.compare_installations(&status).await? {
+                Comparison::Same => {}
+                // Computing that work again is better than waiting for its site.
+                Comparison::Unknown => kept.partials.clear(),
+                Comparison::Changed(what) => return Err(changed(what.as_ref(), &status)),
+            }
         }
         let (listing, selection) = earlier.survey.manifest.parse(&kept.manifest)?;
         let wanted = WantedInput::of(&earlier.survey, selection);
@@ -150,20 +157,6 @@ impl Client {
             }
             sleep(SALVAGE_POLL).await;
         }
-    }
-
-    async fn require_same_programs(
-        &self,
-        status: &JobStatus,
-        program: &Program,
-    ) -> Result<(), Error> {
-        let Program::Installed(name) = program else { return Ok(()) };
-        let request = ApiRequest::ChangedPrograms { job: status.spec.name.clone() };
-        let sites: Vec<Site> =
-            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
-        sites
-            .first()
-            .map_or(Ok(()), |site| Err(changed(format!("{name} at {site}").as_ref(), status)))
     }
 
     /// The job's files as they are now, unless their bytes have changed, and what their exports allow.

@@ -15,7 +15,7 @@ use gridspan_protocol::request::{JobStatus, Request, Response, different_job};
 use gridspan_transport::wire;
 use tokio::time::Instant;
 
-use crate::{Client, Error, ValidJob, client::job_in};
+use crate::{Client, Error, ValidJob, client::job_in, installations::Comparison};
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
 /// unknown where it could have been a plain refusal.
@@ -63,6 +63,9 @@ impl Client {
         let Work::Divisible(work) = &status.spec.work else { return Ok(()) };
         let differs =
             |what: &str| Error::Invalid(different_job(&job.id, &format!("{what} has changed")));
+        if let Comparison::Changed(what) = self.compare_installations(status).await? {
+            return Err(differs(&what));
+        }
         for &(id, digest) in &status.file_digests {
             if let Some(NamedFile { name, origin: Origin::Exported(file) }) = work.files.get(id.0)
                 && self.inspect_again(file).await?.1 != digest

@@ -37,19 +37,23 @@ impl Client {
     }
 
     async fn upload_once(&self, file: &SiteFile, blob: Blob) -> Result<(), Error> {
-        let file_source = FileSource::unrestricted(self.site);
-        let mut source = tokio::fs::File::from_std(file_source.open(file).map_err(Error::Invalid)?);
+        let source = tokio::fs::File::open(&file.path).await;
+        let mut source = source.map_err(|error| Error::in_file(&file.path, error))?;
+        let mut sent = blake3::Hasher::new();
         let mut connection = self.gateways.open(&ApiRequest::Upload(blob)).await?;
         let mut buffer = vec![0; STEP_BYTES];
         let mut left = blob.bytes;
         while left > 0 {
             let step = &mut buffer[..left.min(STEP_BYTES as u64) as usize];
             source.read_exact(step).await.map_err(|error| Error::in_file(&file.path, error))?;
+            sent.update(step);
             connection.send_bytes(step).await?;
             left -= step.len() as u64;
         }
-        // This fails if the file has changed meanwhile.
-        file_source.open(file).map_err(Error::Invalid)?;
+        // Two readings that agree show one state of the file. Its stamp would move with a new link too.
+        if Digest(sent.finalize().into()) != blob.digest {
+            return Err(Error::in_file(&file.path, "it has changed while it was being read"));
+        }
         connection.answer().await
     }
 }

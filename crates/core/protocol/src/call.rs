@@ -56,11 +56,12 @@ pub enum Call {
     Hash(Read, Version),
     /// Asks the leader of the site that exports one of a job's files for its digest and its terms.
     FileDigest { job: JobId, file: FileId },
-    /// Tells a gateway the digest of the installed program that a node runs for a job. Answered with `()`.
-    ProgramRun { job: JobId, digest: Digest },
-    /// Asks a node for the `Option<Digest>` of the installed program that this kernel names, or a
-    /// gateway for the set of them at its site.
-    Program(gridspan_model::job::Kernel),
+    /// Asks a gateway whether a job may use what the node computes with this installation. Answered
+    /// once the log has it, with an `Option<bool>` that is `None` if this gateway cannot tell.
+    Installed { job: JobId, found: crate::recovery::Installation, is_change: bool },
+    /// Asks a node for the [`Installation`](crate::recovery::Installation) that this user's kernel
+    /// would have, or a gateway for the set of them at its site.
+    Program(Peer, gridspan_model::job::Kernel),
     /// Asks a gateway whether the caller's site may still keep what it has cached from this folder.
     /// Answered with a `Result<bool, ApiError>`.
     MayKeep(std::path::PathBuf),
@@ -236,10 +237,10 @@ impl Call {
                 Gateway,
             ) => true,
             (Self::Inspect(_) | Self::Base(_), Gateway, Gateway) => true,
-            (Self::ProgramRun { .. }, Node, Gateway) | (Self::Program(_), Gateway, Node) => {
+            (Self::Installed { .. }, Node, Gateway) | (Self::Program(..), Gateway, Node) => {
                 is_same_site
             }
-            (Self::Program(_), Gateway, Gateway) => true,
+            (Self::Program(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_), Gateway, Gateway) => is_same_site,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,

@@ -39,8 +39,9 @@ pub enum ApiRequest {
     Download { job: String, offset: u64 },
     /// Answered in bulk with the [`KeptWork`] of a job. One that has a result has no partials.
     Kept { job: String },
-    /// Answered in bulk with the sites whose nodes have another program installed than the job has run.
-    ChangedPrograms { job: String },
+    /// What the sites have installed for this kernel now. Answered in bulk with
+    /// [`Installations`](crate::recovery::Installations).
+    Installations(gridspan_model::job::Kernel),
     /// Answered with a [`Preview`] of a job that has no result, and then its bytes.
     Preview { job: String },
     /// Answered with the `Folder` that an MPI job left. Its files' bytes follow in order, but for

@@ -21,12 +21,29 @@ use serde::{Deserialize, Serialize};
 /// The digests of the builds of an installed kernel, at each site.
 pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;
 
+/// What a node finds of a kernel outside its job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Installation {
+    /// The digest of the installed programs and their libraries. Each site may have its own.
+    pub build: Option<Digest>,
+    /// The other files that the kernel's arguments and variables name. All sites must have the same.
+    pub files: BTreeMap<PathBuf, Digest>,
+}
+
+/// What each site that answers has now. Its nodes may differ.
+pub type Installations = BTreeMap<Site, BTreeSet<Installation>>;
+
+/// The digest of each file outside the job that its kernel names, and the first site to read it.
+pub type NamedFiles = BTreeMap<PathBuf, (Digest, Site)>;
+
 /// Bounds the log's entries for a job. A site has about one build for each kind of node.
 pub const MOST_BUILDS_A_SITE: usize = 8;
 
 /// Follows the name of a file whose bytes were found to differ from an earlier reading.
 pub const CHANGED_UNSEEN: &str =
     "it has changed while the job ran, although its times do not show it";
+
+const SEND_IT: &str = "make it the same everywhere, or send one with --broadcast";
 
 /// What a site found in its part of a job's input, in two passes that agreed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,27 +75,70 @@ pub struct Record {
     pub verified: BTreeMap<Site, Result<Verified, String>>,
     /// The builds of the kernel that this job, or a job that it resumes, has run.
     pub programs: Programs,
-    /// Those from which the inherited partials were computed. Their sites may run no others.
+    /// Only release 0.3 used this.
     pub inherited_programs: Programs,
     /// The partials that it took over from a stopped job. Dropped when the job ends.
     pub inheritance: Option<Arc<Inheritance>>,
+    /// The files outside it that this job, or a job that it resumes, has read.
+    #[serde(default)]
+    pub named_files: NamedFiles,
+    /// Why the job must fail, once a node has found an installation that does not fit with those.
+    #[serde(default)]
+    pub misfit: Option<String>,
 }
 
 impl Record {
     /// For the job that takes over this one's partials. It remembers the files and the builds that
     /// those were computed with, and fails if it finds others.
     pub fn for_successor(self) -> Self {
-        let mut inherited_programs = self.programs.clone();
-        inherited_programs.extend(self.inherited_programs);
-        let Self { programs, file_digests, .. } = self;
-        Self { programs, inherited_programs, file_digests, ..Self::default() }
+        let Self { programs, named_files, file_digests, .. } = self;
+        Self { programs, named_files, file_digests, ..Self::default() }
     }
 
-    /// A site that has run another program than the inherited partials were computed with.
-    pub fn changed_program(&self) -> Option<Site> {
-        let is_known = |build| self.inherited_programs.values().any(|it| it.contains(build));
-        let mut sites = self.inherited_programs.keys().copied();
-        sites.find(|site| !self.programs.get(site).into_iter().flatten().all(is_known))
+    /// Whether the job may use what a node of this site computes with this installation.
+    pub fn has_admitted(&self, site: Site, found: &Installation) -> bool {
+        let builds = self.programs.get(&site);
+        let has_build =
+            |build| builds.is_some_and(|it| it.contains(&build) || it.len() >= MOST_BUILDS_A_SITE);
+        let has_file = |(path, digest)| self.named_files.get(path).map(|it| &it.0) == Some(digest);
+        found.build.is_none_or(has_build) && found.files.iter().all(has_file)
+    }
+
+    /// Whether the site has run only other builds so far.
+    pub fn is_further_build(&self, site: Site, found: &Installation) -> bool {
+        found.build.zip(self.programs.get(&site)).is_some_and(|(new, run)| !run.contains(&new))
+    }
+
+    /// Admits the installation, or notes why it does not fit. A site's nodes may have several builds
+    /// side by side, but one may not take another's place: `beside` are those that it still has.
+    pub fn admit(&mut self, site: Site, found: Installation, beside: &BTreeSet<Digest>) {
+        let differing = found.files.iter().find_map(|(path, digest)| {
+            Some((path.display(), self.named_files.get(path).filter(|it| it.0 != *digest)?.1))
+        });
+        let misfit = match differing {
+            Some((path, first)) if first == site => {
+                format!("{path} has changed at {site}, or differs between its nodes: {SEND_IT}")
+            }
+            Some((path, first)) => format!("{path} differs between {first} and {site}: {SEND_IT}"),
+            None if self.is_further_build(site, &found)
+                && !self.programs[&site].is_subset(beside) =>
+            {
+                format!(
+                    "the kernel or one of its libraries has changed at {site} since the job began: \
+                     put it back and resume the job, or run the job again under another id"
+                )
+            }
+            None => {
+                found
+                    .build
+                    .inspect(|&build| _ = self.programs.entry(site).or_default().insert(build));
+                for (path, digest) in found.files {
+                    self.named_files.entry(path).or_insert((digest, site));
+                }
+                return;
+            }
+        };
+        self.misfit.get_or_insert(misfit);
     }
 
     /// If the nodes have not all run the same program: the sites, grouped by the builds that they have.

@@ -51,8 +51,9 @@ pub enum Request {
     AmendExports(Changes),
     /// The same, from the gateway that has read one of a job's exported files and found this in it.
     FileRead(JobId, FileId, Digest),
-    /// A gateway says which installed program a node of its site runs for the job.
-    ProgramRun(JobId, Digest),
+    /// A gateway asks whether a job may use what a node computes with this installation. A second
+    /// build at one site is rejected unless it comes with the builds that the site's nodes have now.
+    Installed(JobId, crate::recovery::Installation, Option<std::collections::BTreeSet<Digest>>),
     /// A gateway says what its site's part of a job's input holds, or that it has changed.
     InputVerified(JobId, Result<Verified, String>),
     /// What an MPI job has done to its shared folder, once it has ended.
@@ -139,6 +140,7 @@ pub struct JobStatus {
     /// What its exported files held when they were read.
     pub file_digests: Vec<(FileId, Digest)>,
     pub programs: crate::recovery::Programs,
+    pub named_files: crate::recovery::NamedFiles,
     pub job_record: JobRecord,
 }
 

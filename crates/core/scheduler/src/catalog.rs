@@ -60,6 +60,7 @@ pub enum Command {
     },
     /// Notes what one of a job's exported files held when it was read.
     FileRead(JobId, FileId, Digest),
+    /// Only release 0.3 wrote this.
     ProgramRun(JobId, Site, Digest),
     InputVerified(JobId, Site, Result<recovery::Verified, String>),
     /// Replaces a stopped job with one that carries it on.
@@ -84,6 +85,8 @@ pub enum Command {
     CountNodes(Requires<3>, BTreeMap<Site, u64>),
     /// Release 0.4 takes over the log of an earlier one, whose unfinished jobs cannot go on.
     TakeOver(Requires<4>),
+    /// A node of the site has found this for the job's kernel, while the site also has those builds.
+    Installed(JobId, Site, recovery::Installation, BTreeSet<Digest>),
 }
 
 /// The chunks of one job that each site has computed.
@@ -210,6 +213,9 @@ impl Catalog {
                 self.jobs
                     .entry(job)
                     .and_modify(|it| _ = it.kept.programs.entry(site).or_default().insert(digest));
+            }
+            Command::Installed(job, site, found, beside) => {
+                self.jobs.entry(job).and_modify(|it| it.kept.admit(site, found, &beside));
             }
             Command::InputVerified(job, site, verdict) => {
                 self.jobs

@@ -1,5 +1,6 @@
 //! A user's request on the leader: confirm the majority, propose if need be, and answer.
 
+use std::collections::BTreeSet;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_consensus::{Confirmation, Consensus, Index};
@@ -22,7 +23,7 @@ use crate::catalog::{Catalog, Command, Ending, Entry};
 use gridspan_protocol::{
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
-    recovery::{MOST_BUILDS_A_SITE, Resumption, Verified},
+    recovery::{Installation, Resumption, Verified},
     request::{Request, Response, different_job, objection_to_version},
 };
 
@@ -175,9 +176,10 @@ impl Pass<'_> {
                 return Step::Enter(Stage::Confirmed);
             }
         }
-        // A broadcast waits for this. The answer depends only on what is committed and cannot change,
+        // A broadcast or a chunk waits for these. The answer depends only on what is committed and cannot change,
         // so a deposed leader that knows the job gives the right one, or none.
-        if matches!(open.request, Request::FileRead(job, ..) if self.catalog().job(job).is_some()) {
+        if matches!(open.request, Request::FileRead(job, ..) | Request::Installed(job, ..) if self.catalog().job(job).is_some())
+        {
             return Step::Enter(Stage::Confirmed);
         }
         self.confirmation = self.confirmation.or_else(|| self.log.confirm());
@@ -208,7 +210,9 @@ impl Pass<'_> {
                 return Step::End(Response::Exports(exports.clone()));
             }
             Request::AmendExports(changes) => return self.amend_exports(open.user.site, changes),
-            &Request::ProgramRun(job, digest) => return self.program_run(open.user, job, digest),
+            Request::Installed(job, found, beside) => {
+                return self.installed(open.user, *job, found, beside.as_ref());
+            }
             Request::InputVerified(job, verdict) => {
                 return self.input_verified(open.user, *job, verdict);
             }
@@ -374,17 +378,26 @@ impl Pass<'_> {
         }
     }
 
-    fn program_run(&mut self, gateway: Peer, job: JobId, digest: Digest) -> Step {
+    fn installed(
+        &mut self,
+        gateway: Peer,
+        job: JobId,
+        found: &Installation,
+        beside: Option<&BTreeSet<Digest>>,
+    ) -> Step {
         let (Role::Gateway, Some(entry)) = (gateway.role, self.catalog().job(job)) else {
             return Step::End(Response::Rejected("only a gateway may say so, of a job".into()));
         };
-        let known = entry.kept.programs.get(&gateway.site);
-        let is_known =
-            known.is_some_and(|it| it.contains(&digest) || it.len() >= MOST_BUILDS_A_SITE);
-        if is_known || entry.ending.as_ref().is_some_and(|it| it.outcome.result().is_some()) {
+        let site = gateway.site;
+        if entry.kept.has_admitted(site, found) {
             Step::End(Response::Confirmed)
+        } else if entry.kept.misfit.is_some() || entry.ending.is_some() {
+            Step::End(Response::Rejected("the job takes no other installation".into()))
+        } else if beside.is_none() && entry.kept.is_further_build(site, found) {
+            Step::End(Response::Rejected("the site has run another build".into()))
         } else {
-            self.propose(Command::ProgramRun(job, gateway.site, digest))
+            let beside = beside.cloned().unwrap_or_default();
+            self.propose(Command::Installed(job, site, found.clone(), beside))
         }
     }
 

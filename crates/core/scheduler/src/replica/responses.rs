@@ -50,6 +50,7 @@ impl LeaderView<'_> {
             outcome,
             is_salvaging,
             file_digests,
+            named_files: entry.kept.named_files.clone(),
             programs,
             job_record,
         }))

@@ -27,11 +27,8 @@ pub(super) fn judge(
     if let Some(why) = kept.verified.values().find_map(|verdict| verdict.as_ref().err()) {
         return Verdict::Changed(why.clone());
     }
-    if let Some(site) = kept.changed_program() {
-        return Verdict::Changed(format!(
-            "a node at {site} has another build of the kernel than the kept work was computed with: \
-             run the job again under another id"
-        ));
+    if let Some(why) = &kept.misfit {
+        return Verdict::Changed(why.clone());
     }
     if !work.needs.verifies_input || *work.survey.has_no_input || Bug::StaleCache.is_planted() {
         return Verdict::Sound;
@@ -58,7 +55,7 @@ mod tests {
     };
 
     use super::*;
-    use gridspan_protocol::recovery::Verified;
+    use gridspan_protocol::recovery::{Installation, Verified};
 
     #[test]
     fn a_result_waits_for_every_holder_and_must_be_of_the_bytes_that_they_found() {
@@ -97,20 +94,24 @@ mod tests {
     }
 
     #[test]
-    fn a_build_that_a_site_first_runs_after_a_resume_fails_this_job_and_those_that_resume_it() {
+    fn sites_may_differ_in_their_builds_but_not_in_named_files_and_none_may_replace_its_build() {
         let [north, east]: [Site; 2] = ["north", "east"].map(|it| it.parse().unwrap());
-        let run = |kept: &mut Record, site, build| {
-            kept.programs.entry(site).or_default().insert(Digest([build; 32]));
+        let digest = |byte| Digest([byte; 32]);
+        let found = |build, model| Installation {
+            build: Some(digest(build)),
+            files: [("/mnt/velocity".into(), digest(model))].into(),
         };
         let mut kept = Record::default();
-        run(&mut kept, north, 1);
-        assert!(kept.differing_builds().is_empty());
-        kept = kept.for_successor();
-        run(&mut kept, east, 2);
-        assert_eq!(kept.changed_program(), None);
+        kept.admit(north, found(1, 9), &[].into());
+        kept.admit(east, found(2, 9), &[].into());
         assert_eq!(kept.differing_builds(), [[north], [east]]);
-        run(&mut kept, north, 3);
-        assert_eq!(kept.changed_program(), Some(north));
-        assert_eq!(kept.for_successor().changed_program(), Some(north));
+        kept.admit(north, found(3, 9), &[digest(1)].into());
+        assert!(kept.misfit.is_none() && kept.has_admitted(north, &found(3, 9)));
+        for (misfit, words) in [(found(4, 9), "changed at east"), (found(2, 8), "north and east")] {
+            kept = kept.for_successor();
+            kept.admit(east, misfit.clone(), &[].into());
+            assert!(kept.misfit.as_ref().unwrap().contains(words), "{kept:?}");
+            assert!(!kept.has_admitted(east, &misfit) && kept.has_admitted(east, &found(2, 9)));
+        }
     }
 }

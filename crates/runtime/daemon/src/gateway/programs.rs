@@ -1,5 +1,5 @@
-//! Kernels that are installed on the nodes: which ones a job has run, and whether they still are
-//! there.
+//! What kernels use outside their jobs: has the log admit what nodes find, and asks them what they
+//! have now.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -8,16 +8,14 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use gridspan_model::{
-    Digest, JobId, Peer, Priority, Route, Site,
-    job::{Kernel, Work},
-};
+use gridspan_model::{JobId, Peer, Priority, Route, Site, job::Kernel};
 use gridspan_protocol::{
     call::{Call, Machine},
-    client_api::ApiError,
-    request::{Request, Response},
+    recovery::{Installation, Installations},
+    request::Request,
 };
 use gridspan_transport::{heartbeat, wire};
+use tokio::sync::OnceCell;
 
 use super::{Context, peers::gateway_of, relay};
 use crate::transfer::within;
@@ -29,56 +27,77 @@ const MOST_REMEMBERED: usize = 256;
 /// Each question holds a connection.
 const NODES_AT_ONCE: usize = 64;
 
-/// What nodes have lately reported. All of a site's nodes usually say the same.
+/// The log's answers about what nodes have lately found. All of a site's nodes usually ask the same.
 #[derive(Default)]
-pub struct Reported(Mutex<VecDeque<(JobId, Digest)>>);
+pub struct Reported(Mutex<VecDeque<(Report, Arc<OnceCell<bool>>)>>);
 
-/// The log is told in the background, even after the job has ended.
-pub fn record(context: Arc<Context>, job: JobId, digest: Digest) {
-    let mut reported = context.programs.0.lock().unwrap();
-    if reported.contains(&(job, digest)) {
-        return;
+/// A job, what a node has found for it, and whether that node had something else before.
+type Report = (JobId, Installation, bool);
+
+impl Reported {
+    fn answer_to(&self, report: &Report) -> Arc<OnceCell<bool>> {
+        let mut reported = self.0.lock().unwrap();
+        if let Some((_, answer)) = reported.iter().find(|(known, _)| known == report) {
+            return answer.clone();
+        }
+        reported.push_front((report.clone(), Arc::default()));
+        reported.truncate(MOST_REMEMBERED);
+        reported[0].1.clone()
     }
-    reported.push_front((job, digest));
-    reported.truncate(MOST_REMEMBERED);
-    drop(reported);
-    tokio::spawn(async move { relay::record(&context, Request::ProgramRun(job, digest)).await });
 }
 
-/// The sites at which a program that the job has run is gone, and another is in its place. Nodes of
-/// one site may have different builds, and those that do not answer cannot be judged.
-pub async fn changed(context: &Context, user: Peer, job: String) -> Result<Vec<Site>, ApiError> {
-    let Response::Job(status) = relay::ask(context, user, Request::Status(job)).await else {
-        return Err(ApiError::Unavailable("the scheduler does not tell of the job".into()));
+/// Whether the job may use what a node computes with this installation. If not, the job fails.
+pub async fn admit(context: &Context, report: Report) -> Option<bool> {
+    let (job, found, is_change) = &report;
+    let record = |beside| relay::record(context, Request::Installed(*job, found.clone(), beside));
+    let ask = || async {
+        if record(is_change.then(BTreeSet::new)).await {
+            return Ok(true);
+        }
+        // The site has run another build. That is in order if some of its nodes still have it.
+        let Some(job) = context.job(*job) else { return Err(()) };
+        let now = installed_here(context, job.owner, job.work.kernel.clone()).await;
+        Ok(record(Some(now.iter().filter_map(|it| it.build).collect())).await)
     };
-    let Work::Divisible(work) = &status.spec.work else { return Ok(Vec::new()) };
-    let sites = status.programs.iter().map(|(&site, run)| async move {
-        let now = installed_at(context, site, &work.kernel).await.unwrap_or_default();
-        (!run.is_subset(&now) && !now.is_subset(run)).then_some(site)
-    });
-    Ok(join_all(sites).await.into_iter().flatten().collect())
+    context.programs.answer_to(&report).get_or_try_init(ask).await.ok().copied()
+}
+
+/// A site is left out if none of its nodes answers.
+pub async fn installed_everywhere(context: &Context, user: Peer, kernel: Kernel) -> Installations {
+    let (config, kernel) = (context.fabric.config(), &kernel);
+    let ask = |site| async move {
+        let found = installed_at(context, site, user, kernel).await.ok()?;
+        (!found.is_empty()).then_some((site, found))
+    };
+    join_all(config.sites.iter().map(|it| ask(it.name))).await.into_iter().flatten().collect()
 }
 
 async fn installed_at(
     context: &Context,
     site: Site,
+    user: Peer,
     kernel: &Kernel,
-) -> io::Result<BTreeSet<Digest>> {
+) -> io::Result<BTreeSet<Installation>> {
     if site == context.fabric.peer().site {
-        return Ok(installed_here(context, kernel.clone()).await);
+        return Ok(installed_here(context, user, kernel.clone()).await);
     }
     let gateway = gateway_of(context, site).ok_or(io::ErrorKind::NetworkUnreachable)?;
     let mut stream = context.fabric.open(gateway, Priority::Interactive, Route::Any)?;
-    within(heartbeat::SILENCE, wire::write(&mut stream, &Call::Program(kernel.clone()))).await?;
+    within(heartbeat::SILENCE, wire::write(&mut stream, &Call::Program(user, kernel.clone())))
+        .await?;
     heartbeat::listen(&mut stream).await
 }
 
-pub async fn installed_here(context: &Context, kernel: Kernel) -> BTreeSet<Digest> {
-    let call = &Call::Program(kernel);
+pub async fn installed_here(
+    context: &Context,
+    user: Peer,
+    kernel: Kernel,
+) -> BTreeSet<Installation> {
+    let call = &Call::Program(user, kernel);
     let ask = |node| async move {
         let calling = context.call(node, Priority::Interactive, call);
         let mut stream = within(heartbeat::SILENCE, calling).await.ok()?;
-        heartbeat::listen::<Option<Digest>>(&mut stream).await.ok()?
+        heartbeat::listen::<Option<Installation>>(&mut stream).await.ok()?
     };
     let nodes = context.other_machines().into_iter().filter(|it| matches!(it, Machine::Node(_)));
     let answers = stream::iter(Vec::from_iter(nodes.map(ask))).buffer_unordered(NODES_AT_ONCE);

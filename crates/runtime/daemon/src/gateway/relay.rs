@@ -59,11 +59,15 @@ pub async fn ask(context: &Context, user: Peer, request: Request) -> Response {
     begin(context, user, request).await.0
 }
 
-/// Makes a request in this gateway's own name, until the log has it or will never take it.
-pub async fn record(context: &Context, request: Request) {
-    let ask = || ask(context, context.fabric.peer(), request.clone());
-    while !matches!(ask().await, Response::Confirmed | Response::Rejected(_)) {
-        sleep(RETRY).await;
+/// Makes a request in this gateway's own name, until the log has it or will never take it. Returns
+/// whether the log has it.
+pub async fn record(context: &Context, request: Request) -> bool {
+    loop {
+        match ask(context, context.fabric.peer(), request.clone()).await {
+            Response::Confirmed => return true,
+            Response::Rejected(_) => return false,
+            _ => sleep(RETRY).await,
+        }
     }
 }
 

@@ -64,12 +64,11 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
         }
-        Call::ProgramRun { job, digest } => {
-            programs::record(context, job, digest);
-            calls::reply_after(stream, async {}).await
+        Call::Installed { job, found, is_change } => {
+            calls::reply_after(stream, programs::admit(&context, (job, found, is_change))).await
         }
-        Call::Program(kernel) => {
-            calls::reply_after(stream, programs::installed_here(&context, kernel)).await
+        Call::Program(user, kernel) => {
+            calls::reply_after(stream, programs::installed_here(&context, user, kernel)).await
         }
         Call::FileDigest { job, file } => {
             calls::reply_after(stream, broadcast::digest_here(&context, job, file)).await

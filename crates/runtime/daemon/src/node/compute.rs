@@ -7,7 +7,7 @@ use gridspan_model::{Chunk, Fingerprint};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_storage::partial;
 
-use super::{Context, job::NodeJob, node_set, program, unpacked::Unpacked, warm};
+use super::{Context, job::NodeJob, node_set, program::Finding, unpacked::Unpacked, warm};
 use crate::tasks::{SMALL_BYTES, blocking};
 
 pub async fn compute(
@@ -27,7 +27,7 @@ pub async fn compute(
         tracing::error!(job = %job.id, chunk, "a chunk is damaged on the disk");
         return Err(ChunkFault::Input);
     }
-    let (files, runner) = ready(&context, &job).await?;
+    let (files, runner, installation) = ready(&context, &job).await?;
     let output = job.partials.kernel_output().map_err(own_fault)?;
     let (streams, number) = ([input.file(), output.file()], job.work.survey.number_of(chunk));
     let ran = match &node_set {
@@ -37,7 +37,7 @@ pub async fn compute(
         None => runner.run(number, streams[0], streams[1]).await,
     };
     let bytes = job.partials.measure(&output).map_err(own_fault)?;
-    let stderr = judge(&job, &files, &runner, ran).await?;
+    let stderr = judge(&context, &job, &files, &runner, &installation, ran).await?;
     let bytes = bytes.ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
         return Err(ChunkFault::Kernel(with_stderr(
@@ -73,14 +73,14 @@ async fn assist(
     chunk: Chunk,
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
-    let (files, runner) = ready(context, job).await?;
+    let (files, runner, installation) = ready(context, job).await?;
     let output = job.partials.kernel_output().map_err(own_fault)?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
     let number = job.work.survey.number_of(chunk);
     let ran =
         node_set::assist(context, &runner, (number, node_set), output.file(), &mut link).await;
     let bytes = job.partials.measure(&output).map_err(own_fault)?;
-    let stderr = judge(job, &files, &runner, ran).await?;
+    let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
     let written = output.file().try_clone().map_err(own_fault)?;
     // Rank 0's node notices if this breaks off.
@@ -91,21 +91,23 @@ async fn assist(
 async fn ready(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
-) -> Result<(Arc<Unpacked>, Arc<Runner>), ChunkFault> {
+) -> Result<(Arc<Unpacked>, Arc<Runner>, Arc<Finding>), ChunkFault> {
     let copy = job.files.on_host.ready_copy().filter(|copy| job.files.is_intact(copy));
     let copy = copy.ok_or(ChunkFault::Unprepared)?;
     let files = job.unpacked.of(context, &job.files, &copy).await.map_err(own_fault)?;
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    Ok((files, runner))
+    Ok((files, runner, job.installation.before_chunk(context, job).await))
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
 /// are checked after a failure too, so that a damaged copy does not fail every later chunk.
 async fn judge(
-    job: &NodeJob,
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
     files: &Arc<Unpacked>,
     runner: &Runner,
+    installation: &Arc<Finding>,
     ran: Result<String, Error>,
 ) -> Result<String, ChunkFault> {
     let is_intact = job.files.has_stayed_intact(&files.copy).await;
@@ -116,6 +118,11 @@ async fn judge(
     }
     if !is_unpacked_intact {
         tracing::error!(job = %job.id, "the job's software or folders are damaged on the disk");
+        return Err(ChunkFault::Input);
+    }
+    if ran.is_ok() && !job.installation.after_chunk(context, job, installation).await {
+        tracing::warn!(job = %job.id, "the kernel's installation has changed, or does not fit the job");
+        runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
     match ran {
@@ -162,9 +169,7 @@ async fn runner(
     }
     let idle = key.map(|key| context.warm.share(context, key, files)).transpose()?;
     let runner = Arc::new(Runner::sharing(setup(context, job, files), idle.unwrap_or_default()));
-    if slot.replace((files.clone(), runner.clone())).is_none() {
-        tokio::spawn(program::report(context.clone(), job.clone()));
-    }
+    *slot = Some((files.clone(), runner.clone()));
     Ok(runner)
 }
 

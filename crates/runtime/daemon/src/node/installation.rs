@@ -1,14 +1,20 @@
-//! The files on this host that make up an installed kernel, as far as can be told without running
-//! it.
+//! The files on this host that a kernel uses from outside its job, as far as can be told without
+//! running it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env, fs,
     io::Read,
     path::{Path, PathBuf},
 };
 
-use gridspan_model::Digest;
+use gridspan_executor::sandbox::View;
+use gridspan_model::{
+    Digest,
+    job::{Kernel, Program},
+};
+use gridspan_protocol::recovery::Installation;
+use gridspan_storage::exports;
 use lddtree::DependencyAnalyzer;
 
 /// Bounds the search for a kernel whose argument is a long script.
@@ -23,36 +29,129 @@ pub struct SearchPaths {
     pub libraries: String,
 }
 
-/// The digest of the program, any that its arguments name, their interpreters and their shared
-/// libraries. It passes over what is `hidden` from the kernel, and does not depend on where the
-/// files lie.
-pub fn digest(
-    program: &str,
-    arguments: &[String],
-    paths: &SearchPaths,
-    hidden: &[PathBuf],
-) -> Option<Digest> {
-    let is_visible = |path: &PathBuf| !hidden.iter().any(|it| path.starts_with(it));
-    let locate = |name: &str| {
-        let found = gridspan_launcher::locate(name, &paths.programs, "/".as_ref()).ok();
-        found?.canonicalize().ok().filter(is_visible)
-    };
-    let is_in_name = |it: char| it.is_alphanumeric() || "/._+-".contains(it);
-    let words = arguments.iter().flat_map(|argument| argument.split(|it| !is_in_name(it)));
-    let named = words.filter(|word| !word.is_empty()).take(MOST_WORDS).filter_map(locate);
-    let (mut programs, mut files) =
-        (Vec::from_iter(named.chain([locate(program)?])), BTreeSet::new());
-    while let Some(program) = programs.pop() {
-        if files.insert(program.clone()) {
-            programs.extend(shebang(&program).split_whitespace().filter_map(locate));
-            files.extend(libraries(&program, &paths.libraries).into_iter().filter(is_visible));
+/// Which files make up an [`Installation`], and their stamps at one moment.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    /// The kernel's program, any that its arguments name, their interpreters and their libraries.
+    build: BTreeSet<PathBuf>,
+    /// The other files that its arguments and its variables name.
+    named: BTreeSet<PathBuf>,
+    /// Also of the places where such a file may yet turn up. `None` where there is nothing.
+    stamps: BTreeMap<PathBuf, Option<u64>>,
+    /// Those of the places that kernels may write to.
+    writable: BTreeSet<PathBuf>,
+}
+
+impl Snapshot {
+    /// Passes over what the kernel cannot see. It blocks.
+    pub fn take(kernel: &Kernel, paths: &SearchPaths, view: &View) -> Self {
+        let mut snapshot = Self::default();
+        let is_in_name = |it: char| it.is_alphanumeric() || "/._+-@~".contains(it);
+        let words_of = |text| str::split(text, |it| !is_in_name(it)).filter(|it| !it.is_empty());
+        // A whole value may be a path with any characters in it.
+        let whole = |text| str::splitn(text, 2, '=').chain([text]);
+        let texts = kernel.arguments.iter().chain(kernel.environment.iter().map(|it| &it.1));
+        let words = texts.flat_map(|text| words_of(text.as_str()).chain(whole(text.as_str())));
+        let (paths_named, names): (BTreeSet<_>, BTreeSet<_>) = words
+            .filter(|word| word.len() < libc::PATH_MAX as usize)
+            .partition(|it| it.starts_with('/'));
+        let is_shown = |path: &Path| {
+            let is_live = ["/dev", "/sys"].iter().any(|it| path.starts_with(it));
+            !is_live && view.resolve(path).is_ok_and(|found| !found.starts_with(view.temporary()))
+        };
+        let mut programs = Vec::new();
+        for path in
+            paths_named.into_iter().map(Path::new).filter(|it| is_shown(it)).take(MOST_WORDS)
+        {
+            if is_program(path) && kernel.software.is_none() {
+                programs.push(path.to_owned());
+            } else if !path.is_dir() {
+                snapshot.note(path);
+                snapshot.named.extend(path.is_file().then(|| path.to_owned()));
+                let is_writable = view.resolve(path).is_ok_and(|found| view.may_write(&found));
+                snapshot.writable.extend(is_writable.then(|| path.to_owned()));
+            }
         }
+        // Software that the job brings may have any program.
+        if kernel.software.is_some() {
+            return snapshot;
+        }
+        let folders = Vec::from_iter(env::split_paths(&paths.programs).filter(|it| is_shown(it)));
+        folders.iter().for_each(|folder| snapshot.note(folder));
+        let locate = |name: &str| {
+            let mut places = folders.iter().map(|it| it.join(name)).chain([name.into()]);
+            places.find(|it: &PathBuf| it.is_absolute() && is_executable(it) && is_shown(it))
+        };
+        programs.extend(names.into_iter().take(MOST_WORDS).filter_map(locate));
+        if let Program::Installed(name) = &kernel.program {
+            programs.extend(locate(name));
+        }
+        while let Some(program) = programs.pop() {
+            if snapshot.build.insert(program.clone()) {
+                snapshot.note(&program);
+                programs.extend(shebang(&program).split_whitespace().filter_map(locate));
+                for library in libraries(&program, &paths.libraries) {
+                    if is_shown(&library) {
+                        snapshot.note(&library);
+                        snapshot.build.insert(library);
+                    }
+                }
+            }
+        }
+        snapshot
     }
-    let mut hasher = blake3::Hasher::new();
-    for digest in BTreeSet::from_iter(files.iter().filter_map(|file| hash(file))) {
-        hasher.update(&digest);
+
+    fn note(&mut self, path: &Path) {
+        self.stamps.entry(path.to_owned()).or_insert_with(|| stamp_of(path));
     }
-    Some(Digest(hasher.finalize().into()))
+
+    /// The paths whose stamps have moved since.
+    pub fn moved(&self) -> impl Iterator<Item = &PathBuf> {
+        self.stamps.iter().filter(|(path, stamp)| stamp_of(path) != **stamp).map(|(path, _)| path)
+    }
+
+    /// Those of the named paths that kernels may write to.
+    pub fn writable(&self) -> &BTreeSet<PathBuf> {
+        &self.writable
+    }
+
+    /// The same without these named paths.
+    pub fn without(mut self, paths: &BTreeSet<PathBuf>) -> Self {
+        self.named.retain(|path| !paths.contains(path));
+        self.writable.retain(|path| !paths.contains(path));
+        self.stamps.retain(|path, _| !paths.contains(path));
+        self
+    }
+
+    /// `None` if a file has moved on since the snapshot. The build's digest does not depend on where
+    /// its files lie. It blocks.
+    pub fn hash(&self) -> Option<Installation> {
+        let mut hasher = blake3::Hasher::new();
+        for digest in BTreeSet::from_iter(self.build.iter().filter_map(|file| hash(file))) {
+            hasher.update(&digest);
+        }
+        let build = (!self.build.is_empty()).then(|| Digest(hasher.finalize().into()));
+        let files = self.named.iter().filter_map(|it| Some((it.clone(), Digest(hash(it)?))));
+        let found = Installation { build, files: files.collect() };
+        let is_hashed = |path: &PathBuf| self.build.contains(path) || self.named.contains(path);
+        (!self.moved().any(is_hashed)).then_some(found)
+    }
+}
+
+fn stamp_of(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|about| exports::stamp(&about))
+}
+
+fn is_executable(path: &Path) -> bool {
+    path.is_file() && rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
+}
+
+/// Data is often marked as executable too.
+fn is_program(path: &Path) -> bool {
+    let mut start = [0; 4];
+    is_executable(path)
+        && fs::File::open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok()
+        && (start == *b"\x7fELF" || start.starts_with(b"#!"))
 }
 
 /// What follows a script's `#!`.
@@ -67,7 +166,7 @@ fn libraries(program: &Path, search_path: &str) -> Vec<PathBuf> {
     let folders = env::split_paths(search_path).filter(|it| it.is_absolute()).collect();
     let tree = DependencyAnalyzer::new("/".into()).library_paths(folders).analyze(program);
     let found = tree.into_iter().flat_map(|tree| tree.libraries.into_values());
-    found.filter_map(|library| library.realpath?.canonicalize().ok()).collect()
+    found.filter(|library| library.found()).map(|library| library.path).collect()
 }
 
 fn hash(path: &Path) -> Option<[u8; 32]> {
@@ -96,7 +195,12 @@ mod tests {
         let own = folder.path().display().to_string();
         let paths = SearchPaths { programs: format!("{own}:/usr/bin:/bin"), libraries: own };
         let kernels = [("solve", ""), ("script", ""), ("sh", "cat|solve"), ("sh", "cat")];
-        let digests = || kernels.map(|(it, word)| digest(it, &[word.into()], &paths, &[]).unwrap());
+        let view = gridspan_executor::sandbox::Policy::default().view();
+        let digest = |(program, word): (&str, &str)| {
+            let kernel = Kernel { arguments: vec![word.into()], ..Kernel::installed(program) };
+            Snapshot::take(&kernel, &paths, &view).hash().unwrap().build.unwrap()
+        };
+        let digests = || kernels.map(digest);
         let before = digests();
         library(2);
         let changed = Vec::from_iter(before.iter().zip(digests()).map(|(old, new)| *old != new));

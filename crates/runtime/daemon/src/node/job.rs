@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io,
     sync::{Arc, Mutex},
+    time::Instant,
 };
 
 use gridspan_executor::Runner;
@@ -15,6 +16,7 @@ use super::{
     Context,
     copy::JobFiles,
     input::Inputs,
+    program,
     unpacked::{self, Unpacked},
 };
 use crate::tasks::{BackgroundDrop, SMALL_BYTES};
@@ -32,6 +34,8 @@ pub struct NodeJob {
     pub partials: BackgroundDrop<PartialSet>,
     /// The most that one kernel's output takes of the memory.
     pub output_memory_bytes: u64,
+    pub opened: Instant,
+    pub installation: program::Watcher,
     pub inputs: Inputs,
     pub unpacked: unpacked::Latest,
     /// With the files that its kernels are given.
@@ -72,6 +76,8 @@ impl NodeJob {
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             work,
             chunks,
+            opened: Instant::now(),
+            installation: program::Watcher::default(),
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),
             folder: BackgroundDrop::new(folder),

@@ -46,8 +46,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
-        Call::Program(kernel) => {
-            calls::reply_after(stream, super::program::digest(context, kernel)).await
+        Call::Program(user, kernel) => {
+            calls::reply_after(stream, super::program::installed_for(context, user, kernel)).await
         }
         Call::Health => {
             let mut health = health::of(&context.fabric, &context.scratch).await;

@@ -49,8 +49,9 @@ pub async fn serve(
         ApiRequest::Kept { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::kept_work(context, user, job)).await
         }
-        ApiRequest::ChangedPrograms { job } => {
-            heartbeat::answer_in_bulk(stream, super::programs::changed(context, user, job)).await
+        ApiRequest::Installations(kernel) => {
+            let found = super::programs::installed_everywhere(context, user, kernel);
+            heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
         }
         ApiRequest::Thumbnail { job, grid, .. } => {
             heartbeat::answer_in_bulk(stream, unfinished::thumbnail(context, user, job, grid)).await
