@@ -15,7 +15,6 @@ use clap::{Args, Subcommand, value_parser};
 use gridspan_lab::{EntryMode, Folder, Lab, Options, RankOrder, enter};
 use gridspan_model::{
     Name, Site,
-    config::NodeConfig,
     workload::{Event, GatewaySpec, Topology},
 };
 
@@ -55,9 +54,6 @@ pub enum Command {
         /// A folder that the first site exports
         #[arg(long)]
         export: Vec<PathBuf>,
-        /// A folder that kernels may read at every site, even in /tmp
-        #[arg(long)]
-        readable: Vec<PathBuf>,
     },
     /// Prints a folder that the site exports: its hosts can see it, and other sites cannot
     Dir {
@@ -139,6 +135,9 @@ pub struct HostOptions {
     /// Let events make a host's disk or mount slow or hung, by preloading a library into its daemons
     #[arg(long)]
     sick_disks: bool,
+    /// A folder that programs may read at every site, as they may its modules; repeatable
+    #[arg(long, value_name = "DIR")]
+    readable: Vec<PathBuf>,
 }
 
 impl HostOptions {
@@ -157,6 +156,7 @@ impl HostOptions {
                 .collect(),
             cache_on_nodes: self.cache_on_nodes,
             sick_disks: self.sick_disks,
+            readable: self.readable.iter().map(std::path::absolute).collect::<Result<_, _>>()?,
             ..Options::new(crate::product()?, topology)
         })
     }
@@ -200,15 +200,9 @@ impl Command {
                 let topology = or_exit_2(read_topology(&topology)).thin(thin);
                 up(folder, Options { open, bare, ..hosts.options(topology)? })?;
             }
-            Self::Serve { topology, thin, hosts, export, readable } => {
+            Self::Serve { topology, thin, hosts, export } => {
                 let topology = or_exit_2(read_topology(&topology)).thin(thin);
-                let config = NodeConfig { readable, ..NodeConfig::default() };
-                let node_configs =
-                    topology.sites.iter().map(|it| (it.name, config.clone())).collect();
-                serve(
-                    folder,
-                    Options { exports: export, node_configs, ..hosts.options(topology)? },
-                )?;
+                serve(folder, Options { exports: export, ..hosts.options(topology)? })?;
             }
             Self::Dir { site, host: name } => {
                 let host = or_exit_2(lab()?.options().host(site, name));

@@ -53,6 +53,7 @@ fn node_config(folder: &Folder, options: &Options, host: &Host) -> Result<NodeCo
     config.pin.get_or_insert(false);
     // Unlike a real host, this one has several nodes' folders, and the keys of the site's users.
     config.hidden.extend([folder.disk(host), folder.users(host.site)]);
+    config.readable.extend(options.readable.iter().cloned());
     config.writable.push(folder.shared());
     Ok(config)
 }

@@ -59,6 +59,9 @@ pub struct Options {
     /// Folders of the real machine that the first site exports besides its own.
     #[serde(default)]
     pub exports: Vec<PathBuf>,
+    /// Folders of the real machine that every site lets programs read, as it would its modules.
+    #[serde(default)]
+    pub readable: Vec<PathBuf>,
 }
 
 /// One emulated machine.
@@ -124,6 +127,7 @@ impl Options {
             installations: None,
             node_configs: BTreeMap::new(),
             exports: Vec::new(),
+            readable: Vec::new(),
         }
     }
 
