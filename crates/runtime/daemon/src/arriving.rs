@@ -14,7 +14,6 @@ use std::{
     os::unix::fs::FileExt,
     path::Path,
     sync::{Arc, Mutex},
-    thread,
     time::Duration,
 };
 
@@ -37,10 +36,6 @@ const NOTHING_YET: u32 = u32::MAX;
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 const NUMBER_BYTES: usize = size_of::<u32>();
-
-/// A host's first kernel waits while its copy is read back, so a large one has several threads.
-const VERIFYING_THREADS: usize = 4;
-const LEAST_PIECES_A_THREAD: usize = 128;
 
 /// A file whose pieces are arriving. Its readers give up once it is dropped.
 pub struct IncomingFile {
@@ -88,23 +83,6 @@ impl IncomingFile {
     /// Waits until a read finds the file damaged. It is then of no more use.
     pub async fn damaged(&self) {
         self.reader.damage.cancelled().await;
-    }
-
-    /// Reads back all that is held, and blocks meanwhile.
-    pub fn verify(&self) -> io::Result<()> {
-        let held = self.arrivals.borrow().order.clone();
-        let verify = |some: &[Piece]| {
-            let mut frame = Vec::new();
-            some.iter().try_for_each(|&piece| self.reader.read(piece, &mut frame))
-        };
-        let mut parts =
-            held.chunks(held.len().div_ceil(VERIFYING_THREADS).max(LEAST_PIECES_A_THREAD));
-        thread::scope(|scope| {
-            let own = parts.next().unwrap_or_default();
-            let others = Vec::from_iter(parts.map(|some| scope.spawn(move || verify(some))));
-            verify(own)?;
-            others.into_iter().try_for_each(|other| other.join().expect("no thread panics"))
-        })
     }
 
     /// The length and the checksum of a whole file, as it arrived.

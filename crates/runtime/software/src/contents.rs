@@ -10,7 +10,7 @@ use gridspan_model::{
     software::{FILE_NAME, Software},
 };
 
-use crate::{Installed, Memory, Store, Unpacked};
+use crate::{Installed, Memory, Seal, Store, Unpacked};
 
 /// A job's files on this machine, with its software and its folders unpacked.
 pub struct Contents {
@@ -55,18 +55,8 @@ impl Contents {
         Ok(contents)
     }
 
-    /// They are the same only for the same archives, in the same places, never unpacked again.
-    pub fn seals(&self) -> Vec<&str> {
-        self.unpacked.iter().map(Unpacked::seal).collect()
-    }
-
-    /// Whether [`Self::is_intact`] can answer without reading any file.
-    pub fn is_watched(&self) -> bool {
-        self.unpacked.iter().all(Unpacked::is_watched)
-    }
-
-    /// Reads all that was unpacked and is not watched.
-    pub fn is_intact(&self) -> bool {
-        self.unpacked.iter().all(Unpacked::is_intact)
+    /// Those of all that was unpacked.
+    pub fn seals(&self) -> impl Iterator<Item = &Seal> {
+        self.unpacked.iter().map(|it| &it.seal)
     }
 }

@@ -1,22 +1,22 @@
 //! A host's unpacked software, which all its nodes and jobs share.
 //!
 //! Each archive has a folder named by its digest. Its users hold the folder under a shared lock,
-//! and take turns to check or unpack it. The file `seal` is written last, with the hash of the
-//! tree.
+//! and take turns to check or unpack it. It is sealed last.
 //!
-//! What fits is unpacked in memory, where it cannot rot and every change to it is reported. The
-//! rest lies on a disk, and is known to be intact only by reading all of it.
+//! What fits is unpacked in memory, and the rest on a disk.
 
 use std::{
     fs::{self, File},
     io,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
 };
 
 use rustix::fs::{StatVfsMountFlags, statvfs};
 
-use crate::{archive, relocation, shared_folder, watch::Watch};
+use crate::{Seal, archive, relocation, shared_folder};
+
+/// Where the files lie in an archive's folder.
+const TREE: &str = "tree";
 
 /// So many unused environments are kept for later jobs: enough for the nightly job's and a few
 /// users' trials.
@@ -44,13 +44,15 @@ pub struct Store {
 
 /// Software that stays where it is for as long as this is held.
 pub struct Unpacked {
+    pub seal: Seal,
+    claim: Claim,
+}
+
+/// Keeps an archive's folder from being evicted.
+struct Claim {
     entry: PathBuf,
-    /// The tree's hash, and a number that is drawn each time that it is unpacked.
-    seal: String,
     lock: File,
     store: Store,
-    /// Only a tree in memory has one. It was started before the tree's hash was last taken.
-    watch: Option<Watch>,
 }
 
 impl Store {
@@ -92,24 +94,18 @@ impl Store {
     }
 
     fn install_as(&self, archive: &Path, name: &str) -> io::Result<Unpacked> {
-        let (mut unpacked, _turn) = self.enter(name)?;
-        let (seal, tree) = (unpacked.entry.join("seal"), unpacked.path());
-        let is_in_memory = shared_folder::is_in_memory(&unpacked.entry);
-        let watch = || is_in_memory.then(|| Watch::over(&tree).ok()).flatten();
-        unpacked.watch = watch();
-        if !unpacked.reads_as_sealed() {
-            let _ = (fs::remove_file(&seal), fs::remove_dir_all(&tree));
+        let (claim, _turn) = self.enter(name)?;
+        let tree = claim.entry.join(TREE);
+        let unpack = |_| {
+            Seal::remove(&tree);
             let outcome = archive::unpack(archive, &tree).and_then(|()| relocation::apply(&tree));
-            outcome.inspect_err(|_| {
-                let _ = fs::remove_dir_all(&tree);
+            outcome.and_then(|()| Seal::create(&tree, |_, _| true)).inspect_err(|_| {
+                Seal::remove(&tree);
                 // The disk may be full, and the next attempt then has room.
                 self.evict(0);
-            })?;
-            unpacked.watch = watch();
-            unpacked.seal = format!("{} {:x}", hash(&tree)?, rand::random::<u64>());
-            fs::write(seal, &unpacked.seal)?;
-        }
-        Ok(unpacked)
+            })
+        };
+        Ok(Unpacked { seal: Seal::open(&tree).or_else(unpack)?, claim })
     }
 
     /// Removes what no job uses, but for the `kept` that were last asked for.
@@ -124,64 +120,31 @@ impl Store {
         unused.iter().skip(kept).for_each(|(_, path, _)| drop(fs::remove_dir_all(path)));
     }
 
-    fn enter(&self, name: &str) -> io::Result<(Unpacked, File)> {
+    fn enter(&self, name: &str) -> io::Result<(Claim, File)> {
         let entry = self.folder.join(name);
         let lock = shared_folder::join(&entry)?;
         lock.set_modified(std::time::SystemTime::now())?;
         let turn = File::create(entry.join("turn"))?;
         turn.lock()?;
-        let seal = fs::read_to_string(entry.join("seal")).unwrap_or_default();
-        let entry = entry.canonicalize()?;
-        Ok((Unpacked { entry, seal, lock, store: self.clone(), watch: None }, turn))
+        Ok((Claim { entry: entry.canonicalize()?, lock, store: self.clone() }, turn))
     }
 }
 
 impl Unpacked {
     pub fn path(&self) -> PathBuf {
-        self.entry.join("tree")
-    }
-
-    pub(crate) fn seal(&self) -> &str {
-        &self.seal
-    }
-
-    /// Whether [`Self::is_intact`] can answer without reading any file.
-    pub fn is_watched(&self) -> bool {
-        self.watch.is_some()
+        self.claim.entry.join(TREE)
     }
 
     /// It is not intact either if it was found damaged, and unpacked again, since this was taken.
     pub fn is_intact(&self) -> bool {
-        self.watch.as_ref().map_or_else(|| self.reads_as_sealed(), Watch::has_seen_nothing)
-    }
-
-    fn reads_as_sealed(&self) -> bool {
-        let Some((expected, _)) = self.seal.split_once(' ') else { return false };
-        hash(&self.path()).is_ok_and(|found| found == expected)
-            && fs::read_to_string(self.entry.join("seal")).is_ok_and(|seal| seal == self.seal)
+        self.seal.is_intact()
     }
 }
 
-impl Drop for Unpacked {
+impl Drop for Claim {
     fn drop(&mut self) {
         // Closing would not unlock while a process that is being started shares the descriptor.
         let _ = self.lock.unlock();
         self.store.evict(self.store.kept);
     }
-}
-
-/// The hash of every name, kind, permission and byte under `root`.
-fn hash(root: &Path) -> io::Result<String> {
-    let mut all = blake3::Hasher::new();
-    for entry in walkdir::WalkDir::new(root).sort_by_file_name() {
-        let (entry, mut own) = (entry?, blake3::Hasher::new());
-        if entry.file_type().is_file() {
-            own.update_reader(File::open(entry.path())?)?;
-        } else if entry.file_type().is_symlink() {
-            own.update(entry.path().read_link()?.as_os_str().as_bytes());
-        }
-        all.update(entry.path().as_os_str().as_bytes()).update(&[0]);
-        all.update(&entry.metadata()?.mode().to_le_bytes()).update(own.finalize().as_bytes());
-    }
-    Ok(all.finalize().to_string())
 }

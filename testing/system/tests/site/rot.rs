@@ -41,7 +41,7 @@ fn rot(path: &Path) {
 fn a_model_in_memory_cannot_be_changed_unnoticed() {
     let world = World::new(ONE_BUSY_SITE);
     survive(&world, |model| {
-        assert!(model.with_file_name("../protected").exists(), "{model:?} is not in memory");
+        assert!(model.starts_with("/dev/shm"), "{model:?} is not in memory");
         rot(model);
     });
 }

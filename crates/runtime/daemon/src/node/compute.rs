@@ -5,6 +5,7 @@ use std::{fmt::Display, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 use gridspan_executor::{Error, Runner, Setup, is_disk_full, with_stderr};
 use gridspan_model::{Chunk, Fingerprint};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
+use gridspan_software::Seal;
 use gridspan_storage::partial;
 
 use super::{Context, job::NodeJob, node_set, program::Finding, unpacked::Unpacked, warm};
@@ -92,9 +93,13 @@ async fn ready(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
 ) -> Result<(Arc<Unpacked>, Arc<Runner>, Arc<Finding>), ChunkFault> {
-    let copy = job.files.on_host.ready_copy().filter(|copy| job.files.is_intact(copy));
+    let copy = job.files.on_host.ready_copy().filter(|copy| Seal::exists(copy));
     let copy = copy.ok_or(ChunkFault::Unprepared)?;
-    let files = job.unpacked.of(context, &job.files, &copy).await.map_err(own_fault)?;
+    let files = job.unpacked.of(context, &job.files, &copy).await;
+    let files = files.map_err(|error| match Seal::exists(&copy) {
+        true => own_fault(error),
+        false => ChunkFault::Unprepared,
+    })?;
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     Ok((files, runner, job.installation.before_chunk(context, job).await))
@@ -110,32 +115,25 @@ async fn judge(
     installation: &Arc<Finding>,
     ran: Result<String, Error>,
 ) -> Result<String, ChunkFault> {
-    let is_intact = job.files.has_stayed_intact(&files.copy).await;
-    let is_unpacked_intact = job.unpacked.has_stayed_intact(files).await;
-    if !(is_intact && is_unpacked_intact) {
+    if !job.unpacked.has_stayed_intact(files).await {
+        tracing::error!(job = %job.id, "the job's files were damaged while a kernel ran");
         // A warm kernel would carry the damaged bytes that it has read into the next job.
         runner.stop_idle_kernels();
-    }
-    if !is_unpacked_intact {
-        tracing::error!(job = %job.id, "the job's software or folders are damaged on the disk");
-        return Err(ChunkFault::Input);
+        // Where a kernel can write to them, it is blamed. Otherwise it would be retried for ever.
+        return Err(match context.isolation.isolates_users() {
+            true => ChunkFault::Input,
+            false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
+        });
     }
     if ran.is_ok() && !job.installation.after_chunk(context, job, installation).await {
         tracing::warn!(job = %job.id, "the kernel's installation has changed, or does not fit the job");
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
-    match ran {
-        Err(Error::Kernel(fault)) => Err(blame(job, fault)),
-        Err(Error::System(error)) => Err(own_fault(error)),
-        Ok(stderr) if is_intact => Ok(stderr),
-        // This counts as the kernel's failure. Otherwise a kernel that writes to the job's files
-        // would be retried for ever.
-        Ok(stderr) => Err(ChunkFault::Kernel(with_stderr(
-            "the job's files were changed while the kernel ran",
-            &stderr,
-        ))),
-    }
+    ran.map_err(|error| match error {
+        Error::Kernel(fault) => blame(job, fault),
+        Error::System(error) => own_fault(error),
+    })
 }
 
 pub fn own_fault(error: impl Display) -> ChunkFault {

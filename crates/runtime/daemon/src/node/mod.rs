@@ -11,7 +11,6 @@ mod host;
 mod input;
 mod installation;
 mod job;
-mod lease;
 mod leave;
 mod load;
 mod node_set;

@@ -1,14 +1,9 @@
-//! A job's software and folders on this host.
-//!
-//! They are unpacked in memory if they fit, and watched there. A disk may rot, so like a copy of
-//! the job's files on a disk, they are otherwise read again after every chunk, before its output
-//! counts.
+//! A job's files as kernels are given them on this host, with its software and folders unpacked.
 
 use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
 };
 
 use gridspan_executor::sandbox::Isolation;
@@ -16,7 +11,7 @@ use gridspan_model::{
     config::NodeConfig,
     software::{Feature, Platform},
 };
-use gridspan_software::Contents;
+use gridspan_software::{Contents, Seal};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::{Context, copy::JobFiles};
@@ -26,8 +21,9 @@ use crate::tasks::{BackgroundDrop, blocking};
 pub struct Unpacked {
     pub copy: PathBuf,
     pub contents: BackgroundDrop<Contents>,
-    /// When the last reading that found them sound began.
-    verified: Mutex<Instant>,
+    copy_seal: BackgroundDrop<Seal>,
+    /// Held during a check that blocks, so that chunks which end together take only one thread.
+    checking: Mutex<()>,
     /// For a job whose kernels are kept warm.
     pub warm_key: OnceCell<blake3::Hash>,
 }
@@ -55,7 +51,7 @@ impl Latest {
         if let Some(unpacked) = latest.as_ref().filter(|it| it.copy == copy) {
             return Ok(unpacked.clone());
         }
-        let (work, began) = (files.work.clone(), Instant::now());
+        let (work, folder) = (files.work.clone(), copy.to_owned());
         let files: Vec<_> =
             work.files.iter().map(|it| it.name.clone()).zip(files.paths_in(copy)).collect();
         let (host_data, wrapper) =
@@ -63,32 +59,46 @@ impl Latest {
         let has_archives = work.kernel.software.is_some() || !work.kernel.folders.is_empty();
         let memory_bytes = context.hello.resources.capacity.memory_bytes;
         let memory = has_archives.then(|| context.host.for_unpacking(memory_bytes)).flatten();
-        let contents = blocking(move || {
-            Contents::unpack(&work.kernel, files, &host_data, memory.as_ref(), &wrapper)
-        });
-        let (contents, verified) = (BackgroundDrop::new(contents.await?), Mutex::new(began));
-        let unpacked =
-            Unpacked { copy: copy.into(), contents, verified, warm_key: OnceCell::new() };
+        let open = move || {
+            let seal = Seal::open(&folder).inspect_err(|_| Seal::remove(&folder))?;
+            let contents =
+                Contents::unpack(&work.kernel, files, &host_data, memory.as_ref(), &wrapper);
+            io::Result::Ok((seal, contents?))
+        };
+        let (seal, contents) = blocking(open).await?;
+        let unpacked = Unpacked {
+            copy: copy.into(),
+            contents: BackgroundDrop::new(contents),
+            copy_seal: BackgroundDrop::new(seal),
+            checking: Mutex::default(),
+            warm_key: OnceCell::new(),
+        };
         Ok(latest.insert(Arc::new(unpacked)).clone())
     }
 
-    /// Whether kernels that have ended by now read what was unpacked. If not, the next chunk has it
-    /// unpacked again. Chunks that end together share one reading.
+    /// Whether kernels that have ended by now have read what was sealed. If not, the next chunk has
+    /// the damaged part fetched or unpacked again.
     pub async fn has_stayed_intact(&self, unpacked: &Arc<Unpacked>) -> bool {
-        let asked = Instant::now();
-        let mut verified = unpacked.verified.lock().await;
-        if *verified >= asked {
+        if unpacked.seals().all(Seal::is_plainly_intact) {
             return true;
         }
-        let (began, read) = (Instant::now(), unpacked.clone());
-        let is_intact = match read.contents.is_watched() {
-            true => read.contents.is_intact(),
-            false => blocking(move || read.contents.is_intact()).await,
+        let (_turn, checked) = (unpacked.checking.lock().await, unpacked.clone());
+        let check = move || {
+            if !checked.copy_seal.is_intact() {
+                Seal::remove(&checked.copy);
+            }
+            checked.seals().all(Seal::is_intact)
         };
-        match is_intact {
-            true => *verified = began,
-            false => drop(self.0.lock().await.take_if(|it| Arc::ptr_eq(it, unpacked))),
+        let is_intact = blocking(check).await;
+        if !is_intact {
+            drop(self.0.lock().await.take_if(|it| Arc::ptr_eq(it, unpacked)));
         }
         is_intact
+    }
+}
+
+impl Unpacked {
+    fn seals(&self) -> impl Iterator<Item = &Seal> {
+        self.contents.seals().chain([&*self.copy_seal])
     }
 }

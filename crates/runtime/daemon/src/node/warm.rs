@@ -95,7 +95,11 @@ pub fn key(
     let environment = setup.environment_file.as_ref().map(fs::read).transpose()?;
     let all = (
         (owner, kernel, demand, environment),
-        (programs?, program::snapshot(context, owner, kernel).hash(), files.contents.seals()),
+        (
+            programs?,
+            program::snapshot(context, owner, kernel).hash(),
+            Vec::from_iter(files.contents.seals().map(|it| it.id)),
+        ),
         (names, is_in_memory(&files.copy)),
         (&policy.hidden, &policy.readable, policy.output_memory_bytes),
     );
