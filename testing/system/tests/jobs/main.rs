@@ -3,6 +3,7 @@
 mod bad_input;
 mod c_library;
 mod faults;
+mod installations;
 mod kept_work;
 mod lifecycle;
 mod many_files;
