@@ -12,8 +12,7 @@ use gridspan_model::{
     Digest, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split,
-        Survey, Work,
+        Divisible, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split, Survey, Work,
     },
     status::Outcome,
 };
@@ -114,6 +113,9 @@ impl Client {
             ))
         };
         self.same_files(status, work).await?;
+        if let Comparison::Changed(what) = self.compare_installations(status).await? {
+            return Err(stale(&format_args!("{what} has changed")));
+        }
         if *work.survey.has_no_input {
             return Ok(());
         }

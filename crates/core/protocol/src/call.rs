@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, Digest, FileId, JobId, PartialId, Peer, Priority, Role, Route,
+    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route,
     export::Access,
     job::{Blob, ChunkLocation, Output, Survey},
     version::Requires,

@@ -247,26 +247,10 @@ mod tests {
         file.store(Piece(0), b"good").unwrap();
         reader.frame(Piece(0), &mut frame).await.unwrap();
         assert_eq!(frame, b"\0\0\0\0good");
-        assert!(file.verify().is_ok() && file.damaged().now_or_never().is_none());
+        assert!(file.damaged().now_or_never().is_none());
 
         name.as_file().write_all_at(b"f", 0).unwrap();
         assert!(reader.frame(Piece(0), &mut frame).await.is_err());
-        assert!(file.damaged().now_or_never().is_some() && file.verify().is_err());
-    }
-
-    #[test]
-    fn damage_is_found_in_any_threads_part_of_a_large_file() {
-        let pieces = Pieces::of(20 << 20);
-        assert!(pieces.count() > VERIFYING_THREADS * LEAST_PIECES_A_THREAD);
-        let name = tempfile::NamedTempFile::new().unwrap();
-        let file = IncomingFile::create(name.path(), 20 << 20).unwrap();
-        let zeros = vec![0; pieces.piece_bytes() as usize];
-        pieces.all().for_each(|piece| file.store(piece, &zeros).unwrap());
-        for offset in [0, 7 << 20, 12 << 20, (20 << 20) - 1] {
-            assert!(file.verify().is_ok());
-            name.as_file().write_all_at(&[1], offset).unwrap();
-            assert!(file.verify().is_err(), "{offset}");
-            name.as_file().write_all_at(&[0], offset).unwrap();
-        }
+        assert!(file.damaged().now_or_never().is_some());
     }
 }

@@ -259,9 +259,17 @@ mod tests {
         let root = folder.path().join("tree");
         fs::create_dir(&root).unwrap();
         let bytes = vec![7; 2 * BLOCK_BYTES as usize + 5];
-        fs::write(root.join("model"), &bytes).unwrap();
-        assert!(Seal::create(&root, |_, _| false).is_err() && !Seal::exists(&root));
-        let seal = Seal::create(&root, |_, checksum| checksum == crc32fast::hash(&bytes)).unwrap();
+        let right = crc32fast::hash(&bytes);
+        let create = |bytes: &[u8]| {
+            fs::write(root.join("model"), bytes).unwrap();
+            Seal::create(&root, |_, checksum| checksum == right)
+        };
+        for offset in [0, BLOCK_BYTES as usize, bytes.len() - 1] {
+            let mut damaged = bytes.clone();
+            damaged[offset] ^= 1;
+            assert!(create(&damaged).is_err() && !Seal::exists(&root), "{offset}");
+        }
+        let seal = create(&bytes).unwrap();
         (folder, root.join("model"), seal)
     }
 

@@ -135,7 +135,7 @@ fn attack(has_namespaces: bool) {
                timeout 120 sh -c 'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'; \
                timeout 120 gridspan";
     let job = "run --tasks 1 --reduce concat --output out --";
-    assert_eq!(account.run(&format!("{eve} {job} {program}; cat out")), allowed);
+    assert_eq!(account.run(&format!("{eve} {job} {program} >&2; cat out")), allowed);
     let ranks = "mpirun -n 1 --no-shared-folder --mpi mpich";
     assert_eq!(account.run(&format!("{eve} {ranks} {program}")), allowed);
 
