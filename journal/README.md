@@ -138,3 +138,5 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [The scheduler's constants, and what sweeping them found](the-constants.md)
 - [Running what the user's shell would](the-users-environment.md)
 - [A sandbox that starts empty](a-sandbox-that-starts-empty.md)
+- [One seal for a host's files](one-seal.md)
+- [What a kernel uses from outside its job](what-a-kernel-uses-from-outside.md)

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
 };
 
@@ -31,8 +31,11 @@ fn survive(world: &World, damage: impl FnOnce(&Path)) {
 }
 
 fn rot(path: &Path) {
-    let modified = path.metadata().unwrap().modified().unwrap();
-    let file = File::options().write(true).open(path).unwrap();
+    rot_file(&File::options().write(true).open(path).unwrap());
+}
+
+fn rot_file(file: &File) {
+    let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(b"rotten", 0).unwrap();
     file.set_modified(modified).unwrap();
 }
@@ -66,12 +69,13 @@ fn rot_chunks(world: &World, are_in_memory: bool) {
     survive(world, |_| {
         let chunks = chunks_on_nodes(world, are_in_memory);
         assert!(!chunks.is_empty());
-        chunks.iter().for_each(|chunk| rot(chunk));
+        chunks.iter().for_each(rot_file);
     });
 }
 
-/// A chunk has no name, so it is reached through its node's descriptors.
-fn chunks_on_nodes(world: &World, are_in_memory: bool) -> Vec<PathBuf> {
+/// A chunk has no name, so it is reached through its node's descriptors. Each is opened at once, since
+/// a node that is starting a kernel has a second descriptor for a moment.
+fn chunks_on_nodes(world: &World, are_in_memory: bool) -> Vec<File> {
     let root = world.lab.folder().root();
     let place = if are_in_memory { "/memfd:chunk (deleted)".as_ref() } else { root };
     let is_chunk = |path: &PathBuf| {
@@ -84,5 +88,7 @@ fn chunks_on_nodes(world: &World, are_in_memory: bool) -> Vec<PathBuf> {
     };
     let nodes = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path()).filter(is_node);
     let open = nodes.flat_map(|process| fs::read_dir(process.join("fd"))).flatten();
-    open.flatten().map(|entry| entry.path()).filter(is_chunk).collect()
+    let chunks = open.flatten().map(|entry| entry.path()).filter(is_chunk);
+    let opened = chunks.flat_map(|path| File::options().write(true).open(path));
+    opened.filter(|file| is_chunk(&format!("/proc/self/fd/{}", file.as_raw_fd()).into())).collect()
 }
