@@ -12,9 +12,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Digest, Network, Rate, Site};
-
-use crate::graph;
+use gridspan_model::{Digest, Network, Rate, Site, graph};
 
 /// Queued beyond one round trip, so that neither a busy host nor a low estimate idles the link.
 const WINDOW_SLACK: Duration = Duration::from_millis(40);

@@ -3,5 +3,4 @@
 pub mod broadcast;
 pub mod demand;
 pub mod exchange;
-mod graph;
 pub mod reduce;

@@ -25,9 +25,6 @@ struct World {
     busy_until: BTreeMap<(Site, Site), Time>,
     entered: BTreeMap<Site, u64>,
     finished: BTreeMap<Site, f64>,
-    message_loss: f64,
-    piece_loss: f64,
-    random: ChaCha8Rng,
 }
 
 impl World {
@@ -46,19 +43,11 @@ impl World {
             busy_until: BTreeMap::new(),
             entered: BTreeMap::new(),
             finished: BTreeMap::new(),
-            message_loss: 0.0,
-            piece_loss: 0.0,
-            random: ChaCha8Rng::seed_from_u64(1),
         }
     }
 
     fn halvard(bytes: u64) -> Self {
         Self::new(halvard(), "bergen", bytes)
-    }
-
-    fn reliable(self) -> Self {
-        let sites = self.sites.into_iter().map(|(name, site)| (name, site.reliable())).collect();
-        Self { sites, ..self }
     }
 
     fn step(&mut self) {
@@ -88,19 +77,17 @@ impl World {
         let (Effect::Tell(to, _) | Effect::Send(to, _)) = effect;
         // The fabric relays between sites that have no link.
         let link = self.real.link(from, to).copied().unwrap_or(link(from, to, 40.0, 200.0));
-        let (mut leaves, mut loss) = (self.now, self.message_loss);
+        let mut leaves = self.now;
         if let Effect::Send(_, piece) = effect {
             assert!(self.sites[&from].has(piece));
             let range = Pieces::of(self.plan.bytes).range(piece).unwrap();
             let busy = self.busy_until.entry((from, to)).or_default();
             *busy = self.now.max(*busy) + link.capacity.time_for(range.end - range.start);
             *self.entered.entry(to).or_default() += range.end - range.start;
-            (leaves, loss) = (*busy, self.piece_loss);
+            leaves = *busy;
         }
-        if !self.random.random_bool(loss) {
-            self.sent += 1;
-            self.flying.insert((leaves + link.round_trip / 2, self.sent), (from, effect));
-        }
+        self.sent += 1;
+        self.flying.insert((leaves + link.round_trip / 2, self.sent), (from, effect));
     }
 
     fn run_for(&mut self, milliseconds: u32) {
@@ -146,50 +133,8 @@ fn any_size_from_any_origin_enters_each_site_once() {
 }
 
 #[test]
-fn lost_messages_cost_no_extra_copies() {
-    let mut world = World { message_loss: 0.2, ..World::halvard(100 * MB) };
-    let (seconds, copies) = world.finish();
-    assert!(seconds < 5.0 && copies < 1.05);
-}
-
-#[test]
-fn lost_pieces_are_asked_for_again() {
-    World { message_loss: 0.05, piece_loss: 0.05, ..World::halvard(100 * MB) }.finish();
-}
-
-#[test]
-fn a_site_dies_and_comes_back_with_nothing() {
-    let (mut world, delft) = (World::halvard(100 * MB), site("delft"));
-    world.run_for(200);
-    world.sites.remove(&delft);
-    assert!(world.finish().0 < 5.0);
-    world.sites.insert(delft, Broadcast::new(world.now, delft, &world.plan));
-    let back = world.now.0.as_secs_f64();
-    assert!(world.finish().0 - back < 1.0);
-}
-
-#[test]
-fn the_origin_restarts_in_the_middle() {
-    let (mut world, bergen) = (World::halvard(100 * MB), site("bergen"));
-    world.run_for(150);
-    world.sites.insert(bergen, Broadcast::new(world.now, bergen, &world.plan));
-    assert!(world.finish().0 < 4.0);
-}
-
-#[test]
-fn a_link_that_collapses_unnoticed_does_not_hold_the_end() {
-    let mut world = World::halvard(100 * MB);
-    world.run_for(1000);
-    let into_luanda = (site("delft"), site("luanda"));
-    let link = world.real.links.iter_mut().find(|link| (link.from, link.to) == into_luanda);
-    link.unwrap().capacity = Rate::from_mbit(1.0);
-    let (seconds, copies) = world.finish();
-    assert!(seconds < 4.0 && copies < 1.05);
-}
-
-#[test]
-fn over_reliable_streams_a_stalled_host_costs_no_extra_copies() {
-    let mut world = World::halvard(8 * MB).reliable();
+fn a_stalled_host_costs_no_extra_copies() {
+    let mut world = World::halvard(8 * MB);
     world.run_for(100);
     let is_from_delft = |_: &_, (from, _): &mut (Site, Effect)| *from == site("delft");
     let held_up: Vec<_> = world.flying.extract_if(.., is_from_delft).collect();
@@ -200,8 +145,8 @@ fn over_reliable_streams_a_stalled_host_costs_no_extra_copies() {
 }
 
 #[test]
-fn over_reliable_streams_a_collapsed_link_is_left_once_it_is_measured() {
-    let mut world = World::halvard(100 * MB).reliable();
+fn a_collapsed_link_is_left_once_it_is_measured() {
+    let mut world = World::halvard(100 * MB);
     world.run_for(1000);
     let into_luanda = (site("delft"), site("luanda"));
     let link = world.real.links.iter_mut().find(|link| (link.from, link.to) == into_luanda);
@@ -210,16 +155,6 @@ fn over_reliable_streams_a_collapsed_link_is_left_once_it_is_measured() {
     world.believed = world.real.clone();
     let (seconds, copies) = world.finish();
     assert!(seconds < 4.0 && copies < 1.05);
-}
-
-#[test]
-fn the_only_relay_never_joins() {
-    let [a, b, c] = ["a", "b", "c"].map(site);
-    let links = [(a, b), (b, a), (b, c), (c, b)].map(|(from, to)| link(from, to, 100.0, 20.0));
-    let chain = Network { links: links.into(), ..Network::default() };
-    let mut world = World::new(chain, "a", 10 * MB);
-    world.sites.remove(&b);
-    world.finish();
 }
 
 #[test]
@@ -242,19 +177,4 @@ fn random_sparse_graphs_with_wrong_measurements_end() {
         }
         assert!(world.finish().1 < 1.05);
     }
-}
-
-#[test]
-fn members_that_join_on_demand_are_served_as_fast() {
-    let [always, on_demand] = [false, true].map(|is_on_demand| {
-        let [near, far] = ["near", "far"].map(site);
-        let links = vec![link(near, far, 400.0, 40.0), link(far, near, 400.0, 40.0)];
-        let mut world = World::new(Network { links, ..Network::default() }, "near", 200 * MB);
-        if is_on_demand {
-            world.sites =
-                world.sites.into_iter().map(|(name, it)| (name, it.on_demand())).collect();
-        }
-        world.finish().0
-    });
-    assert!(on_demand < 1.1 * always, "{on_demand} s against {always} s");
 }

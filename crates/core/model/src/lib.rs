@@ -15,6 +15,7 @@ pub mod destination;
 pub mod export;
 mod fingerprint;
 pub mod folder;
+pub mod graph;
 mod ids;
 mod input_digest;
 pub mod job;

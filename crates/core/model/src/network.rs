@@ -76,6 +76,10 @@ impl Rails {
         Self((0..gateways.len()).filter_map(from).collect())
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn gateway(&self, rail: usize) -> Option<Peer> {
         self.0.get(rail.checked_rem(self.0.len())?).copied()
     }

@@ -1,9 +1,10 @@
 //! The first value on every stream, which says what the stream is for.
 
-use std::{net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route,
+    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
+    blocks::Blocks,
     export::Access,
     job::{Blob, ChunkLocation, Output, Survey},
     version::Requires,
@@ -43,14 +44,12 @@ pub enum Call {
     Upload { job: JobId, partial: PartialId, from: SocketAddr, to: Peer },
     /// Has a host send back all that follows, so that a gateway can measure its own machine.
     Echo,
-    /// Asks a gateway or a node for the pieces that the caller lacks of one of a job's files.
-    Pieces { job: JobId, file: FileId },
-    /// Tells another site's leader which pieces of a file the caller holds and wants.
-    BroadcastControl { job: JobId, file: FileId },
-    /// Brings pieces of a file to another site's leader, or to a gateway that carries a stripe for it.
-    BroadcastData { job: JobId, file: FileId },
-    /// Has another gateway of the site carry a stripe of a file's broadcast while the stream stays open.
-    Stripe(Stripe),
+    /// Asks a site's leader or a node which blocks it has of one of a job's files, now and as they
+    /// arrive. A `host` gives its own address, and tells of its blocks in return.
+    Holdings { job: JobId, file: FileId, host: Option<HostPlace> },
+    /// Another gateway of the site asks the leader for a [`Carriage`]. It keeps the blocks that pass
+    /// through it for as long as the stream stays open.
+    Carry { job: JobId, file: FileId },
     /// Asks for the digest that a range of an exported file has now, which the caller has cached in
     /// this version.
     Hash(Read, Version),
@@ -160,16 +159,22 @@ pub struct Hold {
     pub placement: Option<cache::Placement>,
 }
 
-/// A file whose broadcast the leader has another gateway help with.
+/// A host that is fetching a job's files.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostPlace {
+    /// Of the node that keeps its copy.
+    pub address: SocketAddr,
+    /// How many hosts were sent for the files before it.
+    pub place: u32,
+}
+
+/// What a gateway needs to know to pass on the blocks of one of a job's files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stripe {
-    pub job: JobId,
-    pub file: FileId,
-    /// Of the whole file.
-    pub bytes: u64,
+pub struct Carriage {
+    pub blocks: Blocks,
+    /// Those that may have it.
+    pub sites: BTreeSet<Site>,
     pub route: Route,
-    /// If this site exports the file.
-    pub export: Option<Read>,
 }
 
 /// How a fetched chunk reached a gateway: from a cache or over the links, and how compressed.
@@ -222,7 +227,7 @@ impl Call {
             }
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
-            (Self::Hold(_) | Self::Stripe(_) | Self::Upload { .. }, Gateway, Gateway) => {
+            (Self::Hold(_) | Self::Carry { .. } | Self::Upload { .. }, Gateway, Gateway) => {
                 is_same_site
             }
             // A user may work from any site.
@@ -244,8 +249,8 @@ impl Call {
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_), Gateway, Gateway) => is_same_site,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,
-            (Self::Pieces { .. }, Node, Gateway | Node) => is_same_site,
-            (Self::BroadcastControl { .. } | Self::BroadcastData { .. }, Gateway, Gateway) => true,
+            (Self::Holdings { host: Some(_), .. }, Node, Gateway | Node) => is_same_site,
+            (Self::Holdings { host: None, .. }, Gateway, Gateway) => true,
             (Self::Hash(..), Gateway, Gateway) => true,
             (Self::Hash(..), Gateway, Node) => is_same_site,
             (Self::FileDigest { .. } | Self::Stage { .. } | Self::MayKeep(_), Gateway, Gateway) => {

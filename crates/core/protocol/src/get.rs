@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, sync::Arc};
 
 use gridspan_model::{
-    Digest, Peer, Role,
+    Digest, FileId, JobId, Peer, Role,
     export::Access,
     job::{Blob, ChunkLocation, SiteFile},
 };
@@ -28,6 +28,9 @@ pub enum BlobName {
     Export { file: SiteFile, header_bytes: u64, access: Arc<Access> },
     /// A chunk that waits at a gateway for the site's nodes.
     Chunk(HoldId),
+    /// One of a job's files, of which a host may have only some blocks. A gateway fetches those that
+    /// it lacks: `from` another site's gateway if its leader names one.
+    File { job: JobId, file: FileId, from: Option<Peer> },
     /// An object in a host's cache. It is checked as a whole, so the range must be all of it.
     Cached(Digest),
     /// A result or an upload, which the replicas have synced.
@@ -65,6 +68,9 @@ impl BlobName {
         match (self, caller.role, callee.role) {
             (Self::Export { .. }, Gateway, Gateway) => true,
             (Self::Export { .. } | Self::Cached(_), Gateway | Node, Gateway | Node) => is_same_site,
+            (Self::File { from: None, .. }, Gateway, Gateway) => true,
+            (Self::File { from: None, .. }, Node, Gateway | Node) => is_same_site,
+            (Self::File { .. }, Gateway, Gateway) => is_same_site,
             (Self::Chunk(_), Node, Gateway) => is_same_site,
             (Self::Saved(_), Gateway | Replica, Replica) => true,
             _ => false,
@@ -77,6 +83,7 @@ impl fmt::Display for BlobName {
         match self {
             Self::Export { file, .. } => write!(f, "{}:{}", file.site, file.path.display()),
             Self::Chunk(_) => write!(f, "a chunk at a gateway"),
+            Self::File { job, file, .. } => write!(f, "file {} of job {job}", file.0),
             Self::Cached(digest) => write!(f, "the cached copy of {digest}"),
             Self::Saved(blob) => write!(f, "the saved copy of {}", blob.digest),
         }

@@ -42,11 +42,6 @@ pub const SPARE_WINDOW_BYTES: u64 = 16 << 20;
 /// longest round trips, and enough to ride out a change of route.
 pub const LOOKAHEAD_S: f64 = 1.5;
 
-/// Pieces are passed on as they arrive, so in a chain each host sends the files once, and in a
-/// binary tree twice. A chain is quicker if its length adds little: with eight large pieces for
-/// each host.
-pub const CHAIN_BYTES_A_HOST: u64 = 8 << 20;
-
 // Placing chunks on nodes.
 
 /// The least time allowed for dispatching a chunk and loading it.

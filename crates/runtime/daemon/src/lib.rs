@@ -1,10 +1,10 @@
 //! The three roles. Each drives a state machine of `gridspan-scheduler` with real sockets and
 //! files.
 
-mod arriving;
 mod blob_store;
 mod cache;
 mod calls;
+mod download;
 mod file_lister;
 mod gang;
 pub mod gateway;

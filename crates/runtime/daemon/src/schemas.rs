@@ -9,7 +9,7 @@ use gridspan_protocol::{
     cache::{
         Assignment, Change as CacheChange, DiskUsage, Offer, Room, SiteUsage, Staged, Staging,
     },
-    call::{Arrival, Call, Location},
+    call::{Arrival, Call, Carriage, Location},
     client_api::{ApiError, ApiRequest, HostListing, Inspected, KeptWork, Preview},
     gang::{BlockCall, InputBlock, Printed},
     health::{Health, Overview},
@@ -24,7 +24,7 @@ use gridspan_scheduler::{
 gridspan_schema::keep!(messages, Free: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
 
 gridspan_schema::keep!(answers, Free:
-    Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, SourceFault, UploadFault,
+    Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, Carriage, SourceFault, UploadFault,
     Health, Overview, Printed, Network, ChunkSet, Piece, Room, SiteUsage, DiskUsage, Offer, Staging,
     Staged, Assignment, Answer, Refusal,
 );

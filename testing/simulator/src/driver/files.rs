@@ -1,25 +1,35 @@
-//! A job's files: the production broadcast between sites, and a pipeline down each site's hosts.
+//! A job's files: the production fetcher between sites, and an estimate of its time among a site's
+//! hosts, which are too many to follow block by block. The fetcher's own tests do that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use gridspan_collective::broadcast::{self, Broadcast, Effect, Piece, Pieces, Plan};
-use gridspan_model::{HostId, JobId, Peer, Priority, Site, job::Origin};
+use gridspan_fetch::{
+    Effect, Fetcher, Holder, Provider, TICK,
+    providers::{STARVED, Swarm, announcement_delay},
+};
+use gridspan_model::{
+    HostId, JobId, Priority, Site,
+    blocks::{Block, Blocks},
+    job::Origin,
+};
 use gridspan_nemesis::Phase;
-use gridspan_scheduler::worker::{Event, Upstream};
+use gridspan_scheduler::worker::{Event, Upstreams};
 
 use super::intra_site::incarnation_at;
 use crate::{
-    net::{INTRA_SITE_RATE, Transfer},
+    net::{INTRA_SITE_RATE, StreamId, Transfer},
     process::{Incarnation, Pid, Program},
     world::{SiteIndex, Step, World},
 };
 
-/// A host passes a piece on once it has all of it, to two others.
+/// A host passes a block on once it has all of it.
 const HOP_TIME: Duration = Duration::from_millis(2);
-const CHILDREN: u64 = 2;
+/// Hosts take this many times as long as one transfer inside a site, which is the most that the
+/// fetcher's tests allow them.
+const AMONG_HOSTS: f64 = 1.7;
 
 /// The nodes' machines, and which of them have each job's files.
 pub struct Hosts {
@@ -32,10 +42,19 @@ pub struct Hosts {
     pub(super) sending_until: BTreeMap<Pid, Duration>,
 }
 
-/// A site's part in the broadcast of one job's files.
+/// A site leader's copy of one job's files.
 pub struct Broadcasting {
-    broadcast: Broadcast,
-    pieces: Pieces,
+    /// Tells this copy from the site's earlier and later ones.
+    number: u64,
+    swarm: Swarm,
+    blocks: Blocks,
+    fetcher: Fetcher,
+    pub(super) requests: BTreeMap<(Provider, Block), StreamId>,
+    arrivals: Vec<Block>,
+    /// How many of the arrivals each other copy has been told of.
+    told: BTreeMap<u64, usize>,
+    /// The copy whose announcements each other site's holdings are.
+    followed: BTreeMap<Site, u64>,
     advance_is_due: bool,
 }
 
@@ -45,8 +64,7 @@ struct Preparation {
     node: Incarnation,
     job: JobId,
     number: u64,
-    upstream: Upstream,
-    /// When it would end if the upstream had everything from the start.
+    /// When it would end if its providers had everything from the start.
     earliest: Duration,
 }
 
@@ -79,37 +97,52 @@ impl Hosts {
 }
 
 impl World {
-    fn broadcast_plan(&mut self, gateway: Incarnation, job: JobId) -> Option<Plan> {
+    fn swarm(&mut self, gateway: Incarnation, job: JobId) -> Option<Swarm> {
         let origin = &self.gateway(gateway).jobs.get(&job)?.job.work.files.first()?.origin;
         let Origin::Exported(file) = origin else { panic!("simulated jobs upload nothing") };
         let (origin, bytes) = (file.site, file.bytes);
-        let members = self.topology.sites.iter().map(|site| site.name).collect();
-        Some(Plan { origin, bytes, members })
+        let sites = self.topology.sites.iter().map(|site| site.name).collect();
+        let me = self.processes[gateway.pid].peer.site;
+        Some(Swarm { me, origin, sites, bytes, is_wanted_whole: true })
     }
 
     fn broadcasting(&mut self, gateway: Incarnation, job: JobId) -> Option<&mut Broadcasting> {
-        self.gateway(gateway).jobs.get_mut(&job)?.broadcasting.as_mut()
+        let is_alive = self.is_alive(gateway);
+        let Program::Gateway(driver) = &mut self.processes[gateway.pid].program else {
+            return None;
+        };
+        driver.jobs.get_mut(&job).filter(|_| is_alive)?.broadcasting.as_mut()
     }
 
     pub(super) fn seed_files(&mut self, gateway: Incarnation, job: JobId) {
-        let site = self.processes[gateway.pid].peer.site;
-        if self.broadcast_plan(gateway, job).is_none_or(|plan| plan.origin == site) {
+        if self.swarm(gateway, job).is_none_or(|swarm| swarm.origin == swarm.me) {
             self.broadcast_files(gateway, job);
         }
     }
 
     pub(super) fn broadcast_files(&mut self, gateway: Incarnation, job: JobId) {
         if self.broadcasting(gateway, job).is_none()
-            && let Some(plan) = self.broadcast_plan(gateway, job)
+            && let Some(swarm) = self.swarm(gateway, job)
         {
-            let site = self.processes[gateway.pid].peer.site;
-            let broadcast = Broadcast::new(self.clock(gateway), site, &plan).on_demand();
-            let broadcasting =
-                Broadcasting { broadcast, pieces: Pieces::of(plan.bytes), advance_is_due: false };
-            self.gateway(gateway)
-                .jobs
-                .entry(job)
-                .and_modify(|open| open.broadcasting = Some(broadcasting));
+            let (now, number) = (self.clock(gateway), self.fresh_number());
+            let blocks = Blocks::of(swarm.bytes);
+            let mut fetcher = Fetcher::new(blocks, number);
+            fetcher.announced(Holder::Site(swarm.origin), blocks.all());
+            if swarm.me == swarm.origin {
+                blocks.all().for_each(|block| fetcher.arrived(now, None, block));
+            }
+            fetcher.want(now, blocks.all());
+            self.open_job(gateway, job).broadcasting = Some(Broadcasting {
+                number,
+                swarm,
+                blocks,
+                fetcher,
+                requests: BTreeMap::new(),
+                arrivals: Vec::new(),
+                told: BTreeMap::new(),
+                followed: BTreeMap::new(),
+                advance_is_due: false,
+            });
         }
         self.advance_broadcast_soon(gateway, job);
         self.pass_files_on(gateway, job);
@@ -134,9 +167,7 @@ impl World {
             .broadcasting(gateway, job)
             .is_some_and(|g| !std::mem::replace(&mut g.advance_is_due, true))
         {
-            self.later(gateway, broadcast::TICK / 2, move |world| {
-                world.advance_broadcast(gateway, job)
-            });
+            self.later(gateway, TICK / 4, move |world| world.advance_broadcast(gateway, job));
         }
     }
 
@@ -144,60 +175,116 @@ impl World {
         let (now, network) = (self.clock(gateway), self.net.view(self.processes[gateway.pid].site));
         let Some(broadcasting) = self.broadcasting(gateway, job) else { return };
         broadcasting.advance_is_due = false;
-        broadcasting.broadcast.advance(now, &network);
-        let pieces = broadcasting.pieces;
-        for effect in std::iter::from_fn(|| broadcasting.broadcast.poll()).collect::<Vec<_>>() {
-            let (Effect::Tell(site, _) | Effect::Send(site, _)) = effect;
-            let Some(to) = self.gateway(gateway).gateway.leader_of(site) else { continue };
+        let Broadcasting { swarm, fetcher, .. } = broadcasting;
+        if !fetcher.is_idle() {
+            fetcher.set_providers(&swarm.providers(now, &network, fetcher));
+            fetcher.advance(now);
+        }
+        for effect in Vec::from_iter(std::iter::from_fn(|| fetcher.poll())) {
             match effect {
-                Effect::Tell(_, message) => {
-                    self.send(gateway, to, (job, message), Self::hear_broadcast)
+                Effect::Request(provider, block) => {
+                    self.request_block(gateway, job, provider, block)
                 }
-                Effect::Send(_, piece) => self.send_piece(gateway, to, job, pieces, piece),
+                Effect::Cancel(provider, block) => {
+                    let requests =
+                        &mut self.broadcasting(gateway, job).expect("it is open").requests;
+                    let stream = requests.remove(&(provider, block));
+                    stream.map(|stream| self.close_stream(stream));
+                }
             }
+        }
+        self.announce_blocks(gateway, job);
+    }
+
+    fn leader_at(&mut self, gateway: Incarnation, site: Site) -> Option<Incarnation> {
+        let leader = self.gateway(gateway).gateway.leader_of(site)?;
+        Some(self.processes[self.members[&leader]].incarnation)
+    }
+
+    /// Tells the other sites that still lack blocks what has arrived here.
+    fn announce_blocks(&mut self, gateway: Incarnation, job: JobId) {
+        let Swarm { me, origin, sites, .. } =
+            self.broadcasting(gateway, job).expect("it is open").swarm.clone();
+        for site in sites.into_iter().filter(|&site| site != me && me != origin) {
+            let Some(follower) = self.leader_at(gateway, site) else { continue };
+            let theirs =
+                self.broadcasting(follower, job).filter(|theirs| !theirs.fetcher.is_whole());
+            let Some(theirs) = theirs.map(|theirs| theirs.number) else { continue };
+            let Broadcasting { number, arrivals, told, .. } =
+                self.broadcasting(gateway, job).expect("it is open");
+            let (number, known) = (*number, told.insert(theirs, arrivals.len()));
+            if known == Some(arrivals.len()) {
+                continue;
+            }
+            let news = arrivals[known.unwrap_or(0)..].to_vec();
+            self.call(gateway, follower.pid, move |world, callee| match callee {
+                Some(follower) => world.hear_holdings(follower, job, (me, number), news),
+                None => {
+                    drop(world.broadcasting(gateway, job).map(|mine| mine.told.remove(&theirs)))
+                }
+            });
         }
     }
 
-    fn hear_broadcast(
+    fn hear_holdings(
         &mut self,
         gateway: Incarnation,
-        from: Peer,
-        (job, message): (JobId, broadcast::Message),
-    ) {
-        self.advance_broadcast_soon(gateway, job);
-        let now = self.clock(gateway);
-        if let Some(broadcasting) = self.broadcasting(gateway, job) {
-            broadcasting.broadcast.hear(now, from.site, message);
-        }
-    }
-
-    fn send_piece(
-        &mut self,
-        from: Incarnation,
-        to: Peer,
         job: JobId,
-        pieces: Pieces,
-        piece: Piece,
+        (site, number): (Site, u64),
+        blocks: Vec<Block>,
     ) {
-        let (to, site) =
-            (self.processes[self.members[&to]].incarnation, self.processes[from.pid].peer.site);
-        let range = pieces.range(piece).expect("only pieces that exist are sent");
-        let (stream, priority) = (self.open_stream(), Priority::Urgent);
-        let transfer = Transfer { priority, from, to, direct: true };
-        self.send_on_stream(stream, transfer, range.end - range.start, move |world, whole| {
-            if world.close_stream(stream) && whole {
-                world.within(to, move |world| world.piece_arrived(to, site, job, piece));
-            }
-        });
-        self.reach(Phase::Broadcast);
+        let Some(broadcasting) = self.broadcasting(gateway, job) else { return };
+        if broadcasting.followed.insert(site, number) != Some(number) {
+            broadcasting.fetcher.forget(Holder::Site(site));
+        }
+        broadcasting.fetcher.announced(Holder::Site(site), blocks);
+        self.advance_broadcast_soon(gateway, job);
     }
 
-    fn piece_arrived(&mut self, gateway: Incarnation, from: Site, job: JobId, piece: Piece) {
-        self.advance_broadcast_soon(gateway, job);
+    /// Every rail is taken to end at the two leaders.
+    fn request_block(&mut self, to: Incarnation, job: JobId, provider: Provider, block: Block) {
+        let Holder::Site(site) = provider.holder else { panic!("leaders ask only other sites") };
+        let stream = self.open_stream();
+        let broadcasting = self.broadcasting(to, job).expect("it is open");
+        let range = broadcasting.blocks.range(block);
+        assert!(broadcasting.requests.insert((provider, block), stream).is_none(), "asked twice");
+        let end = move |world: &mut Self, has_arrived: bool| {
+            world.within(to, move |world| {
+                if world.close_stream(stream) {
+                    world.end_request(to, job, (provider, block), has_arrived);
+                }
+            });
+        };
+        let Some(holder) = self.leader_at(to, site) else {
+            return self.after(HOP_TIME, move |world| end(world, false));
+        };
+        self.call(to, holder.pid, move |world, from| {
+            let has_it =
+                |from: &_| world.broadcasting(*from, job).is_some_and(|it| it.fetcher.has(block));
+            let Some(from) = from.filter(has_it) else { return end(world, false) };
+            let transfer = Transfer { priority: Priority::Urgent, from, to, direct: true };
+            world.send_on_stream(stream, transfer, range.end - range.start, end);
+            world.reach(Phase::Broadcast);
+        });
+    }
+
+    fn end_request(
+        &mut self,
+        gateway: Incarnation,
+        job: JobId,
+        (provider, block): (Provider, Block),
+        has_arrived: bool,
+    ) {
         let now = self.clock(gateway);
-        if let Some(broadcasting) = self.broadcasting(gateway, job) {
-            broadcasting.broadcast.arrived(now, from, piece);
+        let broadcasting = self.broadcasting(gateway, job).expect("its streams are closed with it");
+        broadcasting.requests.remove(&(provider, block));
+        if has_arrived {
+            broadcasting.fetcher.arrived(now, Some(provider), block);
+            broadcasting.arrivals.push(block);
+        } else {
+            broadcasting.fetcher.failed(now, provider, block);
         }
+        self.advance_broadcast_soon(gateway, job);
         self.pass_files_on(gateway, job);
     }
 
@@ -205,7 +292,7 @@ impl World {
         match &self.processes[pid].program {
             Program::Gateway(gateway) => gateway.jobs.get(&job).is_some_and(|open| {
                 open.job.work.files.is_empty()
-                    || open.broadcasting.as_ref().is_some_and(|g| g.broadcast.complete())
+                    || open.broadcasting.as_ref().is_some_and(|copy| copy.fetcher.is_whole())
             }),
             Program::Node(node) => node.has_prepared(job) && self.hosts.has_files(pid, job),
             Program::Replica(_) | Program::Dead => false,
@@ -218,33 +305,58 @@ impl World {
         }
     }
 
-    pub(super) fn prepare(&mut self, node: Incarnation, job: JobId, upstream: Upstream) {
+    pub(super) fn prepare(&mut self, node: Incarnation, job: JobId, from: Upstreams) {
         let number = self.fresh_number();
         let open = self.node(node).open_job(job);
         open.preparing = Some(number);
         let bytes = open.job.work.file_bytes();
-        let earliest = self.now + HOP_TIME + INTRA_SITE_RATE.time_for(CHILDREN * bytes);
-        self.await_upstream(Preparation { node, job, number, upstream, earliest });
+        let earliest = self.now + HOP_TIME + INTRA_SITE_RATE.time_for(bytes).mul_f64(AMONG_HOSTS);
+        let preparation = Preparation { node, job, number, earliest };
+        let leader = self.processes[self.members[&from.leader]].incarnation;
+        let peers = Vec::from_iter(from.peers.into_iter().map(incarnation_at));
+        self.await_provider(preparation, leader, announcement_delay(from.place, bytes));
+        peers.iter().for_each(|&peer| self.await_provider(preparation, peer, Duration::ZERO));
+        self.call_leader_if_starving(preparation, leader, peers);
     }
 
-    fn await_upstream(&mut self, preparation: Preparation) {
-        let Preparation { node, job, upstream, earliest, .. } = preparation;
-        let source = match upstream {
-            Upstream::Gateway(peer) => self.members[&peer],
-            Upstream::Node(address) if self.is_alive(incarnation_at(address)) => {
-                incarnation_at(address).pid
-            }
-            Upstream::Node(_) => return,
-        };
-        if self.serves_files(source, job) {
-            self.within(self.processes[source].incarnation, move |world| {
-                let delay = earliest.saturating_sub(world.now);
+    fn await_provider(&mut self, preparation: Preparation, provider: Incarnation, delay: Duration) {
+        let Preparation { node, job, earliest, .. } = preparation;
+        if !self.is_alive(provider) {
+            return;
+        }
+        if self.serves_files(provider.pid, job) {
+            self.within(provider, move |world| {
+                let delay = earliest.saturating_sub(world.now).max(delay);
                 world.later(node, delay, move |world| world.prepared(preparation));
             });
         } else {
-            let again = move |world: &mut Self| world.await_upstream(preparation);
-            self.hosts.waiting.entry((source, job)).or_default().push(Box::new(again));
+            let again = move |world: &mut Self| world.await_provider(preparation, provider, delay);
+            self.hosts.waiting.entry((provider.pid, job)).or_default().push(Box::new(again));
         }
+    }
+
+    /// A host that gets nothing from its peers tells the leader, which then fetches the files.
+    fn call_leader_if_starving(
+        &mut self,
+        preparation: Preparation,
+        leader: Incarnation,
+        peers: Vec<Incarnation>,
+    ) {
+        let Preparation { node, job, number, .. } = preparation;
+        self.later(node, STARVED, move |world| {
+            if world.node(node).jobs.get(&job).is_none_or(|open| open.preparing != Some(number)) {
+                return;
+            }
+            let delivers = |peer: &Incarnation| {
+                world.is_alive(*peer)
+                    && world.processes[peer.pid].is_running()
+                    && world.serves_files(peer.pid, job)
+            };
+            match peers.iter().any(delivers) {
+                true => world.call_leader_if_starving(preparation, leader, peers),
+                false => world.within(leader, move |world| world.broadcast_files(leader, job)),
+            }
+        });
     }
 
     fn prepared(&mut self, Preparation { node, job, number, .. }: Preparation) {

@@ -185,7 +185,10 @@ impl World {
             Effect::Close(job) => {
                 let open =
                     self.gateway(incarnation).jobs.remove(&job).expect("only open jobs are closed");
-                for stream in open.fetches.into_values().chain(open.uploads.into_values()) {
+                let blocks = open.broadcasting.into_iter().flat_map(|it| it.requests.into_values());
+                for stream in
+                    open.fetches.into_values().chain(open.uploads.into_values()).chain(blocks)
+                {
                     self.close_stream(stream);
                 }
             }

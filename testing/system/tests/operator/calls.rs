@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridspan_identity::Invitation;
 use gridspan_model::{
-    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority, Route,
+    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
     version::Requires,
@@ -12,7 +12,7 @@ use gridspan_model::{
 use gridspan_protocol::{
     allowance::AllowanceChange,
     cache::{self, Filter, Version},
-    call::{Call, Hold, HoldId, Read, ReaderKey, Stripe, UnfinishedJob},
+    call::{Call, Hold, HoldId, HostPlace, Read, ReaderKey, UnfinishedJob},
     client_api::{HostQuery, Inspection},
     gang::{Console, GangCall, GangId},
     get::{BlobName, Get},
@@ -50,6 +50,8 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         hashes_chunks: false,
     };
     let unfinished = UnfinishedJob { job, chunks: 1, output: gridspan_model::job::Output::Concat };
+    let host = HostPlace { address: hello.address, place: 0 };
+    let file = |from| BlobName::File { job, file: FileId(0), from };
     vec![
         (
             Call::Session(SessionRequest {
@@ -68,9 +70,10 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Inspect(inspection), "*g>g"),
         (Call::HostQuery(HostQuery::Find("*".into(), [].into())), "g>n g>g"),
         (Call::Chunk { job, chunk: 0 }, "n>g"),
-        (Call::Pieces { job, file: FileId(0) }, "n>g n>n"),
-        (Call::BroadcastControl { job, file: FileId(0) }, "*g>g"),
-        (Call::BroadcastData { job, file: FileId(0) }, "*g>g"),
+        (Call::Holdings { job, file: FileId(0), host: Some(host) }, "n>g n>n"),
+        (Call::Holdings { job, file: FileId(0), host: None }, "*g>g"),
+        (Call::Get(Get::new(file(None), 0..1)), "*g>g n>g n>n"),
+        (Call::Get(Get::new(file(Some(user)), 0..1)), "g>g"),
         (Call::Get(read.clone().into()), "*g>g g>n n>g n>n"),
         (
             Call::Hold(Hold {
@@ -84,16 +87,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             "g>g",
         ),
         (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
-        (
-            Call::Stripe(Stripe {
-                job,
-                file: FileId(0),
-                bytes: 0,
-                route: Route::Any,
-                export: None,
-            }),
-            "g>g",
-        ),
+        (Call::Carry { job, file: FileId(0) }, "g>g"),
         (Call::Upload { job, partial, from: "127.0.0.1:1".parse().unwrap(), to: user }, "g>g"),
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),

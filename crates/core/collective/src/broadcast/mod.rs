@@ -1,4 +1,4 @@
-//! A large broadcast: one site's part.
+//! A large broadcast among the ranks of an MPI job: one site's part.
 //!
 //! Cost: each piece enters each site once (2% more at most, unless a link or a site fails).
 //! A site is done in about its size over that site's own max-flow from the origin, plus one and a
@@ -6,6 +6,10 @@
 //!
 //! The origin sends different pieces to each neighbour. Members announce what they hold, and each
 //! keeps every link into it full by asking for the rarest piece that it lacks.
+//!
+//! All members start together and stay, and their streams lose nothing, or else the job halts. That is
+//! what lets the origin send unasked. A job's files, whose receivers come, go and fall sick, are pulled
+//! by the crate `fetch`.
 
 mod message;
 mod neighbour;
@@ -23,7 +27,7 @@ use fixedbitset::FixedBitSet;
 use gridspan_model::{Network, Site, Time};
 use serde::{Deserialize, Serialize};
 
-use self::{message::Holding, neighbour::Neighbour};
+use self::neighbour::Neighbour;
 pub use self::{
     message::Message,
     pieces::{Piece, Pieces},
@@ -31,9 +35,6 @@ pub use self::{
 
 /// The longest that [`Broadcast::advance`] should go uncalled while pieces are moving.
 pub const TICK: Duration = Duration::from_millis(5);
-
-/// Stands for a request's number when there was no request.
-const UNREQUESTED: u64 = 0;
 
 /// The origin, size and members of a broadcast, which are the same for every member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +61,9 @@ pub struct Broadcast {
     neighbours: Vec<Neighbour>,
     unseeded: VecDeque<Piece>,
     first_choice: usize,
-    requests: u64,
     duplicates: usize,
     last_arrival: Time,
     starved: bool,
-    reliable: bool,
     effects: VecDeque<Effect>,
 }
 
@@ -84,27 +83,11 @@ impl Broadcast {
             neighbours: others.map(|&site| Neighbour::new(site, pieces)).collect(),
             unseeded: pieces.all().filter(|_| me == plan.origin).collect(),
             first_choice: pieces.count() * sites.range(..me).count() / sites.len(),
-            requests: UNREQUESTED,
             duplicates: 0,
             last_arrival: now,
             starved: false,
-            reliable: false,
             effects: VecDeque::new(),
         }
-    }
-
-    /// For a transport that loses nothing, between members that all stay. A late piece is then
-    /// awaited, unless its link is measured to have slowed: a busy host is not helped by more work.
-    pub fn reliable(self) -> Self {
-        Self { reliable: true, ..self }
-    }
-
-    /// For members that may not want the bytes. One takes part only once it has spoken, and until then
-    /// it is sent no piece and counted on for no route.
-    pub fn on_demand(mut self) -> Self {
-        // The origin says nothing while it seeds, and must be told at once what has arrived.
-        self.neighbours.iter_mut().for_each(|it| it.has_joined = it.site == self.origin);
-        self
     }
 
     pub fn has(&self, piece: Piece) -> bool {
@@ -115,25 +98,21 @@ impl Broadcast {
         self.held.is_full()
     }
 
-    /// Whether every member has said that it is complete. Over a lossy transport it may never be.
+    /// Whether every member has said that it is complete.
     pub fn released(&self) -> bool {
-        self.complete() && self.neighbours.iter().all(|neighbour| neighbour.complete)
+        self.complete() && self.neighbours.iter().all(|neighbour| neighbour.held.is_full())
     }
 
     /// A piece is stored and can be passed on. `from` is this site for one that was here already.
     pub fn arrived(&mut self, now: Time, from: Site, piece: Piece) {
         if let Some(sender) = self.neighbours.iter_mut().find(|neighbour| neighbour.site == from) {
-            sender.inbound.delivered(now, piece);
+            sender.inbound.delivered(piece);
         }
         if piece.index() >= self.held.len() || self.held.put(piece.index()) {
             return;
         }
         self.last_arrival = now;
-        let complete = self.complete();
-        for neighbour in &mut self.neighbours {
-            neighbour.gained.push(piece);
-            neighbour.owed_summary |= complete;
-        }
+        self.neighbours.iter_mut().for_each(|neighbour| neighbour.gained.push(piece));
     }
 
     pub fn hear(&mut self, now: Time, from: Site, message: Message) {
@@ -141,40 +120,23 @@ impl Broadcast {
         else {
             return;
         };
-        sender.has_joined = true;
         message.holding.update(&mut sender.held);
-        match message.holding {
-            Holding::Gained(_) => {}
-            Holding::Summary(_) => {
-                sender.complete = false;
-                sender.owed_summary |= self.held.is_full();
-            }
-            Holding::All => sender.complete = true,
-        }
         let pushed = sender.pushed.flights().map(|flight| flight.piece);
         for piece in pushed.filter(|piece| sender.held[piece.index()]).collect::<Vec<_>>() {
-            sender.pushed.delivered(now, piece);
+            sender.pushed.delivered(piece);
         }
-        for (piece, number) in message.wanted {
-            if self.held.contains(piece.index())
-                && sender.served.insert(piece, number) != Some(number)
-            {
-                self.effects.push_back(Effect::Send(from, piece));
-            }
-        }
+        let held = message.wanted.into_iter().filter(|piece| self.held.contains(piece.index()));
+        self.effects.extend(held.map(|piece| Effect::Send(from, piece)));
         for piece in message.coming {
             let lacking = piece.index() < self.held.len() && !self.held[piece.index()];
             if lacking && sender.inbound.flights().all(|flight| flight.piece != piece) {
-                sender.inbound.start(now, piece, UNREQUESTED);
+                sender.inbound.start(now, piece);
             }
         }
     }
 
     /// Acts on all that has happened. Call it after a batch of events, and every [`TICK`].
     pub fn advance(&mut self, now: Time, network: &Network) {
-        if !self.reliable {
-            self.neighbours.iter_mut().for_each(|neighbour| neighbour.expire(now));
-        }
         if !self.unseeded.is_empty() {
             self.seed(now, network);
         }
@@ -183,9 +145,7 @@ impl Broadcast {
             self.pull(now);
         }
         if self.unseeded.is_empty() {
-            // Those that lack pieces announce themselves to everybody, and so find those that have joined.
-            let is_calling = !self.complete();
-            for neighbour in self.neighbours.iter_mut().filter(|it| it.has_joined || is_calling) {
+            for neighbour in &mut self.neighbours {
                 let message = neighbour.message(now, &self.held);
                 self.effects.extend(message.map(|message| Effect::Tell(neighbour.site, message)));
             }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
-use gridspan_model::{Network, Time};
+use gridspan_model::{Network, Time, graph};
 
 use super::{Broadcast, Piece};
-use crate::graph;
 
 /// With no piece for this long, members that have no direct link are asked too.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
@@ -17,8 +16,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 impl Broadcast {
     pub(super) fn choose_sources(&mut self, now: Time, network: &Network) {
-        let member = |site| self.neighbours.iter().any(|it| it.site == site && it.has_joined);
-        let tree = graph::widest_tree(network, self.origin, |site| site == self.me || member(site));
+        let member = |site| site == self.me || self.neighbours.iter().any(|it| it.site == site);
+        let tree = graph::widest_tree(network, self.origin, member);
         let cut_off = !tree.contains_key(&self.me);
         self.starved |= now - self.last_arrival >= STARVED_AFTER;
         for neighbour in &mut self.neighbours {
@@ -44,9 +43,8 @@ impl Broadcast {
             };
             self.duplicates += usize::from(!unrequested[piece.index()]);
             unrequested.remove(piece.index());
-            self.requests += 1;
-            self.neighbours[at].inbound.start(now, piece, self.requests);
-            self.neighbours[at].wanted.push((piece, self.requests));
+            self.neighbours[at].inbound.start(now, piece);
+            self.neighbours[at].wanted.push(piece);
         }
     }
 
@@ -77,15 +75,16 @@ impl Broadcast {
         candidates.ones().min_by_key(|&index| (holders(index), turn(index))).map(Piece::at)
     }
 
-    /// The piece that is furthest back among those that are overdue on another link.
+    /// The piece that is furthest back among those that are overdue on a link that has slowed. Any
+    /// other late piece is awaited: a busy host is not helped by more work.
     fn duplicate(&self, now: Time, at: usize) -> Option<Piece> {
         let spent = self.duplicates >= self.held.len() / PIECES_PER_DUPLICATE;
         let grace = if spent { STUCK_AFTER } else { Duration::ZERO };
         let flights = || self.neighbours.iter().flat_map(|neighbour| neighbour.inbound.flights());
         let others = (self.neighbours.iter().enumerate()).filter(|&(other, _)| other != at);
-        let doubtful = others.map(|(_, neighbour)| &neighbour.inbound).flat_map(|pipe| {
-            pipe.flights().filter(|flight| !self.reliable || pipe.has_slowed(flight))
-        });
+        let doubtful = others
+            .map(|(_, neighbour)| &neighbour.inbound)
+            .flat_map(|pipe| pipe.flights().filter(|flight| pipe.has_slowed(flight)));
         doubtful
             .filter(|flight| flight.overdue + grace <= now && !self.has(flight.piece))
             .filter(|flight| self.neighbours[at].held[flight.piece.index()])

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Network, Rate, Site};
+use gridspan_model::{Network, Rate, Site, graph};
 use microlp::{ComparisonOp, OptimizationDirection, Problem};
-
-use crate::graph;
 
 /// A site's part in a reduction, in multiples of the result's size.
 #[derive(Clone, Copy, Debug)]

@@ -46,10 +46,12 @@ pub enum ToNode {
         /// The user whose job it is.
         owner: Name,
     },
-    /// Bring the job's files to this host, from another node or else from the gateway.
+    /// Bring the job's files to this host, from these other nodes and from the gateway. So many
+    /// hosts, its `place`, were sent for them before.
     Prepare {
         job: JobId,
-        from: Option<SocketAddr>,
+        place: u32,
+        peers: Vec<SocketAddr>,
     },
     Compute {
         job: JobId,

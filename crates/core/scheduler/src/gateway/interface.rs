@@ -97,8 +97,8 @@ pub enum Effect {
         work: Arc<Divisible>,
         owner: Peer,
     },
-    /// Bring the job's files into this site by the wide-area broadcast, and pass them, piece by
-    /// piece, to the node that asks. Given at most once for each `Open`.
+    /// Bring the job's files into this site from the others, and pass them, block by block, to the
+    /// nodes that ask. Given at most once for each `Open`.
     Broadcast(JobId),
     /// Have `via`, a gateway of this site, bring a chunk from `from`, a gateway of the site that
     /// holds it, and keep it for the nodes. For a chunk of this site's own, only find a host from

@@ -60,12 +60,12 @@ pub enum Effect {
         chunks: u64,
         owner: Name,
     },
-    /// Bring the job's files to the host, passing each piece on to the nodes that ask. Keeps trying
-    /// while the upstream is away; a second `Prepare` changes the upstream and resumes. Fails only
-    /// for the host's own trouble. A copy that this process did not make or check is not trusted.
+    /// Bring the job's files to the host, and trade their blocks with other hosts. Keeps trying while
+    /// the providers are away; a second `Prepare` names others and resumes. Fails only for the
+    /// host's own trouble. A copy that this process did not make or check is not trusted.
     Prepare {
         job: JobId,
-        from: Upstream,
+        from: Upstreams,
     },
     /// Fetch a chunk from a gateway, ready to run.
     Load {
@@ -106,8 +106,11 @@ pub enum Effect {
 }
 
 /// Where a host gets a job's files from.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Upstream {
-    Gateway(Peer),
-    Node(SocketAddr),
+#[derive(Clone, Debug, PartialEq)]
+pub struct Upstreams {
+    pub leader: Peer,
+    /// How many hosts the leader has sent for the files before this one.
+    pub place: u32,
+    /// Some of those.
+    pub peers: Vec<SocketAddr>,
 }

@@ -162,8 +162,8 @@ impl Worker {
                     .insert(job, WorkerJob { owner, demand, prepared: false, partials, combining });
                 self.effects.push_back(Effect::Open { job, work, chunks, owner });
             }
-            ToNode::Prepare { job, from } if self.jobs.contains_key(&job) => {
-                let from = from.map_or(Upstream::Gateway(leader), Upstream::Node);
+            ToNode::Prepare { job, place, peers } if self.jobs.contains_key(&job) => {
+                let from = Upstreams { leader, place, peers };
                 self.effects.push_back(Effect::Prepare { job, from });
             }
             ToNode::Compute { job, chunk } => self.accept(leader, job, chunk, None),

@@ -196,12 +196,12 @@ impl Driver {
                 let verify = verify_input(context.clone(), job.clone());
                 self.tasks.start((id, Task::Verify), verify.then(|()| std::future::pending()));
                 context.jobs.send_modify(|jobs| drop(jobs.insert(id, job)));
-                self.broadcast(id, true);
+                self.broadcast(id);
             }
             Effect::Gang(gang, effect) => {
                 context.site_proxies.perform(context.clone(), gang, effect)
             }
-            Effect::Broadcast(job) => self.broadcast(job, false),
+            Effect::Broadcast(job) => self.job(job).wants_files.cancel(),
             Effect::Fetch { job, chunk, .. } if *self.job(job).work.survey.has_no_input => {
                 let fetched = Event::Fetched { job, chunk, outcome: Ok(()) };
                 self.tasks.start((job, Task::Fetch(chunk)), async { fetched });
@@ -233,15 +233,12 @@ impl Driver {
         }
     }
 
-    /// Starts the broadcast of the files that come from this site, or joins that of the others.
-    fn broadcast(&mut self, id: JobId, from_here: bool) {
-        let (job, here) = (self.job(id), self.context.fabric.peer().site);
+    fn broadcast(&mut self, id: JobId) {
+        let job = self.job(id);
         for file in job.work.file_ids() {
-            if (broadcast::origin(&job.work, file) == here) == from_here {
-                let task = broadcast::run(self.context.clone(), job.clone(), file);
-                let task = task.map(move |fault| Event::BroadcastFailed { job: id, fault });
-                self.tasks.start((id, Task::Broadcast(file)), task);
-            }
+            let task = broadcast::run(self.context.clone(), job.clone(), file);
+            let task = task.map(move |fault| Event::BroadcastFailed { job: id, fault });
+            self.tasks.start((id, Task::Broadcast(file)), task);
         }
     }
 

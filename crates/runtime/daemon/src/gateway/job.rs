@@ -14,10 +14,9 @@ use gridspan_protocol::{
     call::{HoldId, Location, Machine},
 };
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
-use super::{
-    Context, broadcast::handle::BroadcastHandle, cache::SurveyCache, manifest::ManifestReader,
-};
+use super::{Context, broadcast::SharedFile, cache::SurveyCache, manifest::ManifestReader};
 
 /// A running mean of compression is over about this many chunks.
 const CHUNKS_AVERAGED: f64 = 16.0;
@@ -40,8 +39,10 @@ pub struct GatewayJob {
     compression_ratio: Mutex<Option<f64>>,
     /// The scheduler's forecast of how long the job will still take.
     time_left: Mutex<Duration>,
-    /// The files whose broadcast this site has joined.
-    pub files: watch::Sender<HashMap<FileId, BroadcastHandle>>,
+    /// Set once this site is to fetch the files that begin at other sites.
+    pub wants_files: CancellationToken,
+    /// The files that this site has begun to fetch.
+    pub files: watch::Sender<HashMap<FileId, SharedFile>>,
 }
 
 /// One chunk, from its first fetch until it is released. It is fetched again if a fetch fails.
@@ -81,6 +82,7 @@ impl GatewayJob {
             chunks,
             fetched,
             compression_ratio,
+            wants_files: CancellationToken::new(),
             files,
         }
     }

@@ -41,7 +41,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         call = calls::accept(&mut stream, caller, me).await?;
     }
-    let handle = |job, file| broadcast::handle::BroadcastHandle::find(&context, job, file);
     match call {
         Call::Session(greeting) => session::hold(&context, greeting, stream).await,
         Call::Withdraw(empty) => {
@@ -89,14 +88,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             upload::serve(&context, upload::Upload { job, partial, from, to }, stream).await
         }
         Call::Echo => transfer::echo(stream).await,
-        Call::Pieces { job, file } => handle(job, file).await?.send_to_host(stream).await,
-        Call::BroadcastControl { job, file } => {
-            handle(job, file).await?.receive_control(caller.site, stream).await
+        Call::Holdings { job, file, host } => {
+            broadcast::serve_holdings(&context, caller, (job, file), host, stream).await
         }
-        Call::BroadcastData { job, file } => {
-            broadcast::take(&context, (job, file), caller.site, stream).await
-        }
-        Call::Stripe(stripe) => broadcast::carry(&context, caller, stripe, stream).await,
+        Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
         Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
         Call::Base(reader) => base::serve(context, reader, stream).await,
         Call::MayKeep(folder) => {
@@ -114,12 +109,20 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
     }
 }
 
-async fn give(context: &Context, caller: Peer, get: Get, stream: &mut Stream) -> io::Result<()> {
+async fn give(
+    context: &Arc<Context>,
+    caller: Peer,
+    get: Get,
+    stream: &mut Stream,
+) -> io::Result<()> {
     if let Some(request) = get.as_read() {
         return exports::serve(context, caller, request, get.is_packed, stream).await;
     }
     match get.name {
         BlobName::Chunk(id) => get::send_blob(stream, &get, context.holds.get(id).as_deref()).await,
+        BlobName::File { job, file, from } => {
+            broadcast::give(context, caller, (job, file, from), &get, stream).await
+        }
         BlobName::Cached(digest) => context.cache.here.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }

@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use bytes::Bytes;
 use gridspan_model::{Priority, Role, Route};
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -61,6 +62,17 @@ impl Connections {
     ) -> Result<Answer, SourceFault> {
         let name = get.name.clone();
         self.try_get(machine, priority, get).await.map_err(|refusal| refusal.into_fault(&name))
+    }
+
+    /// The whole range, in memory.
+    pub async fn get_all(
+        &self,
+        machine: Machine,
+        priority: Priority,
+        get: Get,
+    ) -> Result<Bytes, SourceFault> {
+        let length = get.range.end - get.range.start;
+        self.get(machine, priority, get).await?.take(length).await
     }
 
     /// As [`Self::get`], for a caller that may ask another machine next.

@@ -11,13 +11,18 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use gridspan_model::job::{Divisible, Origin};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use gridspan_blob::{Blob, Store};
+use gridspan_model::{
+    JobId,
+    blocks::Blocks,
+    job::{Divisible, Origin},
+};
 use gridspan_software::Seal;
 
-use super::host::HostJob;
+use super::{Context, host::HostJob};
 use crate::{
-    arriving::IncomingFile,
+    download::Download,
     tasks::{BackgroundDrop, blocking},
 };
 
@@ -32,7 +37,7 @@ pub struct JobFiles {
 /// The copy that this process makes.
 pub struct HostCopy {
     pub folder: PathBuf,
-    pub files: Vec<IncomingFile>,
+    pub files: Vec<Arc<Download>>,
     paths: Vec<PathBuf>,
 }
 
@@ -57,21 +62,23 @@ impl JobFiles {
     }
 
     /// The copy that this process has begun, if it is still sound, or else an empty one.
-    pub fn resume_copy(&self, memory_bytes: u64) -> io::Result<Arc<HostCopy>> {
-        let mut slot = self.own.lock().unwrap();
+    pub async fn resume_copy(&self, context: &Context, job: JobId) -> io::Result<Arc<HostCopy>> {
+        let memory_bytes = context.hello.resources.capacity.memory_bytes;
         let is_sound = |copy: &Arc<HostCopy>| {
             copy.folder.exists() && copy.paths.iter().all(|path| path.exists())
         };
-        if let Some(copy) = slot.clone().filter(is_sound) {
+        if let Some(copy) = self.own_copy().filter(is_sound) {
             return Ok(copy);
         }
         let folder = self.on_host.new_copy(&self.work, memory_bytes)?;
         let paths: Vec<_> = self.paths_in(&folder).collect();
-        let files = paths.iter().zip(&self.work.files);
-        let files: io::Result<_> =
-            files.map(|(path, file)| create(path, file.origin.bytes())).collect();
+        let files = self.work.file_ids().zip(paths.clone()).map(|(id, path)| async move {
+            let blob = create(&context.store, path, self.work.file(id).origin.bytes()).await?;
+            io::Result::Ok(Download::new(job, id, blob))
+        });
+        let files = try_join_all(Vec::from_iter(files)).await;
         let files = files.inspect_err(|_| drop(fs::remove_dir_all(&folder)))?;
-        Ok(slot.insert(Arc::new(HostCopy { folder, files, paths })).clone())
+        Ok(self.own.lock().unwrap().insert(Arc::new(HostCopy { folder, files, paths })).clone())
     }
 }
 
@@ -82,7 +89,7 @@ impl HostCopy {
         let seal = move || {
             let is_right = |path: &Path, checksum| {
                 let mut files = copy.paths.iter().zip(&copy.files);
-                files.any(|(known, file)| known == path && file.checksum().1 == checksum)
+                files.any(|(known, file)| known == path && file.blob.checksum().1 == checksum)
             };
             let sealed = match Seal::exists(&copy.folder) {
                 true => Seal::open(&copy.folder),
@@ -93,10 +100,10 @@ impl HostCopy {
         blocking(seal).await.map(drop)
     }
 
-    /// Waits until passing a piece on shows damage.
+    /// Waits until passing a block on shows damage.
     pub async fn remove_once_damaged(&self) -> io::Error {
         let mut damages: FuturesUnordered<_> =
-            self.files.iter().map(IncomingFile::damaged).collect();
+            self.files.iter().map(|file| file.blob.damaged()).collect();
         if damages.next().await.is_none() {
             std::future::pending().await
         }
@@ -105,10 +112,16 @@ impl HostCopy {
     }
 }
 
+impl Drop for HostCopy {
+    fn drop(&mut self) {
+        self.files.iter().for_each(|file| file.closed.cancel());
+    }
+}
+
 /// The file is executable, since it may be a program, and read-only.
-fn create(path: &Path, bytes: u64) -> io::Result<IncomingFile> {
+async fn create(store: &Store, path: PathBuf, bytes: u64) -> io::Result<Arc<Blob>> {
     path.parent().map_or(Ok(()), fs::create_dir)?;
-    let file = IncomingFile::create(path, bytes)?;
+    let blob = store.create_at(path.clone(), Blocks::of(bytes)).await?;
     fs::set_permissions(path, Permissions::from_mode(0o500))?;
-    Ok(file)
+    Ok(blob)
 }

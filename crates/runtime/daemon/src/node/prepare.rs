@@ -1,36 +1,48 @@
-//! Brings a job's files to this host, down the site's tree.
+//! Brings a job's files to this host, from the site's other hosts and its leader.
 
 use std::{
+    collections::BTreeMap,
     io,
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use gridspan_protocol::call::Call;
-use gridspan_scheduler::worker::Upstream;
-use tokio::time::sleep;
+use gridspan_fetch::{Expectation, Fetcher, Holder, Provider, providers::STARVED};
+use gridspan_model::{Peer, Priority, Time, blocks::Block};
+use gridspan_protocol::call::{Call, HostPlace, Machine};
+use gridspan_scheduler::{gateway::SourceFault, worker::Upstreams};
+use gridspan_transport::{Stream, wire};
+use tokio::{io::AsyncWriteExt, time::sleep};
 
 use super::{Context, job::NodeJob};
 use crate::{
-    arriving::IncomingFile,
     calls,
-    transfer::{INTRA_SITE_STALL, TransferError},
+    download::{Download, Providers, Stop},
 };
 
-/// The upstream is usually told of the job in the same instant, so the first retry is quick.
+/// A peer is usually told of the job in the same instant, so the first retry is quick.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Small files do not wait for a large one, and many files do not take many connections.
 const CONCURRENT_FILES: usize = 4;
 
+/// The leader, and the hosts that have said what they hold.
+struct HostProviders<'a> {
+    context: &'a Context,
+    leader: Peer,
+    download: &'a Download,
+}
+
 pub async fn prepare(
     context: Arc<Context>,
     job: io::Result<Arc<NodeJob>>,
-    from: Upstream,
+    from: Upstreams,
 ) -> Result<(), String> {
-    let outcome = async { fill(&context, &*job?, from).await }.await;
+    let outcome = async { fill(&context, &*job?, &from).await }.await;
     outcome.map_err(describe)
 }
 
@@ -47,12 +59,10 @@ fn describe(error: io::Error) -> String {
     format!("cannot keep the job's files: {error}")
 }
 
-async fn fill(context: &Context, job: &NodeJob, from: Upstream) -> io::Result<()> {
-    let memory_bytes = context.hello.resources.capacity.memory_bytes;
-    let (copy, began) = (job.files.resume_copy(memory_bytes)?, Instant::now());
-    let files = stream::iter(job.work.file_ids().zip(&copy.files).map(Ok));
-    let fetch =
-        |(file, arriving)| fetch(context, Call::Pieces { job: job.id, file }, from, arriving);
+async fn fill(context: &Arc<Context>, job: &NodeJob, from: &Upstreams) -> io::Result<()> {
+    let (copy, began) = (job.files.resume_copy(context, job.id).await?, Instant::now());
+    let files = stream::iter(copy.files.clone().into_iter().map(Ok));
+    let fetch = |download| fetch(context, from, download);
     tokio::select! {
         fetched = files.try_for_each_concurrent(CONCURRENT_FILES, fetch) => fetched?,
         error = copy.remove_once_damaged() => return Err(error),
@@ -64,41 +74,101 @@ async fn fill(context: &Context, job: &NodeJob, from: Upstream) -> io::Result<()
 }
 
 async fn fetch(
-    context: &Context,
-    call: Call,
-    from: Upstream,
-    file: &IncomingFile,
+    context: &Arc<Context>,
+    from: &Upstreams,
+    download: Arc<Download>,
 ) -> io::Result<()> {
-    let mut pause = FIRST_PAUSE;
-    while !file.is_whole() {
-        match take_pieces(context, &call, from, file).await {
-            Ok(()) => {}
-            Err(TransferError::Sink(error)) => return Err(error),
-            Err(TransferError::Source(error)) => {
-                tracing::debug!(?from, %error, "the upstream is away");
-                sleep(pause).await;
-                pause = LONGEST_PAUSE.min(pause * 2);
-            }
-        }
+    let blocks = download.blob.blocks();
+    if download.blob.is_whole() {
+        return Ok(());
     }
-    Ok(())
+    download.want(blocks.all());
+    let host = Some(HostPlace { address: context.hello.address, place: from.place });
+    let call = Call::Holdings { job: download.job, file: download.file, host };
+    for &peer in from.peers.iter().take(blocks.count()) {
+        let (context, download, call) = (context.clone(), download.clone(), call.clone());
+        // It outlasts this task, since the peer may still want blocks when this host has all.
+        tokio::spawn(async move {
+            let attempt = || async {
+                trade(&download, peer, calls::call_node(&context.fabric, peer, &call).await?).await
+            };
+            retry_while_lacking(&download, attempt).await
+        });
+    }
+    let following = async {
+        retry_while_lacking(&download, || follow_leader(context, from.leader, &call, &download))
+            .await;
+        download.blob.whole().await
+    };
+    let providers = HostProviders { context, leader: from.leader, download: &download };
+    tokio::select! {
+        () = download.blob.whole() => Ok(()),
+        () = following => Ok(()),
+        stop = download.run(&providers) => Err(match stop {
+            Stop::Disk(error) => error,
+            Stop::Fatal(why) => io::Error::other(why),
+        }),
+    }
 }
 
-async fn take_pieces(
+/// Tells another host of this one's blocks and hears of its own, until both have all.
+pub async fn trade(download: &Download, peer: SocketAddr, stream: Stream) -> io::Result<()> {
+    let (mut from_peer, mut to_peer) = tokio::io::split(stream);
+    let announcing = download.announce(&mut to_peer, Duration::ZERO);
+    tokio::try_join!(announcing, download.follow(&mut from_peer, Holder::Host(peer))).map(drop)
+}
+
+/// The gateway's `serve_holdings` says what this host writes, and why.
+async fn follow_leader(
     context: &Context,
+    leader: Peer,
     call: &Call,
-    from: Upstream,
-    file: &IncomingFile,
-) -> Result<(), TransferError> {
-    let stream = match from {
-        Upstream::Gateway(gateway) => context.call_gateway(gateway, call).await,
-        Upstream::Node(address) => calls::call_node(&context.fabric, address, call).await,
+    download: &Download,
+) -> io::Result<()> {
+    let mut stream = context.call_gateway(leader, call).await?;
+    wire::write(&mut stream, &download.blob.arrivals(0)).await?;
+    let (mut from_leader, mut to_leader) = tokio::io::split(stream);
+    let starving = async {
+        loop {
+            sleep(STARVED).await;
+            if download.starved_for() >= STARVED {
+                to_leader.write_u8(0).await?;
+                to_leader.flush().await?;
+            }
+        }
     };
-    let (mut stream, mut bytes) = (stream.map_err(TransferError::Source)?, Vec::new());
-    file.ask(&mut stream).await.map_err(TransferError::Source)?;
-    while !file.is_whole() {
-        let piece = file.receive(&mut stream, &mut bytes, INTRA_SITE_STALL).await;
-        file.store(piece.map_err(TransferError::Source)?, &bytes).map_err(TransferError::Sink)?;
+    tokio::select! {
+        biased;
+        outcome = download.follow(&mut from_leader, Holder::Leader) => outcome,
+        outcome = starving => outcome,
     }
-    Ok(())
+}
+
+async fn retry_while_lacking<F>(download: &Download, attempt: impl Fn() -> F)
+where
+    F: Future<Output = io::Result<()>>,
+{
+    let mut pause = FIRST_PAUSE;
+    while let Err(error) = attempt().await
+        && !(download.blob.is_whole() || download.closed.is_cancelled())
+    {
+        tracing::debug!(job = %download.job, %error, "a holder of the job's files is away");
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
+
+impl Providers for HostProviders<'_> {
+    fn list(&self, _: Time, fetcher: &Fetcher) -> BTreeMap<Provider, Expectation> {
+        fetcher.hosts().chain([(Holder::Leader.into(), Expectation::LEADER)]).collect()
+    }
+
+    async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {
+        let machine = match provider.holder {
+            Holder::Host(address) => Machine::Node(address),
+            _ => Machine::Gateway(self.leader),
+        };
+        let get = self.download.request(block, None);
+        self.context.connections.get_all(machine, Priority::Urgent, get).await
+    }
 }

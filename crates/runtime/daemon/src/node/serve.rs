@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use gridspan_model::Peer;
+use gridspan_model::{FileId, JobId, Peer};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
@@ -10,9 +10,11 @@ use gridspan_protocol::{
 use gridspan_transport::Stream;
 use tokio::io::AsyncWriteExt;
 
-use super::{Context, parts};
+use super::{Context, parts, prepare};
 use crate::{
-    calls, health,
+    calls,
+    download::Download,
+    get, health,
     reading::{self, OpenRange},
     transfer::{self, INTER_SITE_STALL, within},
 };
@@ -34,10 +36,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             parts::send(&mut stream, caller.role, context.job(job), partial).await?;
             within(INTER_SITE_STALL, stream.shutdown()).await
         }
-        Call::Pieces { job, file } => {
-            let copy = context.job(job).and_then(|job| job.files.own_copy());
-            let reader = copy.and_then(|copy| Some(copy.files.get(file.0)?.reader()));
-            reader.ok_or(io::ErrorKind::NotFound)?.serve(stream).await
+        Call::Holdings { job, file, host: Some(host) } => {
+            let download = find_file(&context, job, file).ok_or(io::ErrorKind::NotFound)?;
+            prepare::trade(&download, host.address, stream).await
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
         Call::FolderBlocks(_, key) => context.folder_readers.serve(key, stream).await,
@@ -68,7 +69,15 @@ async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()
         return reading::serve_here(exports, &request, get.is_packed, stream).await;
     }
     match get.name {
+        BlobName::File { job, file, .. } => {
+            let blob = find_file(context, job, file).map(|download| download.blob.clone());
+            get::send_blob(stream, &get, blob.as_deref()).await
+        }
         BlobName::Cached(digest) => context.cache.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
+}
+
+fn find_file(context: &Context, job: JobId, file: FileId) -> Option<Arc<Download>> {
+    context.job(job)?.files.own_copy()?.files.get(file.0).cloned()
 }

@@ -178,7 +178,7 @@ impl SiteJob {
             health: Health::default(),
             evidence: Evidence::default(),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
-            hosts: Hosts::new(work.file_bytes()),
+            hosts: Hosts::default(),
             partials: Partials::new(work.tree()),
             status: StatusLog::new(now),
         }

@@ -173,8 +173,6 @@ impl SiteJob {
 
         self.refresh(cx);
         self.candidates = Default::default();
-        let is_idle = self.attempts.live_count() == 0 && self.counts.idle > 0;
-        self.hosts.check_sources(cx.site.now, is_idle && self.has_work_ready());
         self.needs_files |= !self.share.is_empty() || self.evidence.chunk_to_check().is_some();
 
         self.status.review(cx.site.now, self.attempts.live_count() > 0, self.counts.waiting > 0);

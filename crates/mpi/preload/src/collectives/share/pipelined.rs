@@ -56,7 +56,7 @@ impl<'a> PipelinedBroadcast<'a> {
                 bytes: part.range.len() as u64,
                 members: sites.iter().map(|members| members.site).collect(),
             };
-            Broadcast::new(Time::default(), sites[inter_site.me].site, &plan).reliable()
+            Broadcast::new(Time::default(), sites[inter_site.me].site, &plan)
         };
         let mine = parts.iter().filter(|part| part.site_index == inter_site.me);
         let fresh = mine.flat_map(|part| part.pieces().all().filter_map(|piece| part.place(piece)));

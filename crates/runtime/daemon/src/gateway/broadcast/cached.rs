@@ -4,14 +4,15 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use gridspan_blob::Blob;
 use gridspan_model::{Digest, FileId, JobId, Priority, Rate, job::Origin};
 use gridspan_protocol::{cache::Terms, call::Call};
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::heartbeat;
 use tokio::time::{sleep, timeout};
 
-use super::{Context, GatewayJob, empty_copy, join};
-use crate::{arriving::Reader, calls, gateway::cache::FileCache, transfer::INTRA_SITE_STALL};
+use super::{Context, GatewayJob, empty_copy, join, origin};
+use crate::{calls, gateway::cache::FileCache, transfer::INTRA_SITE_STALL};
 
 /// A file that is probably cached waits for its digest as long as the origin would take at this
 /// rate.
@@ -25,6 +26,9 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// A file whose name or stamp is new is asked for at once, and may still turn out to be cached.
 pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -> SourceFault {
     let (context, job, named) = (&context, &job, job.work.file(file_id));
+    if origin(&job.work, file_id) != context.fabric.peer().site {
+        job.wants_files.cancelled().await;
+    }
     let Some(cache) = FileCache::open(context, named, job.owner.name).await.map(Arc::new) else {
         return join(context, job, file_id, None).await;
     };
@@ -32,8 +36,8 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
     let restoring = async {
         let (digest, terms) = identity.clone().await;
         (cache.has(digest) && terms.is_none_or(|terms| terms.may_keep)).then_some(())?;
-        let file = empty_copy(context, job, file_id).ok()?;
-        cache.restore(context, digest, |piece, bytes| file.store(piece, bytes)).await.ok()?;
+        let file = empty_copy(context, job, file_id).await.ok()?;
+        cache.restore(context, digest, &file).await.ok()?;
         tracing::info!(job = %job.id, file = named.name, "a file has come from the cache");
         Some(file)
     };
@@ -51,8 +55,7 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
         let (terms, file) = (identity.clone().await.1, whole(job, file_id).await);
         let (context, cache) = (context.clone(), cache.clone());
         // It may outlast the job.
-        let read = move |piece, bytes: &mut _| file.read_held(piece, bytes);
-        tokio::spawn(async move { cache.keep(&context, read, terms).await });
+        tokio::spawn(async move { cache.keep(&context, &file, terms).await });
         std::future::pending().await
     };
     tokio::select! {
@@ -61,17 +64,14 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
     }
 }
 
-async fn whole(job: &GatewayJob, file_id: FileId) -> Reader {
-    let mut handles = job.files.subscribe();
-    loop {
-        let reader = handles.borrow_and_update().get(&file_id).map(|handle| handle.reader.clone());
-        if let Some(mut reader) = reader
-            && reader.whole().await
-        {
-            return reader;
-        }
-        let _ = handles.changed().await;
-    }
+async fn whole(job: &GatewayJob, file_id: FileId) -> Arc<Blob> {
+    let mut files = job.files.subscribe();
+    let blob = {
+        let files = files.wait_for(|files| files.contains_key(&file_id)).await;
+        files.expect("the job has the sender")[&file_id].download.blob.clone()
+    };
+    blob.whole().await;
+    blob
 }
 
 /// The file's digest, and its export's terms if it has one.

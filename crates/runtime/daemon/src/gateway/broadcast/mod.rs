@@ -1,45 +1,48 @@
-//! The broadcast's first tier: each of a job's files spreads among the site leaders, piece by
-//! piece. The leaders decide who sends what, and the pieces themselves are striped over all their
-//! gateways.
+//! A job's files between sites. Each site's leader pulls their blocks from the other leaders, through
+//! all the site's gateways, and the site's hosts pull them from it.
 
 mod cached;
-pub mod handle;
-mod outbound;
-mod partners;
+mod carrier;
+mod providers;
+mod serve;
 mod source;
-mod stripe;
-mod swarm;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
+use gridspan_blob::{Blob, Medium};
 use gridspan_model::{
-    FileId, JobId, Site,
+    FileId, Route, Site,
+    blocks::Blocks,
     job::{Divisible, Origin},
 };
+use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::Stream;
-use tempfile::NamedTempFile;
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use tokio::time::sleep;
 
+use self::providers::LeaderProviders;
 pub use self::{
     cached::{digest_here, run},
-    stripe::{Stripes, carry},
-};
-use self::{
-    handle::{BroadcastHandle, SwarmEvent},
-    swarm::Swarm,
+    carrier::Carried,
+    serve::{give, serve_carrier, serve_holdings},
 };
 use super::{Context, job::GatewayJob, notification::Notification};
-use crate::{arriving::IncomingFile, get::PATIENCE};
+use crate::{
+    download::{Download, Stop},
+    tasks::SMALL_BYTES,
+};
 
-/// The pause before a file is read again, or a full disk is tried again.
+/// The pause before a full disk is tried again.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// The swarm never waits, so this only evens out bursts.
-const QUEUED_EVENTS: usize = 1024;
+/// A gateway's copy of one of a job's files.
+#[derive(Clone)]
+pub struct SharedFile {
+    pub download: Arc<Download>,
+    carriage: Arc<Carriage>,
+}
 
-/// The site that starts the file's broadcast. Any site can read an uploaded file from the replicas,
-/// so it is the survey's first, which the job needs anyway.
+/// The site that reads the file from its source. Any site can read an uploaded file from the
+/// replicas, so it is the survey's first, which the job needs anyway.
 pub fn origin(work: &Divisible, file: FileId) -> Site {
     match &work.file(file).origin {
         Origin::Exported(exported) => exported.site,
@@ -47,94 +50,89 @@ pub fn origin(work: &Divisible, file: FileId) -> Site {
     }
 }
 
-/// Takes part in the broadcast, with the copy that came from the cache if there is one.
+/// Those that may have the file.
+fn sites(context: &Context, work: &Divisible, file: FileId) -> BTreeSet<Site> {
+    let may_have = |site: &Site| work.needs.allows_site(*site) || *site == origin(work, file);
+    context.fabric.config().sites.iter().map(|site| site.name).filter(may_have).collect()
+}
+
+/// Fetches the file, unless it has come from the cache, and serves it. Ends only if it can never be
+/// had.
 async fn join(
     context: &Arc<Context>,
-    job: &Arc<GatewayJob>,
-    file_id: FileId,
-    mut restored: Option<Arc<IncomingFile>>,
-) -> SourceFault {
-    loop {
-        let fault = match restored.take().map_or_else(|| empty_copy(context, job, file_id), Ok) {
-            Ok(file) => spread(context, job, file_id, file).await,
-            Err(error) => no_room(context, job, file_id, error),
-        };
-        match fault {
-            SourceFault::OutOfReach(_) => report_fault(context, job, fault),
-            fatal => return fatal,
-        }
-        sleep(RETRY).await;
-    }
-}
-
-fn empty_copy(
-    context: &Context,
     job: &GatewayJob,
     file_id: FileId,
-) -> io::Result<Arc<IncomingFile>> {
-    let name = NamedTempFile::new_in(&context.data)?;
-    IncomingFile::create(name.path(), job.work.file(file_id).origin.bytes()).map(Arc::new)
-}
-
-/// Lasts for as long as the copy is sound.
-async fn spread(
-    context: &Arc<Context>,
-    job: &Arc<GatewayJob>,
-    file_id: FileId,
-    file: Arc<IncomingFile>,
+    restored: Option<Arc<Blob>>,
 ) -> SourceFault {
-    let (me, named) = (context.fabric.peer(), job.work.file(file_id));
-    let (sender, events) = mpsc::channel(QUEUED_EVENTS);
-    let handle = BroadcastHandle {
-        reader: file.reader(),
-        here: me,
-        file: Arc::downgrade(&file),
-        events: sender.clone(),
-    };
-    let (swarm, mut filling) = (Swarm::new(context, job, file_id, &handle), JoinSet::new());
-    job.files.send_modify(|files| drop(files.insert(file_id, handle)));
-    if !file.is_whole() {
-        let (context, job, file) = (context.clone(), job.clone(), file.clone());
-        filling.spawn(async move {
-            match origin(&job.work, file_id) == me.site {
-                true => source::fill(&context, &job, file_id, &file).await,
-                false => source::stand_in(&context, &job, file_id, &file, sender).await,
+    let blob = match restored {
+        Some(blob) => blob,
+        None => loop {
+            match empty_copy(context, job, file_id).await {
+                Ok(blob) => break blob,
+                Err(error) => wait_for_room(context, job, file_id, error).await,
             }
-        });
-    }
-    tokio::select! {
-        Some(Ok(Err(fault))) = filling.join_next() => fault,
-        () = file.damaged() => {
-            tracing::error!(job = %job.id, file = named.name, "a file is damaged on the disk");
-            job.files.send_modify(|files| drop(files.remove(&file_id)));
-            SourceFault::OutOfReach(format!("{me} has a damaged copy of `{}`", named.name))
+        },
+    };
+    let carriage = Carriage {
+        blocks: blob.blocks(),
+        sites: sites(context, &job.work, file_id),
+        route: job.manifest.access.route(Route::Direct),
+    };
+    let download = Download::new(job.id, file_id, blob);
+    let _closer = download.closed.clone().drop_guard();
+    let file = SharedFile { download, carriage: Arc::new(carriage) };
+    let providers = LeaderProviders::new(context, job, &file);
+    let fetching = async {
+        loop {
+            match file.download.run(&providers).await {
+                Stop::Fatal(why) => return SourceFault::Fatal(why),
+                // A block that was read again, after rot, is not what it was.
+                Stop::Disk(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return changed_unseen(job, file_id);
+                }
+                Stop::Disk(error) => wait_for_room(context, job, file_id, error).await,
+            }
         }
-        never = swarm.run(events) => never,
-    }
-}
-
-fn report_fault(context: &Context, job: &GatewayJob, fault: SourceFault) {
-    // A full queue may drop this, since a fault is reported for as long as it lasts.
-    let _ = context.notifications.try_send(Notification::BroadcastFailed(job.id, fault));
-}
-
-fn no_room(context: &Context, job: &GatewayJob, file_id: FileId, error: io::Error) -> SourceFault {
-    let (me, name) = (context.fabric.peer(), &job.work.file(file_id).name);
-    SourceFault::OutOfReach(format!("{me} has no room for `{name}`: {error}"))
-}
-
-/// Takes another site's pieces, as the leader or as the carrier of a stripe.
-pub async fn take(
-    context: &Context,
-    (job, file): (JobId, FileId),
-    from: Site,
-    mut stream: Stream,
-) -> io::Result<()> {
-    tokio::select! {
-        biased;
-        handle = BroadcastHandle::find(context, job, file) => {
-            handle?.receive((from, context.fabric.peer()), &mut stream, usize::MAX, PATIENCE).await
+    };
+    let publish = || job.files.send_modify(|files| drop(files.insert(file_id, file.clone())));
+    let sharing = async {
+        if origin(&job.work, file_id) == context.fabric.peer().site {
+            source::read(context, job, &file.download, &providers, publish).await?;
+        } else {
+            file.download.want(file.download.blob.blocks().all());
+            publish();
+            providers.follow_until_whole().await;
         }
-        handle = context.stripes.find(job, file) => handle.take(from, stream).await,
+        std::future::pending().await
+    };
+    tokio::select! {
+        fault = fetching => fault,
+        Err::<(), _>(fault) = sharing => fault,
     }
+}
+
+async fn empty_copy(context: &Context, job: &GatewayJob, file: FileId) -> io::Result<Arc<Blob>> {
+    create(context, Blocks::of(job.work.file(file).origin.bytes())).await
+}
+
+/// A large file goes to the disk, and leaves the memory to the chunks.
+async fn create(context: &Context, blocks: Blocks) -> io::Result<Arc<Blob>> {
+    let medium = if blocks.bytes() <= SMALL_BYTES { Medium::Any } else { Medium::Disk };
+    context.store.create(blocks, medium).await
+}
+
+async fn wait_for_room(context: &Context, job: &GatewayJob, file: FileId, error: io::Error) {
+    let (me, name) = (context.fabric.peer(), &job.work.file(file).name);
+    report_obstacle(context, job, format!("{me} has no room for `{name}`: {error}"));
+    sleep(RETRY).await;
+}
+
+fn report_obstacle(context: &Context, job: &GatewayJob, why: String) {
+    let notification = Notification::BroadcastFailed(job.id, SourceFault::OutOfReach(why));
+    // A full queue may drop this, since an obstacle is reported for as long as it lasts.
+    let _ = context.notifications.try_send(notification);
+}
+
+fn changed_unseen(job: &GatewayJob, file: FileId) -> SourceFault {
+    SourceFault::Fatal(format!("the file `{}`: {CHANGED_UNSEEN}", job.work.file(file).name))
 }

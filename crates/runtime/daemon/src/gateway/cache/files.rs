@@ -5,16 +5,16 @@
 
 use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
-use gridspan_collective::broadcast::{Piece, Pieces};
+use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
     Digest, Name,
+    blocks::Blocks,
     job::{Blob, NamedFile, Origin},
 };
 use gridspan_protocol::cache::{
     Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Put, Request, Terms, Version,
 };
 use gridspan_scheduler::cache::Directory;
-use tokio::task::block_in_place;
 
 use super::{Context, InUse, PATIENCE, Sink, ask, ask_each, check, chunks, get, hosts};
 use crate::transfer::{INTRA_SITE_STALL, within};
@@ -60,21 +60,21 @@ impl FileCache {
         self.candidates.iter().any(|(_, _, version)| version.digest == digest)
     }
 
-    /// Hands `store` the pieces in order. Nobody may read them unless this succeeds.
+    /// Fills an empty copy. Nobody may read it unless this succeeds.
     pub async fn restore(
         &self,
         context: &Context,
         digest: Digest,
-        mut store: impl FnMut(Piece, &[u8]) -> io::Result<()>,
+        copy: &StoredBlob,
     ) -> io::Result<()> {
         let found = self.candidates.iter().find(|(_, _, version)| version.digest == digest);
         let &(host, key, _) = found.ok_or(io::ErrorKind::NotFound)?;
         let loading = async {
             let mut answer = get(context, host, digest, self.bytes).await?;
-            let pieces = Pieces::of(self.bytes);
-            for (piece, range) in pieces.all().filter_map(|it| Some((it, pieces.range(it)?))) {
+            for block in copy.blocks().all() {
+                let range = copy.blocks().range(block);
                 let taking = async { Ok(answer.take(range.end - range.start).await?) };
-                store(piece, &within(INTRA_SITE_STALL, taking).await?)?;
+                copy.write(block, within(INTRA_SITE_STALL, taking).await?).await?;
             }
             context.metrics.cached_bytes.inc_by(self.bytes);
             Ok(())
@@ -94,7 +94,7 @@ impl FileCache {
     pub async fn keep(
         &self,
         context: &Context,
-        read: impl Fn(Piece, &mut Vec<u8>) -> io::Result<()>,
+        copy: &StoredBlob,
         terms: Option<Terms>,
     ) -> io::Result<()> {
         if terms.as_ref().is_some_and(|terms| !terms.may_keep) {
@@ -109,12 +109,7 @@ impl FileCache {
         let placement = self.in_use.placement(host.ok_or(io::ErrorKind::StorageFull)?, 0);
         let export = terms.map(|terms| Arc::new(terms.export));
         let put = Put { key: self.key, bytes: self.bytes, stamp: None, export, placement };
-        let (mut sink, mut bytes) = (Sink::open(context, put).await?, Vec::new());
-        for piece in Pieces::of(self.bytes).all() {
-            block_in_place(|| read(piece, &mut bytes))?;
-            sink.append(&bytes).await?;
-        }
-        sink.finish().await
+        Sink::open(context, put).await?.write_blob(copy).await
     }
 }
 
@@ -127,16 +122,26 @@ pub async fn load_upload(
 ) -> io::Result<()> {
     let file = NamedFile { name, origin: Origin::Uploaded(blob) };
     let Some(cache) = FileCache::open(context, &file, user).await else { return load.await };
-    let range = move |piece| Pieces::of(blob.bytes).range(piece).expect("it is one of the file's");
-    let store = |piece, bytes: &[u8]| spool.write_all_at(bytes, range(piece).start);
-    if cache.restore(context, blob.digest, store).await.is_err() {
-        load.await?;
-        let (context, spool) = (context.clone(), spool.try_clone()?);
-        let read = move |piece, bytes: &mut Vec<u8>| {
-            bytes.resize(range(piece).count(), 0);
-            spool.read_exact_at(bytes, range(piece).start)
-        };
-        tokio::spawn(async move { cache.keep(&context, read, None).await });
+    let copy = context.store.create(Blocks::of(blob.bytes), Medium::Disk).await?;
+    if cache.restore(context, blob.digest, &copy).await.is_ok() {
+        for block in copy.blocks().all() {
+            let (bytes, spool) = (copy.read(block).await?, spool.try_clone()?);
+            let start = copy.blocks().range(block).start;
+            context.store.io(move || spool.write_all_at(&bytes, start)).await?;
+        }
+        return Ok(());
     }
+    load.await?;
+    let (context, spool) = (context.clone(), Arc::new(spool.try_clone()?));
+    tokio::spawn(async move {
+        let copy = context.store.create(Blocks::of(blob.bytes), Medium::Disk).await?;
+        for block in copy.blocks().all() {
+            let (range, spool) = (copy.blocks().range(block), spool.clone());
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            let read = move || spool.read_exact_at(&mut bytes, range.start).map(|()| bytes);
+            copy.write(block, context.store.io(read).await?.into()).await?;
+        }
+        cache.keep(&context, &copy, None).await
+    });
     Ok(())
 }

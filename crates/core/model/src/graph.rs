@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Link, Network, Site};
+use crate::{Link, Network, Site};
 
 /// The tree from `root` with the widest paths, through the sites that are `allowed`: the link that
 /// leads into each site that can be reached.

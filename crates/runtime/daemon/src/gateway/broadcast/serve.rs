@@ -1,0 +1,120 @@
+//! Answers other sites, the site's other gateways and its hosts about a job's files.
+
+use std::{io, sync::Arc, time::Duration};
+
+use gridspan_fetch::{Holder, providers::announcement_delay};
+use gridspan_model::{FileId, JobId, Peer, Role, blocks::Block};
+use gridspan_protocol::{call::HostPlace, get::Get};
+use gridspan_transport::{Stream, wire};
+use tokio::io::AsyncReadExt;
+
+use super::{Context, GatewayJob, SharedFile, carrier};
+use crate::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
+
+/// Waits, since a caller may have heard of the job before this gateway has.
+async fn find_job(context: &Context, job: JobId) -> io::Result<Arc<GatewayJob>> {
+    let mut jobs = context.jobs.subscribe();
+    let open =
+        async { jobs.wait_for(|jobs| jobs.contains_key(&job)).await.map(|it| it[&job].clone()) };
+    tokio::time::timeout(INTER_SITE_STALL, open).await?.map_err(io::Error::other)
+}
+
+/// Waits until this site's leader has begun to fetch the file, or the job has ended.
+async fn find_file(job: Arc<GatewayJob>, file: FileId) -> io::Result<SharedFile> {
+    let mut files = job.files.subscribe();
+    drop(job);
+    let is_open = |copy: &SharedFile| !copy.download.closed.is_cancelled();
+    let found = files.wait_for(|files| files.get(&file).is_some_and(is_open)).await;
+    Ok(found.map_err(io::Error::other)?[&file].clone())
+}
+
+fn admit(file: &SharedFile, caller: Peer) -> io::Result<()> {
+    let is_allowed = file.carriage.sites.contains(&caller.site);
+    is_allowed.then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// Answers a [`Get`] for a file. `from` is the gateway from which the leader wants it fetched.
+pub async fn give(
+    context: &Arc<Context>,
+    caller: Peer,
+    (job, file, from): (JobId, FileId, Option<Peer>),
+    get: &Get,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    let me = context.fabric.peer();
+    let leader = match from {
+        Some(_) => Some(caller),
+        // The site's own hosts and gateways ask only the gateway that they take for the leader.
+        None if caller.site == me.site => None,
+        None => context.leader_of(me.site).filter(|&leader| leader != me),
+    };
+    let copy = match leader {
+        Some(leader) => carrier::find(context, leader, job, file).await?,
+        None => find_file(find_job(context, job).await?, file).await?,
+    };
+    admit(&copy, caller)?;
+    if let Some(from) = from {
+        // The leader drops its stream when another provider has been quicker.
+        tokio::select! {
+            brought = carrier::bring(context, &copy, get, from) => brought?,
+            _ = stream.read_u8() => return Ok(()),
+        }
+    }
+    copy.download.fetch_and_send(get, stream).await
+}
+
+/// Answers [`Call::Carry`](gridspan_protocol::call::Call::Carry).
+pub async fn serve_carrier(
+    context: &Context,
+    (job, file): (JobId, FileId),
+    mut stream: Stream,
+) -> io::Result<()> {
+    let copy = find_file(find_job(context, job).await?, file).await?;
+    wire::write(&mut stream, &*copy.carriage).await?;
+    copy.download.closed.run_until_cancelled(stream.read_u8()).await;
+    Ok(())
+}
+
+/// Answers [`Call::Holdings`](gridspan_protocol::call::Call::Holdings).
+///
+/// A host first lists what it has, since a new leader lacks what its predecessor brought in. It
+/// writes a byte whenever it is starving. If other hosts have the files already, that is what makes a
+/// new leader fetch them.
+pub async fn serve_holdings(
+    context: &Context,
+    caller: Peer,
+    (job, file): (JobId, FileId),
+    host: Option<HostPlace>,
+    mut stream: Stream,
+) -> io::Result<()> {
+    let job = find_job(context, job).await?;
+    let theirs: Vec<Block> = match caller.role {
+        Role::Node => within(INTRA_SITE_STALL, wire::read(&mut stream)).await?,
+        _ => Vec::new(),
+    };
+    let wants_files = job.wants_files.clone();
+    let (mut from_caller, mut to_caller) = tokio::io::split(stream);
+    let listening = async {
+        loop {
+            from_caller.read_u8().await?;
+            host.inspect(|_| wants_files.cancel());
+        }
+    };
+    let announcing = async {
+        let copy = find_file(job, file).await?;
+        admit(&copy, caller)?;
+        let (download, mut delay) = (&copy.download, Duration::ZERO);
+        if let Some(HostPlace { address, place }) = host {
+            let blob = &download.blob;
+            if theirs.iter().any(|&block| block < blob.blocks().count() && !blob.has(block)) {
+                download.tell(|fetcher, _| fetcher.announced(Holder::Host(address), theirs));
+            }
+            delay = announcement_delay(place, blob.blocks().bytes());
+        }
+        download.announce(&mut to_caller, delay).await
+    };
+    tokio::select! {
+        outcome = announcing => outcome,
+        outcome = listening => outcome,
+    }
+}
