@@ -44,6 +44,7 @@ nav:
   - Design:
       - docs/contributing.md
       - docs/design/architecture.md
+      - docs/design/data-path.md
       - docs/design/glossary.md
       - docs/design/faults.md
       - docs/design/security.md

@@ -23,8 +23,8 @@ use crate::{
 const WARM_UP: Duration = Duration::from_secs(5);
 /// A night that takes this many floors, and a minute, is taken never to end.
 const MOST_FLOORS: f64 = 10.0;
-/// What a gateway reads ahead by default.
-const BUFFER_BYTES: u64 = 8 << 30;
+/// What a gateway reads ahead by default, if its disk has about 100 GB free.
+const BUFFER_BYTES: u64 = 32 << 30;
 const NODES_PER_HOST: u32 = 32;
 /// How often in a floor the unsaved work is counted.
 const SAMPLES: f64 = 500.0;

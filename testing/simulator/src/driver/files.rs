@@ -220,7 +220,7 @@ impl World {
             self.call(gateway, follower.pid, move |world, callee| match callee {
                 Some(follower) => world.hear_holdings(follower, job, (me, number), news),
                 None => {
-                    drop(world.broadcasting(gateway, job).map(|mine| mine.told.remove(&theirs)))
+                    world.broadcasting(gateway, job).map(|mine| mine.told.remove(&theirs));
                 }
             });
         }
