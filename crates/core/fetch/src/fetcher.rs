@@ -119,10 +119,7 @@ impl Fetcher {
     pub fn set_providers(&mut self, providers: &BTreeMap<Provider, Expectation>) {
         let gone = self.pipes.extract_if(.., |provider, _| !providers.contains_key(provider));
         for (provider, pipe) in Vec::from_iter(gone) {
-            for flight in pipe.flights {
-                self.effects.push_back(Effect::Cancel(provider, flight.block));
-                self.review_block(flight.block);
-            }
+            pipe.flights.iter().for_each(|flight| self.abandon(provider, flight.block));
         }
         for (&provider, &expected) in providers {
             let new = || Pipe::new(expected, self.blocks.block_bytes());
@@ -181,6 +178,11 @@ impl Fetcher {
         self.review_block(block);
     }
 
+    fn abandon(&mut self, provider: Provider, block: Block) {
+        self.effects.push_back(Effect::Cancel(provider, block));
+        self.review_block(block);
+    }
+
     fn review_block(&mut self, block: Block) {
         let is_requested = self.pipes.values().any(|pipe| pipe.has(block));
         self.unrequested.set(block, self.wanted[block] && !is_requested);
@@ -189,6 +191,10 @@ impl Fetcher {
     /// Fills every window, always choosing the provider that would deliver soonest. Call it after a
     /// batch of events, and every [`TICK`].
     pub fn advance(&mut self, now: Time) {
+        let expired = self.pipes.iter_mut().map(|(&provider, pipe)| (provider, pipe.expire(now)));
+        for (provider, blocks) in Vec::from_iter(expired) {
+            blocks.into_iter().for_each(|block| self.abandon(provider, block));
+        }
         let mut open = self.unrequested.clone();
         open.union_with(&self.overdue(now));
         let has_some = |provider: &Provider| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridspan_model::{Time, blocks::Block};
 
-use crate::Expectation;
+use crate::{Expectation, providers::STARVED};
 
 /// Requested beyond one round trip, so that neither a busy host nor a low estimate idles a link.
 const WINDOW_SLACK: Duration = Duration::from_millis(80);
@@ -39,6 +39,8 @@ pub(crate) struct Pipe {
     least_latency: Option<Duration>,
     last_end: Time,
     pause: Duration,
+    /// How long it may be silent with an overdue request before all its requests are given up.
+    patience: Duration,
 }
 
 impl Pipe {
@@ -51,6 +53,7 @@ impl Pipe {
             least_latency: None,
             last_end: Time::default(),
             pause: Duration::ZERO,
+            patience: STARVED,
         }
     }
 
@@ -113,6 +116,7 @@ impl Pipe {
             self.least_latency =
                 Some(self.least_latency.map_or(latency, |least| least.min(latency)));
             self.pause = Duration::ZERO;
+            self.patience = STARVED.max(latency * 2);
         }
     }
 
@@ -131,6 +135,20 @@ impl Pipe {
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             self.last_end = now;
         }
+    }
+
+    /// Gives up the requests if the provider has fallen silent, and returns their blocks. They may have
+    /// gone to a frozen process, and new ones would reach its successor. The patience doubles, so
+    /// that a provider which is only very slow gets a block through in the end.
+    pub fn expire(&mut self, now: Time) -> Vec<Block> {
+        let is_silent = |first: &Flight| now - first.overdue.max(self.last_end) >= self.patience;
+        if !self.flights.first().is_some_and(is_silent) {
+            return Vec::new();
+        }
+        self.patience = self.patience.saturating_mul(2);
+        let blocks = Vec::from_iter(self.flights.iter().map(|flight| flight.block));
+        blocks.iter().for_each(|&block| self.failed(now, block));
+        blocks
     }
 
     fn end_and_measure(&mut self, now: Time, block: Block) -> Option<Flight> {

@@ -399,6 +399,23 @@ fn the_origin_is_away_for_a_while() {
     assert!(sites.finish()[5] < 4.0);
 }
 
+/// As when the only provider is frozen, and another process takes its place.
+#[test]
+fn requests_that_are_never_answered_are_made_again() {
+    let mut sites = Sites::new(&[(0, 1, 100.0, 20)], 20 * MB);
+    sites.run_until(0.5);
+    sites.world.paths.get_mut(&(0, 1)).unwrap().queue.clear();
+    sites.world.due.clear();
+    assert!(sites.finish()[1] < 5.0);
+}
+
+#[test]
+fn a_link_that_is_far_slower_than_was_measured_still_delivers() {
+    let mut sites = Sites::new(&[(0, 1, 1000.0, 20)], 300_000);
+    sites.set_link((0, 1), 0.05);
+    assert!(sites.finish()[1] < 100.0);
+}
+
 #[test]
 fn the_only_relay_never_takes_part() {
     let mut sites = Sites::new(&[(0, 1, 100.0, 20), (1, 2, 100.0, 20)], 10 * MB);

@@ -69,7 +69,7 @@ impl BlobName {
             (Self::Export { .. }, Gateway, Gateway) => true,
             (Self::Export { .. } | Self::Cached(_), Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { from: None, .. }, Gateway, Gateway) => true,
-            (Self::File { from: None, .. }, Node, Gateway | Node) => is_same_site,
+            (Self::File { from: None, .. }, Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { .. }, Gateway, Gateway) => is_same_site,
             (Self::Chunk(_), Node, Gateway) => is_same_site,
             (Self::Saved(_), Gateway | Replica, Replica) => true,

@@ -72,7 +72,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Chunk { job, chunk: 0 }, "n>g"),
         (Call::Holdings { job, file: FileId(0), host: Some(host) }, "n>g n>n"),
         (Call::Holdings { job, file: FileId(0), host: None }, "*g>g"),
-        (Call::Get(Get::new(file(None), 0..1)), "*g>g n>g n>n"),
+        (Call::Get(Get::new(file(None), 0..1)), "*g>g g>n n>g n>n"),
         (Call::Get(Get::new(file(Some(user)), 0..1)), "g>g"),
         (Call::Get(read.clone().into()), "*g>g g>n n>g n>n"),
         (
