@@ -47,14 +47,14 @@ pub fn fetch(
     Ends { via, from }: Ends,
     priority: Priority,
 ) -> impl Future<Output = Result<(), SourceFault>> + use<> {
-    let cached_at = job.cache.host_of(chunk);
+    let is_cached = job.cache.host_of(chunk).is_some();
     let new = || {
         let id = HoldId(rand::random());
         Arc::new(TrackedChunk {
             id,
             attempts: AtomicU32::new(0),
             priority: watch::Sender::new(priority),
-            cached_at,
+            cached_at: OnceLock::new(),
             place: OnceLock::new(),
         })
     };
@@ -72,13 +72,19 @@ pub fn fetch(
         false => context.fabric.open(via, Priority::Interactive, Route::Any),
     };
     // Opened here, so that streams are in the order in which the leader wants the chunks.
-    let stream = (!stays_in_file && cached_at.is_none()).then(|| open(&context));
+    let stream = (!stays_in_file && !is_cached).then(|| open(&context));
     async move {
         let read = job.manifest.locate(&context.fabric, chunk).await?;
         if tracked.place.get().is_some() {
             return Ok(());
         }
         let whole = 0..read.bytes();
+        if !stays_in_file {
+            // A changed chunk is cached on the host that has its old version, and replaces that.
+            // Otherwise a later job might find the old one.
+            job.cache.listed().await;
+            job.cache.host_of(chunk).map(|host| tracked.cached_at.set(host));
+        }
         let place = if stays_in_file {
             let reader = exports::find_reader(&context, &read).await?;
             let holder = reader.unwrap_or(Machine::Gateway(via));
@@ -89,9 +95,7 @@ pub fn fetch(
             let get = Get::new(BlobName::Cached(digest), whole);
             ChunkPlace { location: Location { get, holder: host }, _pin: None }
         } else {
-            // A changed chunk is cached on the host that has its old version, and replaces that.
-            // Otherwise a later job might find the old one.
-            let host = cached_at.or(tracked.cached_at).unwrap_or(Machine::Gateway(via));
+            let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
             let room = job.cache.reserve(chunk, &read, host);
             let placement = room.as_ref().map(|room| room.placement.clone());
             let bytes = read.bytes();

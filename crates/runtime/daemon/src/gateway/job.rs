@@ -52,7 +52,7 @@ pub struct TrackedChunk {
     /// The priority of its fetch, which the leader may raise.
     pub priority: watch::Sender<Priority>,
     /// The host that had it cached at the first attempt, which forgets a version that has changed.
-    pub cached_at: Option<Machine>,
+    pub cached_at: OnceLock<Machine>,
     /// Empty until the chunk can be had.
     pub place: OnceLock<ChunkPlace>,
 }
