@@ -121,6 +121,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 ## Running a consortium
 
 - [One authority, and a signed membership](one-registrar-and-a-charter.md)
+- [Each gateway is its site's issuer, and the root key stays offline](each-gateway-issues.md)
 - [One file, one secret a site, one command a host](one-file-and-one-secret.md)
 - [One build for the wheel and the tarball](one-build-for-the-wheel-and-the-tarball.md)
 - [Changing the replicas without breaking promise 1](changing-the-replicas.md)

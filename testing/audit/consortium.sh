@@ -11,9 +11,11 @@ declare -A pids
 # A member is SITE/ROLE/NAME.
 home() { echo "$records/homes/$1"; }
 data() { echo "$records/data/$1"; }
-as() { GRIDSPAN_HOME=$(home "$1") gridspan "${@:2}"; }
+# at MEMBER COMMAND...    SITE/user/ada is a's ada, working at that site
+at() { GRIDSPAN_SITE=${GRIDSPAN_SITE:-${1%%/*}} GRIDSPAN_HOME=$(home "$1") "${@:2}"; }
+as() { at "$1" gridspan "${@:2}"; }
 # briefly SECONDS MEMBER COMMAND...
-briefly() { GRIDSPAN_HOME=$(home "$2") timeout "$1" gridspan "${@:3}"; }
+briefly() { at "$2" timeout "$1" gridspan "${@:3}"; }
 authority() { as a/gateway/g0 "$@"; }
 redeem() { gridspan join --home "$(home "$1")" --export "$records/exports" "${@:3}" - <<<"$2" >/dev/null; }
 enrol() { redeem "${1%=*}" "$(authority invite "$@")"; }
@@ -39,15 +41,16 @@ restart() { stop "$@" && for member; do start "$member"; done; }
 voters() { [ "$(as a/user/ada status --json | jq '[.replicas[] | select(.voting)] | length')" = "$1" ]; }
 has_nodes() { [ "$(as a/user/ada status --json | jq '[.sites[].nodes] | add')" = "$1" ]; }
 
-# init_as MEMBER FIRST-PORT 'SITE...' OPTION...    founds a consortium, whose authority's home is MEMBER's
+# init_as MEMBER FIRST-PORT 'SITE...' OPTION...    founds a consortium, whose first gateway is MEMBER, and has the root key beside its home
 init_as() {
     local site port=$2 folder=$records/first-$2
     for site in $3; do
         printf '[[site]]\nname = "%s"\ngateways.g0 = "127.0.0.1:%d"\nreplicas.r0 = "localhost"\n' "$site" $((port++))
     done >"$folder.toml"
     gridspan init --folder "$folder" "${@:4}" "$folder.toml" >/dev/null
-    gridspan up --folder "$folder" --no-start --export "$records/exports"
-    mkdir -p "$(dirname "$(home "$1")")" && mv "$folder/gateway" "$(home "$1")" && rm -r "$folder"
+    gridspan up --folder "$folder" --no-start --host 127.0.0.1 --export "$records/exports" "$folder/secrets/${3%% *}.secret" >/dev/null
+    mkdir -p "$(dirname "$(home "$1")")" && mv "$folder/gateway" "$(home "$1")"
+    mv -T "$folder/root" "$(home "$1")/../root" && rm -r "$folder"
 }
 
 # found SITE... [-- OPTION...]    each has a gateway, a replica, two nodes and the user ada
@@ -59,9 +62,10 @@ found() {
     for site in "${sites[@]}"; do
         [ "$site" = a ] || { enrol "$site/gateway/g0" && start "$site/gateway/g0"; }
         enrol "$site/replica/r0" && once "$site/replica/r0" --found 2>/dev/null && start "$site/replica/r0"
-        enrol "$site/user/ada" --existing
         add_nodes "$site"
     done
+    enrol a/user/ada
+    for site in "${sites[@]:1}"; do mkdir -p "$(home "$site/user")" && cp -a "$(home a/user/ada)" "$(home "$site/user")"; done
     within 20 as a/user/ada status >/dev/null 2>&1
 }
 
@@ -78,5 +82,5 @@ add_nodes() {
 # copy USER ID [OPTION...]    a small job, whose result is checked
 seq 1000 >numbers
 job="--input numbers --split bytes:500 --reduce concat"
-copy() { GRIDSPAN_HOME=$(home "$1") timeout 40 gridspan run --id "$2" $job --output "$2" -- cat && cmp numbers "$2"; }
-fetches() { rm -f "$2" && GRIDSPAN_HOME=$(home "$1") timeout 40 gridspan fetch "$2" --output "$2" && cmp numbers "$2"; }
+copy() { at "$1" timeout 40 gridspan run --id "$2" $job --output "$2" -- cat && cmp numbers "$2"; }
+fetches() { rm -f "$2" && at "$1" timeout 40 gridspan fetch "$2" --output "$2" && cmp numbers "$2"; }

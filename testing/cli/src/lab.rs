@@ -69,7 +69,7 @@ pub enum Command {
         #[arg(long)]
         host: Option<Name>,
         #[arg(long, default_value = USER)]
-        user: Name,
+        user: gridspan_model::UserName,
         #[arg(long, hide = true)]
         network_only: bool,
         #[arg(required = true, trailing_var_arg = true)]

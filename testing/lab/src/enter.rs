@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridspan_model::Name;
+use gridspan_model::UserName;
 use nix::{
     sched::{CloneFlags, setns},
     sys::{
@@ -57,7 +57,7 @@ impl EntryMode {
 pub fn enter(
     lab: &Lab,
     host: Host,
-    user: Name,
+    user: UserName,
     entry: EntryMode,
     command_line: &[OsString],
 ) -> Result<u8> {
@@ -71,6 +71,7 @@ pub fn enter(
         .env(FOLDER_VARIABLE, lab.dir(host.site))
         .env("GRIDSPAN_LAB_SPEED", lab.options().site(host.site)?.speed.to_string())
         .env("PATH", search_path(&lab.options().binary)?)
+        .env("GRIDSPAN_SITE", host.site.to_string())
         .env("GRIDSPAN_HOME", lab.folder().user_home(host.site, user));
     join(lab, host, entry).with_context(|| format!("cannot enter {}", host.hostname()))?;
 

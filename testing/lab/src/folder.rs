@@ -12,7 +12,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use gridspan_model::{Name, Site};
+use gridspan_model::Site;
+use gridspan_model::UserName;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::{Pid, getuid},
@@ -92,8 +93,8 @@ impl Folder {
         self.site(site).join("users")
     }
 
-    pub fn user_home(&self, site: Site, user: Name) -> PathBuf {
-        self.users(site).join(user.as_str())
+    pub fn user_home(&self, site: Site, user: UserName) -> PathBuf {
+        self.users(site).join(String::from(user))
     }
 
     /// Seen by this host alone, as are all the folders below.

@@ -1,16 +1,21 @@
 //! What an operator would put on each host: a certificate, a key, the membership and the settings.
 //! They have names and addresses, and no rate, round trip or speed.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
-use gridspan_identity::first_membership;
+use gridspan_identity::first_charter;
 use gridspan_model::{
-    Name, Peer, Role, Site,
+    Peer, Role, Site, UserName,
     config::{CacheDisk, Config, GatewayConfig, NodeConfig, SiteConfig},
     membership::{Member, Membership},
 };
-use gridspan_transport::{Authority, Home};
+use gridspan_transport::{Authority, Credentials, Home};
 
 use crate::{Folder, Host, Options};
 
@@ -18,8 +23,18 @@ const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
     let authority = Authority::create()?;
-    fs::create_dir_all(folder.authority())?;
+    let charter = authority.sign(charter(&consortium(options))?)?;
     authority.save(&folder.authority())?;
+    Authority::save_membership(&folder.authority(), &charter)?;
+    let mut gateways = BTreeMap::new();
+    for host in options.all_hosts().filter(|host| host.role == Role::Gateway) {
+        let credentials = authority.issue(host.peer(), CERTIFICATE_LIFETIME)?;
+        credentials.adopt_membership(charter.text())?;
+        if !Credentials::is_in(&issuer(folder, host.site)) {
+            credentials.save(&issuer(folder, host.site))?;
+        }
+        gateways.insert(host.peer(), credentials);
+    }
     let mut hostnames = String::from("127.0.0.1 localhost\n");
     for host in options.all_hosts() {
         hostnames += &format!("{} {}\n", host.address, host.hostname());
@@ -32,11 +47,12 @@ pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
         if host.role != Role::User {
             let (node, cache) = (node_config(folder, options, &host)?, cache(options, &host));
             let config = Config { exports, node, cache, ..consortium(options) };
-            issue(&authority, host.peer(), config, &folder.home(&host))?;
+            match gateways.remove(&host.peer()) {
+                Some(credentials) => Home { config, credentials }.save(&folder.home(&host))?,
+                None => issue(folder, host.peer(), config, &folder.home(&host))?,
+            }
         }
     }
-    let authority_host = options.all_hosts().find(|host| host.role == Role::Gateway);
-    authority_host.iter().try_for_each(|host| authority.save(&folder.home(host)))?;
     Ok(fs::write(folder.hostnames(), hostnames)?)
 }
 
@@ -66,34 +82,40 @@ fn cache(options: &Options, host: &Host) -> Option<Vec<CacheDisk>> {
     (options.cache_on_nodes || quota_mib.is_some()).then(|| Vec::from_iter(disk))
 }
 
-/// Gives the user a home at the site, unless they have one.
-pub(crate) fn admit(folder: &Folder, options: &Options, site: Site, name: Name) -> Result<()> {
+/// Gives the user a home at the site, unless they have one. A name without a site is one of the
+/// first site's users, who can work at all.
+pub(crate) fn admit(folder: &Folder, options: &Options, site: Site, name: UserName) -> Result<()> {
     let home = folder.user_home(site, name);
     if home.exists() {
         return Ok(());
     }
     let draft = tempfile::tempdir_in(folder.users(site))?;
     let config = Config { exports: vec![folder.export(site)], ..consortium(options) };
-    let peer = Peer { site, role: Role::User, name };
-    issue(&Authority::load(&folder.authority())?, peer, config, draft.path())?;
+    let peer = name.written_at(options.sites().next().context("the topology has no site")?).peer();
+    issue(folder, peer, config, draft.path())?;
     // Of two commands that start together, either may win.
     fs::rename(draft.path(), &home)
         .or_else(|error| if home.exists() { Ok(()) } else { Err(error) })?;
     Ok(())
 }
 
-fn issue(authority: &Authority, peer: Peer, config: Config, home: &Path) -> Result<()> {
-    fs::create_dir_all(home)?;
-    let credentials = authority.issue(peer, CERTIFICATE_LIFETIME)?;
-    credentials.adopt_membership(authority.sign(membership(&config)?)?.text())?;
+/// A copy of the credentials of the site's first gateway, which no fault reaches.
+fn issuer(folder: &Folder, site: Site) -> PathBuf {
+    folder.authority().join(site.to_string())
+}
+
+fn issue(folder: &Folder, peer: Peer, config: Config, home: &Path) -> Result<()> {
+    let gateway = Credentials::load(&issuer(folder, peer.site))?;
+    let credentials = gateway.issue(peer, CERTIFICATE_LIFETIME)?;
+    credentials.adopt_membership(gateway.membership().context("it was saved with one")?.text())?;
     Ok(Home { config, credentials }.save(home)?)
 }
 
-/// As if the first gateway had founded the consortium, and all the others had joined.
-fn membership(config: &Config) -> Result<Membership> {
+/// As if all the gateways and replicas had joined.
+fn charter(config: &Config) -> Result<Membership> {
     let gateways: Vec<_> = config.gateways().map(|(peer, _)| peer).collect();
-    let authority_host = *gateways.first().context("the topology has no site")?;
-    let first = first_membership(authority_host, config.sites.clone(), CERTIFICATE_LIFETIME);
+    let authority = *gateways.first().context("the topology has no site")?;
+    let first = first_charter(authority, config.sites.clone(), CERTIFICATE_LIFETIME);
     let members = gateways.into_iter().chain(config.replicas());
     Ok(Membership {
         members: members.map(|peer| Member { peer, joined: first.version }).collect(),

@@ -10,7 +10,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridspan_model::{Name, Role, Site};
+use gridspan_model::UserName;
+use gridspan_model::{Role, Site};
 use serde::Serialize;
 
 use crate::{EntryMode, Lab, enter::join, homes};
@@ -28,7 +29,7 @@ pub struct Relay {
 
 /// Forwards the ports for as long as this process lives. It moves to the network of the site's login
 /// host for good, and must have a single thread.
-pub fn relay(lab: &Lab, user: Name) -> Result<Relay> {
+pub fn relay(lab: &Lab, user: UserName) -> Result<Relay> {
     let sites = Vec::from_iter(lab.options().sites());
     let site = *sites.first().context("the topology has no site")?;
     homes::admit(lab.folder(), lab.options(), site, user)?;

@@ -54,6 +54,14 @@ impl Consortium {
     fn dismiss(&self, by: &str, at: &str) -> Result<(), String> {
         let host = self.lab.options().host(site(by), "gateway0".parse().ok()).unwrap();
         let mut command = self.lab.exec_on(host.site, host.name, BINARY);
+        if by == "a" {
+            // The lab hides the root's folder from its hosts.
+            let root = self.lab.folder().disk(&host).join("root");
+            fs::create_dir_all(&root).unwrap();
+            let key = "root-key.pem";
+            fs::copy(self.lab.folder().authority().join(key), root.join(key)).unwrap();
+            command.env("GRIDSPAN_ROOT", root);
+        }
         command.args(["dismiss", &format!("{at}/replica/replica0"), "--home"]);
         let output = command.arg(self.lab.folder().home(&host)).output().unwrap();
         output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
@@ -164,12 +172,12 @@ fn an_ended_job_leaves_only_its_result_and_a_removed_one_nothing() {
 }
 
 #[test]
-fn only_the_authority_retires_a_replica_and_never_in_favour_of_one_site() {
+fn only_the_root_retires_a_replica_and_never_in_favour_of_one_site() {
     let consortium = Consortium::placed([2, 1, 1, 1, 0]);
     consortium.save();
     ["c", "d"].iter().for_each(|at| consortium.kill("replica", at, ", for_s = 3600"));
     wait_until("both are missed", || consortium.voters("a") == 3);
-    assert!(consortium.dismiss("b", "c").unwrap_err().contains("only the operator of a/gateway"));
+    assert!(consortium.dismiss("b", "c").unwrap_err().contains("only the holder of the root key"));
     consortium.dismiss("a", "c").unwrap();
     assert!(consortium.dismiss("a", "d").unwrap_err().contains("a would hold a majority"));
     consortium.lab.event("{ do = 'heal' }");

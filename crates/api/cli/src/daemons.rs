@@ -193,14 +193,14 @@ impl Folders {
         let home = Home::load(&self.home)?;
         let (peer, folder) = (home.credentials.peer(), self.home.display());
         anyhow::ensure!(peer.role == role, "{folder}: the certificate names {peer}, not a {role}");
-        // The authority checks the placement of replicas in a signed membership list. A list that
+        // The root checks the placement of replicas in a signed membership list. A list that
         // was written by hand is checked here.
         let by_hand = home.credentials.membership().is_none() && home.config.sites.len() > 1;
         let replicas: Vec<_> = home.config.replicas().collect();
         if let Some(site) = majority_site(&replicas).filter(|_| by_hand) {
             anyhow::bail!("{folder}: {site} holds a majority of the replicas; spread them out");
         }
-        let validity = home.credentials.check_holder(home.credentials.holder());
+        let validity = home.credentials.check_holder(&home.credentials.holder());
         validity.map_err(|why| anyhow::anyhow!("{why}: get an invitation, and `join --again`"))?;
         Ok(home)
     }

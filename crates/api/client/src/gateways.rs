@@ -241,7 +241,8 @@ async fn renew_if_due(credentials: &Credentials, tried: &Mutex<Option<Instant>>)
     let age = RENEWAL_AGE.min(expires.duration_since(issued).unwrap_or_default() / 10);
     {
         let mut tried = tried.lock().unwrap();
-        if SystemTime::now() < issued + age || tried.is_some_and(|at| at.elapsed() < age) {
+        let is_due = SystemTime::now() >= issued + age || credentials.has_lost_its_issuer();
+        if !is_due || tried.is_some_and(|at| at.elapsed() < age) {
             return;
         }
         *tried = Some(Instant::now());

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZeroU32, path::PathBuf};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +22,9 @@ pub struct Config {
     pub listen: Option<String>,
     /// Where a node, its ranks and their tunnels listen. A replica takes one of these too.
     pub ports: Option<Ports>,
+    /// The networks from which a gateway lets its site's hosts and users join. By default hosts
+    /// may join from the gateway's own subnet, if that is a private one.
+    pub networks: Option<Vec<IpNet>>,
     /// The only folders under which this site reads inputs.
     #[serde(default)]
     pub exports: Vec<PathBuf>,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Needs, Route, Site};
+use crate::{Needs, Route, Site, User, UserName};
 
 /// The rules lie in the export itself, so that all the hosts that share it obey the same ones.
 pub const FILE_NAME: &str = "gridspan-export.toml";
@@ -13,8 +13,8 @@ pub const FILE_NAME: &str = "gridspan-export.toml";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
-    /// Who may read it. `None` is every user.
-    pub users: Option<BTreeSet<Name>>,
+    /// Who may read it. A name without a site is one of the export's own. `None` is every user.
+    pub users: Option<BTreeSet<UserName>>,
     /// Where it may be computed on. `None` is every site.
     pub sites: Option<BTreeSet<Site>>,
     /// Whether other sites may keep it in their caches.
@@ -34,14 +34,14 @@ pub struct Rules {
 /// export's host need only check that those limits are within its rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
-    pub user: Name,
+    pub user: User,
     /// Empty for any site.
     pub sites: BTreeSet<Site>,
     pub may_relay: bool,
 }
 
 impl Access {
-    pub fn new(user: Name, needs: &Needs) -> Self {
+    pub fn new(user: User, needs: &Needs) -> Self {
         Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay }
     }
 
@@ -70,8 +70,11 @@ impl Rules {
         }
     }
 
-    pub fn admits(&self, user: Name) -> bool {
-        self.users.as_ref().is_none_or(|users| users.contains(&user))
+    /// `here` is the export's site.
+    pub fn admits(&self, user: User, here: Site) -> bool {
+        self.users
+            .as_ref()
+            .is_none_or(|users| users.iter().any(|name| name.written_at(here) == user))
     }
 
     pub fn computes_at(&self, site: Site) -> bool {
@@ -91,10 +94,16 @@ impl Rules {
     }
 
     /// Why this reader may not have the bytes, if it may not.
-    pub fn refusal(&self, Access { user, sites, may_relay }: &Access) -> Option<String> {
+    pub fn refusal(
+        &self,
+        Access { user, sites, may_relay }: &Access,
+        here: Site,
+    ) -> Option<String> {
         let is_within = |allowed: &BTreeSet<Site>| !sites.is_empty() && sites.is_subset(allowed);
         match &self.sites {
-            _ if !self.admits(*user) => Some(format!("its export does not let {user} read it")),
+            _ if !self.admits(*user, here) => {
+                Some(format!("its export does not let {user} read it"))
+            }
             Some(allowed) if !is_within(allowed) => {
                 Some(format!("its export allows only the sites {allowed:?}"))
             }
@@ -117,20 +126,25 @@ mod tests {
     #[test]
     fn only_a_job_that_keeps_to_the_rules_may_read() {
         let sites = |names: &str| names.split(' ').map(|it| it.parse().unwrap()).collect();
-        let (ada, bob) = ("ada".parse().unwrap(), "bob".parse().unwrap());
-        let (users, allowed) = (Some([ada].into()), Some(sites("a b")));
+        let here = "a".parse().unwrap();
+        let user = |text: &str| text.parse::<UserName>().unwrap().written_at(here);
+        let ada = user("ada");
+        let users = Some(["ada", "bob@b"].map(|name| name.parse().unwrap()).into());
+        let allowed = Some(sites("a b"));
         let rules = Rules { users, sites: allowed, relay: false, ..Rules::default() };
         let mut needs = Needs { sites: sites("b c"), ..Needs::default() };
         rules.confine(&mut needs).unwrap();
-        assert_eq!(rules.refusal(&Access::new(ada, &needs)), None);
+        assert_eq!(rules.refusal(&Access::new(ada, &needs), here), None);
+        assert!(rules.admits(user("bob@b"), here));
         let confined = Access::new(ada, &needs);
         for forged in [
-            Access { user: bob, ..confined.clone() },
+            Access { user: user("bob"), ..confined.clone() },
+            Access { user: user("ada@b"), ..confined.clone() },
             Access { sites: BTreeSet::new(), ..confined.clone() },
             Access { sites: sites("b c"), ..confined.clone() },
             Access { may_relay: true, ..confined },
         ] {
-            assert!(rules.refusal(&forged).is_some(), "{forged:?}");
+            assert!(rules.refusal(&forged, here).is_some(), "{forged:?}");
         }
         assert!(rules.confine(&mut Needs { sites: sites("c"), ..Needs::default() }).is_err());
     }

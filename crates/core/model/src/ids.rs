@@ -150,9 +150,80 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// A user may have a certificate of one name at several sites.
-    pub fn is_same_user(self, other: Self) -> bool {
-        (self.role, self.name) == (other.role, other.name)
+    pub fn user(self) -> User {
+        User { site: self.site, name: self.name }
+    }
+}
+
+/// A user, as in `ada@bergen`. Each site gives out its own names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct User {
+    pub site: Site,
+    pub name: Name,
+}
+
+impl User {
+    pub fn peer(self) -> Peer {
+        Peer { site: self.site, role: Role::User, name: self.name }
+    }
+}
+
+impl FromStr for User {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let UserName { name, site } = text.parse()?;
+        Ok(Self { site: site.ok_or_else(|| BadName(text.into()))?, name })
+    }
+}
+
+impl fmt::Display for User {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{}@{}", self.name, self.site))
+    }
+}
+
+impl fmt::Debug for User {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A user as people write one: `ada@bergen`, or `ada` for one of the writer's own site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct UserName {
+    pub name: Name,
+    pub site: Option<Site>,
+}
+
+impl UserName {
+    pub fn written_at(self, here: Site) -> User {
+        User { site: self.site.unwrap_or(here), name: self.name }
+    }
+}
+
+impl FromStr for UserName {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let (name, site) =
+            text.split_once('@').map_or((text, None), |(name, site)| (name, Some(site)));
+        Ok(Self { name: name.parse()?, site: site.map(str::parse).transpose()? })
+    }
+}
+
+impl TryFrom<String> for UserName {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
+    }
+}
+
+impl From<UserName> for String {
+    fn from(user: UserName) -> Self {
+        user.site.map_or_else(|| user.name.to_string(), |site| format!("{}@{site}", user.name))
     }
 }
 

@@ -1,7 +1,10 @@
-//! The membership: who belongs to the consortium. The authority signs each version, and every member
-//! keeps the latest that it has seen.
+//! The membership: who belongs to the consortium.
+//!
+//! It has two kinds of source. The root key signs the **charter**, which lists the sites with their
+//! gateways and replicas. Each gateway signs a **record** of what it has decided for its own site.
+//! Every member keeps the latest of each that it has seen, and [merges](Membership::with_records) them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,17 +19,16 @@ use crate::{
 #[serde(transparent)]
 pub struct Version(pub u64);
 
-/// The consortium's sites, members and revocations, as the authority signs them.
+/// The consortium's sites, members and revocations: a charter alone, or with the gateways' records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
+    /// The charter's.
     pub version: Version,
-    /// For how long a new certificate is valid.
+    /// For how long a node's or a user's new certificate is valid.
     pub certificate_life_s: u64,
     /// Sites that get no new work.
     pub draining: BTreeSet<Site>,
-    /// Every name that a user has ever had. Jobs belong to names, so none is given out twice.
-    pub users: BTreeSet<Name>,
-    /// The gateway that holds the authority's key.
+    /// The gateway whose operator gives the orders that hold at every site, such as `upgrade finish`.
     pub authority: Peer,
     /// The first replicas, which alone may bootstrap the log.
     pub founders: Vec<Peer>,
@@ -34,18 +36,56 @@ pub struct Membership {
     pub dismissed: BTreeSet<Peer>,
     #[serde(rename = "site")]
     pub sites: Vec<SiteConfig>,
-    /// The gateways, replicas and users that have joined and not been revoked.
+    /// Every time that a gateway, a replica or a user has joined.
+    #[serde(rename = "member")]
+    pub members: Vec<Member>,
+    #[serde(rename = "revocation")]
+    pub revocations: Vec<Revocation>,
+    /// The root's certificate. A charter of release 0.3 has none.
+    #[serde(default)]
+    pub root: Option<String>,
+    /// The gateways' keys that the root knew. They stay valid when the root is replaced.
+    #[serde(default, rename = "pin")]
+    pub pins: Vec<GatewayPin>,
+    /// Gateways that were dismissed in good standing.
+    #[serde(default, rename = "retirement")]
+    pub retirements: Vec<Revocation>,
+}
+
+/// What one gateway has decided for its own site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SiteRecord {
+    pub version: Version,
+    /// The gateway's certificate, whose key signs the record.
+    pub certificate: String,
+    pub draining: Option<Order<bool>>,
+    /// The certificate of the root that the site's operator has chosen in place of an earlier one.
+    pub root: Option<Order<String>>,
     #[serde(rename = "member")]
     pub members: Vec<Member>,
     #[serde(rename = "revocation")]
     pub revocations: Vec<Revocation>,
 }
 
+/// A site's setting. If its gateways disagree, the latest order holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order<T> {
+    pub version: Version,
+    pub value: T,
+}
+
 /// A gateway, a replica or a user, and the version with which it joined.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
     pub peer: Peer,
     pub joined: Version,
+}
+
+/// The one certificate that a gateway may show.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayPin {
+    pub gateway: Member,
+    pub fingerprint: String,
 }
 
 /// A record that voids the certificates and invitations that `whom` got before a version.
@@ -63,47 +103,121 @@ pub struct MemberPattern {
     pub name: Option<Name>,
 }
 
+impl Version {
+    /// The clock lets a gateway that has lost its disk exceed the versions that it has forgotten.
+    pub fn next(self, wall_clock: Duration) -> Self {
+        Self((self.0 + 1).max(wall_clock.as_millis() as u64))
+    }
+}
+
+impl Revocation {
+    fn voids(&self, member: Member) -> bool {
+        member.joined < self.before && self.whom.covers(member.peer)
+    }
+
+    fn is_among(&self, others: &[Self]) -> bool {
+        others.iter().any(|other| other.whom == self.whom && other.before >= self.before)
+    }
+}
+
+impl SiteRecord {
+    /// A gateway that comes back with an old disk may sign a later record that lacks something.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.revocations.iter().all(|revocation| revocation.is_among(&self.revocations))
+            && BTreeSet::from_iter(&other.members).is_subset(&BTreeSet::from_iter(&self.members))
+    }
+
+    /// Takes over the members and revocations that this lacks.
+    pub fn include(&mut self, other: &Self) {
+        let lost = other.revocations.iter().filter(|lost| !lost.is_among(&self.revocations));
+        self.revocations.extend(Vec::from_iter(lost));
+        self.members.extend(&other.members);
+        self.members.sort();
+        self.members.dedup();
+    }
+}
+
 impl Membership {
-    pub fn revokes(&self, peer: Peer, issued: Version) -> bool {
-        self.revocations.iter().any(|it| issued < it.before && it.whom.covers(peer))
+    /// This charter, with all that the gateways have decided. Each has a say over its own site alone.
+    pub fn with_records(mut self, records: &[(Member, &SiteRecord)]) -> Self {
+        let admitted = |gateway: Member, record: &SiteRecord| {
+            let is_own = |member: &&Member| {
+                member.peer.site == gateway.peer.site && member.joined <= record.version
+            };
+            let members = record.members.iter().filter(is_own).copied();
+            Vec::from_iter(members.filter(|member| member.peer.role != Role::Gateway))
+        };
+        for &(gateway, record) in records {
+            self.members.push(gateway);
+            self.members.extend(admitted(gateway, record));
+            self.revocations.extend(record.revocations.iter().filter(|revocation| {
+                revocation.whom.site == gateway.peer.site && revocation.before <= record.version
+            }));
+        }
+        self.members.sort();
+        self.members.dedup();
+        // Their certificates are void in any case. This lets the scheduler end their jobs.
+        for &(gateway, record) in records {
+            if self.revokes(gateway) {
+                self.revocations.extend(admitted(gateway, record).into_iter().map(|member| {
+                    Revocation { whom: member.peer.into(), before: Version(member.joined.0 + 1) }
+                }));
+            }
+        }
+        for site in Vec::from_iter(self.sites.iter().map(|site| site.name)) {
+            if self.latest_order(records, site, |record| &record.draining) == Some(&true) {
+                self.draining.insert(site);
+            }
+        }
+        self
+    }
+
+    /// What the site's gateways have last ordered, leaving out those that are revoked.
+    pub fn latest_order<'a, T>(
+        &self,
+        records: &[(Member, &'a SiteRecord)],
+        site: Site,
+        setting: impl Fn(&'a SiteRecord) -> &'a Option<Order<T>>,
+    ) -> Option<&'a T> {
+        let has_say = |gateway: Member| gateway.peer.site == site && !self.revokes(gateway);
+        let orders =
+            records.iter().filter(|(gateway, _)| has_say(*gateway)).filter_map(|&(_, record)| {
+                setting(record).as_ref().filter(|order| order.version <= record.version)
+            });
+        orders.max_by_key(|order| order.version).map(|order| &order.value)
+    }
+
+    pub fn revokes(&self, member: Member) -> bool {
+        self.revocations.iter().any(|revocation| revocation.voids(member))
     }
 
     /// Whether the member has been revoked, and has not joined again since.
     pub fn is_revoked(&self, peer: Peer) -> bool {
-        self.revokes(peer, self.member(peer).map(|member| member.joined).unwrap_or_default())
+        self.revokes(Member { peer, joined: self.joinings(peer).max().unwrap_or_default() })
     }
 
-    /// Whether this has all of the other's revocations, users and dismissals. An authority that
-    /// comes back with an old disk may sign a later version that does not.
+    /// When a gateway was dismissed, or another host took a gateway's or a replica's name.
+    pub fn retired_at(&self, member: Member) -> Option<Version> {
+        let dismissals = self.retirements.iter().filter(|retirement| retirement.voids(member));
+        let successors = self.joinings(member.peer).filter(|&joined| joined > member.joined);
+        dismissals.map(|retirement| retirement.before).chain(successors).min()
+    }
+
+    /// A root that is restored from an old copy may sign a later charter that lacks something.
     pub fn has_revocations_of(&self, other: &Self) -> bool {
-        other.revocations.iter().all(|revocation| self.has(revocation))
-            && self.users.is_superset(&other.users)
+        other.revocations.iter().all(|revocation| revocation.is_among(&self.revocations))
+            && other.retirements.iter().all(|retirement| retirement.is_among(&self.retirements))
             && self.dismissed.is_superset(&other.dismissed)
     }
 
-    /// Takes over those of the other that this lacks.
-    pub fn merge_revocations(&mut self, other: &Self) {
-        for lost in other.revocations.iter().filter(|it| !self.has(it)).collect::<Vec<_>>() {
-            self.revocations.retain(|revocation| revocation.whom != lost.whom);
-            self.revocations.push(*lost);
-            self.members.retain(|it| it.joined >= lost.before || !lost.whom.covers(it.peer));
-        }
-        self.users.extend(&other.users);
-        self.dismissed.extend(&other.dismissed);
-        for gone in other.dismissed.iter().filter(|&&gone| other.is_revoked(gone)) {
-            let sites = self.sites.iter_mut().filter(|site| site.name == gone.site);
-            sites.for_each(|site| site.replicas.retain(|&name| name != gone.name));
-        }
+    pub fn joinings(&self, peer: Peer) -> impl Iterator<Item = Version> {
+        self.members.iter().filter(move |member| member.peer == peer).map(|member| member.joined)
     }
 
-    fn has(&self, revocation: &Revocation) -> bool {
-        self.revocations
-            .iter()
-            .any(|it| it.whom == revocation.whom && it.before >= revocation.before)
-    }
-
-    pub fn member(&self, peer: Peer) -> Option<&Member> {
-        self.members.iter().find(|member| member.peer == peer)
+    /// Whoever has this name now, if anybody does.
+    pub fn member(&self, peer: Peer) -> Option<Member> {
+        let member = Member { peer, joined: self.joinings(peer).max()? };
+        (!self.revokes(member) && self.retired_at(member).is_none()).then_some(member)
     }
 
     pub fn site(&self, site: Site) -> Option<&SiteConfig> {
@@ -181,4 +295,4 @@ fn site_with(least: usize, replicas: &[Peer]) -> Option<Site> {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(membership, Versioned: Membership);
+gridspan_schema::keep!(membership, Versioned: Membership, SiteRecord);

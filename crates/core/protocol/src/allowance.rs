@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::Name;
+use gridspan_model::{Name, User};
 use serde::{Deserialize, Serialize};
 
 /// Weights are kept within this factor of 1, so that sums of shares stay finite and above zero.
@@ -36,7 +36,10 @@ pub enum AllowanceChange {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Allowances {
     default: Settings,
+    /// Those of release 0.3, whose names had no site. Empty once its log is taken over.
     users: BTreeMap<Name, Settings>,
+    #[serde(default)]
+    by_user: BTreeMap<User, Settings>,
 }
 
 impl Settings {
@@ -49,6 +52,13 @@ impl Settings {
 }
 
 impl AllowanceChange {
+    fn apply(self, settings: &mut Settings) {
+        *settings = match self {
+            Self::Set(new) => new.or(*settings),
+            Self::Reset => Settings::default(),
+        };
+    }
+
     pub fn validate(self) -> Result<(), String> {
         match self {
             Self::Set(Settings { weight: Some(weight), .. })
@@ -63,23 +73,33 @@ impl AllowanceChange {
 
 impl Allowances {
     /// A user's allowance, or the default.
-    pub fn of(&self, user: Option<Name>) -> Allowance {
-        let own = user.and_then(|user| self.users.get(&user)).copied().unwrap_or_default();
+    pub fn of(&self, user: Option<User>) -> Allowance {
+        let own = user.and_then(|user| self.by_user.get(&user)).copied().unwrap_or_default();
         let Settings { weight, max_priority } = own.or(self.default);
         Allowance { weight: weight.unwrap_or(1.0), max_priority: max_priority.unwrap_or(i8::MAX) }
     }
 
     /// Those who have settings of their own.
-    pub fn users(&self) -> impl Iterator<Item = Name> {
-        self.users.keys().copied()
+    pub fn users(&self) -> impl Iterator<Item = User> {
+        self.by_user.keys().copied()
     }
 
-    pub fn change(&mut self, user: Option<Name>, change: AllowanceChange) {
-        let settings = user.map_or(&mut self.default, |user| self.users.entry(user).or_default());
-        *settings = match change {
-            AllowanceChange::Set(new) => new.or(*settings),
-            AllowanceChange::Reset => Settings::default(),
-        };
-        self.users.retain(|_, settings| *settings != Settings::default());
+    pub fn change(&mut self, user: Option<User>, change: AllowanceChange) {
+        change.apply(user.map_or(&mut self.default, |user| self.by_user.entry(user).or_default()));
+        self.by_user.retain(|_, settings| *settings != Settings::default());
+    }
+
+    /// Replays an entry of release 0.3.
+    pub fn change_by_name(&mut self, name: Option<Name>, change: AllowanceChange) {
+        change.apply(name.map_or(&mut self.default, |name| self.users.entry(name).or_default()));
+    }
+
+    /// Gives the allowances of release 0.3 to the users who have those names.
+    pub fn give_names_sites(&mut self, users: &[User]) {
+        let by_name = std::mem::take(&mut self.users);
+        for &user in users {
+            let settings = by_name.get(&user.name).copied().unwrap_or_default();
+            self.change(Some(user), AllowanceChange::Set(settings));
+        }
     }
 }

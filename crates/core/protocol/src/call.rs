@@ -265,7 +265,7 @@ impl Call {
             (Self::Caches { clear: None }, _, Gateway)
             | (Self::Caches { .. }, Gateway, Gateway) => is_same_site,
             (Self::Caches { clear: Some(Filter::User(name)) }, User, Gateway) => {
-                *name == caller.name
+                *name == caller.user()
             }
             (Self::Partial { .. }, Gateway | Node, Node) => is_same_site,
             (Self::NodeSet { .. } | Self::FolderBlocks(..), Node, Node) => is_same_site,

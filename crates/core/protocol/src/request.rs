@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Digest, FileId, JobId, Name, Needs, Network, Peer, Resources, Site,
+    Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
     codec::Encoded,
     job::JobSpec,
     mpi::{Folder, Transcript},
@@ -69,12 +69,12 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     /// Answered with the open jobs, of one user or of all.
-    List(Option<Name>),
+    List(Option<User>),
     /// Cancels one job of a user, or all. Answered with those of them that are still open, which
     /// are the ones over which this operator has no say.
-    Cancel { user: Name, job: Option<String> },
+    Cancel { user: User, job: Option<String> },
     /// Changes a user's allowance, or the default.
-    Allow { user: Option<Name>, change: AllowanceChange },
+    Allow { user: Option<User>, change: AllowanceChange },
     /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
     RaiseVersion(ProtocolVersion),
 }

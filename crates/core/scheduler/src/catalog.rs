@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_model::{
-    ChunkSet, Digest, FileId, JobId, Name, Peer, Site,
+    ChunkSet, Digest, FileId, JobId, Name, Peer, Site, User,
     cost::Measurements,
     job::{Blob, Divisible, JobSpec, Work},
     mpi::Incarnation,
@@ -75,7 +75,7 @@ pub enum Command {
         jobs: BTreeMap<JobId, Progress>,
         why: String,
     },
-    /// Changes a user's allowance, or the default.
+    /// As `AllowUser`, in release 0.3, whose names had no site.
     Allow(Option<Name>, AllowanceChange),
     /// Who has computed what since the last such entry. Only users' reports depend on it.
     Credit(BTreeMap<JobId, Credits>),
@@ -84,9 +84,12 @@ pub enum Command {
     /// These sites have had more nodes at once than ever before.
     CountNodes(Requires<3>, BTreeMap<Site, u64>),
     /// Release 0.4 takes over the log of an earlier one, whose unfinished jobs cannot go on.
-    TakeOver(Requires<4>),
+    /// It lists the users that there are.
+    TakeOver(Requires<4>, Vec<User>),
     /// A node of the site has found this for the job's kernel, while the site also has those builds.
     Installed(JobId, Site, recovery::Installation, BTreeSet<Digest>),
+    /// Changes a user's allowance, or the default.
+    AllowUser(Option<User>, AllowanceChange),
 }
 
 /// The chunks of one job that each site has computed.
@@ -129,10 +132,8 @@ impl Entry {
         self.gang.live().filter(|_| has_folder).map(|(incarnation, _)| incarnation)
     }
 
-    /// A user's name holds across the consortium, whose authority gives it out. So a result can be
-    /// fetched from another site when the one that submitted the job is gone.
     pub(crate) fn belongs_to(&self, user: Peer) -> bool {
-        self.spec.owner.is_same_user(user)
+        self.spec.owner == user
     }
 }
 
@@ -170,7 +171,7 @@ impl gridspan_consensus::Machine for Catalog {
 
     fn admits(&self, command: &Command, needed: ProtocolVersion) -> bool {
         needed <= self.version()
-            || matches!(command, Command::RaiseVersion(_) | Command::TakeOver(_))
+            || matches!(command, Command::RaiseVersion(_) | Command::TakeOver(..))
     }
 }
 
@@ -234,7 +235,8 @@ impl Catalog {
                     self.end(job, Ending { outcome: Outcome::Cancelled, job_record });
                 }
             }
-            Command::Allow(user, change) => self.allowances.change(user, change),
+            Command::Allow(name, change) => self.allowances.change_by_name(name, change),
+            Command::AllowUser(user, change) => self.allowances.change(user, change),
             Command::Gang(gang, step) => {
                 if let Some(entry) = self.open_mut(gang.job) {
                     entry.gang.apply(gang.incarnation, step);
@@ -243,7 +245,7 @@ impl Catalog {
             Command::AmendExports(site, changes) => self.exports.amend(site, changes),
             Command::Credit(jobs) => jobs.into_iter().for_each(|(job, new)| self.credit(job, new)),
             Command::RaiseVersion(version) => self.version = self.version.max(version),
-            Command::TakeOver(_) => self.take_over(),
+            Command::TakeOver(_, users) => self.take_over(&users),
             Command::CountNodes(_, sites) => {
                 for (site, nodes) in sites {
                     let most = nodes.max(self.most_nodes(site));
@@ -254,7 +256,7 @@ impl Catalog {
         }
     }
 
-    fn take_over(&mut self) {
+    fn take_over(&mut self, users: &[User]) {
         if std::mem::replace(&mut self.is_taken_over, true) {
             return;
         }
@@ -263,12 +265,20 @@ impl Catalog {
         for job in Vec::from_iter(self.open_jobs().map(|(job, _)| job)) {
             self.end(job, Ending { outcome: outcome.clone(), job_record: Arc::default() });
         }
-        self.jobs.values_mut().for_each(|entry| entry.kept.is_salvaging = false);
+        self.allowances.give_names_sites(users);
+        for entry in self.jobs.values_mut() {
+            entry.kept.is_salvaging = false;
+            // A name used to hold at every site, so its owner may have moved since.
+            let owner = entry.spec.owner.user();
+            let namesake = users.iter().find(|user| user.name == owner.name);
+            if let Some(namesake) = namesake.filter(|_| !users.contains(&owner)) {
+                Arc::make_mut(&mut entry.spec).owner = namesake.peer();
+            }
+        }
     }
 
-    /// The entry with which a new leader of an earlier release's log must begin.
-    pub(crate) fn pending_takeover(&self) -> Option<Command> {
-        (!self.is_taken_over).then_some(Command::TakeOver(Requires))
+    pub(crate) fn is_taken_over(&self) -> bool {
+        self.is_taken_over
     }
 
     fn open_mut(&mut self, job: JobId) -> Option<&mut Entry> {
@@ -356,7 +366,7 @@ impl Catalog {
     pub(crate) fn reusable_uploads(&self) -> BTreeSet<Blob> {
         let (mut blobs, mut room, mut jobs) = (BTreeSet::new(), REUSABLE_BYTES, BTreeMap::new());
         for (_, Entry { spec, .. }) in self.jobs().rev() {
-            if *jobs.entry(spec.owner.name).and_modify(|seen| *seen += 1).or_insert(1)
+            if *jobs.entry(spec.owner.user()).and_modify(|seen| *seen += 1).or_insert(1)
                 > REUSABLE_JOBS
             {
                 continue;
@@ -430,7 +440,7 @@ impl Catalog {
     }
 
     pub fn allowance(&self, owner: Peer) -> Allowance {
-        self.allowances.of(Some(owner.name))
+        self.allowances.of(Some(owner.user()))
     }
 
     /// The priority at which a job runs: its own, up to its owner's cap.

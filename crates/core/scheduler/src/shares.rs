@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::Name;
+use gridspan_model::User;
 use gridspan_protocol::message::Entitlement;
 
 /// Priorities beyond this, either way, count as this.
@@ -24,14 +24,14 @@ const BISECTIONS: u32 = 50;
 /// A job, and how many cores it could use.
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
-    pub user: Name,
+    pub user: User,
     pub entitlement: Entitlement,
     pub cores: f64,
 }
 
 /// Each job's share of `total` cores. What one job or user cannot use goes to the others.
 pub fn divide(total: f64, demands: &[Demand]) -> Vec<f64> {
-    let mut by_user: BTreeMap<Name, Vec<usize>> = BTreeMap::new();
+    let mut by_user: BTreeMap<User, Vec<usize>> = BTreeMap::new();
     for (index, demand) in demands.iter().enumerate() {
         by_user.entry(demand.user).or_default().push(index);
     }
@@ -97,7 +97,7 @@ mod tests {
     #[track_caller]
     fn assert_shares(total: f64, jobs: &[(&str, i8, f64)], expected: &[f64]) {
         let demands = jobs.iter().map(|&(user, priority, cores)| Demand {
-            user: user.parse().unwrap(),
+            user: format!("{user}@a").parse().unwrap(),
             entitlement: Entitlement { priority, ..Entitlement::default() },
             cores,
         });

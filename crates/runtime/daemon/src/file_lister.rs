@@ -50,7 +50,12 @@ impl FileLister {
             exports.iter().cloned().chain(exports.iter().flat_map(fs::canonicalize)).collect();
         let hidden =
             home.config.node.hidden.iter().cloned().chain(home.credentials.home().map(Into::into));
-        let server = Arc::new(Server { roots, exports, secrets: Secrets::with(hidden) });
+        let server = Arc::new(Server {
+            roots,
+            exports,
+            site: file_source.site,
+            secrets: Secrets::with(hidden),
+        });
         Self { file_source, server, volumes: Arc::default(), host: health::host_name(), address }
     }
 

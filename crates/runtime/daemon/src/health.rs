@@ -28,9 +28,11 @@ fn has_aes() -> bool {
 
 pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) -> Health {
     let (holder, me) = (credentials.holder(), credentials.peer());
+    // A user may be working at another site.
+    let here = gridspan_identity::local_site(credentials, &config.sites).await.unwrap_or(me.site);
     let dialled = config.gateways().filter_map(|(gateway, _)| {
-        let is_due = me.role == Role::Gateway || gateway.site == me.site;
-        let address = config.address(me.site, gateway).filter(|_| is_due)?;
+        let is_due = me.role == Role::Gateway || gateway.site == here;
+        let address = config.address(here, gateway).filter(|_| is_due)?;
         Some(try_dialling(credentials, gateway, address))
     });
     Health {

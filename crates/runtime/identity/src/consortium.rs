@@ -10,16 +10,10 @@ use anyhow::{Context, Result, ensure};
 use gridspan_model::{
     Name, Peer, Role, Site,
     config::{Config, GatewayConfig, SiteConfig},
-    membership::Membership,
 };
-use gridspan_transport::{Authority, Credentials, Home};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Invitation, Invitee, amend,
-    authority::{NO_MEMBERSHIP, invite},
-    first_membership,
-};
+use crate::{Invitation, Invitee, Root, first_charter};
 
 /// The contents of `consortium.toml`.
 #[derive(Debug, Deserialize)]
@@ -46,6 +40,8 @@ struct SiteDescription {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SiteSecret {
     nodes: String,
+    /// By which a gateway that has joined hears of new sites, addresses and roots.
+    pub charter: String,
     settings: toml::Table,
     #[serde(rename = "member")]
     pub members: Vec<ListedMember>,
@@ -61,79 +57,67 @@ pub struct ListedMember {
 }
 
 impl Consortium {
-    /// Makes a new authority, and the home of the first gateway, which holds it.
-    pub fn found(&self, folder: &Path, lifetime: Duration) -> Result<()> {
-        let sites: Vec<_> =
-            self.sites.iter().map(SiteDescription::config).collect::<Result<_>>()?;
-        let (me, entry) = sites[0].gateway_peers().next().expect("parsing has checked that");
+    /// Makes a new root in `folder`.
+    pub fn found(&self, folder: &Path, lifetime: Duration) -> Result<Root> {
+        let (sites, authority) = self.listing()?;
         ensure!(
             sites.len() > 1,
             "a result is saved only once it is at two sites, so a consortium of one could save \
              none: describe three sites or more, or use `gridspan run --local`"
         );
-        ensure!(
-            entry.outside.is_some(),
-            "{me} will hold the authority, so other sites must reach it: put another site first"
-        );
-        let membership = first_membership(me, sites, lifetime);
-        amend::check_placement(&membership)?;
-        let authority = Authority::create()?;
-        let credentials = authority.issue(me, lifetime)?;
-        credentials.adopt_membership(authority.sign(membership)?.text())?;
-        authority.save(folder)?;
-        Ok(Home { config: Config::default(), credentials }.save(folder)?)
+        let is_reachable =
+            sites.iter().flat_map(|site| &site.gateways).any(|entry| entry.outside.is_some());
+        ensure!(is_reachable, "every gateway can only dial out, but other sites must reach one");
+        Root::found(folder, first_charter(authority, sites, lifetime))
     }
 
-    /// Makes each site's secret, in the authority's home. Changes nothing until one is used.
-    pub fn secrets(&self, folder: &Path, valid_for: Duration) -> Result<Vec<(Site, SiteSecret)>> {
-        let (authority, credentials) = (Authority::load(folder)?, Credentials::load(folder)?);
-        let current = credentials.membership().context(NO_MEMBERSHIP)?;
-        let planned = self.plan(&current)?;
-        let secret = |site: &SiteDescription| {
-            let invite = |invitee| invite(&authority, &planned, site.name, invitee, valid_for);
-            let listed = |peer: Peer, host: &str, invitee: Option<Invitee>| {
-                let invitation = invitee.map(invite).transpose()?.map(|it| it.to_string());
-                anyhow::Ok(ListedMember { peer, host: host.into(), invitation })
-            };
-            let (config, mut members) = (site.config()?, Vec::new());
+    /// Signs the file's list of gateways and replicas, and makes each site's secret. The consortium
+    /// hears of the list when one of them is used.
+    pub fn secrets(&self, root: &mut Root, valid_for: Duration) -> Result<Vec<(Site, SiteSecret)>> {
+        let (sites, authority) = self.listing()?;
+        root.list(&sites, authority)?;
+        let known = &root.known;
+        let listed = |peer: Peer, host: &str, invitee: Invitee| {
+            // An offline root may not know who has joined. So a place keeps its version until it is
+            // vacated, and a new secret cannot take it from the host that has it.
+            let vacations = known.revocations.iter().chain(&known.retirements);
+            let vacated = vacations.filter(|record| record.whom.covers(peer));
+            let under = vacated.map(|record| record.before).max().unwrap_or_default();
+            let invite = || root.invite(peer.site, invitee, under, valid_for);
+            let invitation = known.member(peer).is_none().then(invite).transpose()?;
+            let invitation = invitation.as_ref().map(Invitation::to_string);
+            anyhow::Ok(ListedMember { peer, host: host.into(), invitation })
+        };
+        let secret = |(site, config): (&SiteDescription, &SiteConfig)| {
+            let mut members = Vec::new();
             for (peer, entry) in config.gateway_peers() {
-                let is_settled = current.member(peer).is_some()
-                    && current.gateways().any(|listed| listed == (peer, entry));
-                let addresses = Some((entry.inside.clone(), entry.outside.clone()));
-                let invitee = Invitee::Gateway { name: peer.name, addresses };
                 let (host, _) = entry.inside.rsplit_once(':').expect("parsing has checked that");
-                members.push(listed(peer, host, (!is_settled).then_some(invitee))?);
+                members.push(listed(
+                    peer,
+                    host,
+                    Invitee::Gateway { name: peer.name, addresses: None },
+                )?);
             }
             for (peer, host) in config.replica_peers().zip(site.replicas.values()) {
-                let invitee = current.member(peer).is_none().then_some(Invitee::Replica(peer.name));
-                members.push(listed(peer, host, invitee)?);
+                members.push(listed(peer, host, Invitee::Replica(peer.name))?);
             }
-            let (nodes, settings) = (invite(Invitee::Nodes)?.to_string(), site.settings.clone());
-            Ok((site.name, SiteSecret { nodes, settings, members }))
+            let nodes = root.invite(site.name, Invitee::Nodes, known.latest(None), valid_for)?;
+            let secret = SiteSecret {
+                nodes: nodes.to_string(),
+                charter: known.charter_text().into(),
+                settings: site.settings.clone(),
+                members,
+            };
+            Ok((site.name, secret))
         };
-        self.sites.iter().map(secret).collect()
+        self.sites.iter().zip(&sites).map(secret).collect()
     }
 
-    /// The membership with the gateways as the file has them, through which hosts will join.
-    fn plan(&self, current: &Membership) -> Result<Membership> {
-        let mut planned = current.clone();
-        let sites: Vec<_> =
-            self.sites.iter().map(SiteDescription::config).collect::<Result<_>>()?;
-        let members = |site: &SiteConfig| -> Vec<Peer> {
-            site.gateway_peers().map(|(peer, _)| peer).chain(site.replica_peers()).collect()
-        };
-        let described: Vec<_> = sites.iter().flat_map(members).collect();
-        for peer in current.sites.iter().flat_map(members) {
-            ensure!(
-                described.contains(&peer),
-                "{peer} is a member, but is not in the file: add it, or `gridspan dismiss` it"
-            );
-        }
-        for (peer, entry) in sites.iter().flat_map(SiteConfig::gateway_peers) {
-            let addresses = (entry.inside.clone(), entry.outside.clone());
-            amend::list_gateway(&mut planned, peer, Some(addresses))?;
-        }
-        Ok(planned)
+    /// The sites, and the first gateway.
+    fn listing(&self) -> Result<(Vec<SiteConfig>, Peer)> {
+        let sites = self.sites.iter().map(SiteDescription::config).collect::<Result<Vec<_>>>()?;
+        let (first, _) = sites[0].gateway_peers().next().expect("parsing has checked that");
+        Ok((sites, first))
     }
 }
 
@@ -185,16 +169,23 @@ impl SiteSecret {
     }
 
     /// Lays the site's settings for that role over a host's own. A node gets no exports or cache,
-    /// since few compute hosts should have them.
+    /// since few compute hosts should have them. A gateway gets all, and hands on the nodes'.
     pub fn configure(&self, role: Role, own: &Config) -> Result<Config> {
-        let mut table = toml::Table::try_from(own)?;
-        table.extend(self.settings.clone().into_iter().filter(|(key, _)| match key.as_str() {
-            "node" => role == Role::Node,
-            "ports" => role != Role::Gateway,
-            _ => role == Role::Gateway,
-        }));
-        Ok(table.try_into()?)
+        overlay(own, settings_for(role, self.settings.clone()))
     }
+}
+
+pub(crate) fn settings_for(role: Role, mut all: toml::Table) -> toml::Table {
+    all.retain(|key, _| {
+        role == Role::Gateway || key == "ports" || (key == "node" && role == Role::Node)
+    });
+    all
+}
+
+pub(crate) fn overlay(own: &Config, settings: toml::Table) -> Result<Config> {
+    let mut table = toml::Table::try_from(own)?;
+    table.extend(settings);
+    Ok(table.try_into()?)
 }
 
 impl ListedMember {

@@ -1,10 +1,11 @@
-//! A gateway's part: it hands out the membership, and answers enrolment requests or passes them on.
+//! A gateway's part: it hands out the membership, and answers its site's requests about it.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
+use anyhow::anyhow;
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Authority, Fabric, Stream, wire};
+use gridspan_transport::{Chain, Fabric, Stream, charter_in, wire};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::{Mutex, OwnedMutexGuard, Semaphore, mpsc, watch},
@@ -13,45 +14,69 @@ use tokio::{
 };
 
 use crate::{
-    authority::{AuthorityService, NO_MEMBERSHIP},
-    enrolment_request::{EnrolmentError, EnrolmentRequest, EnrolmentResult},
+    consortium::settings_for,
+    enrolment_request::{
+        Application, EnrolmentError, EnrolmentRequest, EnrolmentResponse, EnrolmentResult,
+    },
     follow::{self, HEARTBEAT},
-    invitation::JoinRequest,
+    issuer::Issuer,
+    networks::Networks,
 };
 
-/// The largest request holds one certificate.
-const MAX_ENROLMENT_REQUEST_BYTES: u64 = 8 << 10;
+/// The largest application holds a charter.
+const MAX_APPLICATION_BYTES: u64 = 256 << 10;
 
-/// The time allowed for an enrolment request to arrive, and again for the authority to answer.
+/// The time allowed for an enrolment request to arrive, and again for another gateway to answer.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Bounds what strangers can make a gateway hold, and send on to the authority.
+/// Bounds what strangers can make a gateway hold.
 const MAX_APPLICANTS: usize = 64;
 
-/// How long an authority that has just started waits to hear from every other gateway.
+/// How long a gateway that has just started waits to hear from the others.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A gateway's service for enrolment requests and for followers of the membership.
 pub struct EnrolmentService {
     fabric: Fabric,
-    authority: Option<Arc<Mutex<AuthorityService>>>,
+    issuer: Arc<Mutex<Issuer>>,
+    networks: Networks,
 }
 
 impl EnrolmentService {
-    /// Also keeps the gateway's own membership and certificate up to date.
-    pub fn open(fabric: Fabric, applicants: mpsc::Receiver<Stream>) -> anyhow::Result<Arc<Self>> {
-        let credentials = fabric.credentials().clone();
-        let home = credentials.home().filter(|home| Authority::is_in(home));
-        let authority = home.map(Authority::load).transpose()?;
-        let authority = authority
-            .map(|authority| Arc::new(Mutex::new(AuthorityService { authority, credentials })));
-        let heard = follow::start(&fabric, authority.clone());
-        if let Some(authority) = &authority {
-            tokio::spawn(start_serving(authority.clone().try_lock_owned()?, heard));
+    /// Also keeps the gateway's own membership up to date.
+    pub async fn open(
+        fabric: Fabric,
+        applicants: mpsc::Receiver<Stream>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (credentials, config) = (fabric.credentials().clone(), fabric.config());
+        let old_key = credentials.home().map(|home| home.join("authority-key.pem"));
+        if let Some(path) = old_key.filter(|path| path.exists()) {
+            tracing::warn!(
+                "no daemon needs {}: keep it offline, as root/root-key.pem",
+                path.display()
+            );
         }
-        let enrolment = Arc::new(Self { fabric, authority });
+        let networks = Networks::of(&config, fabric.peer()).await;
+        tracing::info!(?networks, "the site's hosts may join from these networks");
+        let node_settings = settings_for(Role::Node, toml::Table::try_from(&*config)?).to_string();
+        let mut issuer = Issuer { credentials, node_settings };
+        if issuer.credentials.membership().is_some() {
+            issuer.begin()?;
+        }
+        let issuer = Arc::new(Mutex::new(issuer));
+        let heard = follow::start(&fabric, Some(issuer.clone()));
+        tokio::spawn(catch_up(issuer.clone().try_lock_owned()?, heard));
+        let enrolment = Arc::new(Self { fabric, issuer, networks });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
         Ok(enrolment)
+    }
+
+    /// Refuses a node that calls from outside the networks that the operator has listed.
+    pub fn check_address(&self, caller: Peer, stream: &Stream) -> io::Result<()> {
+        self.networks.check_connection(caller, stream.remote_address()).map_err(|why| {
+            tracing::warn!(%caller, "turned away: {why}");
+            io::Error::new(io::ErrorKind::PermissionDenied, why)
+        })
     }
 
     /// Sends the membership now and after each change, and `None` in between as a heartbeat.
@@ -70,8 +95,28 @@ impl EnrolmentService {
         caller: Peer,
         mut stream: Stream,
     ) -> io::Result<()> {
-        let request = read(&mut stream).await?;
-        let answer = self.answer(caller, request).await;
+        let limit = if caller.role == Role::Gateway { u64::MAX } else { MAX_APPLICATION_BYTES };
+        let request = read(&mut stream, limit).await?;
+        // Over the overlay another gateway could pose as this one.
+        let is_operator = caller == self.fabric.peer() && stream.remote_address().is_some();
+        let answer = match request {
+            EnrolmentRequest::Renew { certificate } => self.renew(caller, certificate).await,
+            EnrolmentRequest::Amend(amendment) if is_operator => {
+                self.decide(|issuer| issuer.amend(amendment)).await
+            }
+            EnrolmentRequest::Publish(text) if caller.role == Role::Gateway => {
+                self.decide(move |issuer| {
+                    issuer.credentials.adopt_membership(&text)?;
+                    let known = issuer.credentials.membership().expect("it has just adopted one");
+                    Ok(EnrolmentResponse::Amended { membership: known.text().into() })
+                })
+                .await
+            }
+            _ => Err(EnrolmentError::Refused(format!(
+                "{caller} may not change the membership through {}",
+                self.fabric.peer()
+            ))),
+        };
         reply(stream, answer).await
     }
 
@@ -83,80 +128,126 @@ impl EnrolmentService {
             let enrolment = self.clone();
             tokio::spawn(async move {
                 let _place = place;
-                let join_request: JoinRequest = read(&mut stream).await?;
-                let answer = enrolment
-                    .answer(enrolment.fabric.peer(), EnrolmentRequest::Join(join_request))
-                    .await;
+                let application = read(&mut stream, MAX_APPLICATION_BYTES).await?;
+                let answer = enrolment.consider(application, stream.remote_address()).await;
                 reply(stream, answer).await
             });
         }
     }
 
-    async fn answer(&self, caller: Peer, request: EnrolmentRequest) -> EnrolmentResult {
+    async fn consider(&self, application: Application, from: Option<IpAddr>) -> EnrolmentResult {
+        let request = match application {
+            Application::Join(request) => request,
+            Application::Announce { charter, certificate } => {
+                return self.hear(charter, certificate).await;
+            }
+        };
+        let peer = request.terms.peer(request.host);
+        let answer = match self.networks.check_joining(peer, from) {
+            Ok(()) => self.decide(move |issuer| issuer.join(&request)).await,
+            Err(why) => Err(EnrolmentError::Refused(why)),
+        };
+        let from = from.map(tracing::field::display);
+        match &answer {
+            Ok(_) => tracing::info!(%peer, from, "admitted"),
+            Err(EnrolmentError::Refused(why) | EnrolmentError::Unavailable(why)) => {
+                tracing::warn!(%peer, from, "refused to admit: {why}");
+            }
+        }
+        answer
+    }
+
+    /// A stranger may bring only the charter. A record could be that of a revoked gateway.
+    async fn hear(&self, charter: String, certificate: Option<String>) -> EnrolmentResult {
+        let credentials = self.fabric.credentials().clone();
+        in_background(move || {
+            credentials.adopt_membership(charter_in(&charter))?;
+            if let Some(certificate) = certificate {
+                credentials
+                    .check_chain(&Chain::from_pem(&certificate)?)
+                    .map_err(|why| anyhow!(why))?;
+            }
+            Ok(EnrolmentResponse::Noted)
+        })
+        .await
+    }
+
+    /// The gateway that signed the old certificate is preferred, since revoking either would end a
+    /// certificate that two have had a hand in. A user's request may come from any site.
+    async fn renew(&self, caller: Peer, certificate: String) -> EnrolmentResult {
         let me = self.fabric.peer();
-        let membership = self.fabric.credentials().membership();
-        let authority = membership.ok_or(EnrolmentError::Refused(NO_MEMBERSHIP.into()))?.authority;
-        // A forwarded request carries this gateway's identity, so it must be checked here.
-        let may_amend = caller == me || (authority == me && caller.role == Role::Gateway);
-        if matches!(request, EnrolmentRequest::Amend(_)) && !may_amend {
-            return Err(EnrolmentError::Refused(format!(
-                "{caller} may not change the membership through {me}"
-            )));
+        let chain = Chain::from_pem(&certificate);
+        let holder = chain.map_err(|error| EnrolmentError::Refused(error.to_string()))?.holder;
+        let site = holder.peer.site;
+        let signer = holder.sponsors.first().map(|gateway| gateway.peer);
+        let network = self.fabric.network();
+        let issuers = network.reachable.iter().copied().chain([me]);
+        let issuers = issuers.filter(|peer| peer.role == Role::Gateway && peer.site == site);
+        let issuer = issuers.max_by_key(|&peer| (Some(peer) == signer, peer == me));
+        let unreachable =
+            |why| EnrolmentError::Unavailable(format!("{me} cannot reach {site}: {why}"));
+        match issuer.ok_or_else(|| unreachable("none of its gateways is in reach".into()))? {
+            issuer if issuer == me || caller.role == Role::Gateway => {
+                self.decide(move |issuer| issuer.renew(&certificate)).await
+            }
+            issuer => {
+                let request = EnrolmentRequest::Renew { certificate };
+                let answer = pass_on(&self.fabric, issuer, &request).await;
+                answer.map_err(|error| unreachable(error.to_string()))?
+            }
         }
-        if authority == me {
-            return self.decide(caller, request).await;
-        }
-        let passed = timeout(REQUEST_TIMEOUT, self.pass_on(authority, &request)).await;
-        passed.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
-            EnrolmentError::Unavailable(format!(
-                "{me} cannot reach the authority, {authority}: {error}"
-            ))
-        })?
     }
 
-    async fn decide(&self, caller: Peer, request: EnrolmentRequest) -> EnrolmentResult {
-        let keyless = "the authority was started without authority-key.pem in its home";
-        let authority = self.authority.clone().ok_or(EnrolmentError::Refused(keyless.into()))?;
-        let mut authority = authority.lock_owned().await;
-        let decided = spawn_blocking(move || authority.decide(caller, request)).await;
-        let decision =
-            decided.map_err(|_| EnrolmentError::Unavailable("the authority is stopping".into()))?;
-        decision.map_err(|error| EnrolmentError::Refused(format!("{error:#}")))
-    }
-
-    async fn pass_on(
+    async fn decide(
         &self,
-        authority: Peer,
-        request: &EnrolmentRequest,
-    ) -> io::Result<EnrolmentResult> {
-        let mut stream = self.fabric.open(authority, Priority::Interactive, Route::Any)?;
+        decision: impl FnOnce(&mut Issuer) -> anyhow::Result<EnrolmentResponse> + Send + 'static,
+    ) -> EnrolmentResult {
+        let mut issuer = self.issuer.clone().lock_owned().await;
+        in_background(move || decision(&mut issuer)).await
+    }
+}
+
+/// A decision may sync a file.
+async fn in_background(
+    decision: impl FnOnce() -> anyhow::Result<EnrolmentResponse> + Send + 'static,
+) -> EnrolmentResult {
+    let decided = spawn_blocking(decision).await;
+    let decided =
+        decided.map_err(|_| EnrolmentError::Unavailable("the gateway is stopping".into()))?;
+    decided.map_err(|error| EnrolmentError::Refused(format!("{error:#}")))
+}
+
+pub(crate) async fn pass_on(
+    fabric: &Fabric,
+    gateway: Peer,
+    request: &EnrolmentRequest,
+) -> io::Result<EnrolmentResult> {
+    let mut stream = fabric.open(gateway, Priority::Interactive, Route::Any)?;
+    let exchange = async {
         wire::write(&mut stream, &Call::Enrolment).await?;
         wire::write(&mut stream, request).await?;
         wire::read(&mut stream).await
-    }
-}
-
-/// The authority's disk may be old, so it decides nothing until it has heard what the others have.
-async fn start_serving(
-    mut authority: OwnedMutexGuard<AuthorityService>,
-    mut heard: watch::Receiver<BTreeSet<Peer>>,
-) {
-    let credentials = authority.credentials.clone();
-    let is_everybody = |heard: &BTreeSet<Peer>| {
-        let membership = credentials.membership();
-        let mut members =
-            membership.iter().flat_map(|membership| &membership.members).map(|it| it.peer);
-        members
-            .all(|it| it.role != Role::Gateway || it == credentials.peer() || heard.contains(&it))
     };
-    let _ = timeout(CATCH_UP_TIMEOUT, heard.wait_for(is_everybody)).await;
-    if let Err(error) = authority.start_serving() {
-        tracing::error!("cannot act as the authority: {error:#}");
-    }
+    timeout(REQUEST_TIMEOUT, exchange).await?
 }
 
-async fn read<T: serde::de::DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
-    timeout(REQUEST_TIMEOUT, wire::read(&mut stream.take(MAX_ENROLMENT_REQUEST_BYTES))).await?
+/// The gateway's disk may be old, so it decides nothing until it has heard what its site's other
+/// gateways have, and at least one gateway of any site.
+async fn catch_up(issuer: OwnedMutexGuard<Issuer>, mut heard: watch::Receiver<BTreeSet<Peer>>) {
+    let (me, known) = (issuer.credentials.peer(), issuer.credentials.membership());
+    let joined =
+        known.iter().flat_map(|known| known.gateways().filter_map(|(peer, _)| known.member(peer)));
+    let others = Vec::from_iter(joined.map(|gateway| gateway.peer).filter(|&peer| peer != me));
+    let is_enough = |heard: &BTreeSet<Peer>| {
+        others
+            .iter()
+            .all(|peer| heard.contains(peer) || (peer.site != me.site && !heard.is_empty()))
+    };
+    let _ = timeout(CATCH_UP_TIMEOUT, heard.wait_for(is_enough)).await;
+}
+
+async fn read<T: serde::de::DeserializeOwned>(stream: &mut Stream, limit: u64) -> io::Result<T> {
+    timeout(REQUEST_TIMEOUT, wire::read(&mut stream.take(limit))).await?
 }
 
 async fn reply(mut stream: Stream, answer: EnrolmentResult) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! What the authority is asked, and what it answers.
+//! What a gateway is asked about membership, and what it answers.
 
 use std::time::Duration;
 
@@ -7,18 +7,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Invitation, invitation::JoinRequest};
 
-/// A request to the authority: to join, to renew a certificate, or to amend the membership.
+/// A member's request to a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EnrolmentRequest {
-    Join(JoinRequest),
     /// The new certificate is for the same key, so it is of use only to the old one's holder.
     Renew {
         certificate: String,
     },
     Amend(Amendment),
+    /// A membership with something that the gateway lacks.
+    Publish(String),
 }
 
-/// A change that an operator requests, through the gateway whose key they hold.
+/// What a caller without a certificate may ask.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Application {
+    Join(Box<JoinRequest>),
+    /// A charter that may be new, and the certificate of a gateway that is about to start, which is
+    /// told whether it would be welcome.
+    Announce {
+        charter: String,
+        certificate: Option<String>,
+    },
+}
+
+/// An operator's order. The site's own gateway carries it out if it may, and otherwise the root.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Amendment {
     Invite {
@@ -35,7 +48,7 @@ pub enum Amendment {
     /// Takes a replica's vote away for good. It keeps its certificate, so that the others can still
     /// copy results from it.
     Retire(Peer),
-    /// Revokes a site, a gateway or a replica, and takes it off the list.
+    /// Takes a site, a gateway or a replica off the list.
     Dismiss(MemberPattern),
 }
 
@@ -57,12 +70,21 @@ pub enum Invitee {
     },
 }
 
-/// The authority's answer to a request that it has accepted.
+/// A gateway's answer to a request that it has accepted.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EnrolmentResponse {
-    Certified { authority: String, certificate: String, membership: String },
-    Invited(Invitation),
-    Amended { membership: String },
+    Certified {
+        root: String,
+        certificate: String,
+        membership: String,
+        /// The lines of the gateway's `gridspan.toml` that are meant for this member.
+        settings: String,
+    },
+    Invited(Box<Invitation>),
+    Amended {
+        membership: String,
+    },
+    Noted,
 }
 
 /// Why an enrolment request failed.
@@ -77,4 +99,4 @@ pub enum EnrolmentError {
 pub type EnrolmentResult = Result<EnrolmentResponse, EnrolmentError>;
 
 #[cfg(test)]
-gridspan_schema::keep!(enrolment, Free: EnrolmentRequest, EnrolmentResult);
+gridspan_schema::keep!(enrolment, Free: EnrolmentRequest, Application, EnrolmentResult);

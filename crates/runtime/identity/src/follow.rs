@@ -9,14 +9,16 @@ use std::{
 
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Credentials, Fabric, Holder, PublicKey, SignedMembership, Stream, wire};
+use gridspan_transport::{Credentials, Fabric, Holder, SignedMembership, Stream, wire};
 use tokio::{
     sync::{Mutex, watch},
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
-use crate::{authority::AuthorityService, member, renew};
+use crate::{
+    enrolment::pass_on, enrolment_request::EnrolmentRequest, issuer::Issuer, member, renew,
+};
 
 /// How often a gateway sends its followers a heartbeat. Missing three ends the stream.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -32,7 +34,7 @@ const LONGEST_ROUND: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 struct Follower {
     fabric: Fabric,
-    authority: Option<Arc<Mutex<AuthorityService>>>,
+    issuer: Option<Arc<Mutex<Issuer>>>,
     /// The gateways whose membership has been seen since this process started.
     heard: watch::Sender<BTreeSet<Peer>>,
 }
@@ -44,10 +46,10 @@ pub fn follow_membership(fabric: &Fabric) {
 
 pub(crate) fn start(
     fabric: &Fabric,
-    authority: Option<Arc<Mutex<AuthorityService>>>,
+    issuer: Option<Arc<Mutex<Issuer>>>,
 ) -> watch::Receiver<BTreeSet<Peer>> {
     let (heard, receiver) = watch::channel(BTreeSet::new());
-    let follower = Follower { fabric: fabric.clone(), authority, heard };
+    let follower = Follower { fabric: fabric.clone(), issuer, heard };
     tokio::spawn(renew_when_due(fabric.credentials().clone()));
     if fabric.credentials().membership().is_some() {
         tokio::spawn(follower.follow_all_gateways());
@@ -56,7 +58,7 @@ pub(crate) fn start(
 }
 
 impl Follower {
-    /// Follows every reachable gateway, so that changes arrive even while the authority is down. A
+    /// Follows every reachable gateway, so that changes arrive by any path. A
     /// gateway that was followed alone could hide its own revocation.
     async fn follow_all_gateways(self) {
         let (mut configs, mut followed) = (self.fabric.configs(), BTreeSet::new());
@@ -107,35 +109,55 @@ impl Follower {
     }
 
     async fn receive(&self, gateway: Peer, text: String) -> anyhow::Result<()> {
-        let (credentials, heard) = (self.fabric.credentials().clone(), self.heard.clone());
-        let is_known = credentials.membership().is_some_and(|known| known.text() == text);
-        let note = move || heard.send_modify(|heard| heard.extend([gateway]));
-        if is_known {
-            note();
+        let credentials = self.fabric.credentials().clone();
+        let is_known = |text: &str| self.known().is_some_and(|known| known.text() == text);
+        if is_known(&text) {
+            self.heard.send_modify(|heard| heard.extend([gateway]));
             return Ok(());
         }
-        let authority = self.authority.clone();
+        let (heard, issuer, theirs) = (self.heard.clone(), self.issuer.clone(), text.clone());
         let adopt = move || {
-            credentials.adopt_membership(&text)?;
-            note();
-            let Some(authority) = authority else { return Ok(()) };
-            let other =
-                SignedMembership::verify(&text, &PublicKey::of(credentials.authority_pem())?)?;
-            authority.blocking_lock().merge_revocations(&other)
+            credentials.adopt_membership(&theirs)?;
+            heard.send_modify(|heard| heard.extend([gateway]));
+            issuer.map_or(Ok(()), |issuer| issuer.blocking_lock().recover(&theirs))
         };
-        spawn_blocking(adopt).await?
+        spawn_blocking(adopt).await??;
+        // A gateway that has not heard of this one does not follow it.
+        let me = self.fabric.credentials();
+        if self.issuer.is_some()
+            && SignedMembership::record_in(&text, &me.key().public()).is_none()
+            && let Some(known) = self.known()
+        {
+            let request = EnrolmentRequest::Publish(known.text().into());
+            let answer = pass_on(&self.fabric, gateway, &request).await?;
+            answer.map_err(|why| {
+                anyhow::anyhow!("{gateway} will not hear of this gateway: {why:?}")
+            })?;
+        }
+        Ok(())
+    }
+
+    fn known(&self) -> Option<Arc<SignedMembership>> {
+        self.fabric.credentials().membership()
     }
 }
 
 async fn renew_when_due(credentials: Credentials) {
     // Spreads out the nodes that share a home, so that one renews and the rest read the file.
     let share = rand::random_range(0.4..0.6);
-    let is_due =
-        |holder: Holder| SystemTime::now() > holder.issued + lifetime(holder).mul_f64(share);
+    let is_due = || {
+        let holder = credentials.holder();
+        credentials.has_lost_its_issuer()
+            || SystemTime::now() > holder.issued + lifetime(&holder).mul_f64(share)
+    };
+    let mut memberships = credentials.memberships();
     loop {
-        sleep((lifetime(credentials.holder()) / 20).clamp(SHORTEST_ROUND, LONGEST_ROUND)).await;
-        if is_due(credentials.holder()) && credentials.membership().is_some() {
-            if credentials.reload_certificate().is_ok() && !is_due(credentials.holder()) {
+        let round = (lifetime(&credentials.holder()) / 20).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        let round = if is_due() { round.min(NODE_PAUSE).mul_f64(share) } else { round };
+        // A change may have retired the gateway that signed the certificate.
+        let _ = timeout(round, memberships.changed()).await;
+        if is_due() && credentials.membership().is_some() {
+            if credentials.reload_certificate().is_ok() && !is_due() {
                 continue;
             }
             match renew(&credentials, Duration::ZERO).await {
@@ -146,6 +168,6 @@ async fn renew_when_due(credentials: Credentials) {
     }
 }
 
-fn lifetime(holder: Holder) -> Duration {
+fn lifetime(holder: &Holder) -> Duration {
     holder.expires.duration_since(holder.issued).unwrap_or_default()
 }

@@ -1,12 +1,13 @@
 //! At which site a user is working. A user's certificate is good at all of them.
 
-use std::{env, io, net::IpAddr, time::Duration};
+use std::{env, io, time::Duration};
 
 use futures::future::select_ok;
 use gridspan_model::{Role, Site, config::SiteConfig};
 use gridspan_transport::Credentials;
-use nix::{ifaddrs::getifaddrs, sys::socket::SockaddrStorage};
-use tokio::{net::lookup_host, time::timeout};
+use tokio::time::timeout;
+
+use crate::networks::subnet_of;
 
 const SITE_VARIABLE: &str = "GRIDSPAN_SITE";
 
@@ -30,14 +31,14 @@ pub async fn local_site(credentials: &Credentials, sites: &[SiteConfig]) -> io::
     let gateways = sites.iter().flat_map(SiteConfig::gateway_peers);
     let (own, others): (Vec<_>, Vec<_>) = gateways.partition(|(peer, _)| peer.site == me.site);
     for (_, entry) in own {
-        if is_on_subnet(&entry.inside).await {
+        if subnet_of(&entry.inside).await.is_some() {
             return Ok(me.site);
         }
     }
     // Sites may use the same private addresses, so the gateway's certificate decides.
     let attempts = Vec::from_iter(others.into_iter().map(|(_, entry)| {
         Box::pin(async {
-            is_on_subnet(&entry.inside).await.then_some(()).ok_or(())?;
+            subnet_of(&entry.inside).await.ok_or(())?;
             let (peer, _) =
                 gridspan_transport::dial(credentials, &entry.inside).await.or(Err(()))?;
             Ok::<_, ()>(peer.site)
@@ -48,22 +49,4 @@ pub async fn local_site(credentials: &Credentials, sites: &[SiteConfig]) -> io::
     }
     let found = timeout(SEARCH_TIMEOUT, select_ok(attempts)).await;
     Ok(found.ok().and_then(Result::ok).map_or(me.site, |(site, _)| site))
-}
-
-async fn is_on_subnet(address: &str) -> bool {
-    let bits = |ip: IpAddr| match ip {
-        IpAddr::V4(ip) => ip.to_bits().into(),
-        IpAddr::V6(ip) => ip.to_bits(),
-    };
-    let ip = |address: SockaddrStorage| -> Option<IpAddr> {
-        let four = address.as_sockaddr_in().map(|it| it.ip().into());
-        four.or(address.as_sockaddr_in6().map(|it| it.ip().into()))
-    };
-    let targets = Vec::from_iter(lookup_host(address).await.into_iter().flatten());
-    let interfaces = getifaddrs().into_iter().flatten();
-    let mut subnets = interfaces.filter_map(|it| Some((ip(it.address?)?, ip(it.netmask?)?)));
-    subnets.any(|(own, mask)| {
-        let is_within = |it: IpAddr| (bits(it) ^ bits(own)) & bits(mask) == 0;
-        targets.iter().any(|it| it.is_ipv4() == own.is_ipv4() && is_within(it.ip()))
-    })
 }

@@ -3,25 +3,30 @@
 use std::{
     fs, io,
     path::Path,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use gridspan_model::{
-    Name, Peer, Role,
+    Name, Role,
     config::{Config, SiteConfig},
-    membership::{Member, Membership, Version},
+    membership::Member,
 };
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Credentials, Home, Key, Pin, Stream, wire};
+use gridspan_transport::{
+    Credentials, Home, Key, PublicKey, SignedMembership, Stream, Subject, Trust, dial_as_applicant,
+    wire,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Amendment, Invitation,
-    authority::NO_MEMBERSHIP,
+    Amendment, Invitation, NO_MEMBERSHIP,
+    consortium::overlay,
     enrolment::REQUEST_TIMEOUT,
-    enrolment_request::{EnrolmentError, EnrolmentRequest, EnrolmentResponse, EnrolmentResult},
+    enrolment_request::{
+        Application, EnrolmentError, EnrolmentRequest, EnrolmentResponse, EnrolmentResult,
+    },
     local_site,
 };
 
@@ -30,88 +35,153 @@ const HEAD_START: Duration = Duration::from_millis(500);
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-pub fn first_membership(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration) -> Membership {
-    let version = Version::default();
-    Membership {
-        version,
-        certificate_life_s: lifetime.as_secs(),
-        draining: Default::default(),
-        users: Default::default(),
-        dismissed: Default::default(),
-        authority,
-        founders: sites.iter().flat_map(SiteConfig::replica_peers).collect(),
-        sites,
-        members: vec![Member { peer: authority, joined: version }],
-        revocations: Vec::new(),
-    }
-}
-
-/// Makes a key, has it certified, and writes the home. Retries for as long as `retry_for`.
+/// Makes a key, has it certified, and writes the home, with the site's settings laid over `config`.
+/// Retries for as long as `retry_for`.
 pub async fn join(
     folder: &Path,
     invitation: &Invitation,
     host: Name,
     config: Config,
     retry_for: Duration,
-) -> Result<Peer> {
-    let gateway_addresses = &invitation.gateway_addresses;
-    ensure!(!gateway_addresses.is_empty(), "the invitation names no gateway that could be asked");
+) -> Result<Home> {
     // Check first that the folder is writable, since a later failure would waste the invitation.
     let trial = folder.join(format!(".trial-{:x}", rand::random::<u64>()));
     let writable = fs::create_dir_all(&trial).and_then(|()| fs::remove_dir(&trial));
     writable.with_context(|| format!("cannot write in {}", folder.display()))?;
-    let key = Key::generate()?;
-    let join_request = invitation.apply(host, key.public());
-    let response = retry(retry_for, || async {
-        let dial_as_applicant =
-            |address| gridspan_transport::dial_as_applicant(&invitation.authority, address);
-        exchange(race(gateway_addresses, dial_as_applicant).await?, &join_request).await
-    });
-    let EnrolmentResponse::Certified { authority, certificate, membership } = response.await?
-    else {
-        bail!("the authority sent no certificate");
+    let home = match invitation.ticket.as_ref().zip(invitation.charter.as_ref()) {
+        Some((ticket, charter)) => {
+            Home { config, credentials: become_gateway(invitation, ticket, charter).await? }
+        }
+        None => apply(invitation, host, &config, retry_for).await?,
     };
-    ensure!(Pin::of(&authority)? == invitation.authority, "another authority answered");
-    let credentials = Credentials::from_pem(authority, certificate, key.to_pem())?;
+    home.save(folder)?;
+    Ok(home)
+}
+
+/// A gateway certifies itself with its ticket, so it needs no other to be running.
+async fn become_gateway(
+    invitation: &Invitation,
+    ticket: &str,
+    charter: &str,
+) -> Result<Credentials> {
+    let Invitation { terms, trust, gateway_addresses, .. } = invitation;
+    ensure!(SystemTime::now() < terms.expires, "the invitation has expired: ask for a new one");
+    let (key, peer) = (Key::generate()?, terms.peer(terms.site.0));
+    let member = Member { peer, joined: terms.under };
+    let subject = Subject { member, key: &key.public(), lifetime: Duration::MAX, sponsors: &[] };
+    let certificate = Key::from_der(&invitation.key)?.certify(Some(peer), subject)? + ticket;
+    let root = SignedMembership::open_own(charter, "")?.root_pem().into();
+    let credentials = Credentials::new(root, certificate.clone(), key)?;
+    credentials.adopt_membership(charter)?;
+    announce(trust, gateway_addresses, charter, Some(certificate)).await?;
+    Ok(credentials)
+}
+
+/// Tells those of the gateways that answer of a charter. Fails if one objects to the certificate.
+pub async fn announce(
+    trust: &Trust,
+    addresses: &[String],
+    charter: &str,
+    certificate: Option<String>,
+) -> Result<()> {
+    let application = Application::Announce { charter: charter.into(), certificate };
+    let tell = async |address: &String| {
+        exchange(dial_as_applicant(trust, address).await?, &application).await
+    };
+    for answer in join_all(addresses.iter().map(tell)).await {
+        if let Ok(Err(EnrolmentError::Refused(why))) = answer {
+            bail!(why);
+        }
+    }
+    Ok(())
+}
+
+async fn apply(
+    invitation: &Invitation,
+    host: Name,
+    config: &Config,
+    retry_for: Duration,
+) -> Result<Home> {
+    let Invitation { trust, gateway_addresses, .. } = invitation;
+    ensure!(!gateway_addresses.is_empty(), "the invitation names no gateway that could be asked");
+    let key = Key::generate()?;
+    let application = Application::Join(invitation.apply(host, key.public())?.into());
+    let response = retry(retry_for, || async {
+        if let Some(charter) = &invitation.charter {
+            announce(trust, gateway_addresses, charter, None).await.map_err(io::Error::other)?;
+        }
+        let gateway = race(gateway_addresses, |address| dial_as_applicant(trust, address)).await?;
+        exchange(gateway, &application).await
+    });
+    let EnrolmentResponse::Certified { root, certificate, membership, settings } = response.await?
+    else {
+        bail!("the gateway sent no certificate");
+    };
+    ensure!(
+        PublicKey::of(&root)? == trust.root,
+        "the gateway has another root than the invitation"
+    );
+    let credentials = Credentials::new(root, certificate, key)?;
     credentials.adopt_membership(&membership)?;
-    let peer = credentials.peer();
-    Home { config, credentials }.save(folder)?;
-    Ok(peer)
+    Ok(Home { config: overlay(config, settings.parse()?)?, credentials })
 }
 
 /// Gets a new certificate for the same key, and the latest membership.
 pub async fn renew(credentials: &Credentials, retry_for: Duration) -> Result<()> {
+    if credentials.peer().role == Role::Gateway {
+        return refresh_membership(credentials).await;
+    }
     let request = EnrolmentRequest::Renew { certificate: credentials.certificate_pem() };
     let response = retry(retry_for, || async {
         exchange(call_gateway(credentials, &Call::Enrolment).await?, &request).await
     });
     let EnrolmentResponse::Certified { certificate, membership, .. } = response.await? else {
-        bail!("the authority sent no certificate");
+        bail!("the gateway sent no certificate");
     };
     credentials.adopt_certificate(certificate)?;
     Ok(credentials.adopt_membership(&membership)?)
 }
 
-/// Requests an amendment through the running gateway whose credentials these are.
+/// Has the running gateway whose home this is carry out an order.
 pub async fn request_amendment(
     home: &Home,
     amendment: Amendment,
+    retry_for: Duration,
+) -> Result<Option<Invitation>> {
+    instruct(home, EnrolmentRequest::Amend(amendment), retry_for).await
+}
+
+/// Hands what the root has signed to the running gateway whose home this is.
+pub async fn publish(home: &Home, signed: &SignedMembership, retry_for: Duration) -> Result<()> {
+    instruct(home, EnrolmentRequest::Publish(signed.text().into()), retry_for).await?;
+    let is_adopted = home.credentials.membership().is_some_and(|known| {
+        known.version >= signed.version && known.has_revocations_of(signed.charter())
+    });
+    ensure!(
+        is_adopted,
+        "the gateway trusts another root, or has heard more of this one than its folder has"
+    );
+    Ok(())
+}
+
+async fn instruct(
+    home: &Home,
+    request: EnrolmentRequest,
     retry_for: Duration,
 ) -> Result<Option<Invitation>> {
     let (credentials, me) = (&home.credentials, home.credentials.peer());
     let Some(address) = home.config.address(me.site, me) else {
         bail!("this is the home of {me}, and orders are given from a gateway's");
     };
-    let request = EnrolmentRequest::Amend(amendment);
     let response = retry(retry_for, || async {
         exchange(call(credentials, address, &Call::Enrolment).await?, &request).await
     });
     match response.await? {
-        EnrolmentResponse::Invited(invitation) => Ok(Some(invitation)),
+        EnrolmentResponse::Invited(invitation) => Ok(Some(*invitation)),
         EnrolmentResponse::Amended { membership } => {
             Ok(credentials.adopt_membership(&membership).map(|()| None)?)
         }
-        EnrolmentResponse::Certified { .. } => bail!("the authority sent a certificate unasked"),
+        other => bail!("the gateway answered with {other:?}"),
     }
 }
 

@@ -51,8 +51,8 @@ pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer,
 }
 
 /// Connects to a gateway without a certificate, to redeem an invitation.
-pub async fn dial_as_applicant(authority: &crate::Pin, address: &str) -> io::Result<Stream> {
-    match tls::connect_as_applicant(authority, address).await {
+pub async fn dial_as_applicant(trust: &crate::Trust, address: &str) -> io::Result<Stream> {
+    match tls::connect_as_applicant(trust, address).await {
         Ok((peer, tls)) if peer.role == Role::Gateway => Ok(Dialled::stream(tls)),
         Ok((peer, _)) => Err(tls::refusal(format!("{peer} answered at {address}, not a gateway"))),
         Err(error) => Err(explain(address, error)),
@@ -139,6 +139,10 @@ impl Dialled {
 }
 
 impl Duplex for Dialled {
+    fn remote_address(&self) -> Option<std::net::IpAddr> {
+        Some(tls::tcp(self.tls.as_ref()?).peer_addr().ok()?.ip().to_canonical())
+    }
+
     fn version(&self) -> Option<ProtocolVersion> {
         self.tls.as_deref().map(tls::version)
     }

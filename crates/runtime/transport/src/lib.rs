@@ -38,7 +38,8 @@ pub mod wire;
 pub use dialled::{dial, dial_as_applicant};
 pub use fabric::{Fabric, Inbox};
 pub use identity::{
-    Authority, Credentials, Holder, Home, IdentityError, Key, Pin, PublicKey, SignedMembership,
+    Authority, Chain, Credentials, Holder, Home, IdentityError, Key, PublicKey, SignedMembership,
+    Subject, Trust, charter_in,
 };
 pub use listener::listen_within;
 pub use overlay::StreamPriority;

@@ -4,6 +4,7 @@ use std::{
     fmt,
     future::poll_fn,
     io,
+    net::IpAddr,
     pin::Pin,
     task::{Context, Poll},
 };
@@ -22,6 +23,10 @@ pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
     }
 
     fn version(&self) -> Option<ProtocolVersion> {
+        None
+    }
+
+    fn remote_address(&self) -> Option<IpAddr> {
         None
     }
 
@@ -55,6 +60,11 @@ impl Stream {
     /// its own, and so has none.
     pub fn version(&self) -> Option<ProtocolVersion> {
         self.0.version()
+    }
+
+    /// Where the other end is. A stream across the overlay has no address.
+    pub fn remote_address(&self) -> Option<IpAddr> {
+        self.0.remote_address()
     }
 
     /// Waits until the stream can take a block, and says how large. A writer that makes its bytes

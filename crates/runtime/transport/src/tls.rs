@@ -13,7 +13,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     Credentials,
-    identity::{DOMAIN, Holder, Pin, Socket, applicant_settings},
+    identity::{Chain, DOMAIN, Socket, Trust, applicant_settings},
     socket,
 };
 
@@ -84,11 +84,11 @@ pub async fn connect(
     Ok((authenticate(credentials, &mut tls)?.map_err(refusal)?, tls))
 }
 
-/// Connects without a certificate, to somebody who has one from the pinned authority.
-pub async fn connect_as_applicant(authority: &Pin, address: &str) -> io::Result<(Peer, Tls)> {
-    let settings = applicant_settings(authority).map_err(io::Error::other)?;
+/// Connects without a certificate, to somebody who has one that `trust` accepts.
+pub async fn connect_as_applicant(trust: &Trust, address: &str) -> io::Result<(Peer, Tls)> {
+    let settings = applicant_settings(trust).map_err(io::Error::other)?;
     let tls = handshake(settings.into(), address).await?;
-    Ok((holder(&tls)?.peer, tls))
+    Ok((chain(&tls)?.holder.peer, tls))
 }
 
 async fn handshake(connector: TlsConnector, address: &str) -> io::Result<Tls> {
@@ -110,8 +110,8 @@ pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<
 /// since a resumed session skips the checks of a full handshake. From here on, the connection ends
 /// if their certificate is revoked, or the consortium leaves their version behind.
 pub fn authenticate(credentials: &Credentials, tls: &mut Tls) -> io::Result<Result<Peer, String>> {
-    let (holder, version) = (holder(tls)?, version(tls));
-    Ok(credentials.register(tls.get_mut().0.get_mut(), holder, version))
+    let (chain, version) = (chain(tls)?, version(tls));
+    Ok(credentials.register(tls.get_mut().0.get_mut(), chain, version))
 }
 
 pub fn tcp(tls: &Tls) -> &TcpStream {
@@ -134,7 +134,7 @@ pub fn server_name(address: &str) -> ServerName<'static> {
     format!("h{:x}.{DOMAIN}", hasher.finish()).try_into().expect("hex digits make a host name")
 }
 
-fn holder(tls: &Tls) -> io::Result<Holder> {
-    let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(Holder::of).ok_or_else(|| refusal("the certificate names nobody"))
+fn chain(tls: &Tls) -> io::Result<Chain> {
+    let certificates = tls.get_ref().1.peer_certificates();
+    certificates.and_then(Chain::of).ok_or_else(|| refusal("the certificate names nobody"))
 }

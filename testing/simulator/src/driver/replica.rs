@@ -67,19 +67,21 @@ impl World {
         let (version, gateways) = (Version::default(), self.with_role(Role::Gateway));
         let member = |&pid: &usize| Member { peer: self.processes[pid].peer, joined: version };
         let members: Vec<_> = gateways.iter().map(member).collect();
-        let (certificate_life_s, draining, users, founders, dismissed, sites, revocations) =
+        let (certificate_life_s, draining, founders, dismissed, sites, revocations) =
             Default::default();
         Membership {
             version,
             certificate_life_s,
             draining,
-            users,
             authority: self.processes[self.authority()].peer,
             founders,
             dismissed,
             sites,
             members,
             revocations,
+            root: None,
+            pins: Vec::new(),
+            retirements: Vec::new(),
         }
     }
 

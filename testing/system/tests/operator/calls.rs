@@ -39,7 +39,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     };
     let file = SiteFile { site, path: "input".into(), bytes: 1, stamp: 0 };
     let chunk = gridspan_model::job::ChunkLocation { file, header_bytes: 0, range: 0..1 };
-    let access = gridspan_model::export::Access::new(user.name, &Default::default());
+    let access = gridspan_model::export::Access::new(user.user(), &Default::default());
     let read = Read { chunk, access: access.into() };
     let split = Split::File;
     let inspection = Inspection {
@@ -98,7 +98,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::SiteCache { clear: Some(Filter::All) }, "g>g"),
         (Call::Caches { clear: None }, "g>g r>g n>g *u>g"),
         (Call::Caches { clear: Some(Filter::All) }, "g>g"),
-        (Call::Caches { clear: Some(Filter::User("other".parse().unwrap())) }, "g>g"),
+        (Call::Caches { clear: Some(Filter::User("other@a".parse().unwrap())) }, "g>g"),
         (Call::Partial { job, partial }, "g>n n>n *r>r"),
         (Call::FolderBlocks(Requires, ReaderKey(1)), "n>n"),
         (Call::ListPartials(unfinished.clone()), "*g>r"),
@@ -182,10 +182,9 @@ fn the_door_for_invitations_serves_no_call() {
     let invitation: Invitation = world.invite("a/node").parse().unwrap();
     for (call, _) in calls(world.credentials(AUTHORITY).peer()) {
         block_on(async {
-            let mut stream =
-                dial_as_applicant(&invitation.authority, &invitation.gateway_addresses[0])
-                    .await
-                    .unwrap();
+            let mut stream = dial_as_applicant(&invitation.trust, &invitation.gateway_addresses[0])
+                .await
+                .unwrap();
             wire::write(&mut stream, &call).await.unwrap();
             assert!(stream.read_u8().await.is_err(), "{call:?}");
         });

@@ -3,9 +3,12 @@
 use std::{fs, io::ErrorKind, process::Stdio, time::SystemTime};
 
 use gridspan_lab::testing::wait_until;
-use gridspan_transport::{Credentials, dial};
+use gridspan_model::membership::{Member, Revocation, SiteRecord, Version};
+use gridspan_transport::{Credentials, Key, Subject, dial};
 
 use crate::world::*;
+
+const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
 
 fn is_refused(credentials: &Credentials, address: &str) -> bool {
     block_on(dial(credentials, address)).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
@@ -14,9 +17,9 @@ fn is_refused(credentials: &Credentials, address: &str) -> bool {
 #[test]
 fn a_revocation_reaches_every_site_ends_connections_and_outlasts_restarts() {
     let mut world = World::whole("");
-    world.add("b/gateway/g1");
     world.add("c/node/n1");
     world.join("c/user/eve", &world.invite("c/user/eve"));
+    world.add("b/gateway/g1");
     world.wait_for_nodes(4);
     world.begin_job("a");
     world.wait_for_work_at("c");
@@ -83,37 +86,127 @@ fn daemons_and_active_users_renew_by_themselves_and_an_expired_user_is_shut_out(
 }
 
 #[test]
-fn an_authority_that_comes_back_with_an_old_disk_undoes_no_revocation() {
+fn a_gateway_that_comes_back_with_an_old_disk_undoes_no_revocation() {
     let (mut world, other) = (World::founded(""), "b/gateway/g0");
     world.add(other);
-    let users = ["a/user/eve", "b/user/mal"];
+    let users = ["a/user/eve", "a/user/mal"];
     users.iter().for_each(|user| world.join(user, &world.invite(user)));
+    let holders = users.map(|user| world.credentials(user).holder());
     let membership = world.home(AUTHORITY).join("membership.toml");
     let old = fs::read(&membership).unwrap();
-    world.run(other, "gridspan revoke b/user/mal");
+    world.run(AUTHORITY, "gridspan revoke a/user/mal");
+    wait_until("the other has heard", || {
+        world.credentials(other).check_holder(&holders[1]).is_err()
+    });
     [AUTHORITY, other].iter().for_each(|gateway| world.kill(gateway));
 
     fs::write(membership, old).unwrap();
     world.start(AUTHORITY);
     world.run(AUTHORITY, "gridspan revoke a/user/eve");
     world.start(other);
-    let users = users.map(|user| world.credentials(user).holder());
     wait_until("both gateways know of both revocations", || {
         let homes = [AUTHORITY, other].map(|gateway| world.credentials(gateway));
-        homes.iter().all(|home| users.iter().all(|&user| home.check_holder(user).is_err()))
+        homes.iter().all(|home| holders.iter().all(|user| home.check_holder(user).is_err()))
     });
 }
 
+/// A certificate for `who`, signed with the key of `signer`.
+fn forge(signer: &Credentials, who: &str) -> Option<Credentials> {
+    let key = Key::generate().unwrap();
+    let member = Member { peer: peer(who), joined: Version(1) };
+    let subject = Subject { member, key: &key.public(), lifetime: DAY, sponsors: &[] };
+    Credentials::new(signer.root_pem(), signer.certify(subject).unwrap(), key).ok()
+}
+
+/// Speaks TLS without this build's checks on the caller's own certificates, as a thief would.
+fn gets_in_with(world: &World, signer: &str, who: &str, address: &str) -> bool {
+    let (signer, key) = (world.credentials(signer), Key::generate().unwrap());
+    let member = Member { peer: peer(who), joined: Version(1) };
+    let subject = Subject { member, key: &key.public(), lifetime: DAY, sponsors: &[] };
+    fs::write(world.path("forged.pem"), signer.certify(subject).unwrap()).unwrap();
+    fs::write(world.path("forged-key.pem"), key.to_pem()).unwrap();
+    let client = format!(
+        "sed '1,/END/d' forged.pem >chain.pem
+         timeout 2 openssl s_client -quiet -alpn gridspan/{} -connect {address} \
+             -cert forged.pem -cert_chain chain.pem -key forged-key.pem </dev/null 2>/dev/null | od -An -tx1",
+        gridspan_model::version::ProtocolVersion::NEWEST
+    );
+    let admitted = gridspan_transport::wire::encode(&Ok::<(), String>(()));
+    let admitted = String::from_iter(admitted.iter().map(|byte| format!("{byte:02x}")));
+    String::from_iter(world.run("", &client).split_whitespace()).ends_with(&admitted)
+}
+
 #[test]
-fn another_gateway_takes_over_with_a_copy_of_the_authoritys_key() {
-    let (mut world, heir) = (World::founded(""), "b/gateway/g0");
-    world.add(heir);
-    [AUTHORITY, heir].iter().for_each(|gateway| world.kill(gateway));
-    world.run(heir, "cp a-gateway-g0/authority-key.pem $GRIDSPAN_HOME");
-    world.start(heir);
-    let invitation = world.run(heir, "gridspan invite c/gateway/g0");
-    world.join("c/gateway/g0", &invitation);
-    world.run(heir, "gridspan revoke a/gateway/g0");
+fn a_gateway_can_name_only_its_own_sites_nodes_users_and_listed_replicas() {
+    let (mut world, thief) = (World::founded(""), "b/gateway/g0");
+    world.add(thief);
+    world.join(USER, &world.invite(USER));
+    world.join("b/user/bob", &world.run(thief, "gridspan invite b/user/bob"));
+    let door = world.address(AUTHORITY);
+    for (signer, who, is_admitted) in [
+        (thief, "b/user/eve", true),
+        (thief, "b/replica/r0", true),
+        (thief, "a/user/ada", false),
+        (thief, "a/node/n0", false),
+        (thief, "a/gateway/g0", false),
+        (thief, "b/gateway/g9", false),
+        (thief, "b/replica/r9", false),
+        ("b/user/bob", "b/user/eve", false),
+    ] {
+        assert_eq!(gets_in_with(&world, signer, who, &door), is_admitted, "{who} by {signer}");
+    }
+
+    // Nor does its record count for another site.
+    world.kill(thief);
+    let stolen = world.credentials(thief);
+    let known = stolen.membership().unwrap();
+    let mut record: SiteRecord = known.record(stolen.holder().member()).unwrap().clone();
+    record.version = Version(known.latest(None).0 + 1_000_000);
+    let revocation = |who| Revocation { whom: peer(who).into(), before: record.version };
+    record.revocations.extend([USER, "b/user/bob"].map(revocation));
+    stolen.publish(record).unwrap();
+    world.start(thief);
+    wait_until("its own user is revoked", || is_refused(&world.credentials("b/user/bob"), &door));
+    assert!(!is_refused(&world.credentials(USER), &door));
+}
+
+#[test]
+fn revoking_a_gateway_ends_all_that_it_issued() {
+    let mut world = World::founded("");
+    let [honest, stolen] = ["c/gateway/g0", "c/gateway/g1"];
+    [honest, stolen].iter().for_each(|gateway| world.add(gateway));
+    world.join("c/user/carol", &world.run(honest, "gridspan invite c/user/carol"));
+    world.fails(stolen, "gridspan invite c/gateway/g9=c:7400", "only the holder of the root key");
+    let invite = |world: &World, whom| world.run(stolen, &format!("gridspan invite {whom}"));
+    let [spare, nodes, late] =
+        ["c/user/spare", "c/node", "c/user/late"].map(|whom| invite(&world, whom));
+    world.join("c/user/mallory", &invite(&world, "c/user/mallory"));
+    world.join("c/node/evil", &nodes);
+    let key = world.credentials(stolen);
+    let door = world.address(AUTHORITY);
+    wait_until("the others know it", || {
+        world.credentials(honest).membership().unwrap().member(peer("c/user/mallory")).is_some()
+    });
+
+    // With the stolen gateway down, the honest one signs for these two.
+    world.kill(stolen);
+    world.join("c/user/late", &late);
+    wait_until("it is renewed", || {
+        world.shell("c/user/mallory", "gridspan renew").status().unwrap().success()
+    });
+    assert_eq!(world.credentials("c/user/mallory").holder().sponsors[0].peer, peer(honest));
+    let mut users = Vec::from(["c/user/mallory", "c/user/late"].map(|who| world.credentials(who)));
+    users.extend(forge(&key, "c/user/unlisted"));
+    assert!(users.iter().all(|user| block_on(dial(user, &door)).is_ok()));
+
+    world.run(honest, &format!("gridspan revoke {stolen}"));
+    wait_until("all are refused", || users.iter().all(|user| is_refused(user, &door)));
+    assert!(is_refused(&key, &door) && is_refused(&forge(&key, "c/user/new").unwrap(), &door));
+    world.fails("c/node/evil", "gridspan renew", "revoked with c/gateway/g1");
+    for invitation in [spare, nodes] {
+        world.fails("nobody", &format!("gridspan join {invitation}"), "voided");
+    }
+    world.run("c/user/carol", "gridspan renew");
 }
 
 #[test]

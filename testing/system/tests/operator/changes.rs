@@ -71,8 +71,13 @@ fn nodes_follow_their_site_to_a_new_gateway() {
     world.begin_job("a");
     world.add("b/gateway/g1");
     wait_until("the node has heard", || world.log("b/node/n0").contains("b/gateway/g1"));
-    world.run("b/gateway/g1", "gridspan dismiss b/gateway/g0");
+    world.run(AUTHORITY, "gridspan dismiss b/gateway/g0");
     world.kill("b/gateway/g0");
+    wait_until("the other gateway has certified its members", || {
+        let signer = |who| world.credentials(who).holder().sponsors[0].peer;
+        ["b/node/n0", "b/replica/r0"].map(signer) == [peer("b/gateway/g1"); 2]
+    });
+    world.run("b/gateway/g1", "gridspan revoke b/gateway/g0");
     wait_until("it leads", || world.status("")["sites"][1]["leader"]["name"] == "g1");
     world.wait_for_work_at("b");
     world.finish_job();

@@ -23,6 +23,11 @@ for mpi in openmpi mpich; do
         END { exit strays || listeners < 6 || !tunnels }' listed
 done"#;
 
+/// Other sites' hosts cannot reach a gateway in the lab, so a gateway's host plays the thief.
+const AN_INVITATION_IS_USELESS_AT_ANOTHER_SITE: &str = r#"# on bergen-gateway1
+if gridspan join --home ~/stray - <oslo.secret 2>said; then exit 1; fi
+grep "is outside the networks of oslo" said"#;
+
 #[test]
 fn a_new_operator_gets_through_the_guide() {
     let topology =
@@ -39,13 +44,14 @@ fn a_new_operator_gets_through_the_guide() {
     let mut blocks = Vec::from_iter(blocks);
     let watching = blocks.iter().position(|block| block.contains("gridspan doctor")).unwrap();
     blocks.insert(watching + 1, RANKS_KEEP_TO_THE_PORTS);
+    blocks.insert(watching + 1, AN_INVITATION_IS_USELESS_AT_ANOTHER_SITE);
     for block in blocks {
         let hosts = block.lines().next().unwrap().strip_prefix("# on ").unwrap();
         for (at, name) in hosts.split(", ").map(|host| host.split_once('-').unwrap()) {
             let host = lab.options().host(site(at), name.parse().ok()).unwrap();
             let (home, pocket) = (lab.folder().disk(&host), pocket.path().display());
             let login = format!(
-                "unset GRIDSPAN_HOME; export HOME={} no_proxy='*'; SITE={at} ROOT={ROOT} {surveys}; cd {pocket}",
+                "unset GRIDSPAN_HOME GRIDSPAN_SITE; export HOME={} no_proxy='*'; SITE={at} ROOT={ROOT} {surveys}; cd {pocket}",
                 home.display()
             );
             let mut shell = lab.exec_on(host.site, host.name, "timeout");

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, thread::sleep, time::Duration};
 
-use gridspan_identity::{Invitation, Invitee};
+use gridspan_identity::{Amendment, Invitation, Invitee, request_amendment};
 
 use crate::world::*;
 
@@ -29,11 +29,11 @@ fn an_expired_changed_spent_or_foreign_invitation_gets_nothing() {
 
     let other = World::founded("");
     let foreign: Invitation = other.invite("a/user/ada").parse().unwrap();
-    let Invitation { authority, gateway_addresses, .. } = good.parse().unwrap();
+    let Invitation { trust, gateway_addresses, .. } = good.parse().unwrap();
     let mut misled = foreign.clone();
     misled.gateway_addresses = gateway_addresses;
     refused(&world, &misled, "invalid peer certificate");
-    misled.authority = authority;
+    misled.trust = trust;
     refused(&world, misled, "did not make that invitation");
 
     world.join("a/user/ada", &good);
@@ -57,6 +57,41 @@ fn an_invitation_for_nodes_serves_many_hosts_until_one_is_revoked() {
 }
 
 #[test]
+fn a_node_gets_its_sites_settings_and_joins_only_from_its_networks() {
+    let mut world = World::founded("");
+    let invitation = world.invite("a/node");
+    let restart_with = |world: &mut World, networks: &str| {
+        world.kill(AUTHORITY);
+        let mut home = gridspan_transport::Home::load(&world.home(AUTHORITY)).unwrap();
+        home.config.networks = Some(vec![networks.parse().unwrap()]);
+        home.config.ports = Some("31000-31099".parse().unwrap());
+        home.config.node.hidden = vec!["/srv/secret".into()];
+        home.save_settings(&world.home(AUTHORITY)).unwrap();
+        world.start(AUTHORITY);
+    };
+    restart_with(&mut world, "127.0.0.0/8");
+    world.join("a/node/one", &invitation);
+    world.run(
+        "a/node/one",
+        "cd $GRIDSPAN_HOME; grep 31000-31099 gridspan.toml; grep /srv/secret gridspan.toml",
+    );
+    world.run("a/node/one", "gridspan renew");
+
+    restart_with(&mut world, "10.1.0.0/16");
+    refused(&world, invitation, "is outside the networks of a");
+    assert!(
+        block_on(gridspan_identity::refresh_membership(&world.credentials("a/node/one"))).is_err()
+    );
+    let log = world.log(AUTHORITY);
+    let is_logged =
+        |words: &str| log.lines().any(|line| line.contains(words) && line.contains("a/node/"));
+    assert!(
+        ["\"admitted\"", "refused to admit", "turned away"].into_iter().all(is_logged),
+        "{log}"
+    );
+}
+
+#[test]
 fn revoking_a_user_who_is_no_member_gives_a_warning() {
     let mut world = World::founded("");
     world.join("a/user/ada", &world.invite("a/user/ada"));
@@ -71,23 +106,28 @@ fn a_sites_operator_has_a_say_over_that_site_alone_and_no_name_is_given_twice() 
     let (mut world, operator) = (World::founded(""), "b/gateway/g0");
     world.add(operator);
     let early = world.run(operator, "gridspan invite b/user/ada");
-    world.join(USER, &world.invite(USER));
-    refused(&world, early, "is taken");
+    world.join("b/user/ada", &world.run(operator, "gridspan invite b/user/ada"));
+    refused(&world, early, "has been used");
     world.fails(operator, "gridspan invite b/user/ada", "is taken");
+    world.join(USER, &world.invite(USER));
     for order in [
-        "invite b/user/ada --existing",
+        "invite a/user/ada --existing",
         "invite a/node",
         "invite b/replica/r1",
+        "invite b/gateway/g1=b:7400",
         "invite d/gateway/g0=d:7400",
         "revoke a/user/ada",
         "drain a",
         "dismiss c",
     ] {
-        world.fails(operator, &format!("gridspan {order}"), "only the operator of a/gateway/g0");
+        world.fails(operator, &format!("gridspan {order}"), "only the holder of the root key");
     }
+    // The gateway checks too, whatever the command does.
+    let home = gridspan_transport::Home::load(&world.home(operator)).unwrap();
+    let order = Amendment::Revoke(peer(USER).into());
+    let refusal = block_on(request_amendment(&home, order, Duration::ZERO)).unwrap_err();
+    assert!(refusal.to_string().contains("only the holder of the root key"), "{refusal}");
     world.fails(USER, "gridspan invite a/user/eve", "from a gateway's");
-    world.join("b/user/ada", &world.invite("b/user/ada --existing"));
-    world.fails(operator, "gridspan invite b/user/ada --existing", "only the operator of");
 
     // A user who has lost their key needs only their own site's operator.
     world.join("b/user/bob", &world.run(operator, "gridspan invite b/user/bob"));

@@ -4,6 +4,7 @@ mod calls;
 mod certificates;
 mod changes;
 mod doctor;
+mod from_0_3;
 mod guide;
 mod hostile;
 mod invitations;
@@ -11,6 +12,7 @@ mod links;
 mod queue;
 mod services;
 mod setup;
+mod sovereignty;
 mod world;
 
 const BINARY: &str = env!("GRIDSPAN_PROGRAM");

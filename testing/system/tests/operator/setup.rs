@@ -7,16 +7,16 @@ use gridspan_lab::testing::wait_until;
 use crate::world::*;
 
 /// Stops the daemons, which outlive the commands that started them.
-struct Hosts(World, Vec<(&'static str, String)>);
+pub struct Hosts(pub World, pub Vec<(&'static str, String)>);
 
 impl Hosts {
     /// Every loopback address is this machine's, so each host is told its own.
-    fn command(&self, site: &str, host: &str) -> String {
+    pub fn command(&self, site: &str, host: &str) -> String {
         format!("gridspan up --folder {host} --host {host} secrets/{site}.secret")
     }
 
     /// A site whose one listed host has a gateway and a replica.
-    fn describe(&mut self, site: &'static str) -> String {
+    pub fn describe(&mut self, site: &'static str) -> String {
         let host = self.0.host(site);
         self.1.push((site, host.clone()));
         let export = self.0.path("export");
@@ -25,14 +25,56 @@ impl Hosts {
             + "node.cores = 1\n"
     }
 
-    fn init(&self, file: &str) {
+    pub fn init(&self, file: &str) {
         fs::write(self.0.path("consortium.toml"), file).unwrap();
         let first = &self.1[0].1;
         let init = format!("gridspan init --folder {first} consortium.toml");
         self.0.run("", &format!("{init}; mkdir -p secrets; mv {first}/secrets/* secrets"));
     }
 
-    fn wait_for_voters(&self, count: usize) {
+    /// Three sites, each with one host that has every role, and a user. The root key is offline.
+    pub fn whole(options: &str) -> Self {
+        let mut hosts = Self(World::empty(), Vec::new());
+        let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+        fs::write(hosts.0.path("consortium.toml"), file).unwrap();
+        let init = format!("gridspan init --folder offline {options} consortium.toml");
+        hosts.0.run("", &format!("{init}; mv offline/secrets .; seq 999 >export/input"));
+        hosts.on_all(|site, host| format!("{} --node", hosts.command(site, host)));
+        hosts.admit(USER);
+        hosts.wait_for_voters(3);
+        hosts
+    }
+
+    pub fn on_all(&self, script: impl Fn(&str, &str) -> String) {
+        thread::scope(|scope| {
+            for (site, host) in &self.1 {
+                let script = script(site, host);
+                scope.spawn(move || self.0.run("", &script));
+            }
+        });
+    }
+
+    pub fn host(&self, site: &str) -> &str {
+        &self.1.iter().find(|(at, _)| *at == site).unwrap().1
+    }
+
+    /// The command with which the site's operator gives an order.
+    pub fn order(&self, site: &str, order: &str) -> String {
+        format!("gridspan {order} --home {}/gateway", self.host(site))
+    }
+
+    pub fn admit(&self, user: &str) {
+        let invite = self.order(&user[..1], &format!("invite {user}"));
+        self.0.run(user, &format!("{invite} | gridspan join -"));
+    }
+
+    pub fn copy_input(&self, user: &str, id: &str, options: &str) {
+        let job =
+            format!("--id {id} {options} -i a:input --split bytes:999 --reduce concat -o {id}");
+        self.0.run(user, &format!("timeout 120 gridspan run {job} -- cat; cmp {id} export/input"));
+    }
+
+    pub fn wait_for_voters(&self, count: usize) {
         wait_until(&format!("{count} replicas vote"), || {
             let status = self.0.status("");
             let replicas = status["replicas"].as_array().into_iter().flatten();
@@ -109,7 +151,7 @@ fn a_mistake_in_the_file_is_named() {
         (good.clone(), "a consortium of one could save none"),
         (good.repeat(2), "a is described twice"),
         (describe_site("a", "a", &["r0"]), "`a` is not HOST:PORT"),
-        (describe_site("b", "b:1,dial-out", &[]) + &good, "other sites must reach it"),
+        (["a", "b"].map(|at| describe_site(at, "b:1,dial-out", &[])).concat(), "must reach one"),
     ] {
         fs::write(world.path("file"), file).unwrap();
         world.fails("", "gridspan init --folder first file", words);

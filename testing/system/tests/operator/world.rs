@@ -10,12 +10,14 @@ use std::{
 };
 
 use gridspan_lab::testing::wait_until;
+use gridspan_model::{Peer, membership::MemberPattern};
 use gridspan_transport::Credentials;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::BINARY;
 
+/// Its operator also has the root key.
 pub const AUTHORITY: &str = "a/gateway/g0";
 pub const USER: &str = "a/user/ada";
 pub const SITES: [&str; 3] = ["a", "b", "c"];
@@ -43,7 +45,7 @@ impl World {
         Self { root, network, hosts: Vec::new(), running: BTreeMap::new() }
     }
 
-    /// Three sites are listed, and only the authority runs.
+    /// Three sites are listed, and only the first gateway runs.
     pub fn founded(options: &str) -> Self {
         let mut world = Self::empty();
         let addresses = SITES.map(|site| world.address(&format!("{site}/gateway/g0")));
@@ -57,8 +59,11 @@ impl World {
         fs::write(self.path("consortium.toml"), String::from_iter(sites)).unwrap();
         let settings = self.settings(AUTHORITY);
         let init = format!("gridspan init --folder first {options} consortium.toml");
-        let configure = format!("gridspan up --folder first --no-start {settings}");
-        self.run(AUTHORITY, &format!("{init}; {configure}; mv first/gateway $GRIDSPAN_HOME"));
+        let host = self.host(AUTHORITY);
+        let up = format!("gridspan up --folder first --no-start --host {host} {settings}");
+        let script =
+            format!("{init}; {up} first/secrets/a.secret; mv first/gateway $GRIDSPAN_HOME");
+        self.run(AUTHORITY, &script);
         self.start(AUTHORITY);
     }
 
@@ -163,6 +168,7 @@ impl World {
         command.args(["-ec", script]).current_dir(self.root.path());
         command.env("PATH", format!("{}:/usr/sbin:{}", programs.display(), env!("PATH")));
         command.env("GRIDSPAN_HOME", self.home(who));
+        command.envs((who == AUTHORITY).then(|| ("GRIDSPAN_ROOT", self.path("offline"))));
         command
     }
 
@@ -246,6 +252,10 @@ impl Drop for World {
 pub fn describe_site(name: &str, gateway: &str, replicas: &[&str]) -> String {
     let replicas = String::from_iter(replicas.iter().map(|it| format!("replicas.{it} = '{it}'\n")));
     format!("[[site]]\nname = '{name}'\ngateways.g0 = '{gateway}'\n{replicas}")
+}
+
+pub fn peer(who: &str) -> Peer {
+    who.parse::<MemberPattern>().unwrap().peer().unwrap()
 }
 
 pub fn said(output: &Output) -> String {

@@ -44,7 +44,7 @@ impl Cache {
         let home = self.at.load()?;
         let me = home.credentials.peer();
         let filter = match (me.role, self.export) {
-            (Role::User, None) => Some(Filter::User(me.name)),
+            (Role::User, None) => Some(Filter::User(me.user())),
             (Role::Gateway, None) => Some(Filter::All),
             (Role::Gateway, Some(folder)) => {
                 let folder = folder.canonicalize().or_else(|_| std::path::absolute(folder))?;
@@ -122,7 +122,7 @@ fn site_json((site, usage): (&Site, &Option<SiteUsage>)) -> Value {
     let disk = |it: &DiskUsage| json!({ "host": it.host, "folder": it.folder, "bytes": it.used_bytes, "quota_bytes": it.quota_bytes });
     let dataset = |it: &DatasetUsage| {
         let name = Some(&it.dataset.name).filter(|name| !name.is_empty());
-        json!({ "kind": kind(it), "name": name, "user": it.dataset.user, "entries": it.entries, "bytes": it.bytes })
+        json!({ "kind": kind(it), "name": name, "user": it.dataset.user.to_string(), "entries": it.entries, "bytes": it.bytes })
     };
     let datasets = datasets(usage);
     let surveys = datasets.iter().filter(|it| it.dataset.kind == Kind::Survey);

@@ -191,7 +191,7 @@ impl Diagnosis {
             DialFailureKind::Impostor => (
                 "wrong address",
                 format!(
-                    "`gridspan invite {gateway}=HOST:PORT` with the right one, and `gridspan join --again`"
+                    "correct the address of {gateway} in the consortium's file, run `gridspan init`, and `gridspan up` there with the new secret"
                 ),
             ),
         };
@@ -224,7 +224,7 @@ impl Diagnosis {
             let left = terminal::time(member.certificate_left.as_secs_f64());
             let trouble = format!("the certificate of {{who}} expires in {left}");
             let remedy =
-                "run `gridspan renew` in its home; the authority's gateway must be running";
+                "run `gridspan renew` in its home; one of its own site's gateways must be running";
             self.about(member, Severity::Warning, trouble, remedy.into());
         }
     }
@@ -236,7 +236,7 @@ impl Diagnosis {
         };
         let trouble =
             format!("job {{who}} has made no progress for a minute or more: {}", stall.why);
-        self.note(severity, trouble, remedy.into()).insert(format!("{name} of {}", owner.name));
+        self.note(severity, trouble, remedy.into()).insert(format!("{name} of {}", owner.user()));
     }
 
     pub fn consortium(

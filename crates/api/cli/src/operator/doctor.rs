@@ -63,7 +63,7 @@ impl Doctor {
         let home = self.at.load()?;
         self.examine_files(&home, diagnosis);
         diagnosis.placement(&home.config);
-        if let Err(why) = home.credentials.check_holder(home.credentials.holder()) {
+        if let Err(why) = home.credentials.check_holder(&home.credentials.holder()) {
             diagnosis.lapsed(home.credentials.peer(), why);
             return Ok(0);
         }

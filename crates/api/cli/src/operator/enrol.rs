@@ -8,23 +8,23 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gridspan_identity::{
-    self as membership, Consortium, INVITATION_PREFIX, Invitation, SiteSecret,
+    self as membership, Consortium, INVITATION_PREFIX, Invitation, Root, SiteSecret,
 };
 use gridspan_model::{
     Name, Role,
     config::{CacheDisk, Config},
     ports::Ports,
 };
-use gridspan_transport::{Authority, Credentials, Home, Pin};
+use gridspan_transport::{Authority, Credentials, Home, PublicKey};
 
 use super::{
-    HomeOption, TIMEOUT,
+    HomeOption, ROOT_FOLDER, TIMEOUT,
     host::{Daemon, HostFolder},
 };
 
-pub const INIT_EXAMPLE: &str = r#"Run it on the first site's first gateway, and again whenever the file gains a host or a site.
+pub const INIT_EXAMPLE: &str = r#"Run it again whenever the file gains a host or a site. It needs no network.
 A gateway is HOST:PORT as its own site reaches it, followed by the same for other sites if that
 differs, or by `dial-out` if they cannot reach it. A site may also have any line of gridspan.toml.
 
@@ -42,10 +42,16 @@ pub struct Init {
     file: PathBuf,
     #[command(flatten)]
     at: HostFolder,
+    /// The folder of the consortium's root key [default: `root` in the host's folder]
+    #[arg(long, env = "GRIDSPAN_ROOT", value_name = "DIR")]
+    root: Option<PathBuf>,
+    /// Make a new root key for the consortium of this host's gateway, in place of one that is lost or stolen
+    #[arg(long)]
+    new_root: bool,
     /// For how long the secrets can be used
     #[arg(long, default_value = "7days", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires: Duration,
-    /// How long each certificate of a new consortium lasts
+    /// How long the certificates of a new consortium's nodes and users last
     #[arg(long, default_value = "365days", value_name = "TIME", value_parser = humantime::parse_duration)]
     certificate_life: Duration,
 }
@@ -99,24 +105,46 @@ impl Init {
             text.and_then(|text| text.parse()).with_context(|| self.file.display().to_string())?;
         let folder = self.at.claim()?;
         let home = Daemon::new(&folder, Role::Gateway).home;
-        if !Credentials::is_in(&home) {
-            consortium.found(&home, self.certificate_life)?;
-            println!("Founded the consortium. Back up {}/authority-key.pem.", home.display());
+        let gateway = Credentials::is_in(&home).then(|| Credentials::load(&home)).transpose()?;
+        let root_folder = self.root.unwrap_or_else(|| folder.join(ROOT_FOLDER));
+        let shown = root_folder.display();
+        let is_new = !Authority::is_in(&root_folder);
+        let mut root = match &gateway {
+            Some(gateway) if self.new_root => Root::replace(&root_folder, gateway)?,
+            None if self.new_root => {
+                bail!("--new-root needs a gateway's home in {}", folder.display())
+            }
+            _ if !is_new => Root::open(&root_folder, gateway.as_ref())?,
+            Some(_) => bail!(
+                "this host has joined a consortium, and {shown} lacks its root key: see --root"
+            ),
+            None => consortium.found(&root_folder, self.certificate_life)?,
+        };
+        if is_new {
+            println!(
+                "The root key {} is in {shown}. No daemon needs it: move that folder off this host, and keep a second copy.",
+                root.key().fingerprint()
+            );
         }
-        ensure!(Authority::is_in(&home), "run this on the gateway that has authority-key.pem");
         let secrets = folder.join("secrets");
         fs::create_dir_all(&secrets)?;
-        for (site, secret) in consortium.secrets(&home, self.expires)? {
+        for (site, secret) in consortium.secrets(&mut root, self.expires)? {
             let mut options = fs::File::options();
             options.create(true).write(true).truncate(true).mode(0o600);
             let mut file = options.open(secrets.join(format!("{site}.secret")))?;
             write!(file, "{secret}")?;
             file.sync_all()?;
         }
-        println!(
-            "Give each site its secret from {}. Then run `gridspan up SITE.secret` on every host, this one too.",
-            secrets.display()
-        );
+        let secrets = secrets.display();
+        match self.new_root {
+            true => println!(
+                "Give each site its secret from {secrets}. On every gateway: `gridspan up SITE.secret --new-root {}`.",
+                root.key().fingerprint()
+            ),
+            false => println!(
+                "Give each site its secret from {secrets}. Then run `gridspan up SITE.secret` on every host."
+            ),
+        }
         Ok(())
     }
 }
@@ -137,9 +165,13 @@ impl Join {
         if let Some(secret) = secret {
             config = secret.configure(Role::Node, &config)?;
         }
-        let (name, config) =
-            (self.name.map_or_else(host_name, Ok)?, self.settings.apply_to(config)?);
-        let peer = membership::join(folder, &invitation, name, config, TIMEOUT).await?;
+        let name = self.name.map_or_else(host_name, Ok)?;
+        // A mistake in the options must not waste the invitation.
+        let config = self.settings.apply_to(config)?;
+        let home = membership::join(folder, &invitation, name, config, TIMEOUT).await?;
+        let peer = home.credentials.peer();
+        Home { config: self.settings.apply_to(home.config.clone())?, ..home }
+            .save_settings(folder)?;
         println!("{} is the home of {peer}.", folder.display());
         Ok(())
     }
@@ -155,14 +187,11 @@ pub fn settings_in(folder: &Path, invitation: &Invitation) -> Result<Config> {
     let (held, shown) = (credentials.peer(), folder.display());
     let invited = invitation.terms.peer(held.name);
     ensure!(
-        Pin::of(credentials.authority_pem())? == invitation.authority,
+        PublicKey::of(&credentials.root_pem())? == invitation.trust.root,
         "{shown} has the only key of {held} in another consortium: use another folder"
     );
-    // Jobs belong to a user's name, whichever site has given it.
-    let is_same_user =
-        (invited.role, invited.name) == (Role::User, held.name) && held.role == Role::User;
     ensure!(
-        invited == held || is_same_user,
+        invited == held,
         "{shown} has the only key of {held}, and the invitation is for {invited}: use another folder"
     );
     Ok(config)
@@ -171,8 +200,14 @@ pub fn settings_in(folder: &Path, invitation: &Invitation) -> Result<Config> {
 pub async fn renew(home: &Home) -> Result<()> {
     let credentials = &home.credentials;
     membership::renew(credentials, TIMEOUT).await?;
-    let until = humantime::format_rfc3339_seconds(credentials.expires());
-    println!("The certificate of {} is now good until {until}.", credentials.peer());
+    let peer = credentials.peer();
+    match peer.role {
+        Role::Gateway | Role::Replica => println!("The certificate of {peer} does not expire."),
+        Role::Node | Role::User => {
+            let until = humantime::format_rfc3339_seconds(credentials.expires());
+            println!("The certificate of {peer} is now good until {until}.");
+        }
+    }
     Ok(())
 }
 

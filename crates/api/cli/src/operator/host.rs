@@ -10,14 +10,14 @@ use std::{
     os::unix::{fs::DirBuilderExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_daemon::replica;
 use gridspan_identity::{self as membership, Invitation, ListedMember, SiteSecret};
 use gridspan_model::{Role, config::Config};
-use gridspan_transport::{Credentials, Home};
+use gridspan_transport::{Credentials, Home, SignedMembership};
 use tokio::time::sleep;
 
 use super::enrol::{self, Settings};
@@ -60,6 +60,9 @@ pub struct Up {
     /// Run a compute node too, on a gateway's or a replica's host
     #[arg(long)]
     node: bool,
+    /// Have this host's gateway trust the secret's root key, which has this fingerprint, in place of its present one
+    #[arg(long, value_name = "FINGERPRINT")]
+    new_root: Option<String>,
     /// Only join, and leave the starting to systemd
     #[arg(long)]
     no_start: bool,
@@ -154,7 +157,12 @@ impl Up {
     ) -> Result<()> {
         daemon.finish_joining()?;
         let held = Credentials::is_in(&daemon.home).then(|| Credentials::load(&daemon.home));
-        let held = held.transpose()?.map(|credentials| credentials.holder());
+        let held = held.transpose()?;
+        if let Some(gateway) = held.as_ref().filter(|_| daemon.role == Role::Gateway) {
+            self.hear_charter(daemon, gateway, &secret.charter).await?;
+        }
+        let is_valid = held.as_ref().is_some_and(|held| held.check_holder(&held.holder()).is_ok());
+        let held = held.map(|credentials| credentials.holder());
         let invitation = match listed.iter().find(|member| member.peer.role == daemon.role) {
             Some(member @ ListedMember { peer, .. }) => {
                 let invitation = member.invitation()?;
@@ -162,15 +170,12 @@ impl Up {
                     invitation.is_some() || held.is_some(),
                     "{peer} has joined before. If its key is lost, `gridspan revoke {peer}`, and run `gridspan init` again for a new secret"
                 );
-                // Joining raises the version, so a later certificate shows that this one is spent.
-                invitation.filter(|it| held.is_none_or(|held| held.under <= it.terms.under))
+                // Only a place that has been vacated since has an invitation of a later version.
+                invitation.filter(|new| held.is_none_or(|held| held.under < new.terms.under))
             }
             None if daemon.role == Role::Node && (self.node || listed.is_empty()) => {
-                Some(secret.for_nodes()?).filter(|it| {
-                    held.is_none_or(|held| {
-                        held.under < it.terms.under || held.expires < SystemTime::now()
-                    })
-                })
+                Some(secret.for_nodes()?)
+                    .filter(|new| !is_valid || held.is_none_or(|held| held.under < new.terms.under))
             }
             None => None,
         };
@@ -180,12 +185,48 @@ impl Up {
         self.configure(daemon, Some(secret))
     }
 
+    /// Brings a gateway that has joined the secret's news: other members, an address, or a root.
+    async fn hear_charter(
+        &self,
+        daemon: &Daemon,
+        gateway: &Credentials,
+        charter: &str,
+    ) -> Result<()> {
+        let me = gateway.peer();
+        let known = gateway.membership().context("this gateway's home has no membership")?;
+        let new = SignedMembership::open_own(charter, "")?;
+        if new.trust().root != known.trust().root {
+            let fingerprint = new.trust().root.fingerprint();
+            ensure!(
+                self.new_root.as_ref() == Some(&fingerprint),
+                "this secret is from the root key {fingerprint}, which {me} does not trust. If the root has been replaced, have its holder confirm that number, and give it to --new-root"
+            );
+            daemon.stop().await?;
+            return membership::choose_root(&Credentials::load(&daemon.home)?, charter);
+        }
+        let entry = |known: &SignedMembership| {
+            known.gateways().find(|&(peer, _)| peer == me).map(|(_, entry)| entry.clone())
+        };
+        if new.version > known.version && entry(&new) != entry(&known) {
+            daemon.stop().await?;
+        }
+        match (daemon.process()?, entry(&known)) {
+            (Some(_), Some(entry)) => {
+                membership::announce(known.trust(), &[entry.inside], charter, None).await
+            }
+            _ => Ok(gateway.adopt_membership(charter)?),
+        }
+    }
+
     async fn join(&self, daemon: &Daemon, invitation: &Invitation) -> Result<()> {
         let (role, site) = (daemon.role, invitation.terms.site);
-        println!(
-            "Joining as a {role} of {site}, through {}.",
-            invitation.gateway_addresses.join(" or ")
-        );
+        match role {
+            Role::Gateway => println!("Joining as a gateway of {site}."),
+            _ => println!(
+                "Joining as a {role} of {site}, through {}.",
+                invitation.gateway_addresses.join(" or ")
+            ),
+        }
         let is_new = !Credentials::is_in(&daemon.home);
         let home = if is_new { daemon.draft() } else { daemon.home.clone() };
         let config = enrol::settings_in(&home, invitation)?;
@@ -246,8 +287,8 @@ impl Daemon {
         self.home.with_extension("joining")
     }
 
-    /// A first replica founds the log between its first join and its home's appearing. The authority
-    /// admits a name for the first time only once, so an empty disk never founds a second log.
+    /// A first replica founds the log between its first join and its home's appearing. The gateways'
+    /// records show whether the name has joined before, so an empty disk never founds a second log.
     fn finish_joining(&self) -> Result<()> {
         if !Credentials::is_in(&self.draft()) {
             return Ok(());
@@ -255,7 +296,9 @@ impl Daemon {
         let home = Home::load(&self.draft())?;
         let (me, membership) = (home.credentials.peer(), home.credentials.membership());
         let is_founder = membership.is_some_and(|it| {
-            it.founders.contains(&me) && !it.revocations.iter().any(|it| it.whom.covers(me))
+            it.founders.contains(&me)
+                && it.joinings(me).count() == 1
+                && !it.revocations.iter().any(|it| it.whom.covers(me))
         });
         if is_founder && !self.data().exists() {
             let draft = self.home.with_extension("founding");

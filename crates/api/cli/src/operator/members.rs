@@ -1,16 +1,19 @@
 //! `invite`, `revoke`, `drain`, `dismiss` and `forget`: the commands that change who takes part.
-//! They are run in a running gateway's home.
+//! They are run in a running gateway's home. Whatever is not that site's own affair also takes the
+//! root key.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail};
-use gridspan_identity::{self as membership, Amendment, Invitee};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use gridspan_identity::{self as membership, Amendment, Invitation, Invitee, Root};
 use gridspan_model::{Role, Site, membership::MemberPattern};
 use gridspan_protocol::{call::Call, client_api::ApiError};
-use gridspan_transport::Home;
+use gridspan_transport::{Authority, Home};
 use tokio::time::sleep;
 
-use super::{HomeOption, MemberArgument, POLL_INTERVAL, TIMEOUT, cluster, query, retire};
+use super::{
+    HomeOption, MemberArgument, POLL_INTERVAL, ROOT_FOLDER, TIMEOUT, cluster, query, retire,
+};
 
 /// A drained site must be seen idle so many times in a row, which takes longer than a new scheduler
 /// needs to learn the shares.
@@ -24,11 +27,22 @@ Examples:
   gridspan invite oslo/node --expires 7days
   gridspan invite oslo/gateway/g2=gw2.oslo.example:7400";
 
+/// Who gives an order: a gateway's operator, who may have the root key at hand.
+#[derive(clap::Args)]
+pub struct Operator {
+    #[command(flatten)]
+    at: HomeOption,
+    /// The folder of the consortium's root key, for an order about another site or about the list of
+    /// gateways and replicas [default: `root` beside the home]
+    #[arg(long, env = "GRIDSPAN_ROOT", value_name = "DIR")]
+    root: Option<PathBuf>,
+}
+
 /// The arguments of `gridspan invite`.
 #[derive(clap::Args)]
 pub struct Invite {
     #[command(flatten)]
-    at: HomeOption,
+    at: Operator,
     /// SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME
     whom: MemberArgument,
     /// How long it can be used
@@ -43,7 +57,7 @@ pub struct Invite {
 #[derive(clap::Args)]
 pub struct Revoke {
     #[command(flatten)]
-    at: HomeOption,
+    at: Operator,
     /// SITE/ROLE/NAME, or all of SITE/ROLE
     whom: MemberPattern,
 }
@@ -52,7 +66,7 @@ pub struct Revoke {
 #[derive(clap::Args)]
 pub struct Drain {
     #[command(flatten)]
-    at: HomeOption,
+    at: Operator,
     site: Site,
     /// Give the site work again
     #[arg(long)]
@@ -66,7 +80,7 @@ pub struct Drain {
 #[derive(clap::Args)]
 pub struct Dismiss {
     #[command(flatten)]
-    at: HomeOption,
+    at: Operator,
     /// SITE, SITE/gateway/NAME or SITE/replica/NAME
     whom: MemberPattern,
     /// Cut a replica off even if the others lack results, which may then be lost
@@ -82,6 +96,52 @@ pub struct Forget {
     /// The host's name, as it appears in the message that refused a job
     #[arg(required = true)]
     hosts: Vec<String>,
+}
+
+impl Operator {
+    pub fn load(&self) -> Result<Home> {
+        let home = self.at.load()?;
+        let me = home.credentials.peer();
+        ensure!(
+            me.role == Role::Gateway,
+            "this is the home of {me}, and orders are given from a gateway's"
+        );
+        Ok(home)
+    }
+
+    pub fn root(&self, home: &Home) -> Result<Root> {
+        let folder = self.root.clone().unwrap_or_else(|| self.at.home.join("..").join(ROOT_FOLDER));
+        ensure!(
+            Authority::is_in(&folder),
+            "only the holder of the root key may do that, since it is not {}'s own affair: give --root",
+            home.credentials.peer().site
+        );
+        Root::open(&folder, Some(&home.credentials))
+    }
+
+    pub async fn order(&self, amendment: Amendment) -> Result<Option<Invitation>> {
+        let home = self.load()?;
+        let me = home.credentials.peer();
+        if let Amendment::Revoke(whom) | Amendment::Dismiss(whom) = &amendment {
+            ensure!(
+                !whom.covers(me),
+                "that would shut out {me}, from which you give orders: do it from another gateway"
+            );
+        }
+        let known = home.credentials.membership();
+        if known.is_none_or(|known| membership::is_own_affair(&amendment, me.site, known.charter()))
+        {
+            return membership::request_amendment(&home, amendment, TIMEOUT).await;
+        }
+        let mut root = self.root(&home)?;
+        let invitation = root.carry_out(amendment)?;
+        if invitation.is_none() {
+            let unheard =
+                "the root has signed it, but the consortium has not heard: run this again";
+            membership::publish(&home, &root.known, TIMEOUT).await.context(unheard)?;
+        }
+        Ok(invitation)
+    }
 }
 
 impl Forget {
@@ -112,8 +172,8 @@ impl Invite {
             _ => bail!("write SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME"),
         };
         let order = Amendment::Invite { site: whom.site, invitee, valid_for: self.expires };
-        let invitation = membership::request_amendment(&self.at.load()?, order, TIMEOUT).await?;
-        println!("{}", invitation.context("the authority sent no invitation")?);
+        let invitation = self.at.order(order).await?;
+        println!("{}", invitation.context("the gateway sent no invitation")?);
         Ok(())
     }
 }
@@ -122,8 +182,13 @@ impl Revoke {
     pub async fn run(self) -> Result<()> {
         let home = self.at.load()?;
         let before = home.credentials.membership();
-        membership::request_amendment(&home, Amendment::Revoke(self.whom), TIMEOUT).await?;
+        self.at.order(Amendment::Revoke(self.whom)).await?;
         println!("Revoked the certificates and invitations of {}.", self.whom);
+        if self.whom.role == Some(Role::Gateway) {
+            println!(
+                "The replicas, nodes and users that it had admitted are revoked too: invite them again."
+            );
+        }
         // It is no error, since a user who has only an invitation is not listed either.
         if let Some(user) = self.whom.peer().filter(|peer| peer.role == Role::User)
             && before.is_some_and(|it| it.member(user).is_none())
@@ -140,12 +205,7 @@ impl Revoke {
 impl Drain {
     pub async fn run(self) -> Result<()> {
         let (Self { site, undo, no_wait, .. }, home) = (&self, self.at.load()?);
-        membership::request_amendment(
-            &home,
-            Amendment::Drain { site: *site, draining: !undo },
-            TIMEOUT,
-        )
-        .await?;
+        self.at.order(Amendment::Drain { site: *site, draining: !undo }).await?;
         println!("{site} {}.", if *undo { "gets work again" } else { "gets no more work" });
         if !undo && !no_wait {
             wait_until_idle(&home, *site).await?;
@@ -170,13 +230,18 @@ impl Dismiss {
     pub async fn run(self) -> Result<()> {
         let home = self.at.load()?;
         if let Some(replica) = self.whom.peer().filter(|peer| peer.role == Role::Replica) {
-            retire::retire(&home, replica).await?;
+            retire::retire(&self.at, &home, replica).await?;
             if !self.abandon_results {
                 retire::wait_for_copies(&home, replica).await?;
             }
         }
-        membership::request_amendment(&home, Amendment::Dismiss(self.whom), TIMEOUT).await?;
+        self.at.order(Amendment::Dismiss(self.whom)).await?;
         println!("Dismissed {}.", self.whom);
+        if self.whom.role == Some(Role::Gateway) {
+            println!(
+                "What it has issued stays valid while its holders renew. Destroy its key, or revoke it."
+            );
+        }
         Ok(())
     }
 }

@@ -21,6 +21,9 @@ use gridspan_transport::{Home, wire};
 /// Long enough for gateways that were started a moment ago to find each other.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Where `init` leaves the root key, in a host's folder.
+const ROOT_FOLDER: &str = "root";
+
 /// How often a command that waits asks again.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 

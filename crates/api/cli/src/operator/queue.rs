@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
-use gridspan_model::Name;
+use gridspan_model::{Role, User, UserName};
 use gridspan_protocol::{
     allowance::{Allowance, AllowanceChange, Allowances, Settings},
     call::Call,
@@ -20,7 +20,7 @@ pub const EXAMPLES: &str = "\
 Examples:
   gridspan queue list
   gridspan queue cancel alice night-7
-  gridspan queue cancel alice --all
+  gridspan queue cancel alice@oslo --all
   gridspan queue allow alice --weight 2
   gridspan queue allow --default --max-priority 0";
 
@@ -32,7 +32,7 @@ pub enum Queue {
         #[command(flatten)]
         at: HomeOption,
         /// Only this user's jobs
-        user: Option<Name>,
+        user: Option<UserName>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -41,7 +41,7 @@ pub enum Queue {
     Cancel {
         #[command(flatten)]
         at: HomeOption,
-        user: Name,
+        user: UserName,
         #[arg(required_unless_present = "all")]
         id: Option<String>,
         /// All of the user's open jobs
@@ -53,7 +53,7 @@ pub enum Queue {
         #[command(flatten)]
         at: HomeOption,
         #[arg(required_unless_present = "default")]
-        user: Option<Name>,
+        user: Option<UserName>,
         /// For every user who has no setting of their own
         #[arg(long, conflicts_with = "user")]
         default: bool,
@@ -74,14 +74,21 @@ impl Queue {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::List { at, user, json } => {
-                let queue = operate(&at.load_gateway()?, Operation::List(user)).await?;
+                let home = at.load_gateway()?;
+                let queue =
+                    operate(&home, Operation::List(user.map(|name| resolve(&home, name)))).await?;
                 terminal::print(&if json { as_json(&queue) } else { as_text(&queue) });
             }
-            Self::Cancel { at, user, id, .. } => cancel(&at.load_gateway()?, user, id).await?,
+            Self::Cancel { at, user, id, .. } => {
+                let home = at.load_gateway()?;
+                cancel(&home, resolve(&home, user), id).await?;
+            }
             Self::Allow { at, user, weight, max_priority, reset, .. } => {
+                let home = at.load_gateway()?;
                 let set = AllowanceChange::Set(Settings { weight, max_priority });
                 let change = if reset { AllowanceChange::Reset } else { set };
-                let queue = operate(&at.load_gateway()?, Operation::Allow { user, change }).await?;
+                let user = user.map(|name| resolve(&home, name));
+                let queue = operate(&home, Operation::Allow { user, change }).await?;
                 terminal::print(&allowance_table(&queue.allowances));
             }
         }
@@ -89,7 +96,17 @@ impl Queue {
     }
 }
 
-async fn cancel(home: &Home, user: Name, job: Option<String>) -> Result<()> {
+/// A name without a site means the only user who has it, or else one of the operator's own site.
+fn resolve(home: &Home, user: UserName) -> User {
+    let known = home.credentials.membership();
+    let peers = known.iter().flat_map(|known| &known.members).map(|member| member.peer);
+    let namesakes = peers.filter(|peer| peer.role == Role::User && peer.name == user.name);
+    let mut sites = Vec::from_iter(namesakes.map(|peer| peer.site));
+    sites.dedup();
+    user.written_at(if let [only] = sites[..] { only } else { home.credentials.peer().site })
+}
+
+async fn cancel(home: &Home, user: User, job: Option<String>) -> Result<()> {
     let before = operate(home, Operation::List(Some(user))).await?;
     let meant = match &job {
         Some(name) => before.jobs.iter().filter(|it| it.name == *name).count() as u64,
@@ -135,7 +152,7 @@ fn as_text(queue: &request::Queue) -> String {
 }
 
 fn allowance_table(allowances: &Allowances) -> String {
-    let row = |user: Option<Name>| {
+    let row = |user: Option<User>| {
         let Allowance { weight, max_priority } = allowances.of(user);
         let cap = if max_priority == i8::MAX { "any".into() } else { max_priority.to_string() };
         [user.map_or("(default)".into(), |user| user.to_string()), weight.to_string(), cap]
@@ -157,7 +174,7 @@ fn as_json(queue: &request::Queue) -> String {
             "computed": job.computed,
         })
     };
-    let user = |user: Name| (user.to_string(), json!(allowances.of(Some(user))));
+    let user = |user: User| (user.to_string(), json!(allowances.of(Some(user))));
     let report = json!({
         "jobs": jobs.iter().map(job).collect::<Vec<_>>(),
         "open_jobs": open_jobs,

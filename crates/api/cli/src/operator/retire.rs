@@ -4,14 +4,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use gridspan_identity::{self as membership, Amendment};
+use gridspan_identity::Amendment;
 use gridspan_model::{Peer, membership::site_with_half};
 use gridspan_protocol::{call::Call, health::Health, request::ReplicaStatus};
 use gridspan_scheduler::replica::objection_to_retiring;
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{POLL_INTERVAL, TIMEOUT, cluster, query};
+use super::{POLL_INTERVAL, cluster, members::Operator, query};
 
 /// Time for several elections, since the replica may have led.
 const RETIRE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,9 +20,10 @@ const RETIRE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Returns once the replica no longer counts.
-pub async fn retire(home: &Home, replica: Peer) -> Result<()> {
+pub async fn retire(operator: &Operator, home: &Home, replica: Peer) -> Result<()> {
+    operator.root(home)?;
     check_remaining_replicas(home, replica).await?;
-    membership::request_amendment(home, Amendment::Retire(replica), TIMEOUT).await?;
+    operator.order(Amendment::Retire(replica)).await?;
     let is_gone = |replicas: &[ReplicaStatus]| replicas.iter().all(|it| it.peer != replica);
     let late = || format!("{replica} still counts: see `gridspan status`, and dismiss it again");
     timeout(RETIRE_TIMEOUT, wait_until(home, is_gone)).await.with_context(late)?

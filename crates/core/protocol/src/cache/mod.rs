@@ -11,7 +11,7 @@ mod staging;
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use gridspan_model::{
-    Chunk, ChunkSet, Digest, Name, Site,
+    Chunk, ChunkSet, Digest, Site, User,
     export::Access,
     job::{Blob, ChunkLocation, SiteFile, Survey},
     planted::Bug,
@@ -95,7 +95,7 @@ pub struct Dataset {
     /// Shown to users.
     pub name: String,
     /// Whose job used it last.
-    pub user: Name,
+    pub user: User,
 }
 
 /// What a [`Dataset`] is.
@@ -137,7 +137,7 @@ pub struct Warming {
 pub enum Filter {
     All,
     /// Those that this user's jobs used last.
-    User(Name),
+    User(User),
     /// Those that came from under this folder.
     Export(Export),
 }

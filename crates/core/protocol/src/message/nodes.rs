@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Capacity, Chunk, Epoch, Extent, Fingerprint, HostId, JobId, Name, NodeId, PartialId, Resources,
+    Capacity, Chunk, Epoch, Extent, Fingerprint, HostId, JobId, NodeId, PartialId, Resources, User,
     job::Divisible,
     mpi::{Incarnation, Rank},
 };
@@ -44,7 +44,7 @@ pub enum ToNode {
         work: Arc<Divisible>,
         chunks: u64,
         /// The user whose job it is.
-        owner: Name,
+        owner: User,
     },
     /// Bring the job's files to this host, from these other nodes and from the gateway. So many
     /// hosts, its `place`, were sent for them before.

@@ -313,7 +313,7 @@ mod tests {
     use gridspan_protocol::cache::LEAST_BYTES;
 
     fn dataset(survey: u8) -> Dataset {
-        let (id, user) = (DatasetId(survey.into()), "ada".parse().unwrap());
+        let (id, user) = (DatasetId(survey.into()), "ada@a".parse().unwrap());
         Dataset { id, kind: Kind::Survey, size: (1, 1), name: survey.to_string(), user }
     }
 

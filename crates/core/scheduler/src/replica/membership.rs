@@ -1,13 +1,13 @@
-//! What the scheduler does as the authority directs: it retires the replicas that the membership
+//! What the scheduler does as the membership directs: it retires the replicas that the membership
 //! has dismissed, and ends the jobs of the users whom it has revoked. Nothing else can ask for
 //! either.
 
 use std::time::Duration;
 
-use gridspan_model::Time;
+use gridspan_model::{Peer, Role, Time, version::Requires};
 
 use super::{Effect, Replica, operations::cancellation};
-use crate::message::Message;
+use crate::{catalog::Command, message::Message};
 
 /// Nothing here is urgent, and each round looks at every open job and every blob.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -21,6 +21,18 @@ impl Replica {
         self.report_copies();
         self.retire_dismissed();
         self.cancel_revoked();
+    }
+
+    /// A leader of an earlier release's log does nothing else until this has been applied.
+    pub(super) fn propose_takeover(&mut self) {
+        let (Some(membership), Some(lead)) = (&self.membership, &mut self.lead) else { return };
+        if !lead.has_proposed_takeover {
+            let peers = membership.members.iter().map(|member| member.peer);
+            let users =
+                peers.filter(|&peer| peer.role == Role::User && !membership.is_revoked(peer));
+            let command = Command::TakeOver(Requires, users.map(Peer::user).collect());
+            lead.has_proposed_takeover = self.log.propose(&command).is_some();
+        }
     }
 
     fn report_copies(&mut self) {

@@ -73,6 +73,7 @@ struct LeaderState {
     scheduler: Scheduler,
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
     unproposed: VecDeque<Command>,
+    has_proposed_takeover: bool,
     requests: Requests,
     watchdog: Watchdog,
 }
@@ -209,8 +210,12 @@ impl Replica {
     /// be done now is left for a tick.
     fn settle(&mut self, now: Time) {
         self.follow_log(now);
-        self.schedule(now);
-        self.serve_requests(now);
+        if self.catalog().is_some_and(|catalog| !catalog.is_taken_over()) {
+            self.propose_takeover();
+        } else {
+            self.schedule(now);
+            self.serve_requests(now);
+        }
         self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
             consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
@@ -259,7 +264,8 @@ impl Replica {
         let next = self.log.leading().map(|term| LeaderState {
             term,
             scheduler: Scheduler::new(now, term),
-            unproposed: self.catalog().and_then(Catalog::pending_takeover).into_iter().collect(),
+            unproposed: VecDeque::new(),
+            has_proposed_takeover: false,
             requests: Requests::default(),
             watchdog: Watchdog::default(),
         });

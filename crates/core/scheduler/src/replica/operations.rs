@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use gridspan_model::{
-    JobId, Name, Peer, Role,
+    JobId, Peer, Role, User,
     job::JobSpec,
     status::Progress,
     version::{InForce, ProtocolVersion, Requires},
@@ -92,7 +92,7 @@ pub fn advance(
             changed.change(user, change);
             match changed == *catalog.allowances() {
                 true => Next::Respond(list(known, catalog, |_| false)),
-                false => Next::Propose(Command::Allow(user, change)),
+                false => Next::Propose(Command::AllowUser(user, change)),
             }
         }
     }
@@ -109,8 +109,8 @@ pub fn cancellation(
     (!jobs.is_empty()).then_some(Command::Cancel { jobs, why })
 }
 
-fn is_of(spec: &JobSpec, user: Option<Name>) -> bool {
-    user.is_none_or(|user| spec.owner.name == user)
+fn is_of(spec: &JobSpec, user: Option<User>) -> bool {
+    user.is_none_or(|user| spec.owner.user() == user)
 }
 
 fn progress(scheduler: &Scheduler, job: JobId) -> Progress {

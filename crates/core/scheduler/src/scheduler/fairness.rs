@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Capacity, JobId, Name, Needs, Time, job::Work};
+use gridspan_model::{Capacity, JobId, Needs, Time, User, job::Work};
 
 use super::balance::{Contender, Corrections};
 use crate::tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND};
@@ -25,7 +25,7 @@ const MOST_RUNNING: usize = 1024;
 /// What admission and fair shares need to know of an open job.
 pub struct OpenJob<'a> {
     pub job: JobId,
-    pub user: Name,
+    pub user: User,
     pub user_weight: f64,
     pub priority: i8,
     pub needs: &'a Needs,
@@ -94,7 +94,7 @@ impl<'a> Running<'a> {
 /// What the scheduler remembers of the shares so far.
 pub struct Fairness {
     revised: Time,
-    users: Corrections<Name>,
+    users: Corrections<User>,
     jobs: Corrections<JobId>,
 }
 
@@ -135,8 +135,8 @@ impl Fairness {
     /// Compares what the jobs and their users have with their `shares`.
     fn compare(&mut self, now: Time, jobs: &[OpenJob], shares: &[f64]) {
         let elapsed = now - std::mem::replace(&mut self.revised, now);
-        let mut users: BTreeMap<Name, Contender> = BTreeMap::new();
-        let mut wanting: BTreeMap<Name, Vec<(JobId, Contender)>> = BTreeMap::new();
+        let mut users: BTreeMap<User, Contender> = BTreeMap::new();
+        let mut wanting: BTreeMap<User, Vec<(JobId, Contender)>> = BTreeMap::new();
         // Chunks that nobody has timed may be endless, and then no weight has any effect.
         let are_timed = jobs.iter().all(|job| job.running == 0.0 || job.chunk_time.is_some());
         let chunk_time = jobs.iter().filter_map(|job| job.chunk_time).max().filter(|_| are_timed);
@@ -163,7 +163,7 @@ pub fn ranks(catalog: &Catalog, mean_node: Capacity) -> Vec<Demand> {
         let (user_weight, priority) =
             (catalog.allowance(spec.owner).weight, catalog.priority(spec));
         Some(Demand {
-            user: spec.owner.name,
+            user: spec.owner.user(),
             entitlement: Entitlement { user_weight, priority, ..Entitlement::default() },
             cores: slots * f64::from(work.needs.on(mean_node).cores),
         })
@@ -178,7 +178,7 @@ fn charge_for_ranks(demands: &mut [Demand], ranks: &[Demand], all_cores: f64) {
         return;
     }
     let all = [demands, ranks].concat();
-    let mut users: BTreeMap<Name, (f64, f64)> = BTreeMap::new();
+    let mut users: BTreeMap<User, (f64, f64)> = BTreeMap::new();
     for (demand, share) in all.iter().zip(shares::divide(all_cores, &all)) {
         users.entry(demand.user).or_default().0 += share;
     }
@@ -194,7 +194,7 @@ fn charge_for_ranks(demands: &mut [Demand], ranks: &[Demand], all_cores: f64) {
 /// The jobs that may run, and the demand of each.
 fn admit(mut open_jobs: Vec<OpenJob>, all_cores: f64) -> (Vec<OpenJob>, Vec<Demand>) {
     open_jobs.sort_by_key(|open_job| (Reverse(open_job.priority), open_job.job));
-    let mut users: BTreeMap<Name, Running> = BTreeMap::new();
+    let mut users: BTreeMap<User, Running> = BTreeMap::new();
     let running = open_jobs.into_iter().filter_map(|job| {
         let weight = users.entry(job.user).or_default().admit(&job, all_cores)?;
         let entitlement =
@@ -212,7 +212,7 @@ mod tests {
 
     /// How a site divides what Ada's ranks leave of 100 cores between her endless job and Bob's.
     fn chunks_beside(held: f64) -> Vec<f64> {
-        let (needs, users) = (&Needs::default(), ["ada", "bob"].map(|it| it.parse().unwrap()));
+        let (needs, users) = (&Needs::default(), ["ada@a", "bob@a"].map(|it| it.parse().unwrap()));
         let open_job = |(job, user)| OpenJob {
             job: JobId(job),
             user,

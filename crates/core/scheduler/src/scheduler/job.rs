@@ -170,7 +170,7 @@ impl ScheduledJob {
     pub fn open_job(&self, view: View, mean_node: Capacity) -> OpenJob<'_> {
         OpenJob {
             job: self.job,
-            user: self.spec.owner.name,
+            user: self.spec.owner.user(),
             user_weight: view.catalog.allowance(self.spec.owner).weight,
             priority: view.catalog.priority(&self.spec),
             needs: &self.work.needs,

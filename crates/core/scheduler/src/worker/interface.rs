@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use gridspan_model::{Chunk, Extent, JobId, Name, PartialId, Peer, job::Divisible};
+use gridspan_model::{Chunk, Extent, JobId, PartialId, Peer, User, job::Divisible};
 
 use gridspan_protocol::{
     gang::GangId,
@@ -58,7 +58,7 @@ pub enum Effect {
         job: JobId,
         work: Arc<Divisible>,
         chunks: u64,
-        owner: Name,
+        owner: User,
     },
     /// Bring the job's files to the host, and trade their blocks with other hosts. Keeps trying while
     /// the providers are away; a second `Prepare` names others and resumes. Fails only for the

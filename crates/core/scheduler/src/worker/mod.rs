@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Capacity, Chunk, Epoch, Extent, JobId, Name, PartialId, Peer, Resources};
+use gridspan_model::{Capacity, Chunk, Epoch, Extent, JobId, PartialId, Peer, Resources, User};
 pub use interface::*;
 
 use gridspan_protocol::{
@@ -38,7 +38,7 @@ pub struct Worker {
 }
 
 struct WorkerJob {
-    owner: Name,
+    owner: User,
     /// What one of its chunks takes of this node.
     demand: Capacity,
     prepared: bool,

@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join_all;
 use gridspan_model::{
-    Digest, JobId, Name, Peer,
+    Digest, JobId, Peer, User,
     base::{Answer, Query, Question, Refusal, Reply},
     export::Access,
 };
@@ -44,7 +44,7 @@ type Client = Caller<(Access, Query), Reply>;
 
 /// The commands that serve their jobs' directories through this gateway.
 #[derive(Default)]
-pub struct Clients(watch::Sender<HashMap<(JobId, Name), Vec<Client>>>);
+pub struct Clients(watch::Sender<HashMap<(JobId, User), Vec<Client>>>);
 
 /// One site's stream of queries.
 struct Session {
@@ -68,7 +68,7 @@ pub async fn attach(
     stream: impl AsyncRead + AsyncWrite,
 ) -> io::Result<()> {
     let ((client, carry), all) = (rpc::connect(async { Ok(stream) }), &context.folder_clients.0);
-    all.send_modify(|all| all.entry((job, user.name)).or_default().push(client));
+    all.send_modify(|all| all.entry((job, user.user())).or_default().push(client));
     let outcome = carry.await;
     all.send_modify(|all| {
         all.values_mut().for_each(|clients| clients.retain(|it| !it.is_closed()));

@@ -87,13 +87,12 @@ pub async fn serve(
     mut is_packed: bool,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let exports = &context.home.config.exports;
     if is_searching(context, caller) {
-        return reading::serve_here(exports, &request, is_packed, stream).await;
+        return reading::serve_here(&context.home, &request, is_packed, stream).await;
     }
     let _permit = context.read_limiter.wait(caller, stream.priority()).await;
     is_packed |= will_queue(context, caller.site, request.bytes());
-    let here = match OpenRange::open(exports, &request).await {
+    let here = match OpenRange::open(&context.home, &request).await {
         Ok(opened) => {
             context.readers.remember(&request, Reader::Here);
             return opened.serve(is_packed, stream).await;
@@ -109,7 +108,7 @@ pub async fn serve(
 
 /// Answers [`Call::Hash`].
 pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Version) -> Hashed {
-    let here = match OpenRange::hash(&context.home.config.exports, &request, cached).await {
+    let here = match OpenRange::hash(&context.home, &request, cached).await {
         Err(refusal) if !is_searching(context, caller) => refusal,
         Err(refusal) => return Err(refusal),
         Ok(hashed) => {
@@ -153,7 +152,7 @@ pub async fn find_reader(
     request: &Read,
 ) -> Result<Option<Machine>, SourceFault> {
     let nothing = request.with_range(0..0);
-    let Err(here) = OpenRange::open(&context.home.config.exports, &nothing).await else {
+    let Err(here) = OpenRange::open(&context.home, &nothing).await else {
         context.readers.remember(request, Reader::Here);
         return Ok(None);
     };

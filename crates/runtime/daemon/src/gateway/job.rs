@@ -66,9 +66,9 @@ pub struct ChunkPlace {
 
 impl GatewayJob {
     pub fn new(context: &Context, id: JobId, work: Arc<Divisible>, owner: Peer) -> Self {
-        let access = Access::new(owner.name, &work.needs);
+        let access = Access::new(owner.user(), &work.needs);
         let manifest = ManifestReader::new(work.survey.manifest.clone(), access);
-        let cache = SurveyCache::new(context, &work.survey, owner.name);
+        let cache = SurveyCache::new(context, &work.survey, owner.user());
         let (digests, chunks, fetched, compression_ratio, files) = Default::default();
         let time_left = Mutex::new(Duration::MAX);
         Self {

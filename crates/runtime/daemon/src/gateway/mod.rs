@@ -101,7 +101,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
     let context = Arc::new(Context {
-        enrolment: EnrolmentService::open(fabric.clone(), inbox.applicants)?,
+        enrolment: EnrolmentService::open(fabric.clone(), inbox.applicants).await?,
         metrics: metrics::GatewayMetrics::serve(&fabric, &data).await?,
         connections: Connections::new(&fabric),
         fabric,

@@ -28,7 +28,7 @@ pub async fn overview(context: &Context, caller: Peer) -> Overview {
     let cluster = match relay::ask(context, context.fabric.peer(), Request::Cluster).await {
         Response::Cluster(mut cluster) => {
             let is_operator = matches!(caller.role, Role::Gateway | Role::Replica);
-            cluster.stalled.retain(|job| is_operator || job.owner.is_same_user(caller));
+            cluster.stalled.retain(|job| is_operator || job.owner == caller);
             Ok(*cluster)
         }
         Response::Unavailable { why, .. } => Err(why),

@@ -3,7 +3,7 @@
 use std::{fs::File, io, path::Path, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_model::{JobId, Name, Peer, Site, job::Blob};
+use gridspan_model::{JobId, Peer, Site, User, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 
@@ -37,14 +37,14 @@ impl Services for Context {
 
     fn load_through_cache<'a>(
         self: Arc<Self>,
-        file: (Blob, String, Name),
+        file: (Blob, String, User),
         spool: &'a File,
         load: BoxFuture<'a, io::Result<()>>,
     ) -> BoxFuture<'a, io::Result<()>> {
         async move { cache::load_upload(&self, file, spool, load).await }.boxed()
     }
 
-    fn block_cache(self: Arc<Self>, user: Name, origin: Site) -> Box<dyn Cache> {
+    fn block_cache(self: Arc<Self>, user: User, origin: Site) -> Box<dyn Cache> {
         Box::new(cache::BlockCache::new(self, user, origin))
     }
 

@@ -22,6 +22,7 @@ use crate::{
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
+    context.enrolment.check_address(caller, &stream)?;
     let mut call = calls::accept(&mut stream, caller, me).await?;
     // A connection inside the site carries one request after another, and a stream on the overlay one.
     loop {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridspan_executor::sandbox::{Limits, Policy};
-use gridspan_model::{Capacity, Name, destination::Destination};
+use gridspan_model::{Capacity, User, destination::Destination};
 use gridspan_storage::{base::CREDENTIALS, exports};
 
 use super::Context;
@@ -30,7 +30,7 @@ const BESIDE_PROGRAMS: [&str; 8] =
 
 impl Context {
     /// The same as [`Self::policy`], for MPI ranks.
-    pub fn policy_for_ranks(&self, user: Name, scratch: PathBuf, demand: Capacity) -> Policy {
+    pub fn policy_for_ranks(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         let mut policy = Policy { has_ranks: true, ..self.policy(user, scratch, demand) };
         policy.writable.extend(devices(&FABRIC_DEVICES));
         policy
@@ -38,10 +38,12 @@ impl Context {
 
     /// For a user's programs that take `demand` of the node, and have their sandbox's folder in
     /// `scratch`.
-    pub fn policy(&self, user: Name, scratch: PathBuf, demand: Capacity) -> Policy {
+    pub fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         let (config, mut readable) = (&self.home.config.node, self.installed_software());
+        let here = self.home.credentials.peer().site;
         let admits = |export: &&PathBuf| {
-            exports::rules_of(export).is_ok_and(|rules| rules.is_none_or(|it| it.admits(user)))
+            exports::rules_of(export)
+                .is_ok_and(|rules| rules.is_none_or(|it| it.admits(user, here)))
         };
         let (open, closed): (Vec<_>, Vec<_>) = self.home.config.exports.iter().partition(admits);
         readable.extend(open.into_iter().chain(&config.readable).cloned());

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use futures::FutureExt;
-use gridspan_model::{Chunk, JobId, Name, PartialId, Peer, job::Divisible};
+use gridspan_model::{Chunk, JobId, PartialId, Peer, User, job::Divisible};
 use gridspan_protocol::message::FromNode;
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
 use tokio::sync::{mpsc, oneshot};
@@ -22,7 +22,7 @@ pub struct Driver {
     worker: Worker,
     sessions: HashMap<Peer, mpsc::Sender<FromNode>>,
     /// Kept apart from the open jobs, so that a job whose folders could not be made is tried again.
-    described: HashMap<JobId, (Arc<Divisible>, u64, Name)>,
+    described: HashMap<JobId, (Arc<Divisible>, u64, User)>,
     tasks: Tasks<(JobId, Task), Event>,
     /// Lets the ranks of the latest rank launcher start.
     drained: Option<oneshot::Sender<()>>,

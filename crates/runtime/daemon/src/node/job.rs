@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_executor::Runner;
-use gridspan_model::{JobId, Name, Needs, PartialId, Resources, Tree, job::Divisible};
+use gridspan_model::{JobId, Needs, PartialId, Resources, Tree, User, job::Divisible};
 use gridspan_storage::partial::{MemoryBudget, PartialSet, Partials};
 use tempfile::TempDir;
 
@@ -28,7 +28,7 @@ const PARTS_OF_MEMORY: u64 = 8;
 /// A node's state for one open job.
 pub struct NodeJob {
     pub id: JobId,
-    pub owner: Name,
+    pub owner: User,
     pub work: Arc<Divisible>,
     pub chunks: u64,
     pub partials: BackgroundDrop<PartialSet>,
@@ -48,7 +48,7 @@ impl NodeJob {
     pub fn open(
         context: &Context,
         id: JobId,
-        owner: Name,
+        owner: User,
         work: Arc<Divisible>,
         chunks: u64,
     ) -> io::Result<Self> {

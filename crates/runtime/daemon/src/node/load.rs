@@ -57,7 +57,7 @@ async fn follow(
     let location = location.await.and_then(|found| found.ok_or(io::ErrorKind::NotFound.into()));
     let Location { get, holder } = location.map_err(TransferError::Source)?;
     if let Some(read) = get.as_read()
-        && let Ok(opened) = OpenRange::open(&context.home.config.exports, &read).await
+        && let Ok(opened) = OpenRange::open(&context.home, &read).await
     {
         let mut input = job.inputs.create(read.bytes()).map_err(TransferError::Sink)?;
         return blocking(move || copy(&opened, &read, &mut input).map(|()| input)).await;

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use gridspan_model::{JobId, Name, Peer, job::Kernel};
+use gridspan_model::{JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{call::Call, recovery::Installation};
 use gridspan_transport::heartbeat;
 use tokio::{
@@ -167,11 +167,11 @@ pub async fn installed_for(
     user: Peer,
     kernel: Kernel,
 ) -> Option<Installation> {
-    blocking(move || snapshot(&context, user.name, &kernel).hash()).await
+    blocking(move || snapshot(&context, user.user(), &kernel).hash()).await
 }
 
 /// It blocks.
-pub fn snapshot(context: &Context, user: Name, kernel: &Kernel) -> Snapshot {
+pub fn snapshot(context: &Context, user: User, kernel: &Kernel) -> Snapshot {
     let file = context.options.kernel_environment.as_ref();
     let text = file.and_then(|it| fs::read_to_string(it).ok()).unwrap_or_default();
     let variable = |wanted: &str| {

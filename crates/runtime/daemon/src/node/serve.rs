@@ -20,7 +20,6 @@ use crate::{
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
-    let exports = &context.home.config.exports;
     let mut call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
     // A connection carries one request after another.
     loop {
@@ -43,7 +42,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
         Call::FolderBlocks(_, key) => context.folder_readers.serve(key, stream).await,
         Call::Hash(request, cached) => {
-            calls::reply_after(stream, OpenRange::hash(exports, &request, cached)).await
+            calls::reply_after(stream, OpenRange::hash(&context.home, &request, cached)).await
         }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
@@ -65,8 +64,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
 
 async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()> {
     if let Some(request) = get.as_read() {
-        let exports = &context.home.config.exports;
-        return reading::serve_here(exports, &request, get.is_packed, stream).await;
+        return reading::serve_here(&context.home, &request, get.is_packed, stream).await;
     }
     match get.name {
         BlobName::File { job, file, .. } => {

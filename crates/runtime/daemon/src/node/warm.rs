@@ -13,7 +13,7 @@ use std::{
 };
 
 use gridspan_executor::{IdleKernels, Setup};
-use gridspan_model::{Name, job::Program, software::Software};
+use gridspan_model::{User, job::Program, software::Software};
 use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
@@ -81,7 +81,7 @@ pub async fn expire(context: Arc<Context>) {
 /// A hash of all that a job's kernels start with. It blocks, to read their program.
 pub fn key(
     context: &Context,
-    owner: Name,
+    owner: User,
     setup: &Setup,
     files: &Unpacked,
 ) -> io::Result<blake3::Hash> {

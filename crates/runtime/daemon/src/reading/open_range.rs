@@ -9,14 +9,14 @@ use std::{
 };
 
 use bytes::BytesMut;
-use gridspan_model::{Digest, job::SiteFile};
+use gridspan_model::{Digest, Site, job::SiteFile};
 use gridspan_protocol::{
     cache::{Export, Terms, Version},
     call::Read,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_storage::exports;
-use gridspan_transport::Stream;
+use gridspan_transport::{Home, Stream};
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
 use super::{Hashed, fatal, out_of_reach};
@@ -43,19 +43,22 @@ pub struct OpenRange {
 }
 
 impl OpenRange {
-    pub async fn open(exports: &[PathBuf], request: &Read) -> Result<Self, Refusal> {
-        let (exports, request) = (exports.to_vec(), request.clone());
-        blocking(move || Self::open_here(&exports, request)).await
+    pub async fn open(home: &Home, request: &Read) -> Result<Self, Refusal> {
+        let exports = home.config.exports.clone();
+        // A user wrote the site in the request, and the names in an export's rules depend on it.
+        let here = home.credentials.peer().site;
+        let request = request.clone();
+        blocking(move || Self::open_here(&exports, here, request)).await
     }
 
-    fn open_here(exports: &[PathBuf], request: Read) -> Result<Self, Refusal> {
+    fn open_here(exports: &[PathBuf], here: Site, request: Read) -> Result<Self, Refusal> {
         let named = &request.file;
         let file = exports::open(exports, &named.path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Refusal::Missing,
             ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
             _ => out_of_reach(named, error).into(),
         })?;
-        let terms = terms(exports, &file, &request)?;
+        let terms = terms(exports, here, &file, &request)?;
         let headers = match request.header_bytes {
             0 => Ok(Vec::new()),
             bytes => gridspan_seismic::chunk_headers(&file, bytes),
@@ -86,8 +89,8 @@ impl OpenRange {
     }
 
     /// Answers [`Call::Hash`](gridspan_protocol::call::Call::Hash).
-    pub async fn hash(exports: &[PathBuf], request: &Read, cached: Version) -> Hashed {
-        let opened = Self::open(exports, request).await?;
+    pub async fn hash(home: &Home, request: &Read, cached: Version) -> Hashed {
+        let opened = Self::open(home, request).await?;
         Ok((opened.terms.clone(), opened.digest(cached).await?))
     }
 
@@ -141,14 +144,19 @@ impl OpenRange {
 }
 
 /// Every read and every use of a cached copy comes through here, so new rules apply at once.
-fn terms(exports: &[PathBuf], file: &File, request: &Read) -> Result<Terms, SourceFault> {
+fn terms(
+    exports: &[PathBuf],
+    here: Site,
+    file: &File,
+    request: &Read,
+) -> Result<Terms, SourceFault> {
     let named = &request.file;
     let rules = exports::rules_for(exports, file).map_err(|error| fatal(named, error))?;
-    if let Some(why) = rules.refusal(&request.access) {
+    if let Some(why) = rules.refusal(&request.access, here) {
         return Err(fatal(named, why));
     }
     let folder = exports::export_of(exports, file).map_err(|error| fatal(named, error))?;
-    let export = Export { site: named.site, folder };
+    let export = Export { site: here, folder };
     Ok(Terms { export, may_keep: rules.keep, is_immutable: rules.immutable })
 }
 
@@ -162,12 +170,12 @@ fn require_unchanged(file: &File, named: &SiteFile) -> Result<(), SourceFault> {
 
 /// Answers from what this machine sees.
 pub async fn serve_here(
-    exports: &[PathBuf],
+    home: &Home,
     request: &Read,
     is_packed: bool,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    match OpenRange::open(exports, request).await {
+    match OpenRange::open(home, request).await {
         Ok(opened) => opened.serve(is_packed, stream).await,
         Err(refusal) => get::refuse(stream, refusal).await,
     }

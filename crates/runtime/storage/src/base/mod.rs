@@ -12,7 +12,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Digest,
+    Digest, Site,
     base::{
         Answer, BLOCK_BYTES, EXTENT_BLOCKS, Extent, Listing, Query, Question, Refusal, Reply,
         block_range,
@@ -39,6 +39,8 @@ pub struct Server {
     pub roots: Vec<PathBuf>,
     /// Their rules hold for whatever lies in them.
     pub exports: Vec<PathBuf>,
+    /// Whose exports they are.
+    pub site: Site,
     pub secrets: Secrets,
 }
 
@@ -157,7 +159,7 @@ impl Server {
         }
         let rules = exports::rules_at(&self.exports, &real).map_err(|it| refusal(path, it))?;
         let rules = rules.unwrap_or_default();
-        match rules.refusal(access) {
+        match rules.refusal(access, self.site) {
             Some(why) => Err(denied(&why)),
             None => Ok(Handle { file, found, real, rules }),
         }

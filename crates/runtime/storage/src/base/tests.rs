@@ -3,7 +3,11 @@ use std::os::unix::fs::symlink;
 use super::*;
 
 fn read(server: &Server, user: &str, path: &Path) -> Reply {
-    let access = Access { user: user.parse().unwrap(), sites: <_>::default(), may_relay: false };
+    let access = Access {
+        user: format!("{user}@a").parse().unwrap(),
+        sites: <_>::default(),
+        may_relay: false,
+    };
     let stamp = path.metadata().map_or(0, |it| exports::stamp(&it));
     server.answer(
         &access,
@@ -28,7 +32,8 @@ fn no_link_dot_or_other_name_gives_a_key_or_a_file_outside() {
     symlink(".ssh", at("work/alias")).unwrap();
     fs::hard_link(at("own/key.pem"), at("work/harmless")).unwrap();
     let (roots, exports) = (vec![at("work")], vec![at("work/closed")]);
-    let server = Server { roots, exports, secrets: Secrets::with([at("own")]) };
+    let server =
+        Server { site: "a".parse().unwrap(), roots, exports, secrets: Secrets::with([at("own")]) };
     assert!(
         matches!(read(&server, "bob", &at("work/plain")), Ok(Answer::Block(it)) if it == "work/plain")
     );

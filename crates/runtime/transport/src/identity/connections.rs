@@ -39,9 +39,9 @@ impl Connections {
         self.0.lock().values().filter(|it| it.1 < version).map(|it| it.0.peer).collect()
     }
 
-    pub fn close_those(&self, why: &str, is_unwelcome: impl Fn(Holder, ProtocolVersion) -> bool) {
-        self.0.lock().retain(|&socket, &mut (holder, version)| {
-            if !is_unwelcome(holder, version) {
+    pub fn close_those(&self, why: &str, is_unwelcome: impl Fn(&Holder, ProtocolVersion) -> bool) {
+        self.0.lock().retain(|&socket, (holder, version)| {
+            if !is_unwelcome(holder, *version) {
                 return true;
             }
             tracing::warn!(peer = %holder.peer, "ending a connection: {why}");

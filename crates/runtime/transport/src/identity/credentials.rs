@@ -5,17 +5,25 @@ use std::{
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
-use gridspan_model::{Peer, Role, version::ProtocolVersion};
+use gridspan_model::{
+    Peer, Role,
+    membership::{Member, SiteRecord, Version},
+    version::ProtocolVersion,
+};
 use parking_lot::{Mutex, RwLock};
-use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
 use super::{
-    AUTHORITY_FILE, Connections, Holder, IdentityError, Pin, PublicKey, Readers, SignedMembership,
-    Socket, membership::MEMBERSHIP_FILE, parse_pem, read_file, settings::Settings, write_file,
+    AUTHORITY_FILE, Chain, Connections, Holder, IdentityError, Key, PublicKey, Readers,
+    SignedMembership, Socket, Subject, Trust,
+    membership::{self, MEMBERSHIP_FILE},
+    parse_pem, read_file,
+    settings::{Settings, Verifier},
+    write_file,
 };
 use crate::tls::Protocol;
 
@@ -32,8 +40,10 @@ pub struct Credentials {
 }
 
 struct Shared {
-    authority_pem: String,
-    key_pem: String,
+    /// The root's certificate, unless the membership names another.
+    first_root_pem: String,
+    key: Key,
+    verifier: Arc<Verifier>,
     certified: RwLock<Certified>,
     membership: watch::Sender<Option<Arc<SignedMembership>>>,
     /// Keeps an older membership from being written over a newer one.
@@ -50,22 +60,18 @@ struct Certified {
 }
 
 impl Credentials {
-    pub fn from_pem(
-        authority_pem: String,
-        certificate_pem: String,
-        key_pem: String,
-    ) -> Result<Self, IdentityError> {
-        let certified = Certified::new(&authority_pem, certificate_pem, &key_pem)?;
-        let (peer, certified) = (certified.holder.peer, RwLock::new(certified));
-        let (membership, adopting, connections, version) = Default::default();
+    pub fn new(root_pem: String, certificate_pem: String, key: Key) -> Result<Self, IdentityError> {
+        let peer = Chain::from_pem(&certificate_pem)?.holder.peer;
+        let verifier = Arc::new(Verifier(Trust::new(PublicKey::of(&root_pem)?).into()));
         let shared = Shared {
-            authority_pem,
-            key_pem,
-            certified,
-            membership,
-            adopting,
-            connections,
-            version,
+            certified: Certified::new(&verifier, certificate_pem, &key)?.into(),
+            first_root_pem: root_pem,
+            key,
+            verifier,
+            membership: Default::default(),
+            adopting: Mutex::default(),
+            connections: Connections::default(),
+            version: Mutex::default(),
         };
         Ok(Self { peer, home: None, shared: Arc::new(shared) })
     }
@@ -75,22 +81,24 @@ impl Credentials {
     }
 
     pub fn load(home: &Path) -> Result<Self, IdentityError> {
-        let (authority, key) = (read_file(home, AUTHORITY_FILE)?, read_file(home, KEY_FILE)?);
         let at_home = |error| IdentityError::at(home, error);
-        let loaded =
-            Self::from_pem(authority, read_file(home, CERTIFICATE_FILE)?, key).map_err(at_home)?;
+        let root_pem = read_file(home, AUTHORITY_FILE)?;
+        let key = Key::from_pem(&read_file(home, KEY_FILE)?).map_err(at_home)?;
+        let loaded = Self::new(root_pem.clone(), read_file(home, CERTIFICATE_FILE)?, key)
+            .map_err(at_home)?;
         if home.join(MEMBERSHIP_FILE).exists() {
-            loaded.adopt_membership(&read_file(home, MEMBERSHIP_FILE)?).map_err(at_home)?;
+            let known = SignedMembership::open_own(&read_file(home, MEMBERSHIP_FILE)?, &root_pem);
+            loaded.install(known.map_err(at_home)?)?;
         }
         Ok(Self { home: Some(Arc::new(home.to_owned())), ..loaded })
     }
 
     pub fn save(&self, home: &Path) -> Result<(), IdentityError> {
-        write_file(home, AUTHORITY_FILE, &self.shared.authority_pem, Readers::Anyone)?;
+        write_file(home, AUTHORITY_FILE, &self.root_pem(), Readers::Anyone)?;
         if let Some(membership) = self.membership() {
             write_file(home, MEMBERSHIP_FILE, membership.text(), Readers::Anyone)?;
         }
-        write_file(home, KEY_FILE, &self.shared.key_pem, Readers::Owner)?;
+        write_file(home, KEY_FILE, &self.shared.key.to_pem(), Readers::Owner)?;
         write_file(home, CERTIFICATE_FILE, &self.certificate_pem(), Readers::Anyone)
     }
 
@@ -103,15 +111,45 @@ impl Credentials {
     }
 
     pub fn holder(&self) -> Holder {
-        self.shared.certified.read().holder
+        self.shared.certified.read().holder.clone()
     }
 
     pub fn expires(&self) -> SystemTime {
         self.holder().expires
     }
 
-    pub fn authority_pem(&self) -> &str {
-        &self.shared.authority_pem
+    pub fn root_pem(&self) -> String {
+        let known = self.membership();
+        known.as_ref().map_or(&*self.shared.first_root_pem, |known| known.root_pem()).into()
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.shared.key
+    }
+
+    /// Signs, as a gateway, a certificate for a member of its site. Returns the whole chain.
+    pub fn certify(&self, subject: Subject) -> Result<String, IdentityError> {
+        Ok(self.key().certify(Some(self.peer), subject)? + &self.certificate_pem())
+    }
+
+    /// Certifies a member directly, for a consortium that is put together by hand.
+    pub fn issue(&self, peer: Peer, lifetime: Duration) -> Result<Self, IdentityError> {
+        let key = Key::generate()?;
+        let member = Member { peer, joined: Version::default() };
+        let subject = Subject { member, key: &key.public(), lifetime, sponsors: &[] };
+        Self::new(self.root_pem(), self.certify(subject)?, key)
+    }
+
+    /// Signs, as a gateway, a new record of its own, and adopts it.
+    pub fn publish(&self, record: SiteRecord) -> Result<(), IdentityError> {
+        let record = SiteRecord { certificate: self.certificate_pem(), ..record };
+        self.adopt_membership(&membership::sign_record(self.key(), &record)?)?;
+        let known = self.membership();
+        if known.as_ref().and_then(|known| known.record(self.holder().member())) != Some(&record) {
+            let why = "the membership does not accept this gateway's certificate";
+            return Err(IdentityError::invalid(MEMBERSHIP_FILE, why));
+        }
+        Ok(())
     }
 
     pub fn certificate_pem(&self) -> String {
@@ -120,11 +158,10 @@ impl Credentials {
 
     /// Uses a later certificate for the same key from now on.
     pub fn adopt_certificate(&self, pem: String) -> Result<(), IdentityError> {
-        let holder = PublicKey::of(self.authority_pem())?.verify_certificate(&pem);
-        if holder.is_none_or(|holder| holder.peer != self.peer) {
+        let certified = Certified::new(&self.shared.verifier, pem.clone(), self.key())?;
+        if certified.holder.peer != self.peer {
             return Err(IdentityError::invalid("the new certificate", "it is not this member's"));
         }
-        let certified = Certified::new(self.authority_pem(), pem.clone(), &self.shared.key_pem)?;
         *self.shared.certified.write() = certified;
         self.keep(CERTIFICATE_FILE, &pem)
     }
@@ -144,28 +181,68 @@ impl Credentials {
         self.shared.membership.subscribe()
     }
 
-    /// Adopts the membership if it is newer and omits none of the known changes. If it cannot be
-    /// saved, it is still adopted and an error is returned.
+    /// Takes from `text` whatever is sound and newer. If the outcome cannot be saved, it is still
+    /// adopted and an error is returned.
     pub fn adopt_membership(&self, text: &str) -> Result<(), IdentityError> {
-        let membership = SignedMembership::verify(text, &PublicKey::of(self.authority_pem())?)?;
         let _alone = self.shared.adopting.lock();
-        let is_stale = |known: Arc<SignedMembership>| {
-            known.version >= membership.version || !membership.has_revocations_of(&known)
+        let Some(known) = self.membership() else {
+            return self.install(SignedMembership::open(text, &self.shared.first_root_pem)?);
         };
-        if self.membership().is_some_and(is_stale) {
+        let mut merged = known.merge(text);
+        // Only its operator can change a gateway's root. The site's other members then follow.
+        if self.peer.role != Role::Gateway
+            && let Some(chosen) = merged.root_chosen_by(self.peer.site)
+            && PublicKey::of(chosen).is_ok_and(|chosen| chosen != merged.trust().root)
+            && let Ok(successor) = SignedMembership::open(text, chosen)
+        {
+            merged = successor.merge(merged.text());
+        }
+        if merged.text() == known.text() {
             return Ok(());
         }
-        let kept = self.keep(MEMBERSHIP_FILE, text);
+        // Another process with this home may have saved something that this one has not heard.
+        let saved = self.home().and_then(|home| read_file(home, MEMBERSHIP_FILE).ok());
+        if let Some(saved) = saved.filter(|saved| saved != known.text()) {
+            merged = merged.merge(&saved);
+        }
+        self.install(merged)
+    }
+
+    /// Trusts the root of `successor` from now on, in place of the present one.
+    pub fn replace_root(&self, successor: &SignedMembership) -> Result<(), IdentityError> {
+        let _alone = self.shared.adopting.lock();
+        self.install(successor.merge(self.membership().as_ref().map_or("", |known| known.text())))
+    }
+
+    fn install(&self, membership: SignedMembership) -> Result<(), IdentityError> {
+        let kept = self.keep(MEMBERSHIP_FILE, membership.text());
         let membership = Arc::new(membership);
+        let is_up_to_date = self.peer.role != Role::User && membership.has_several_records();
+        *self.shared.verifier.0.write() =
+            Trust { accepts_old_tickets: !is_up_to_date, ..membership.trust().clone() };
         self.shared.membership.send_replace(Some(membership.clone()));
-        let is_revoked = |holder: Holder, _| membership.revokes(holder.peer, holder.under);
+        let is_revoked = |holder: &Holder, _| holder.objection(&membership).is_some();
         self.shared.connections.close_those("its certificate is revoked", is_revoked);
         kept
     }
 
     /// Whether the holder's certificate has neither expired nor, as far as is known, been revoked.
-    pub fn check_holder(&self, holder: Holder) -> Result<Peer, String> {
+    pub fn check_holder(&self, holder: &Holder) -> Result<Peer, String> {
         holder.check_validity(self.membership().as_deref().map(|signed| &**signed))
+    }
+
+    /// The same, and whether its signatures are sound.
+    pub fn check_chain(&self, chain: &Chain) -> Result<Peer, String> {
+        self.shared.verifier.verify(chain).and_then(|()| self.check_holder(&chain.holder))
+    }
+
+    /// Whether the certificate should be renewed however young it is: it was signed by the root,
+    /// which may be replaced, or by a gateway that has left.
+    pub fn has_lost_its_issuer(&self) -> bool {
+        let has_left = |known: Arc<SignedMembership>| {
+            self.holder().sponsors.first().is_none_or(|&signer| known.retired_at(signer).is_some())
+        };
+        self.peer.role != Role::Gateway && self.membership().is_some_and(has_left)
     }
 
     /// The consortium's version, if this member has heard it.
@@ -176,7 +253,7 @@ impl Credentials {
     /// From now on, daemons that do not speak the consortium's version are refused.
     pub fn adopt_version(&self, version: ProtocolVersion) {
         if self.shared.version.lock().replace(version) != Some(version) {
-            let is_too_old = |holder, spoken| self.check_version(holder, spoken).is_err();
+            let is_too_old = |holder: &Holder, spoken| self.check_version(holder, spoken).is_err();
             self.shared.connections.close_those("its release is too old", is_too_old);
         }
     }
@@ -188,7 +265,7 @@ impl Credentials {
     }
 
     /// A user's older client is welcome, since it holds nothing that others wait for.
-    fn check_version(&self, holder: Holder, spoken: ProtocolVersion) -> Result<(), String> {
+    fn check_version(&self, holder: &Holder, spoken: ProtocolVersion) -> Result<(), String> {
         match self.version().filter(|&it| it > spoken && holder.peer.role != Role::User) {
             Some(version) => Err(format!(
                 "the consortium is at version {version}, and {} speaks only {spoken}: upgrade it",
@@ -203,13 +280,13 @@ impl Credentials {
     pub(crate) fn register(
         &self,
         socket: &mut Socket,
-        holder: Holder,
+        chain: Chain,
         version: ProtocolVersion,
     ) -> Result<Peer, String> {
-        let check = || self.check_version(holder, version).and_then(|()| self.check_holder(holder));
-        check()?;
-        self.shared.connections.list(socket, holder, version);
-        check()
+        self.check_version(&chain.holder, version)?;
+        self.check_chain(&chain)?;
+        self.shared.connections.list(socket, chain.holder.clone(), version);
+        self.check_version(&chain.holder, version).and_then(|()| self.check_holder(&chain.holder))
     }
 
     pub(crate) fn client(&self, protocol: Protocol) -> Arc<ClientConfig> {
@@ -241,15 +318,12 @@ impl fmt::Debug for Credentials {
 }
 
 impl Certified {
-    fn new(authority_pem: &str, pem: String, key_pem: &str) -> Result<Self, IdentityError> {
-        let certificate: CertificateDer = parse_pem(CERTIFICATE_FILE, &pem)?;
-        let holder = Holder::of(&certificate)
-            .ok_or_else(|| IdentityError::invalid(CERTIFICATE_FILE, "it names no member"))?;
-        let key = parse_pem(KEY_FILE, key_pem)?;
-        let settings =
-            Settings::new(&Pin::of(authority_pem)?, certificate, key).map_err(|error| {
+    fn new(verifier: &Arc<Verifier>, pem: String, key: &Key) -> Result<Self, IdentityError> {
+        let chain = Chain::from_pem(&pem)?;
+        let settings = Settings::new(verifier, chain.to_der(), parse_pem(KEY_FILE, &key.to_pem())?)
+            .map_err(|error| {
                 IdentityError::invalid("the key and certificates do not fit", error)
             })?;
-        Ok(Self { holder, pem, settings })
+        Ok(Self { holder: chain.holder, pem, settings })
     }
 }

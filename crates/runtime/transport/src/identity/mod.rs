@@ -1,10 +1,11 @@
-//! Who a process is: the consortium's authority, the certificates it issues, and home folders.
+//! Who a process is: keys, certificates, the signed membership, and home folders.
 
 mod authority;
 mod certificate;
 mod connections;
 mod credentials;
 mod home;
+mod key;
 mod membership;
 mod settings;
 
@@ -18,17 +19,21 @@ use std::{
 use rustls::pki_types::pem::PemObject;
 
 pub use authority::Authority;
-pub use certificate::{Holder, Key, Pin, PublicKey};
+pub use certificate::{Chain, Holder, Trust};
 pub(crate) use connections::{Connections, Socket};
 pub use credentials::Credentials;
 pub use home::Home;
-pub use membership::SignedMembership;
+pub use key::{Key, PublicKey, Subject};
+pub use membership::{SignedMembership, charter_in};
 pub(crate) use settings::applicant_settings;
 
 const AUTHORITY_FILE: &str = "authority.pem";
 
 /// A certificate names its holder by the URI `gridspan://SITE/ROLE/NAME`.
 const URI_SCHEME: &str = "gridspan://";
+
+/// And each of its sponsors by `gridspan-sponsor://SITE/gateway/NAME#VERSION`.
+const SPONSOR_SCHEME: &str = "gridspan-sponsor://";
 
 /// Every certificate covers all hosts of this domain, since members are told apart by URI and may
 /// move between addresses.

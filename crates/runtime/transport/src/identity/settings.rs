@@ -1,17 +1,25 @@
 //! The TLS settings that are made from a key and its certificate.
 
-use std::{error::Error, sync::Arc};
+use std::{error::Error, sync::Arc, time::SystemTime};
 
+use parking_lot::RwLock;
 use rustls::{
-    ClientConfig, ConfigBuilder, ServerConfig,
-    client::WantsClientCert,
-    crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer},
-    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName,
+    ServerConfig, SignatureScheme,
+    client::{
+        WantsClientCert,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{CryptoProvider, ring, verify_tls13_signature},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime},
+    server::{
+        WebPkiClientVerifier,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
     version::TLS13,
 };
 
-use super::Pin;
+use super::{Chain, Trust};
 use crate::tls::Protocol;
 
 /// A member's TLS configurations, one for each kind of connection.
@@ -23,14 +31,18 @@ pub struct Settings {
     pub for_applicants: Arc<ServerConfig>,
 }
 
+/// Checks the other side's certificates in a handshake.
+#[derive(Debug)]
+pub struct Verifier(pub RwLock<Trust>);
+
 impl Settings {
     pub fn new(
-        authority: &Pin,
-        certificate: CertificateDer<'static>,
+        verifier: &Arc<Verifier>,
+        chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Box<dyn Error>> {
-        let chain = vec![certificate];
-        let client = client(authority)?.with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let client =
+            client(verifier.clone())?.with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = |verifier: Arc<dyn ClientCertVerifier>, protocols: &[Protocol]| {
             let mut server = ServerConfig::builder_with_provider(provider())
                 .with_protocol_versions(&[&TLS13])?
@@ -40,24 +52,105 @@ impl Settings {
                 protocols.iter().flat_map(|protocol| protocol.names()).collect();
             Ok::<_, rustls::Error>(Arc::new(server))
         };
-        let roots = Arc::new(authority.roots());
-        let members = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
         Ok(Self {
             dialler: speaking(client.clone(), Protocol::Dialled),
             overlay_dialler: speaking(client, Protocol::Overlay),
-            for_members: server(members, &[Protocol::Dialled, Protocol::Overlay])?,
+            for_members: server(verifier.clone(), &[Protocol::Dialled, Protocol::Overlay])?,
             for_applicants: server(WebPkiClientVerifier::no_client_auth(), &[Protocol::Joining])?,
         })
     }
 }
 
-pub fn applicant_settings(authority: &Pin) -> Result<Arc<ClientConfig>, rustls::Error> {
-    Ok(speaking(client(authority)?.with_no_client_auth(), Protocol::Joining))
+impl Verifier {
+    pub fn verify(&self, chain: &Chain) -> Result<(), String> {
+        self.0.read().verify(chain)
+    }
+
+    fn check(&self, first: &CertificateDer, rest: &[CertificateDer]) -> Result<(), rustls::Error> {
+        let certificates = [std::slice::from_ref(first), rest].concat();
+        let chain = Chain::of(&certificates).ok_or(CertificateError::BadEncoding)?;
+        self.verify(&chain).map_err(|why| {
+            tracing::debug!("refused a certificate: {why}");
+            CertificateError::UnknownIssuer
+        })?;
+        if chain.holder.expires < SystemTime::now() {
+            return Err(CertificateError::Expired.into());
+        }
+        Ok(())
+    }
 }
 
-fn client(authority: &Pin) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
-    let builder = ClientConfig::builder_with_provider(provider());
-    Ok(builder.with_protocol_versions(&[&TLS13])?.with_root_certificates(authority.roots()))
+/// The methods that the two kinds of verifier have in common. Every key is on one curve.
+macro_rules! verify_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = provider().signature_verification_algorithms;
+            verify_tls13_signature(message, certificate, signature, &algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        first: &CertificateDer,
+        rest: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.check(first, rest).map(|()| ServerCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        first: &CertificateDer,
+        rest: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.check(first, rest).map(|()| ClientCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+pub fn applicant_settings(trust: &Trust) -> Result<Arc<ClientConfig>, rustls::Error> {
+    let verifier = Verifier(trust.clone().into());
+    Ok(speaking(client(Arc::new(verifier))?.with_no_client_auth(), Protocol::Joining))
+}
+
+fn client(
+    verifier: Arc<Verifier>,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
+    let builder =
+        ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
+    Ok(builder.dangerous().with_custom_certificate_verifier(verifier))
 }
 
 fn speaking(mut client: ClientConfig, protocol: Protocol) -> Arc<ClientConfig> {

@@ -21,7 +21,7 @@ use super::{
     socket::Socket,
 };
 use crate::{
-    Credentials, Holder,
+    Chain, Credentials, Holder,
     frame::{Frame, Header},
     measure::{Allowance, Sample},
     router::{Channel, Turn},
@@ -140,7 +140,7 @@ impl Connection {
     /// Whom the other end's certificate names.
     pub fn holder(&self) -> Option<Holder> {
         let identity = self.quic.crypto_session().peer_identity()?;
-        Holder::of(identity.downcast_ref::<Vec<CertificateDer>>()?.first()?)
+        Some(Chain::of(identity.downcast_ref::<Vec<CertificateDer>>()?)?.holder)
     }
 
     /// Takes in what has arrived and what has timed out.

@@ -64,7 +64,7 @@ impl Client {
                 continue;
             };
             if let Gateways::Dialled { credentials, .. } = &self.gateways
-                && !rules.admits(credentials.peer().name)
+                && !rules.admits(credentials.peer().user(), folder.site)
             {
                 return Err(forbidden("its export does not let you read it; ask its owner".into()));
             }

@@ -25,7 +25,8 @@ impl Client {
         if let Some((work, folder)) = self.own_folder(job) {
             let roots = [std::slice::from_ref(&work.directory), &folder.software].concat();
             let exports = folder.exports.clone();
-            let server = &Arc::new(Server { roots, exports, secrets: self.secrets() });
+            let server =
+                &Arc::new(Server { roots, exports, site: self.site, secrets: self.secrets() });
             let working = &Arc::new(Working::of(&work.directory, work.mark.as_deref()));
             let through = async |gateway| loop {
                 let _ = self.serve_through(gateway, job, server, working).await;

@@ -127,7 +127,7 @@ pub struct SiteJob {
 
 impl SiteJob {
     pub fn new(site: &SiteContext, job: JobId, work: &Arc<Divisible>, spec: &JobSpec) -> Self {
-        let (now, owner, needs) = (site.now, spec.owner.name, work.needs.clone());
+        let (now, owner, needs) = (site.now, spec.owner.user(), work.needs.clone());
         let is_allowed_here = needs.allows_site(site.me.site);
         Self {
             request: ResourceRequest {

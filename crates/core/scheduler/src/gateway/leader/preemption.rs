@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Capacity, Chunk, JobId, Name, NodeId, Time};
+use gridspan_model::{Capacity, Chunk, JobId, NodeId, Time, User};
 
 use super::Leader;
 use crate::gateway::{
@@ -70,7 +70,7 @@ impl Leader {
     }
 
     /// The job's user, and its priority if that counts.
-    fn kind_of(&self, id: JobId) -> (Name, Option<i8>) {
+    fn kind_of(&self, id: JobId) -> (User, Option<i8>) {
         let job = &self.jobs[&id];
         (job.request.user, self.starvation.is_starved(id).then_some(job.entitlement.priority))
     }
@@ -113,7 +113,7 @@ impl Leader {
     /// Whether the job would still be over its share without the `chosen`, and so would its user
     /// if that is not the claimant's.
     fn owes(&self, job: &SiteJob, claimant: &SiteJob, chosen: &[Victim]) -> bool {
-        let lost = |is_counted: &dyn Fn(JobId, Name) -> bool| {
+        let lost = |is_counted: &dyn Fn(JobId, User) -> bool| {
             let charges = chosen.iter().filter_map(|victim| {
                 let request = &self.jobs[&victim.job].request;
                 let node = self

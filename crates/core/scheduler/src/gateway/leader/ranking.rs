@@ -7,7 +7,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 
-use gridspan_model::{JobId, Name};
+use gridspan_model::{JobId, User};
 
 use super::starvation::Starvation;
 use crate::tuning::{AVERAGING_ROUNDS, DEFAULT_WAIT, NEARLY_A_CHUNK};
@@ -25,7 +25,7 @@ const SLACK: f64 = 1e-6;
 /// The shares of one site's users and jobs.
 #[derive(Default)]
 pub struct Ranking {
-    users: BTreeMap<Name, Account>,
+    users: BTreeMap<User, Account>,
     jobs: BTreeMap<JobId, Account>,
 }
 

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, HostId, JobId, Name, NodeId, Time};
+use gridspan_model::{Chunk, HostId, JobId, NodeId, Time, User};
 pub use node::*;
 
 use super::slices::{Budget, Slice, Walk};
@@ -48,7 +48,7 @@ pub struct Usage {
 #[derive(Debug, Default, PartialEq)]
 struct UsageTable {
     jobs: BTreeMap<JobId, Usage>,
-    users: BTreeMap<Name, Usage>,
+    users: BTreeMap<User, Usage>,
 }
 
 /// Whether a job may start a chunk on a node.
@@ -61,7 +61,7 @@ pub enum Access {
 }
 
 impl UsageTable {
-    fn amend(&mut self, job: JobId, user: Name, change: impl Fn(&mut Usage)) {
+    fn amend(&mut self, job: JobId, user: User, change: impl Fn(&mut Usage)) {
         fn amend<K: Ord + Copy>(map: &mut BTreeMap<K, Usage>, key: K, change: impl Fn(&mut Usage)) {
             let usage = map.entry(key).or_default();
             change(usage);
@@ -145,7 +145,7 @@ impl NodeTable {
         self.usage.jobs.get(&job).copied().unwrap_or_default()
     }
 
-    pub fn usage_of_user(&self, user: Name) -> Usage {
+    pub fn usage_of_user(&self, user: User) -> Usage {
         self.usage.users.get(&user).copied().unwrap_or_default()
     }
 

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Capacity, Chunk, JobId, Name, Needs, Time};
+use gridspan_model::{Capacity, Chunk, JobId, Needs, Time, User};
 
 use gridspan_protocol::{gang::GangId, message::Hello};
 
 /// What a job asks of a node, and on whose behalf.
 pub struct ResourceRequest {
     pub job: JobId,
-    pub user: Name,
+    pub user: User,
     /// The MPI job whose cores it may use too.
     pub parent: Option<JobId>,
     pub needs: Needs,
@@ -22,7 +22,7 @@ pub struct ResourceRequest {
 pub struct Task {
     pub job: JobId,
     pub chunk: Chunk,
-    pub user: Name,
+    pub user: User,
     /// The MPI job whose cores it may use too.
     pub parent: Option<JobId>,
     pub demand: Capacity,
@@ -34,7 +34,7 @@ pub struct Task {
 #[derive(Clone, Copy)]
 pub struct Reservation {
     pub job: JobId,
-    pub user: Name,
+    pub user: User,
     pub charge: u64,
     /// When the chunk is expected to fit. Other jobs' chunks that end by then may run meanwhile.
     pub fits_at: Time,

@@ -25,7 +25,7 @@ fn request(job: u64, user: &str, cpus: &str) -> ResourceRequest {
     let needs = Needs { cpus: cpus.parse().unwrap(), ..Needs::default() };
     ResourceRequest {
         job: JobId(job),
-        user: user.parse().unwrap(),
+        user: format!("{user}@a").parse().unwrap(),
         parent: None,
         needs,
         is_allowed_here: true,

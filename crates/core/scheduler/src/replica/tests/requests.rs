@@ -73,7 +73,7 @@ fn a_user_cannot_touch_another_s_job() {
     }
     let Response::Cluster(status) = cluster.call("bob", Request::Cluster) else { panic!() };
     assert_eq!((status.jobs.len(), status.open_jobs), (0, 1));
-    let cancel = Request::Operate(Operation::Cancel { user: user("ada").name, job: None });
+    let cancel = Request::Operate(Operation::Cancel { user: user("ada").user(), job: None });
     for request in [Request::Submit(spec("forged", |_| {})), cancel] {
         assert!(matches!(cluster.call("bob", request), Response::Rejected(_)));
     }

@@ -54,7 +54,7 @@ impl Workspace {
         let demand =
             launcher.spec.ranks.keys().fold(Capacity::default(), |sum, _| sum + launcher.demand());
         let mut policy = launcher.node.policy_for_ranks(
-            launcher.spec.owner.name,
+            launcher.spec.owner.user(),
             launcher.scratch.private().into(),
             demand,
         );

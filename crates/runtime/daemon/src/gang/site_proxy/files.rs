@@ -76,7 +76,7 @@ async fn load(proxy: &SiteProxy, blob: Blob) -> io::Result<TempPath> {
     // A checkpoint's files are of no use to another job.
     match proxy.launch.work.files.iter().find(|(_, file)| file.blob == blob) {
         Some((path, _)) => {
-            let file = (blob, path.display().to_string(), proxy.launch.owner.name);
+            let file = (blob, path.display().to_string(), proxy.launch.owner.user());
             proxy
                 .services
                 .clone()

@@ -117,7 +117,7 @@ impl SiteProxies {
     ) -> io::Result<()> {
         let proxy = match call {
             GangCall::Console(user, what) => {
-                let proxy = self.get(gang).filter(|proxy| proxy.launch.owner.is_same_user(user));
+                let proxy = self.get(gang).filter(|proxy| proxy.launch.owner == user);
                 return console::serve(proxy.as_deref(), what, &mut stream).await;
             }
             // Sites hear of a gang at different times.

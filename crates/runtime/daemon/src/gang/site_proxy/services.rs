@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridspan_model::{Digest, JobId, Name, Peer, Site, folder::RawPath, job::Blob};
+use gridspan_model::{Digest, JobId, Peer, Site, User, folder::RawPath, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 
@@ -38,13 +38,13 @@ pub trait Services: Send + Sync {
     /// and the owner.
     fn load_through_cache<'a>(
         self: Arc<Self>,
-        file: (Blob, String, Name),
+        file: (Blob, String, User),
         spool: &'a File,
         load: BoxFuture<'a, io::Result<()>>,
     ) -> BoxFuture<'a, io::Result<()>>;
 
     /// The blocks that the site's cache has of this user's files at the site `origin`.
-    fn block_cache(self: Arc<Self>, user: Name, origin: Site) -> Box<dyn Cache>;
+    fn block_cache(self: Arc<Self>, user: User, origin: Site) -> Box<dyn Cache>;
 
     /// The site's leader if it is in reach, or else any of its gateways that is.
     fn gateway_of(&self, site: Site) -> Option<Peer>;

@@ -29,7 +29,7 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
     if origin(&job.work, file_id) != context.fabric.peer().site {
         job.wants_files.cancelled().await;
     }
-    let Some(cache) = FileCache::open(context, named, job.owner.name).await.map(Arc::new) else {
+    let Some(cache) = FileCache::open(context, named, job.owner.user()).await.map(Arc::new) else {
         return join(context, job, file_id, None).await;
     };
     let identity = identify(context, job, file_id).boxed().shared();

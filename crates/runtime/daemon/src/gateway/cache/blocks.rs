@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_model::{
-    Digest, Name, Site,
+    Digest, Site, User,
     base::{BLOCK_BYTES, block_range},
 };
 use gridspan_protocol::cache::{
@@ -27,7 +27,7 @@ use crate::gang::site_proxy::{Cache, CachedBlock};
 /// One gang's view of the cache.
 pub struct BlockCache {
     context: Arc<Context>,
-    user: Name,
+    user: User,
     origin: Site,
     file_key: FileKey,
     /// As it was when the ranks first read.
@@ -43,7 +43,7 @@ struct Listed {
 }
 
 impl BlockCache {
-    pub fn new(context: Arc<Context>, user: Name, origin: Site) -> Self {
+    pub fn new(context: Arc<Context>, user: User, origin: Site) -> Self {
         let hash = blake3::derive_key("gridspan base layer", format!("{origin}/{user}").as_bytes());
         Self {
             context,

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, ChunkSet, Digest, Name, Peer, Priority, Route, Site, job::Survey};
+use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Priority, Route, Site, User, job::Survey};
 use gridspan_protocol::{
     cache::{
         CachedChunk, Dataset, DatasetId, FileKey, Host, Key, Kind, LEAST_BYTES, Placement, Put,
@@ -44,7 +44,7 @@ const PAGES_NAMED: usize = 8;
 pub struct SurveyCache {
     id: DatasetId,
     site: Site,
-    user: Name,
+    user: User,
     size: (u64, u64),
     /// The chunks in other sites' files.
     foreign: ChunkSet,
@@ -80,7 +80,7 @@ pub struct Reservation<'a> {
 }
 
 impl SurveyCache {
-    pub fn new(context: &Context, survey: &Survey, user: Name) -> Self {
+    pub fn new(context: &Context, survey: &Survey, user: User) -> Self {
         let remote = survey.stretches.iter().filter(|it| it.site != context.fabric.peer().site);
         let foreign =
             survey.sources().into_iter().filter(|it| it.site != context.fabric.peer().site);

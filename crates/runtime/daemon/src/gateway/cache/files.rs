@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, sync::Arc}
 
 use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
-    Digest, Name,
+    Digest, User,
     blocks::Blocks,
     job::{Blob, NamedFile, Origin},
 };
@@ -29,7 +29,7 @@ pub struct FileCache {
 
 impl FileCache {
     /// `None` for a file that is not worth caching here.
-    pub async fn open(context: &Context, file: &NamedFile, user: Name) -> Option<Self> {
+    pub async fn open(context: &Context, file: &NamedFile, user: User) -> Option<Self> {
         let bytes = Some(file.origin.bytes()).filter(|&bytes| bytes >= LEAST_BYTES)?;
         let (key, name) = match &file.origin {
             Origin::Uploaded(blob) => (Key::of_blob(*blob), file.name.clone()),
@@ -116,7 +116,7 @@ impl FileCache {
 /// Fills `spool` with an MPI job's uploaded file: from the cache, or else by `load`.
 pub async fn load_upload(
     context: &Arc<Context>,
-    (blob, name, user): (Blob, String, Name),
+    (blob, name, user): (Blob, String, User),
     spool: &File,
     load: impl Future<Output = io::Result<()>>,
 ) -> io::Result<()> {

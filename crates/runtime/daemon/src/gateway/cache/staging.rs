@@ -84,7 +84,7 @@ async fn direct(
     };
     let silent =
         |site: Site, error| ApiError::Unavailable(format!("{site} does not answer: {error}"));
-    let (only, access) = (&needs.sites, Access::new(user.name, needs));
+    let (only, access) = (&needs.sites, Access::new(user.user(), needs));
     let (call, network) =
         (Call::Stage { access, survey: survey.clone() }, context.fabric.network());
     let is_linked = |site| {

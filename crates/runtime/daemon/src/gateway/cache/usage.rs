@@ -31,7 +31,7 @@ pub async fn everywhere(
         let mut usage: SiteUsage = heartbeat::listen(&mut stream.ok()?).await.ok()?;
         let datasets = usage.disks.iter_mut().flat_map(|disk| &mut disk.datasets);
         for other in
-            datasets.filter(|it| caller.role == Role::User && it.dataset.user != caller.name)
+            datasets.filter(|it| caller.role == Role::User && it.dataset.user != caller.user())
         {
             other.dataset.name.clear();
         }

@@ -45,9 +45,11 @@ pub async fn for_user(
     what: Inspection,
 ) -> Result<Inspected, ApiError> {
     let place = format!("{}:{}", what.site, what.pattern.display());
+    let site = what.site;
     let inspected = anywhere(context, what).await?;
-    if !inspected.rules.admits(user.name) {
-        let why = format!("{place}: its export does not let {} read it; ask its owner", user.name);
+    if !inspected.rules.admits(user.user(), site) {
+        let why =
+            format!("{place}: its export does not let {} read it; ask its owner", user.user());
         return Err(ApiError::Forbidden(why));
     }
     Ok(inspected)

@@ -1,0 +1,273 @@
+//! What the holder of the root key decides: which sites, gateways and replicas there are. It needs no
+//! network, so the key can stay on a machine that has none.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use gridspan_model::{
+    Peer, Role, Site,
+    config::{GatewayConfig, SiteConfig},
+    membership::{Member, MemberPattern, Membership, Revocation, Version, majority_site},
+};
+use gridspan_transport::{Authority, Credentials, Key, PublicKey, SignedMembership};
+
+use crate::{
+    Amendment, Invitation, Invitee, NO_MEMBERSHIP,
+    invitation::InvitationTerms,
+    issuer::{check_listed, revoke},
+    wall_clock,
+};
+
+/// The root's folder: its key, and the membership as it last knew it.
+pub struct Root {
+    authority: Authority,
+    folder: PathBuf,
+    pub known: SignedMembership,
+}
+
+pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration) -> Membership {
+    Membership {
+        version: Version::default(),
+        certificate_life_s: lifetime.as_secs(),
+        draining: Default::default(),
+        dismissed: Default::default(),
+        authority,
+        founders: sites.iter().flat_map(SiteConfig::replica_peers).collect(),
+        sites,
+        members: Vec::new(),
+        revocations: Vec::new(),
+        root: None,
+        pins: Vec::new(),
+        retirements: Vec::new(),
+    }
+}
+
+impl Root {
+    pub(crate) fn found(folder: &Path, charter: Membership) -> Result<Self> {
+        check_placement(&charter)?;
+        Self::create(folder, charter, "")
+    }
+
+    /// `member` is a home on this host, which may know more than the folder does.
+    pub fn open(folder: &Path, member: Option<&Credentials>) -> Result<Self> {
+        let authority = Authority::load(folder)?;
+        let heard = member.and_then(Credentials::membership);
+        let heard = heard.as_ref().map(|heard| heard.text());
+        let saved = Authority::load_membership(folder)?;
+        let text = saved.as_ref().map(SignedMembership::text).or(heard).context(NO_MEMBERSHIP)?;
+        let known = SignedMembership::open(text, authority.certificate_pem())?;
+        Ok(Self { authority, folder: folder.into(), known: known.merge(heard.unwrap_or_default()) })
+    }
+
+    /// Makes a new root for the consortium of a member's home. The old key is not needed.
+    pub fn replace(folder: &Path, member: &Credentials) -> Result<Self> {
+        ensure!(!Authority::is_in(folder), "move the old key out of {} first", folder.display());
+        let known = member.membership().context(NO_MEMBERSHIP)?;
+        Self::create(folder, draft(&known), known.text())
+    }
+
+    fn create(folder: &Path, charter: Membership, records: &str) -> Result<Self> {
+        let authority = Authority::create()?;
+        let known = authority.sign(charter)?.merge(records);
+        Authority::save_membership(folder, &known)?;
+        authority.save(folder)?;
+        Ok(Self { authority, folder: folder.into(), known })
+    }
+
+    pub fn key(&self) -> &PublicKey {
+        &self.known.trust().root
+    }
+
+    /// The consortium hears of it once [`Self::known`] is published, or the invitation is redeemed.
+    pub fn carry_out(&mut self, amendment: Amendment) -> Result<Option<Invitation>> {
+        let mut charter = draft(&self.known);
+        let before = charter.version;
+        match amendment {
+            Amendment::Invite { site, invitee, valid_for } => {
+                match &invitee {
+                    Invitee::Gateway { name, addresses } => {
+                        let peer = Peer { site, role: Role::Gateway, name: *name };
+                        list_gateway(&mut charter, peer, addresses.clone())?;
+                    }
+                    &Invitee::Replica(name) => {
+                        list_replica(&mut charter, Peer { site, role: Role::Replica, name })?;
+                    }
+                    Invitee::Nodes | Invitee::User { .. } => {}
+                }
+                if charter.sites != self.known.sites {
+                    self.sign(charter)?;
+                }
+                // A gateway keeps its invitation's version, which must exceed its predecessor's.
+                let is_gateway = matches!(invitee, Invitee::Gateway { .. });
+                let under = if is_gateway { before } else { self.known.latest(None) };
+                return self.invite(site, invitee, under, valid_for).map(Some);
+            }
+            Amendment::Revoke(whom) => {
+                check_listed(&charter, whom)?;
+                revoke(&mut charter.revocations, Revocation { whom, before });
+            }
+            Amendment::Drain { site, draining } => {
+                site_entry(&mut charter, site)?;
+                let was_drained = charter.draining.remove(&site);
+                let is_own_doing = !was_drained && self.known.draining.contains(&site);
+                ensure!(
+                    draining || !is_own_doing,
+                    "{site} has drained itself: only it can undo that"
+                );
+                charter.draining.extend(draining.then_some(site));
+            }
+            Amendment::Retire(replica) => {
+                check_listed(&charter, replica.into())?;
+                charter.dismissed.insert(replica);
+                check_placement(&charter)?;
+            }
+            Amendment::Dismiss(whom) => dismiss(&mut charter, whom)?,
+        }
+        self.sign(charter).map(|()| None)
+    }
+
+    /// Lists the gateways and replicas that the file describes.
+    pub(crate) fn list(&mut self, sites: &[SiteConfig], authority: Peer) -> Result<()> {
+        let members = |site: &SiteConfig| -> Vec<Peer> {
+            site.gateway_peers().map(|(peer, _)| peer).chain(site.replica_peers()).collect()
+        };
+        let described = Vec::from_iter(sites.iter().flat_map(members));
+        for peer in self.known.sites.iter().flat_map(members) {
+            ensure!(
+                described.contains(&peer),
+                "{peer} is a member, but is not in the file: add it, or `gridspan dismiss` it"
+            );
+        }
+        let charter = Membership { sites: sites.into(), authority, ..draft(&self.known) };
+        if let Some(gone) = described.iter().find(|peer| charter.dismissed.contains(peer)) {
+            bail!("{gone} was dismissed: take it out of the file, or choose a new name");
+        }
+        if charter.replicas() != self.known.replicas() {
+            check_placement(&charter)?;
+        }
+        self.sign(charter)
+    }
+
+    pub(crate) fn invite(
+        &self,
+        site: Site,
+        invitee: Invitee,
+        under: Version,
+        valid_for: Duration,
+    ) -> Result<Invitation> {
+        let expires = InvitationTerms::expiry(valid_for)?;
+        let terms = InvitationTerms { site, invitee, expires, under, maker: None };
+        let peer = terms.peer(site.0);
+        let mut invitation = Invitation::new(terms, self.authority.key(), &self.known)?;
+        if matches!(peer.role, Role::Gateway | Role::Replica) {
+            invitation.charter = Some(self.known.charter_text().into());
+        }
+        if peer.role == Role::Gateway {
+            let key = Key::from_der(&invitation.key)?;
+            let gateway = Member { peer, joined: under };
+            invitation.ticket = Some(self.authority.ticket(gateway, &key, valid_for)?);
+        }
+        Ok(invitation)
+    }
+
+    fn sign(&mut self, charter: Membership) -> Result<()> {
+        self.known = self.authority.sign(charter)?.merge(self.known.text());
+        Ok(Authority::save_membership(&self.folder, &self.known)?)
+    }
+}
+
+/// The charter with its next version, and the keys of the gateways that have joined.
+fn draft(known: &SignedMembership) -> Membership {
+    Membership {
+        version: known.latest(None).next(wall_clock()),
+        pins: known.pins().collect(),
+        ..known.charter().clone()
+    }
+}
+
+/// A gateway is only retired, so that those whom it has certified have time to renew elsewhere.
+fn dismiss(charter: &mut Membership, whom: MemberPattern) -> Result<()> {
+    check_listed(charter, whom)?;
+    let record = Revocation { whom, before: charter.version };
+    let entry = site_entry(charter, whom.site)?;
+    match (whom.role, whom.name) {
+        (None, _) => {
+            if let Some(replica) = entry.replica_peers().next() {
+                bail!("dismiss {replica} first");
+            }
+            charter.sites.retain(|entry| entry.name != whom.site);
+            charter.draining.remove(&whom.site);
+            revoke(&mut charter.revocations, record);
+        }
+        (Some(Role::Gateway), Some(name)) => {
+            entry.gateways.retain(|gateway| gateway.name != name);
+            let is_left = !entry.gateways.is_empty();
+            ensure!(is_left, "that is the site's last gateway: dismiss the site");
+            revoke(&mut charter.retirements, record);
+        }
+        (Some(Role::Replica), Some(name)) => {
+            entry.replicas.retain(|replica| *replica != name);
+            let replica = Peer { site: whom.site, role: Role::Replica, name };
+            ensure!(charter.dismissed.contains(&replica), "{replica} has not been retired yet");
+            revoke(&mut charter.revocations, record);
+        }
+        _ => bail!("name a site, or one gateway or replica; nodes and users are revoked"),
+    }
+    if whom.covers(charter.authority) {
+        let first = charter.gateways().map(|(peer, _)| peer).next();
+        charter.authority = first.context("no site is left")?;
+    }
+    Ok(())
+}
+
+/// Refuses a placement that gives one site a majority of the replicas, unless it is the only site.
+fn check_placement(charter: &Membership) -> Result<()> {
+    let replicas = charter.replicas();
+    ensure!(!replicas.is_empty(), "that leaves no replica: have five, or three");
+    match majority_site(&replicas).filter(|_| charter.sites.len() > 1) {
+        Some(site) => bail!(
+            "{site} would hold a majority of the replicas, and its loss could take saved results with it: spread five, or three, over three sites or more"
+        ),
+        None => Ok(()),
+    }
+}
+
+fn list_gateway(
+    charter: &mut Membership,
+    peer: Peer,
+    addresses: Option<(String, Option<String>)>,
+) -> Result<()> {
+    let Some((inside, outside)) = addresses else {
+        let is_listed = charter.gateways().any(|(listed, _)| listed == peer);
+        ensure!(is_listed, "{peer} is new: write {peer}=HOST:PORT");
+        return Ok(());
+    };
+    if charter.site(peer.site).is_none() {
+        charter.sites.push(SiteConfig { name: peer.site, gateways: vec![], replicas: vec![] });
+    }
+    let gateways = &mut site_entry(charter, peer.site)?.gateways;
+    gateways.retain(|gateway| gateway.name != peer.name);
+    gateways.push(GatewayConfig { name: peer.name, inside, outside });
+    Ok(())
+}
+
+fn list_replica(charter: &mut Membership, peer: Peer) -> Result<()> {
+    ensure!(!charter.dismissed.contains(&peer), "{peer} was dismissed: choose a new name");
+    let Peer { site, name, .. } = peer;
+    let was_safe = check_placement(charter).is_ok();
+    let replicas = &mut site_entry(charter, site)?.replicas;
+    if !replicas.contains(&name) {
+        replicas.push(name);
+    }
+    // A single site that has been joined by others gets safe one replica at a time.
+    let is_remedy = !was_safe && majority_site(&charter.replicas()) != Some(site);
+    if is_remedy { Ok(()) } else { check_placement(charter) }
+}
+
+fn site_entry(charter: &mut Membership, site: Site) -> Result<&mut SiteConfig> {
+    let entry = charter.sites.iter_mut().find(|entry| entry.name == site);
+    entry.with_context(|| format!("there is no site {site}: a site begins with a gateway"))
+}

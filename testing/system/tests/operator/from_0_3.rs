@@ -1,0 +1,100 @@
+//! A consortium of the real release 0.3.0 is upgraded with one stop.
+
+use std::{fs, process::Command};
+
+use gridspan_lab::testing::wait_until;
+
+use crate::{ROOT, setup::Hosts, world::*};
+
+const BOB: &str = "b/user/bob";
+const EVE: &str = "c/user/eve";
+/// The same person as `MOVED_FROM`, whom 0.3 let take her name to another site.
+const MOVED: &str = "b/user/mia";
+const MOVED_FROM: &str = "c/user/mia";
+
+const JOB: &str = "-i a:input --split bytes:999 --reduce concat";
+
+/// Makes `gridspan` the old release for the rest of a script.
+fn with_old_release() -> String {
+    let mut build = Command::new(format!("{ROOT}/scripts/build-previous-release"));
+    let built = build.arg("packaging/release-before-break").output().unwrap();
+    assert!(built.status.success(), "{}", said(&built));
+    format!("PATH={}:$PATH;", String::from_utf8(built.stdout).unwrap().trim())
+}
+
+#[test]
+fn results_owners_members_and_revocations_survive_the_break() {
+    let old = with_old_release();
+    let mut hosts = Hosts(World::empty(), Vec::new());
+    let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+    let (world, first) = (&hosts.0, hosts.host("a"));
+    fs::write(world.path("consortium.toml"), file).unwrap();
+    let as_before = |who: &str, script: &str| world.run(who, &format!("{old} {script}"));
+    assert_eq!(as_before("", "gridspan --version"), "gridspan 0.3.0\n");
+    as_before("", &format!("gridspan init --folder {first} consortium.toml; mv {first}/secrets ."));
+    hosts.on_all(|site, host| format!("{old} {} --node", hosts.command(site, host)));
+    let admit = |user: &str| {
+        let invite = hosts.order("a", &format!("invite {user} --existing"));
+        as_before(user, &format!("{invite} | gridspan join -"));
+    };
+    [USER, BOB, EVE, MOVED_FROM].into_iter().for_each(admit);
+    as_before(USER, "seq 9999 >export/input; until gridspan status; do sleep 0.2; done");
+    as_before(USER, &format!("gridspan run --id image {JOB} -o out -- cat"));
+    as_before(USER, "gridspan run --id sums --tasks 3 --result n=sum:u32 -o sums -- printf 1111");
+    as_before(
+        USER,
+        "mkdir ranks; cd ranks; gridspan mpirun --id ranks -n 2 --mpi mpich --no-shared-folder echo hello",
+    );
+    as_before(BOB, "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob");
+    as_before(MOVED_FROM, "gridspan run --id hers --tasks 1 --reduce concat -o out -- echo mia");
+    as_before(BOB, &format!("gridspan submit --id unfinished {JOB} -- sleep 600"));
+    admit(MOVED);
+    for order in ["revoke c/user/eve", "revoke c/user/mia", "queue allow bob --max-priority 3"] {
+        as_before("", &hosts.order("a", order));
+    }
+
+    hosts.on_all(|_, host| format!("{old} gridspan down --folder {host}"));
+    hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
+    hosts.wait_for_voters(3);
+    world.run(USER, "gridspan fetch image -o image; cmp image export/input");
+    world.run(USER, "gridspan fetch sums -o again; cmp again/n sums/n");
+    assert_eq!(world.status("ranks")["state"], "done");
+    let fetch = |user, id| world.run(user, &format!("gridspan fetch {id} -o out; cat out"));
+    assert_eq!([fetch(BOB, "image"), fetch(MOVED, "hers")], ["bob\n", "mia\n"]);
+    world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.4");
+    for revoked in [EVE, MOVED_FROM] {
+        world.fails(revoked, "gridspan status", "revoked");
+    }
+    world.fails("", &hosts.order("c", "invite c/user/eve"), "is taken");
+    world.fails(USER, &format!("{old} gridspan status"), "no version of the protocol in common");
+    hosts.copy_input(BOB, "new", "");
+
+    // Each gateway is now its site's issuer, and the old authority's key is the root's.
+    hosts.admit("c/user/bob");
+    world.fails("c/user/bob", "gridspan fetch image -o stolen", "no job");
+    wait_until("the daemons have their own site's certificates", || {
+        let home = |role| world.path(&format!("{}/{role}", hosts.host("b")));
+        let load = |role| gridspan_transport::Credentials::load(&home(role)).unwrap();
+        ["replica", "node"].map(load).iter().all(|member| !member.has_lost_its_issuer())
+    });
+    world.run(
+        "",
+        &format!("mkdir offline; mv {first}/gateway/authority-key.pem offline/root-key.pem"),
+    );
+    world.run("", &hosts.order("a", "revoke c/user/bob --root offline"));
+    wait_until("it is heard", || {
+        !world.shell("c/user/bob", "gridspan status").output().unwrap().status.success()
+    });
+
+    // The old release can no longer harm the disk.
+    let third = hosts.host("c");
+    let listing = format!("find {third}/replica-data -type f -exec cksum {{}} + | sort");
+    world.run("", &format!("gridspan down --folder {third}"));
+    let before = world.run("", &listing);
+    let replica = format!(
+        "{old} timeout 60 gridspan replica --home {third}/replica --data {third}/replica-data"
+    );
+    assert!(!world.shell("", &replica).output().unwrap().status.success());
+    assert_eq!(world.run("", &listing), before);
+}
