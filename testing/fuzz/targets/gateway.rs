@@ -35,7 +35,7 @@ fn direct(count: u64, order: JobDirective) -> Event {
         serial: Serial { term: 1, count },
         leadership: Some(Leadership { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),
         leaders: (0..3).map(|n| (site(n), peer(n, Role::Gateway))).collect(),
-        reducers: Reducers { needed: [0, 1].map(|n| peer(n, Role::Replica)).into(), reserve: None },
+        reducers: Reducers { needed: [0, 1].map(|n| peer(n, Role::Replica)).into(), ..Reducers::default() },
         next_job: JobId(2),
         version: ProtocolVersion::NEWEST,
         open: vec![JOB],

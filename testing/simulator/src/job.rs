@@ -125,13 +125,16 @@ impl SimulatedJob {
         self.work.skip_failed > 0 && chunk % 2 == 1 && self.doomed.contains(&chunk)
     }
 
-    pub fn extent(&self, partial: &Partial) -> Extent {
-        let cell_bytes = match &self.outputs {
+    pub fn cell_bytes(&self) -> u64 {
+        match &self.outputs {
             Outputs::Exact { cell_bytes, .. } => *cell_bytes,
             Outputs::Sized(image) => image.dtype.bytes(),
-        };
+        }
+    }
+
+    pub fn extent(&self, partial: &Partial) -> Extent {
         let cells = partial.cells.clone();
-        Extent { bytes: (cells.end - cells.start) * cell_bytes, cells, ..Extent::default() }
+        Extent { bytes: (cells.end - cells.start) * self.cell_bytes(), cells, ..Extent::default() }
     }
 
     /// A part is `None` if it could not be had.

@@ -1,10 +1,11 @@
 //! Times a workload against its floor.
 
-use std::{cell::Cell, collections::BTreeSet, fmt, ops::Range, rc::Rc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, fmt, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{bail, ensure};
 use gridspan_model::{
     ChunkSet, Network, Priority, Role, Site,
+    job::{self, Operator, Output},
     status::{Note, Outcome},
     workload::{self, Event, Workload},
 };
@@ -15,7 +16,7 @@ use gridspan_protocol::request::{Request, Response};
 use crate::{
     job::{Outputs, SimulatedJob, describe},
     timeline::Timeline,
-    totals::{CpuTime, SiteTotals, Totals},
+    totals::{CpuTime, SiteTotals, Totals, Transfers},
     world::{Shape, Trace, World},
 };
 
@@ -43,6 +44,9 @@ pub struct Night {
     pub sites: Vec<SiteNight>,
     /// Bytes on the wide area by priority, as multiples of the survey.
     pub traffic: Vec<(Priority, f64)>,
+    /// The partials that sites sent to replicas, and those that replicas copied from each other.
+    pub uploads: Transfers,
+    pub copies: Transfers,
     /// Each lane's part of its capacity that was used, the fullest first.
     pub lanes: Vec<(Site, Site, f64)>,
     /// The real processor time that the busiest gateway's and replica's state machines took.
@@ -214,6 +218,8 @@ impl Night {
                 .iter()
                 .map(|(&p, bytes)| (p, bytes / survey))
                 .collect(),
+            uploads: world.totals.uploads,
+            copies: world.totals.copies,
             lanes,
             gateway: busiest(Role::Gateway),
             replica: busiest(Role::Replica),
@@ -289,10 +295,18 @@ fn job(workload: &Workload, seed: u64, run: u32) -> SimulatedJob {
     let holdings =
         workload.holdings().into_iter().map(|(site, span)| (site, span.end - span.start));
     let model = Some((workload.model.at, workload.model.bytes() + u64::from(run)));
+    let mut work = describe(0, holdings, workload.survey.chunk_bytes(), model, None);
+    let cell = if workload.image.dtype.bytes() == 4 { job::Cell::F32 } else { job::Cell::F64 };
+    Arc::make_mut(&mut work).output = Output::Cells {
+        operator: Operator::Sum,
+        cell,
+        cells: workload.image.cells(),
+        windows: true,
+    };
     SimulatedJob {
         name: format!("night-{seed}/{run}"),
         priority: 0,
-        work: describe(0, holdings, workload.survey.chunk_bytes(), model, None),
+        work,
         compute: workload.compute.clone(),
         outputs: Outputs::Sized(workload.image),
         doomed: BTreeSet::new(),
@@ -345,6 +359,7 @@ impl fmt::Display for Night {
             writeln!(f, "a site was without a leader for {seconds:.2} s at most")?;
         }
         writeln!(f, "from the last chunk to saved: {:.2} s", makespan_s - self.last_chunk_s())?;
+        writeln!(f, "partials: uploaded {}, copied {}", self.uploads, self.copies)?;
         write!(f, "wide area: {:.3} surveys", self.wide_surveys())?;
         self.traffic
             .iter()

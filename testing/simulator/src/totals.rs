@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     time::Duration,
 };
 
@@ -22,6 +23,8 @@ pub struct Totals {
     pub proven: BTreeSet<(String, usize)>,
     /// Once for each link that they crossed.
     pub wide_bytes: BTreeMap<Priority, f64>,
+    pub uploads: Transfers,
+    pub copies: Transfers,
     pub longest_takeover: Option<Duration>,
     /// Real processor time, for gateways and replicas, if wanted. Nothing simulated depends on it.
     pub cpu_time: Option<BTreeMap<Pid, CpuTime>>,
@@ -31,6 +34,26 @@ pub struct Totals {
     /// Every run of a kernel, if wanted.
     pub kernels: Option<BTreeMap<u64, KernelRun>>,
     pub timeline: Timeline,
+}
+
+/// The partials that have arrived whole at replicas.
+#[derive(Clone, Copy, Default)]
+pub struct Transfers {
+    pub count: u64,
+    pub bytes: u64,
+}
+
+impl Transfers {
+    pub fn add(&mut self, bytes: u64) {
+        self.count += 1;
+        self.bytes += bytes;
+    }
+}
+
+impl fmt::Display for Transfers {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} ({:.2} GB)", self.count, self.bytes as f64 / 1e9)
+    }
 }
 
 /// One run of a kernel, to its end or until it was stopped.
@@ -74,6 +97,8 @@ impl Totals {
             names: BTreeMap::new(),
             proven: BTreeSet::new(),
             wide_bytes: BTreeMap::new(),
+            uploads: Transfers::default(),
+            copies: Transfers::default(),
             longest_takeover: None,
             cpu_time: None,
             #[cfg(test)]

@@ -172,9 +172,9 @@ impl Network {
 pub enum Priority {
     /// Small, and somebody is waiting: takes the route of least delay and overtakes all bulk.
     Interactive,
-    /// Nodes are stopped until it arrives: a model, a collective, a partial on its way to be saved.
+    /// Nodes are stopped until it arrives: a model, a collective, a small partial.
     Urgent,
-    /// Chunks that a site is about to compute.
+    /// Chunks that a site is about to compute, and large partials.
     Normal,
     /// Uses only what the others leave: reading ahead, and repairs.
     Background,

@@ -4,13 +4,13 @@
 //! that must travel apart, so chunks move only when a share is well off the plan, and then in
 //! aligned blocks from the back of a site's queue. The blocks thus shrink as the job nears its end.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use gridspan_model::{Chunk, ChunkSet, Site};
 
 use crate::{
     Problem, Quotas,
-    blocks::{Cutter, End},
+    blocks::{Cutter, End, front, nearest_blocks},
     supply::{Kind, Supply},
     tuning::*,
 };
@@ -29,6 +29,7 @@ struct Shares<'a> {
     supply: &'a Supply,
     quotas: &'a Quotas,
     finish_s: f64,
+    grain: u64,
     /// With the chunks that are in no share under `None`.
     chunks: BTreeMap<Option<Site>, ChunkSet>,
     moves: Vec<Move>,
@@ -46,8 +47,9 @@ pub(crate) fn moves(
         .map(|(&site, it)| (Some(site), it.assigned.among(&problem.unstarted).collect()));
     let mut chunks: BTreeMap<_, ChunkSet> = assigned.collect();
     chunks.insert(None, chunks.values().fold(problem.unstarted.clone(), ChunkSet::without));
-    let mut shares = Shares { problem, supply, quotas, finish_s, chunks, moves: Vec::new() };
-    (0..quotas.held.len()).for_each(|group| shares.use_copies(group));
+    let grain = problem.grain();
+    let mut shares = Shares { problem, supply, quotas, finish_s, grain, chunks, moves: Vec::new() };
+    (0..quotas.total.len()).for_each(|kind| shares.use_copies(kind));
     for kind in (0..quotas.total.len()).rev() {
         shares.assign_unassigned(kind);
         // Each move brings a donor or a receiver to its quota, as nearly as aligned blocks can, so
@@ -88,20 +90,35 @@ impl Shares<'_> {
     }
 
     /// Gives each site the chunks that the plan has it take from its own copies.
-    fn use_copies(&mut self, index: usize) {
-        let (group, quotas) = (&self.supply.groups[index], &self.quotas.held[index]);
-        let surplus = |this: &Self, owner: Option<Site>| {
-            let quota = owner.and_then(|site| quotas.get(&site)).copied().unwrap_or(0.0);
-            this.among(owner, &group.chunks).count() as f64 - quota
-        };
-        for &site in quotas.keys() {
-            let is_due = -surplus(self, Some(site)) > FINE_TOLERANCE * self.quota(site, group.kind);
-            let owners = self.chunks.keys().copied().filter(|owner| is_due || owner.is_none());
-            for owner in owners.collect::<Vec<_>>() {
-                let count = surplus(self, owner).min(-surplus(self, Some(site)));
-                self.take((owner, site), &group.chunks, count, 1.0);
+    /// The sites behind the thinnest links choose first.
+    fn use_copies(&mut self, kind: usize) {
+        let (problem, Kind { source, chunks, .. }) = (self.problem, &self.supply.kinds[kind]);
+        let groups = self.supply.groups.iter().zip(&self.quotas.held);
+        let mut quotas = BTreeMap::<Site, f64>::new();
+        for (&site, quota) in groups.filter(|it| it.0.kind == kind).flat_map(|it| it.1) {
+            *quotas.entry(site).or_default() += quota;
+        }
+        let mut quotas = Vec::from_iter(quotas);
+        quotas.sort_by_key(|&(site, _)| problem.network.inbound(site).bytes_per_second as u64);
+        for (site, quota) in quotas {
+            let copies = self.held(site).shared_with(chunks);
+            let lack = |this: &Self| quota - this.among(Some(site), &copies).count() as f64;
+            self.take((None, site), &copies, lack(self), self.grain as f64);
+            if lack(self) <= FINE_TOLERANCE * self.quota(site, kind) {
+                continue;
+            }
+            // A move must spare the links something: the owner's fetch, or one of the site's own.
+            for &owner in problem.sites.keys().filter(|&&owner| owner != site) {
+                let most = if owner == *source { self.fetching(site, kind).0 } else { f64::MAX };
+                let absent = copies.clone().without(&self.held(owner));
+                self.take((Some(owner), site), &absent, lack(self).min(most), self.grain as f64);
             }
         }
+    }
+
+    /// The blocks that the site has a copy of, or of most of.
+    fn held(&self, site: Site) -> ChunkSet {
+        nearest_blocks(&self.problem.sites[&site].held, self.grain)
     }
 
     fn assign_unassigned(&mut self, kind: usize) {
@@ -109,16 +126,67 @@ impl Shares<'_> {
         if self.among(None, chunks).is_empty() {
             return;
         }
-        let mut receivers = self.surpluses(kind);
-        receivers.retain(|&(site, _)| self.quota(site, kind) > 0.0);
+        for (site, _) in self.receivers(kind) {
+            self.extend(site, kind);
+        }
+        if !self.problem.is_informed {
+            return self.begin_stretches(kind);
+        }
         // The site that lacks most goes last, and takes up what alignment has left over.
-        for (place, &(site, surplus)) in receivers.iter().enumerate().rev() {
-            let count = match self.problem.is_informed {
-                true if place == 0 => f64::INFINITY,
-                true => -surplus,
-                false => self.next_rounds(site, kind).min(-surplus),
+        for (place, (site, lack)) in self.receivers(kind).into_iter().enumerate().rev() {
+            match place {
+                0 => self.take((None, site), chunks, f64::INFINITY, 1.0),
+                _ => self.take((None, site), chunks, lack, self.grain as f64),
             };
-            self.take((None, site), chunks, count, 1.0);
+        }
+    }
+
+    /// The sites that the plan gives chunks of this kind, and how many each lacks, the most first.
+    fn receivers(&self, kind: usize) -> Vec<(Site, f64)> {
+        let all = self.surpluses(kind).into_iter().map(|(site, surplus)| (site, -surplus));
+        all.filter(|&(site, _)| self.quota(site, kind) > 0.0).collect()
+    }
+
+    /// How many chunks of this kind the site should be given now, and the part by which that may miss.
+    fn wanted(&self, site: Site, kind: usize) -> (f64, f64) {
+        let lack = self.receivers(kind).iter().find(|it| it.0 == site).map_or(0.0, |it| it.1);
+        match self.problem.is_informed {
+            true => (lack, FINE_TOLERANCE),
+            false => (self.next_rounds(site, kind).min(lack), TOLERANCE / 2.0),
+        }
+    }
+
+    /// Gives the site the unassigned chunks that follow its own, as far as it lacks any: their
+    /// partials can be combined with those that it has.
+    fn extend(&mut self, site: Site, kind: usize) {
+        let own: ChunkSet = self.problem.sites[&site].assigned.ranges().collect();
+        let own = own.with(&self.chunks[&Some(site)]);
+        let unassigned = self.among(None, &self.supply.kinds[kind].chunks);
+        for range in unassigned.ranges().filter(|it| it.start > 0 && own.contains(it.start - 1)) {
+            let (count, error) = self.wanted(site, kind);
+            let to_grain = range.start.next_multiple_of(self.grain) - range.start;
+            self.give((None, site), front(range, count.max(to_grain as f64), error, self.grain));
+        }
+    }
+
+    /// While the paces are guesses, a site gets only the front of what would be its share. So its
+    /// first chunks have room to grow into one stretch.
+    fn begin_stretches(&mut self, kind: usize) {
+        let mut free = self.among(None, &self.supply.kinds[kind].chunks);
+        for (site, lack) in self.receivers(kind) {
+            if self.next_rounds(site, kind) == 0.0 {
+                continue;
+            }
+            let mut cutter = Cutter::new(lack, self.grain as f64, FINE_TOLERANCE);
+            cutter.cut(free.ranges(), End::Front);
+            let share: ChunkSet = cutter.blocks.into_iter().collect();
+            free = free.without(&share);
+            let mut stretches: Vec<_> = share.ranges().collect();
+            stretches.sort_by_key(|it| Reverse(it.end - it.start));
+            for stretch in stretches {
+                let (count, error) = self.wanted(site, kind);
+                self.give((None, site), front(stretch, count.max(0.0), error, self.grain));
+            }
         }
     }
 
@@ -194,17 +262,20 @@ impl Shares<'_> {
         let return_s = self.problem.sites[&receiver].return_s;
         let even = return_s * self.load(donor, kind) / (self.finish_s + lateness_s.max(0.0));
         let is_urgent = lateness_s > RELIEF_PER_RETURN * return_s;
+        let worth_moving = (RELIEF_PER_RETURN * even).max(self.grain as f64);
+        let least_urgent = (self.grain as f64 / 2.0).clamp(even, RELIEF_PER_RETURN * even);
         let mut take = |least| self.take((Some(donor), receiver), chunks, count, least);
-        (take(RELIEF_PER_RETURN * even) || is_urgent && take(even)).then_some(())
+        (take(worth_moving) || is_urgent && take(least_urgent)).then_some(())
     }
 
     /// Whether it matters where the site's chunks come from: its route from this kind's source, or
     /// all of that source's links, are busy for much of the time that is left.
     fn links_bind(&self, site: Site, kind: usize) -> bool {
         let source = self.supply.kinds[kind].source;
-        let kinds = self.supply.kinds.iter().filter(|it| it.source == source);
+        let groups = self.supply.groups.iter().filter(|it| it.copies.is_empty());
+        let only_there = groups.filter(|it| self.supply.kinds[it.kind].source == source);
         let bytes =
-            self.problem.chunk_bytes.saturating_mul(kinds.map(|it| it.chunks.count()).sum());
+            self.problem.chunk_bytes.saturating_mul(only_there.map(|it| it.chunks.count()).sum());
         let sending_s = self.problem.network.outbound(source).time_for(bytes).as_secs_f64();
         let fetching_s = self.quota(site, kind) * self.fetching(site, kind).1;
         fetching_s.max(sending_s / self.problem.link_share) >= BUSY_LINKS * self.finish_s
@@ -280,10 +351,10 @@ impl Shares<'_> {
         if count < 0.5 || all.is_empty() {
             return false;
         }
-        let at_receiver = all.shared_with(&sites[&receiver].held);
+        let at_receiver = all.shared_with(&self.held(receiver));
         let elsewhere = all.without(&at_receiver);
         let at_owner =
-            owner.map(|site| elsewhere.shared_with(&sites[&site].held)).unwrap_or_default();
+            owner.map(|site| elsewhere.shared_with(&self.held(site))).unwrap_or_default();
         let is_whole_share = owner.is_none() && self.problem.is_informed;
         let mut cutter = Cutter::new(
             count,
@@ -296,13 +367,18 @@ impl Shares<'_> {
                 Some(site) => cutter.cut(sites[&site].assigned.among(&tier).rev(), End::Back),
             }
         }
-        for chunks in &cutter.blocks {
-            assert!(self.problem.unstarted.covers(chunks), "{chunks:?} have been started");
-            assert_ne!(owner, Some(receiver));
-            self.chunks.entry(owner).or_default().remove(chunks.clone());
-            self.chunks.entry(Some(receiver)).or_default().insert(chunks.clone());
-            self.moves.push(Move { from: owner, to: receiver, chunks: chunks.clone() });
-        }
+        cutter.blocks.iter().for_each(|block| self.give((owner, receiver), block.clone()));
         !cutter.blocks.is_empty()
+    }
+
+    fn give(&mut self, (owner, receiver): (Option<Site>, Site), chunks: Range<Chunk>) {
+        if chunks.is_empty() {
+            return;
+        }
+        assert!(self.problem.unstarted.covers(&chunks), "{chunks:?} have been started");
+        assert_ne!(owner, Some(receiver));
+        self.chunks.entry(owner).or_default().remove(chunks.clone());
+        self.chunks.entry(Some(receiver)).or_default().insert(chunks.clone());
+        self.moves.push(Move { from: owner, to: receiver, chunks });
     }
 }

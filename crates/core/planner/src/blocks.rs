@@ -4,7 +4,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use gridspan_model::{Chunk, Tree};
+use gridspan_model::{Chunk, ChunkSet, Tree};
 
 /// Which end of a range a block is cut from.
 #[derive(Clone, Copy)]
@@ -68,6 +68,25 @@ impl Cutter {
             (range.start <= start && start + size <= range.end).then(|| start..start + size)
         })
     }
+}
+
+/// The first `count` chunks of `range`, give or take the part `error`. It ends where that leaves the
+/// largest whole subtrees on both sides, and at a multiple of `grain`.
+pub(crate) fn front(range: Range<Chunk>, count: f64, error: f64, grain: u64) -> Range<Chunk> {
+    let wanted = range.start as f64 + count;
+    if wanted + count * error >= range.end as f64 {
+        return range;
+    }
+    let nearest = |size: u64| (wanted / size as f64).round() as u64 * size;
+    let ends = (grain.ilog2()..=range.end.ilog2()).rev().map(|level| nearest(1 << level));
+    let end = ends.into_iter().find(|&end| (end as f64 - wanted).abs() <= count * error);
+    range.start..end.unwrap_or(nearest(grain)).clamp(range.start, range.end)
+}
+
+/// The set with the ends of its ranges moved to the nearest multiples of `grain`.
+pub(crate) fn nearest_blocks(chunks: &ChunkSet, grain: u64) -> ChunkSet {
+    let nearest = |chunk: Chunk| (chunk + grain / 2) / grain * grain;
+    chunks.ranges().map(|range| nearest(range.start)..nearest(range.end)).collect()
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridspan_model::{ChunkSet, Network, Rate, Site, cost::Costs, job::Source};
 
-use crate::max_flow;
+use crate::{blocks::front, max_flow, tuning::FINE_TOLERANCE};
 
 /// A survey, and the sites that may cache it.
 pub struct Layout<'a> {
@@ -86,7 +86,9 @@ impl Layout<'_> {
         let (mut chosen, mut left) = (ChunkSet::default(), most);
         for (range, cost) in stretches {
             let wanted = (*work / cost - 1e-6).ceil() as u64;
-            let count = wanted.min(left).min(range.end - range.start);
+            // A stretch that ends on a round number leaves few partials.
+            let aligned = front(range.clone(), wanted as f64, FINE_TOLERANCE / 2.0, 1);
+            let count = left.min(aligned.end - aligned.start);
             chosen.insert(range.start..range.start + count);
             (*work, left) = (*work - count as f64 * cost, left - count);
         }

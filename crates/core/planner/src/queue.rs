@@ -32,7 +32,7 @@ impl ChunkQueue {
         }
     }
 
-    fn ranges(&self) -> impl DoubleEndedIterator<Item = Range<Chunk>> {
+    pub(crate) fn ranges(&self) -> impl DoubleEndedIterator<Item = Range<Chunk>> {
         self.0.iter().cloned()
     }
 

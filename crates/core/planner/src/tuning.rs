@@ -20,6 +20,9 @@ pub const FINE_TOLERANCE: f64 = 0.08;
 /// site is later than that and has no such block.
 pub const RELIEF_PER_RETURN: f64 = 8.0;
 
+/// However large the partials, a job is cut into at least this many blocks for each site.
+pub const GRAINS_PER_SITE: u64 = 8;
+
 /// Links are busy above this part of their capacity.
 pub const BUSY_LINKS: f64 = 0.5;
 

@@ -9,8 +9,9 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, PartialId, Tree,
     job::{Cell, NamedResult, Operator, Output, TraceFormat},
 };
-use gridspan_storage::partial::{
-    Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials,
+use gridspan_storage::{
+    blob_store::BlobStore,
+    partial::{Draft, Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials},
 };
 use proptest::{collection::vec, prelude::*};
 use tempfile::TempDir;
@@ -403,4 +404,76 @@ fn a_partial_of_release_0_2_0_is_read() {
     partials.adopt(PartialId::leaf(0), file).unwrap();
     let expected = [0.0, 1.5, 2.5, 0.0].map(f32::to_le_bytes).concat();
     assert_eq!(result(&partials, &[PartialId::leaf(0)]).unwrap(), expected);
+}
+
+/// Completes and saves the draft, and checks the copy, its checksums and its digest.
+fn assert_saves(mut draft: Draft, blob_store: &BlobStore, parts: &[PartialId], expected: &[u8]) {
+    draft.complete(parts, &ChunkSet::default()).unwrap();
+    let blob = draft.save().unwrap();
+    assert_eq!((blob.digest.0, blob.bytes), (blake3::hash(expected).into(), expected.len() as u64));
+    blob_store.verify(blob).unwrap();
+}
+
+fn draft_of(folder: &TempDir, partials: &Partials) -> (BlobStore, Draft) {
+    let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
+    let draft = Draft::new(partials, &blob_store).unwrap().unwrap();
+    (blob_store, draft)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// Each chunk comes in any order, and first as another attempt that wrote a neighbour's cells.
+    #[test]
+    fn a_result_that_was_drafted_has_the_bits_and_digest_of_one_made_at_the_end(
+        shapes in vec(vec((length(), length()), 0..4), 1..7),
+        order in Just(Vec::from_iter(0..7usize)).prop_shuffle(),
+    ) {
+        let (cells, written, outputs) = kernel_outputs(&shapes);
+        let (folder, partials) = store(shapes.len() as u64, sums(cells, true));
+        let (blob_store, mut draft) = draft_of(&folder, &partials);
+        let mut parts = Vec::new();
+        for chunk in order.into_iter().filter(|&chunk| chunk < shapes.len()) {
+            parts.push(leaf(&partials, chunk as u64, &written[(chunk + 1) % shapes.len()]).unwrap());
+            parts.sort();
+            draft.update(&parts).unwrap();
+            leaf(&partials, chunk as u64, &written[chunk]).unwrap();
+        }
+        assert_saves(draft, &blob_store, &parts, &reference(outputs));
+    }
+}
+
+/// A small result at the end, such as a misfit, is touched by every chunk.
+#[test]
+fn a_late_partial_costs_only_its_own_tiles_even_where_cells_straddle_them() {
+    const TILE_CELLS: u64 = 1 << 17;
+    let result = |name: &str, cell, cells| NamedResult {
+        name: name.into(),
+        operator: Operator::Sum,
+        cell,
+        shape: vec![cells],
+    };
+    let results = vec![
+        result("odd", Cell::F32, 1),
+        result("image", Cell::F64, 9 * TILE_CELLS),
+        result("misfit", Cell::F64, 1),
+    ];
+    let (folder, partials) =
+        store(3, Output::Named { since: <_>::default(), results, windows: true });
+    let (blob_store, mut draft) = draft_of(&folder, &partials);
+    let (mut parts, mut made) = (Vec::new(), Vec::new());
+    // Cell n times `TILE_CELLS` has four bytes in tile n, and four in the tile before.
+    for (chunk, cells) in
+        [1..5 * TILE_CELLS, 7 * TILE_CELLS..7 * TILE_CELLS + 1, 0..0].into_iter().enumerate()
+    {
+        let mut output = Vec::new();
+        for cells in [cells, 9 * TILE_CELLS + 1..9 * TILE_CELLS + 2] {
+            output.extend([cells.start, cells.end - cells.start].map(u64::to_le_bytes).concat());
+            output.extend(cells.flat_map(|cell| (0.1 + cell as f64).to_le_bytes()));
+        }
+        parts.push(leaf(&partials, chunk as u64, &output).unwrap());
+        made.push(draft.update(&parts).unwrap());
+    }
+    assert_eq!(made, [7, 4, 2]);
+    assert_saves(draft, &blob_store, &parts, &self::result(&partials, &parts).unwrap());
 }

@@ -56,16 +56,16 @@ impl World {
         copy
     }
 
-    /// Writes as fast as the bytes are made, which takes `making`, and then syncs.
+    /// Syncs the blob once it has been written, which takes `writing`.
     pub(super) fn write_blob(
         &mut self,
         incarnation: Incarnation,
         blob: Blob,
         value: Partial,
-        making: Duration,
+        writing: Duration,
         done: impl FnOnce(&mut Self, Result<(), String>) + 'static,
     ) {
-        let mut time = making.max(WRITE_RATE.time_for(blob.bytes)) + self.sync_time(incarnation);
+        let mut time = writing + self.sync_time(incarnation);
         if !self.faults.extra_save_time.is_zero() {
             time += self.some_seconds(0.0..self.faults.extra_save_time.as_secs_f64());
         }
@@ -88,7 +88,9 @@ impl World {
         done: impl FnOnce(&mut Self, Result<(), String>) + 'static,
     ) {
         self.load_blob((incarnation, priority), blob, sources, move |world, found| match found {
-            Some(value) => world.write_blob(incarnation, blob, value, Duration::ZERO, done),
+            Some(value) => {
+                world.write_blob(incarnation, blob, value, WRITE_RATE.time_for(blob.bytes), done)
+            }
             None => done(world, Err("no replica in reach has a sound copy".into())),
         });
     }

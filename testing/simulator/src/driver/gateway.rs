@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
-use gridspan_protocol::gang::GangId;
+use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_scheduler::{
     gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault},
     message::Message,
@@ -251,14 +251,19 @@ impl World {
     fn upload(&mut self, upload: Upload, to: Peer, bytes: u64, value: Partial) {
         let Upload { via: gateway, job, partial, stream, .. } = upload;
         let replica = self.processes[self.members[&to]].incarnation;
-        let transfer =
-            Transfer { priority: Priority::Urgent, from: gateway, to: replica, direct: false };
+        let transfer = Transfer {
+            priority: priority_of_partial(bytes),
+            from: gateway,
+            to: replica,
+            direct: false,
+        };
         self.send_on_stream(stream, transfer, bytes, move |world, whole| {
             let undelivered =
                 move |world: &mut Self| world.uploaded(upload, Err(UploadFault::Undelivered));
             if !(whole && world.is_alive(replica)) {
                 return undelivered(world);
             }
+            world.totals.uploads.add(bytes);
             world.on_death_of(replica, stream, undelivered);
             world.use_part(replica, HostPart::Disk, bytes, move |world| {
                 world.within(replica, move |world| {

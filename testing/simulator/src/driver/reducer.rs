@@ -1,6 +1,10 @@
 //! Carries out a reducer's effects, on a replica's partials.
 
-use std::{collections::btree_map::Entry, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
+    time::Duration,
+};
 
 use gridspan_model::{ChunkSet, Extent, JobId, PartialId, Peer, Priority};
 use gridspan_nemesis::Phase;
@@ -11,8 +15,16 @@ use gridspan_scheduler::{
     replica::{self, Collection},
 };
 
-use super::COMBINE_RATE;
+use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};
+
+/// What a job's draft has been made from. Only the time that it saves is simulated.
+#[derive(Default)]
+pub struct Draft {
+    /// Each part's cells, by its name and the time when it was written.
+    parts: BTreeMap<(PartialId, Duration), Range<u64>>,
+    busy_until: Duration,
+}
 
 impl World {
     pub(super) fn tell_reducer(&mut self, incarnation: Incarnation, event: Event) {
@@ -34,6 +46,7 @@ impl World {
         self.disk(incarnation).partials.retain(|&(job, _), _| collection.keeps(job));
         let jobs = collection.open.iter().map(|(&id, work)| (id, self.job_of(work))).collect();
         let known = std::mem::replace(&mut self.replica(incarnation).jobs, jobs);
+        self.replica(incarnation).drafts.retain(|job, _| collection.open.contains_key(job));
         let found =
             self.disk(incarnation).partials.keys().filter(|(job, _)| !known.contains_key(job));
         for (job, partial) in found.copied().collect::<Vec<_>>() {
@@ -109,6 +122,20 @@ impl World {
                     world.tell_reducer(incarnation, Event::Combined { job, target, outcome });
                 });
             }
+            Effect::Draft { job, parts } => {
+                let is_unreadable = |&id: &PartialId| {
+                    self.read_partial(incarnation, job, id).is_none_or(|(_, part)| !part.sound)
+                };
+                let damaged = parts.iter().copied().find(is_unreadable);
+                let outcome = match damaged {
+                    Some(id) => Err(CombineFault::Unreadable(id)),
+                    None => self.has_room(incarnation).map_err(CombineFault::Disk),
+                };
+                let time = self.update_draft(incarnation, job, &parts);
+                self.later(incarnation, time, move |world| {
+                    world.tell_reducer(incarnation, Event::Drafted { job, outcome });
+                });
+            }
             Effect::Finish { job, parts, left_out } => {
                 self.finish(incarnation, job, parts, &left_out)
             }
@@ -149,14 +176,15 @@ impl World {
             if is_open && found.as_ref().is_none_or(|(_, value)| !value.sound) {
                 world.tell_reducer(source, Event::Damaged { job, partial });
             }
-            found.map(|(extent, value)| (extent.bytes, value))
+            found.map(|(extent, value)| (extent.bytes, (extent.bytes, value)))
         };
         let stream = self.download(
             (incarnation, self.members[&from], priority),
             read,
             move |world, found| {
                 world.replica(incarnation).pulls.remove(&(job, partial));
-                if found.is_none_or(|value| {
+                if found.is_none_or(|(bytes, value)| {
+                    world.totals.copies.add(bytes);
                     world.take_partial(incarnation, job, partial, value).is_err()
                 }) {
                     world.tell_reducer(incarnation, Event::PullFailed { job, partial });
@@ -189,6 +217,31 @@ impl World {
         )
     }
 
+    /// How long it takes to make the cells of the parts that have come or gone since the last time.
+    fn update_draft(
+        &mut self,
+        incarnation: Incarnation,
+        id: JobId,
+        parts: &[PartialId],
+    ) -> Duration {
+        let (now, disk) = (self.now, &self.disk(incarnation).partials);
+        let found = parts.iter().filter_map(|&part| Some((part, disk.get(&(id, part))?)));
+        let present: BTreeMap<_, _> =
+            found.map(|(part, (written, it))| ((part, *written), it.cells.clone())).collect();
+        let cell_bytes = self.replica(incarnation).jobs[&id].cell_bytes();
+        let draft = self.replica(incarnation).drafts.entry(id).or_default();
+        let come = present.iter().filter(|(version, _)| !draft.parts.contains_key(version));
+        let gone = draft.parts.iter().filter(|(version, _)| !present.contains_key(version));
+        let stale: ChunkSet = come.chain(gone).map(|(_, cells)| cells.clone()).collect();
+        let read = present.values().flat_map(|cells| stale.within(cells.clone()));
+        let reading =
+            COMBINE_RATE.time_for(cell_bytes * read.map(|it| it.end - it.start).sum::<u64>());
+        let writing = WRITE_RATE.time_for(cell_bytes * stale.count());
+        draft.parts = present;
+        draft.busy_until = draft.busy_until.max(now) + reading.max(writing);
+        draft.busy_until - now
+    }
+
     fn finish(
         &mut self,
         incarnation: Incarnation,
@@ -197,11 +250,13 @@ impl World {
         left_out: &ChunkSet,
     ) {
         self.reach(Phase::Finishing);
-        match self.combine_here(incarnation, job, None, parts, left_out) {
-            (time, Err(fault)) => self.later(incarnation, time, move |world| {
+        let time = self.update_draft(incarnation, job, &parts);
+        self.replica(incarnation).drafts.remove(&job);
+        match self.combine_here(incarnation, job, None, parts, left_out).1 {
+            Err(fault) => self.later(incarnation, time, move |world| {
                 world.tell_reducer(incarnation, Event::Finished { job, outcome: Err(fault) });
             }),
-            (time, Ok(result)) => {
+            Ok(result) => {
                 let blob = self.replica(incarnation).jobs[&job].blob(&result);
                 let inputs = result.inputs;
                 self.write_blob(incarnation, blob, result, time, move |world, outcome| {

@@ -17,7 +17,7 @@ use gridspan_scheduler::{
 };
 use rand::Rng;
 
-use super::{Disk, SYNC_TIME};
+use super::{Disk, SYNC_TIME, reducer::Draft};
 use crate::{
     job::SimulatedJob,
     net::StreamId,
@@ -36,6 +36,7 @@ pub struct ReplicaDriver {
     pub replica: Replica,
     pub(super) jobs: BTreeMap<JobId, Rc<SimulatedJob>>,
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
+    pub(super) drafts: BTreeMap<JobId, Draft>,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
 }
@@ -92,9 +93,9 @@ impl World {
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
         let replica =
             Replica::new(self.clock(incarnation), Start { me, listed, disk, trust_disk, seed });
-        let (jobs, pulls, writes) = Default::default();
+        let (jobs, pulls, drafts, writes) = Default::default();
         self.processes[incarnation.pid].program =
-            Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, writes }));
+            Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, drafts, writes }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));
             for blob in world.disk(incarnation).blob_store.keys().copied().collect::<Vec<_>>() {

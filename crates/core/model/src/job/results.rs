@@ -118,6 +118,12 @@ impl Sections {
         self.at(cell).offset_of(cell)
     }
 
+    /// The cell that has this byte of the saved result. Past the end, so is the cell.
+    pub fn cell_at(&self, offset: u64) -> u64 {
+        let section = &self.0[self.0.partition_point(|it| it.offset <= offset) - 1];
+        section.cells.start + (offset - section.offset) / section.cell.bytes()
+    }
+
     pub fn cells(&self) -> u64 {
         self.at(u64::MAX).cells.end
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Chunk, ChunkSet, InputDigest, JobId, PartialId, Peer, job::Blob};
+use gridspan_model::{Chunk, ChunkSet, InputDigest, JobId, PartialId, Peer, Priority, job::Blob};
 use serde::{Deserialize, Serialize};
 
 /// The replicas that collect partials.
@@ -13,6 +13,9 @@ pub struct Reducers {
     pub needed: Vec<Peer>,
     /// A standby that copies partials at low priority, so that it can quickly replace one of them.
     pub reserve: Option<Peer>,
+    /// The one of the needed that alone is sent dense partials. The others copy its result. `None`
+    /// while a save is stuck: then every reducer copies every partial.
+    pub collector: Option<Peer>,
 }
 
 /// What one replica has of each open job.
@@ -22,6 +25,8 @@ pub type Holdings = BTreeMap<JobId, Holding>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
     pub partials: Vec<PartialId>,
+    /// The size of the smallest that it has had.
+    pub least_bytes: Option<u64>,
     /// The result, once it is synced to this replica's disk.
     pub result: Option<Blob>,
     /// The chunks that this result lacks.
@@ -37,4 +42,19 @@ pub struct Holding {
     pub failure: Option<String>,
     /// Why this replica's disk did not take the result. It keeps trying.
     pub disk_trouble: Option<String>,
+}
+
+/// A smaller partial or result is made, and crosses any link, in a moment.
+pub const LARGE_BYTES: u64 = 4 << 20;
+
+/// Whether a partial touches most of a large result. If all of a job's do, then any two take twice
+/// as long to copy as their sum, and the last one leaves no tile of the result as it was.
+pub fn is_dense(partial_bytes: u64, result_bytes: Option<u64>) -> bool {
+    result_bytes.is_some_and(|bytes| bytes >= LARGE_BYTES && partial_bytes > bytes / 2)
+}
+
+/// Large partials rank with chunks, whose slots they would otherwise leave idle. Small ones overtake
+/// them, so that a small job does not wait behind a night.
+pub fn priority_of_partial(bytes: u64) -> Priority {
+    if bytes < LARGE_BYTES { Priority::Urgent } else { Priority::Normal }
 }

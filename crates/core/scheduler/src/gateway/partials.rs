@@ -17,13 +17,17 @@ use super::{
     uploading::{UploadPolicy, upload_targets},
 };
 use crate::tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, RETRY_DELAY};
-use gridspan_protocol::message::{Part, ToNode};
+use gridspan_protocol::message::{Part, ToNode, is_dense};
 
 /// The partials of one job that a site's nodes hold.
 pub struct Partials {
     /// How long before a node leaves its partials are sent, whether or not they could grow.
     handover_time: Duration,
     tree: Tree,
+    /// `None` unless the result is cells.
+    result_bytes: Option<u64>,
+    /// The size of the smallest partial so far, which is about that of a chunk's output.
+    least_bytes: u64,
     /// By first chunk.
     held: BTreeMap<Chunk, Held>,
     /// The size of all the entries.
@@ -72,11 +76,13 @@ enum State {
 }
 
 impl Partials {
-    pub fn new(tree: Tree) -> Self {
+    pub fn new(tree: Tree, result_bytes: Option<u64>) -> Self {
         let (held, covered, by_node, leaving, changed) = Default::default();
         Self {
             handover_time: LEAST_HANDOVER,
             tree,
+            result_bytes,
+            least_bytes: u64::MAX,
             held,
             bytes: 0,
             covered,
@@ -114,6 +120,7 @@ impl Partials {
             Held { id, node, bytes, since, uploads: 0, deliveries: 0, state: State::Idle },
         );
         self.bytes += u128::from(bytes);
+        self.least_bytes = self.least_bytes.min(bytes);
         self.changed.push(span.start);
         self.by_node.insert((node, span.start));
         self.covered.insert(span);
@@ -212,7 +219,7 @@ impl Partials {
         let rate = Some(cx.site.network.outbound(cx.site.me.site)).filter(|it| it.mbit() > 0.0);
         let sending = rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
         self.handover_time = LEAST_HANDOVER.saturating_add(sending.saturating_mul(HANDOVER_MARGIN));
-        let reducers = upload_targets(cx.site);
+        let reducers = upload_targets(cx.site, is_dense(self.least_bytes, self.result_bytes));
         for (&at, held) in self.held.range_mut(slice) {
             let idle = match held.state {
                 State::Idle => true,
@@ -235,9 +242,13 @@ impl Partials {
                 continue;
             };
             let (id, span) = (held.id, self.tree.span(held.id));
+            if self.delivered.covers(&span) {
+                continue;
+            }
             let leaves_at = cx.node_table.get(held.node).and_then(|node| node.leaves_at);
             let is_due = held.uploads > 0
                 || leaves_at.is_some_and(|end| end - cx.site.now <= self.handover_time)
+                || policy.shortens_end(span.clone(), held.bytes, self.least_bytes)
                 || policy.is_due(span, cx.site.now - held.since);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, _)| {
                 let sibling = self.tree.span(sibling);
@@ -280,7 +291,7 @@ impl Partials {
 
     /// Each new attempt tries the next reducer.
     fn upload(&mut self, cx: &mut Context, at: Chunk) {
-        let reducers = upload_targets(cx.site);
+        let reducers = upload_targets(cx.site, is_dense(self.least_bytes, self.result_bytes));
         let held = self.held.get_mut(&at).expect("only held partials are uploaded");
         let Some(node) = cx.node_table.get(held.node).filter(|_| !reducers.is_empty()) else {
             return;

@@ -35,6 +35,10 @@ pub enum Event {
         target: PartialId,
         outcome: Result<Extent, CombineFault>,
     },
+    Drafted {
+        job: JobId,
+        outcome: Result<(), CombineFault>,
+    },
     /// Ends a `Finish` or a `Copy`: the blob is in the blob store, synced.
     /// With it comes the digest of the input of the parts that were read, or that of the `Copy`.
     Finished {
@@ -56,6 +60,9 @@ pub enum Effect {
     Pull { job: JobId, partial: PartialId, from: Peer, priority: Priority },
     /// Make `target` from `parts`, which are ascending, and which stay.
     Combine { job: JobId, target: PartialId, parts: Vec<PartialId> },
+    /// Make and sync those tiles of the result that `parts` have changed since the last `Draft`,
+    /// so that `Finish` has less to do. The parts are ascending, and stay.
+    Draft { job: JobId, parts: Vec<PartialId> },
     /// Combine `parts` into the root, and write that to the blob store as the job's result.
     /// They hold all the chunks but those `left_out`.
     Finish { job: JobId, parts: Vec<PartialId>, left_out: ChunkSet },

@@ -1,7 +1,8 @@
 //! A replica's part in a running job: it collects partials and makes the result.
 //!
 //! A site sends a partial to one reducer, and the reducers copy from each other whatever they lack.
-//! Each then makes the result for itself, so that saving it costs no transfer at the end.
+//! Each then makes the result for itself, so that saving it costs no transfer at the end. But dense
+//! partials are each as large as the result, so one reducer collects them and the others copy that.
 
 mod interface;
 mod partial_set;
@@ -17,7 +18,7 @@ use partial_set::PartialSet;
 
 use crate::tuning::{ABSENCE, ANSWER_TIME};
 use crate::{View, message::Message};
-use gridspan_protocol::message::{Holding, Holdings, Reducers};
+use gridspan_protocol::message::{Holding, Holdings, Reducers, is_dense};
 
 pub(crate) struct Reducer {
     me: Peer,
@@ -43,6 +44,21 @@ struct Context<'a> {
     reducers: &'a Reducers,
     /// On the partial set's job.
     inventories: &'a [(Peer, &'a Inventory)],
+}
+
+impl Context<'_> {
+    /// The size of the smallest partial that any replica has had.
+    fn least_bytes(&self) -> Option<u64> {
+        self.inventories.iter().filter_map(|(_, inventory)| inventory.holding.least_bytes).min()
+    }
+
+    /// The replica that alone collects the job's partials, if they are dense and it is able to.
+    fn collector(&self, result_bytes: Option<u64>) -> Option<Peer> {
+        let collector = self.reducers.collector?;
+        let (_, inventory) = self.inventories.iter().find(|(peer, _)| *peer == collector)?;
+        let is_able = inventory.holding.disk_trouble.is_none();
+        (is_able && is_dense(self.least_bytes()?, result_bytes)).then_some(collector)
+    }
 }
 
 impl Inventory {
@@ -99,6 +115,7 @@ impl Reducer {
             Event::Combined { job, target, outcome } => {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
             }
+            Event::Drafted { job, outcome } => with(partial_sets, job, |s| s.drafted(now, outcome)),
             Event::Finished { job, outcome } => {
                 with(partial_sets, job, |s| s.finished(now, outcome))
             }
@@ -121,7 +138,8 @@ impl Reducer {
             view.catalog.collected_jobs().map(|(id, entry, work)| (id, (entry, work))).collect();
         self.partial_sets.retain(|job, _| open.contains_key(job));
         for (job, (entry, work)) in open {
-            let new = || PartialSet::new(self.me, job, work.tree());
+            let result_bytes = || work.output.sections().map(|sections| sections.bytes());
+            let new = || PartialSet::new(self.me, job, work.tree(), result_bytes());
             self.partial_sets.entry(job).or_insert_with(new).follow(&entry.kept);
         }
     }

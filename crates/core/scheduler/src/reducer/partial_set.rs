@@ -10,7 +10,7 @@ use gridspan_model::{
 use super::{Context, Effect, Inventory, pulls::Pulls};
 use crate::tuning::{FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
 use gridspan_protocol::{
-    message::{CombineFault, Holding},
+    message::{CombineFault, Holding, LARGE_BYTES, is_dense},
     recovery,
 };
 
@@ -22,12 +22,21 @@ pub struct PartialSet {
     me: Peer,
     job: JobId,
     tree: Tree,
+    /// `None` unless the result is cells.
+    result_bytes: Option<u64>,
+    /// The size of the smallest partial so far.
+    least_bytes: Option<u64>,
     /// By first chunk. No chunk is in two of them.
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
-    /// Files to remove, once no combine can be reading them.
+    /// Files to remove, once nothing can be reading them.
     obsolete: Vec<PartialId>,
     pulls: Pulls,
     combining: bool,
+    drafting: bool,
+    /// A partial has come since the last draft began.
+    is_draft_stale: bool,
+    /// The disk has refused a draft. Another could only take the room that partials need.
+    is_draft_refused: bool,
     finishing: bool,
     disk_paused_until: Time,
     result: Option<(Blob, Provenance)>,
@@ -49,15 +58,20 @@ struct Provenance {
 }
 
 impl PartialSet {
-    pub fn new(me: Peer, job: JobId, tree: Tree) -> Self {
+    pub fn new(me: Peer, job: JobId, tree: Tree, result_bytes: Option<u64>) -> Self {
         Self {
             me,
             job,
             tree,
+            result_bytes,
+            least_bytes: None,
             partials: BTreeMap::new(),
             obsolete: Vec::new(),
             pulls: Pulls::new(me, job, tree),
             combining: false,
+            drafting: false,
+            is_draft_stale: false,
+            is_draft_refused: false,
             finishing: false,
             disk_paused_until: Time::default(),
             result: None,
@@ -87,6 +101,7 @@ impl PartialSet {
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
         Holding {
             partials: self.ids(),
+            least_bytes: self.least_bytes,
             result,
             left_out,
             skipped: self.skipped.clone(),
@@ -115,6 +130,7 @@ impl PartialSet {
         if !self.tree.has(id) {
             return self.obsolete.push(id);
         }
+        self.least_bytes = self.least_bytes.into_iter().chain([extent.bytes]).min();
         let span = self.tree.span(id);
         match self.partials.range(..=span.start).next_back() {
             Some((_, &(held, _))) if held == id => {}
@@ -123,7 +139,7 @@ impl PartialSet {
                 let descendants = self.partials.extract_if(span.clone(), |_, _| true);
                 self.obsolete.extend(descendants.map(|(_, (descendant, _))| descendant));
                 self.partials.insert(span.start, (id, extent));
-                self.changed = true;
+                (self.changed, self.is_draft_stale) = (true, true);
             }
         }
     }
@@ -147,6 +163,15 @@ impl PartialSet {
         self.combining = false;
         match outcome {
             Ok(extent) => self.store(target, extent),
+            Err(fault) => self.handle_fault(now, fault),
+        }
+    }
+
+    pub fn drafted(&mut self, now: Time, outcome: Result<(), CombineFault>) {
+        self.drafting = false;
+        match outcome {
+            Ok(()) => {}
+            Err(CombineFault::Disk(_)) => self.is_draft_refused = true,
             Err(fault) => self.handle_fault(now, fault),
         }
     }
@@ -184,6 +209,7 @@ impl PartialSet {
         let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
         let accounted = held.clone().with(&self.skipped);
         let is_reducer = reducers.needed.contains(&self.me) || reducers.reserve == Some(self.me);
+        let collector = context.collector(self.result_bytes);
         if self.is_salvaging {
             effects.extend(
                 is_reducer.then(|| self.pulls.advance(context, accounted)).into_iter().flatten(),
@@ -192,17 +218,27 @@ impl PartialSet {
             effects.extend(self.adopt_first_result(inventories));
         } else if accounted.count() == self.tree.chunks() {
             effects.push(self.finish());
+        } else if let Some(collector) = collector.filter(|&it| it != self.me) {
+            let result = inventories.iter().find(|(_, it)| it.holding.result.is_some());
+            match result.filter(|_| reducers.needed.contains(&self.me)) {
+                Some((from, inventory)) => effects.extend(self.copy_result(*from, inventory)),
+                None => effects.extend(self.pulls.back_up(context, collector, accounted)),
+            }
+            effects.extend(self.combine(held, &[]));
         } else if is_reducer {
             effects.extend(self.pulls.advance(context, accounted));
-            let needed = inventories.iter().filter(|(peer, _)| reducers.needed.contains(peer));
-            let reducers: Vec<_> = needed.map(|(_, inventory)| &inventory.chunks).collect();
-            effects.extend(self.combine(held, &reducers));
+            let is_copying = |peer| reducers.needed.contains(peer) && collector.is_none();
+            let copying = inventories.iter().filter(|(peer, _)| is_copying(peer));
+            let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
+            effects.extend(self.combine(held, &copying));
+            effects.extend(self.draft());
         }
         effects
     }
 
     fn discard_obsolete(&mut self) -> Vec<Effect> {
-        if self.combining || self.finishing || Bug::PartialAddedTwice.is_planted() {
+        let is_reading = self.combining || self.drafting || self.finishing;
+        if is_reading || Bug::PartialAddedTwice.is_planted() {
             return Vec::new();
         }
         if !Bug::StoppedPullAwaited.is_planted() {
@@ -222,8 +258,14 @@ impl PartialSet {
         if *from >= self.me || (result, left_out) == (*mine, &provenance.left_out) {
             return None;
         }
+        self.copy_result(*from, inventory)
+    }
+
+    fn copy_result(&mut self, from: Peer, inventory: &Inventory) -> Option<Effect> {
+        let Holding { result, left_out, inputs, .. } = &inventory.holding;
+        let copy = Effect::Copy { job: self.job, result: (*result)?, inputs: *inputs, from };
         (self.finishing, self.leaving_out) = (true, left_out.clone());
-        Some(Effect::Copy { job: self.job, result, inputs: inventory.holding.inputs, from: *from })
+        Some(copy)
     }
 
     fn finish(&mut self) -> Effect {
@@ -234,6 +276,15 @@ impl PartialSet {
         (self.finishing, self.leaving_out) = (true, left_out.clone());
         parts.extend(self.obsolete.iter().filter(|_| Bug::PartialAddedTwice.is_planted()));
         Effect::Finish { job: self.job, parts, left_out }
+    }
+
+    fn draft(&mut self) -> Option<Effect> {
+        let is_large = self.result_bytes.is_some_and(|bytes| bytes >= LARGE_BYTES);
+        let is_sparse = self.least_bytes.is_some_and(|it| !is_dense(it, self.result_bytes));
+        let is_useful = is_large && is_sparse && !self.is_draft_refused;
+        (is_useful && self.is_draft_stale && !self.drafting && !self.combining).then_some(())?;
+        (self.drafting, self.is_draft_stale) = (true, false);
+        Some(Effect::Draft { job: self.job, parts: self.ids() })
     }
 
     /// Looks for a whole subtree that is worth combining, so that the work is done bit by bit

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Time, Tree};
+use gridspan_protocol::message::priority_of_partial;
 
 use super::{Context, Effect, Inventory};
-use crate::tuning::{BUSY_LINKS, PULLS_PER_SOURCE, RETRY_DELAY};
+use crate::tuning::{BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
 
 /// Enough to keep several links busy when a new reducer catches up.
 const MOST_PULLS: usize = 8;
@@ -17,11 +18,14 @@ pub struct Pulls {
     tree: Tree,
     under_way: BTreeMap<PartialId, (Peer, Priority)>,
     avoided_until: BTreeMap<Peer, Time>,
+    /// The chunks that the collector had at the last checkpoint, and when that was.
+    checkpoint: Option<(ChunkSet, Time)>,
 }
 
 impl Pulls {
     pub fn new(me: Peer, job: JobId, tree: Tree) -> Self {
-        Self { me, job, tree, under_way: BTreeMap::new(), avoided_until: BTreeMap::new() }
+        let (under_way, avoided_until, checkpoint) = Default::default();
+        Self { me, job, tree, under_way, avoided_until, checkpoint }
     }
 
     pub fn end(&mut self, partial: PartialId) {
@@ -39,7 +43,7 @@ impl Pulls {
     pub(super) fn advance(&mut self, context: Context, held: ChunkSet) -> Vec<Effect> {
         let Context { now, network, reducers, inventories } = context;
         let priority = if reducers.needed.contains(&self.me) {
-            Priority::Urgent
+            priority_of_partial(context.least_bytes().unwrap_or(0))
         } else {
             Priority::Background
         };
@@ -65,6 +69,33 @@ impl Pulls {
             }
         }
         effects
+    }
+
+    /// One reducer at another site now and then copies what the collector has. That bounds the work
+    /// that the loss of the collector's site would cost, and the partials that nodes must keep.
+    pub(super) fn back_up(
+        &mut self,
+        context: Context,
+        collector: Peer,
+        held: ChunkSet,
+    ) -> Option<Effect> {
+        let Context { now, reducers, inventories, .. } = context;
+        let elsewhere = reducers.needed.iter().filter(|it| it.site != collector.site);
+        (elsewhere.min() == Some(&self.me)).then_some(())?;
+        let (_, inventory) = inventories.iter().find(|(peer, _)| *peer == collector)?;
+        let (due, at) = self.checkpoint.get_or_insert((ChunkSet::default(), now));
+        if (now - *at).as_secs_f64() > LONGEST_UNSAVED_S {
+            (*due, *at) = (inventory.chunks.clone(), now);
+        }
+        let lacking = due.clone().without(&held);
+        self.under_way.retain(|_, (from, _)| *from == collector);
+        self.avoided_until.retain(|_, until| now < *until);
+        (self.under_way.is_empty() && self.avoided_until.is_empty()).then_some(())?;
+        let partials = inventory.holding.partials.iter().copied();
+        let partial = partials.filter(|&it| lacking.touches(&self.tree.span(it))).max()?;
+        let priority = Priority::Background;
+        self.under_way.insert(partial, (collector, priority));
+        Some(Effect::Pull { job: self.job, partial, from: collector, priority })
     }
 
     fn has_room(&self, source: Peer) -> bool {

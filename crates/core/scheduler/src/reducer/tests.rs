@@ -14,9 +14,9 @@ fn replica(site: &str) -> Peer {
 fn a_pull_that_a_discard_has_stopped_is_made_again() {
     let (me, other, tree, partial) = (replica("a"), replica("b"), Tree::new(2), PartialId::leaf(0));
     let (now, network) = (Time::default(), &Network::default());
-    let reducers = Reducers { needed: vec![me, other], reserve: None };
+    let reducers = Reducers { needed: vec![me, other], ..Reducers::default() };
     let inventory = Inventory::new(tree, Holding { partials: vec![partial], ..Holding::default() });
-    let mut partial_set = PartialSet::new(me, JobId(1), tree);
+    let mut partial_set = PartialSet::new(me, JobId(1), tree, None);
     for _ in 0..2 {
         partial_set.damaged(partial);
         let inventories = &[(other, &inventory)];
@@ -37,7 +37,8 @@ fn a_copied_result_is_reported_with_the_input_that_it_was_computed_from() {
     let (now, network, reducers) = (Time::default(), &Network::default(), &Reducers::default());
     let context = Context { now, network, reducers, inventories: &[] };
     let [stale, mut fresh] = [(first, 0), (me, 1)].map(|(replica, byte)| {
-        let (mut set, digest) = (PartialSet::new(replica, JobId(1), tree), Digest([byte; 32]));
+        let (mut set, digest) =
+            (PartialSet::new(replica, JobId(1), tree, None), Digest([byte; 32]));
         let inputs = InputDigest::of(0, digest);
         set.store(partial, Extent { bytes: 1, cells: 0..1, first_nan: None, inputs });
         assert!(matches!(set.advance(context)[..], [Effect::Finish { .. }]));
@@ -56,7 +57,7 @@ fn a_copied_result_is_reported_with_the_input_that_it_was_computed_from() {
 #[test]
 fn a_result_is_reported_with_the_input_of_the_files_that_were_read() {
     let [known, read] = [0, 1].map(|byte| InputDigest::of(0, Digest([byte; 32])));
-    let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(1));
+    let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(1), None);
     set.store(PartialId::leaf(0), Extent { bytes: 1, cells: 0..1, first_nan: None, inputs: known });
     set.finished(Time::default(), Ok((Blob { digest: Digest([1; 32]), bytes: 1 }, read)));
     assert_eq!(set.holding().inputs, read);

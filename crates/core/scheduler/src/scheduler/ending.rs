@@ -35,11 +35,10 @@ impl ScheduledJob {
                 || self.present().any(|(_, share)| is_due(share) || !share.waiting().is_empty()))
     }
 
-    /// What a result was computed from. Replicas of release 0.2.0 describe their partials instead,
-    /// so the holder must have them all.
+    /// What a result was computed from.
     fn inputs_of(&self, result: Blob, inventories: &[(Peer, &Inventory)]) -> Option<InputDigest> {
         let mut holders = inventories.iter().filter(|it| it.1.holding.result == Some(result));
-        Some(holders.find(|it| it.1.chunks.count() == self.tree.chunks())?.1.holding.inputs)
+        Some(holders.next()?.1.holding.inputs)
     }
 
     /// The saved result, once it is known to be that of one state of the job's files.

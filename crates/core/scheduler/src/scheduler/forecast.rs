@@ -123,8 +123,8 @@ impl ScheduledJob {
         };
         let has_source = self.sources.iter().any(|source| source.site == site);
         let ready_in_s = self.readiness_s(network, site, share) - age_s;
-        let in_hand =
-            if has_source { u64::MAX } else { at.held.shared_with(&share.waiting()).count() };
+        let at_hand = at.held.shared_with(&self.pool().with(&share.waiting()));
+        let in_hand = if has_source { u64::MAX } else { at_hand.count() };
         let interval = network.inbound(site).time_for(self.sent_bytes());
         at.add_idle(idle, ready_in_s, in_hand, interval);
         // Other jobs are using the rest of its fair share, and will free it after an unknown part
@@ -216,7 +216,7 @@ impl ScheduledJob {
             let round_s = share.report.pace.map_or(0.0, |pace| pace.mean.as_secs_f64());
             let for_bytes_s = chunks_per_save * round_s / share.report.slots.max(1) as f64;
             let interval_s = interval_s.max(for_bytes_s.min(LONGEST_UNSAVED_S));
-            share.saving_interval = Duration::from_secs_f64(interval_s.min(length_s / 2.0));
+            share.saving_interval = Duration::from_secs_f64(interval_s.min(length_s));
         }
     }
 

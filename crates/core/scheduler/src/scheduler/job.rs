@@ -17,7 +17,7 @@ use super::{
     fairness::{FairShare, OpenJob},
     inheritance::AwaitedChunks,
     job_history::JobHistory,
-    reducers,
+    reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
     stalls::Stall,
@@ -94,8 +94,11 @@ impl ScheduledJob {
     ) -> Self {
         let earlier = earlier.map(|earlier| earlier.for_job(work));
         let costs = work.costs.as_ref().or(earlier.as_ref().map(|earlier| &earlier.costs));
-        let learner =
-            Learner::new(work.chunks(), costs.cloned().unwrap_or_default(), work.costs.is_none());
+        // Samples split the blocks that move, which is not worth a second look at known costs if
+        // partials are large.
+        let is_costly = |it: &Measurements| it.output_bytes > work.mean_chunk_bytes();
+        let is_sampling = work.costs.is_none() && !earlier.as_ref().is_some_and(is_costly);
+        let learner = Learner::new(work.chunks(), costs.cloned().unwrap_or_default(), is_sampling);
         Self {
             work: work.clone(),
             earlier,
@@ -199,7 +202,7 @@ impl ScheduledJob {
     }
 
     /// What is in nobody's share.
-    fn pool(&self) -> ChunkSet {
+    pub(super) fn pool(&self) -> ChunkSet {
         self.shares.values().fold(self.unstarted(), |left, share| left.without(&share.chunks))
     }
 
@@ -297,11 +300,13 @@ impl ScheduledJob {
         now: Time,
         view: View,
         site_cores: &BTreeMap<Site, u64>,
+        selection: &ReducerSelection,
         fair_share: FairShare,
         learnt: bool,
     ) {
         self.entitlement = Some(fair_share.entitlement);
         self.update_presence(now, view, site_cores);
+        self.note_saving_times(view, selection);
         self.learning &= !learnt && self.present().any(|(_, share)| !share.has_reported);
         if !self.learning {
             self.set_sites_aside(view);

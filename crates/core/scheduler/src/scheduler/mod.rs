@@ -252,8 +252,7 @@ impl Scheduler {
                 // A job from before this scheduler may have lost nodes that it never saw.
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
-                run.note_saving_times(view, &self.selection);
-                run.revise(now, view, &site_cores, fair_share, learnt);
+                run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
             }
             share::direct(&mut run.shares);
             run.update_history(now, view);

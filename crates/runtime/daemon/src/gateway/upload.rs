@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use gridspan_model::{JobId, PartialId, Peer, Priority};
-use gridspan_protocol::call::Call;
+use gridspan_protocol::{call::Call, message::priority_of_partial};
 use gridspan_scheduler::gateway::UploadFault;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncReadExt;
@@ -69,7 +69,8 @@ async fn carry(
         .map_err(TransferError::Source)?;
     let begin = async {
         let call = Call::Store { job, partial };
-        let mut replica = calls::call_member(&context.fabric, to, Priority::Urgent, &call).await?;
+        let priority = priority_of_partial(bytes);
+        let mut replica = calls::call_member(&context.fabric, to, priority, &call).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;

@@ -4,19 +4,24 @@
 //! start anywhere and never hand on a bad byte, so that another replica can take over in
 //! mid-stream.
 
+mod draft;
 mod reader;
 mod writer;
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs::{self, File},
+    io,
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
+pub use draft::BlobDraft;
 use gridspan_model::job::Blob;
 pub use reader::BlobReader;
+use tempfile::NamedTempFile;
 pub use writer::BlobWriter;
 
 use crate::create_synced_folder;
@@ -73,6 +78,11 @@ impl BlobStore {
         BlobWriter::new(self.clone())
     }
 
+    /// `StorageFull` if there is no room for it now.
+    pub fn draft(&self, bytes: u64) -> io::Result<BlobDraft> {
+        BlobDraft::new(self.clone(), bytes)
+    }
+
     /// `NotFound` if it is missing. Any other error, here or later, means that the copy is damaged.
     pub fn reader(&self, blob: Blob) -> io::Result<BlobReader> {
         BlobReader::open(&self.path(blob), blob)
@@ -94,7 +104,7 @@ impl BlobStore {
     /// Returns `false`, and leaves it, within [`REMOVAL_GRACE`] of its being written or synced.
     pub fn remove(&self, blob: Blob) -> bool {
         // The blocks are freed when this closes, which is slow, and after the lock is released.
-        let _handle = fs::File::open(self.path(blob));
+        let _handle = File::open(self.path(blob));
         let protected = self.lately_protected();
         let may = !protected.contains_key(&blob);
         if may {
@@ -102,6 +112,16 @@ impl BlobStore {
             let _ = fs::remove_file(self.path(blob));
         }
         may
+    }
+
+    /// Syncs a file that has been written whole, and then its name.
+    fn keep(&self, file: NamedTempFile, blob: Blob) -> io::Result<Blob> {
+        file.as_file().sync_all()?;
+        self.protect(blob);
+        file.persist(self.path(blob))?;
+        crate::sync_folder(&self.folder)?;
+        self.protect(blob);
+        Ok(blob)
     }
 
     fn protect(&self, blob: Blob) {
@@ -117,6 +137,14 @@ impl BlobStore {
     fn path(&self, blob: Blob) -> PathBuf {
         self.folder.join(format!("{}-{}", blob.digest, blob.bytes))
     }
+}
+
+/// Starts a block's way to the disk, so that the next sync has little left to do.
+fn start_write_back(file: &File, offset: u64) {
+    let [offset, bytes] = [offset, BLOCK_BYTES].map(|it| it as i64);
+    // SAFETY: the descriptor is open, and the call takes no pointer. It is a hint, and the next
+    // sync reports any error.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, bytes, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 fn name_of(entry: &fs::DirEntry) -> Option<Blob> {

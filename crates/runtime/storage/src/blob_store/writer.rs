@@ -6,7 +6,6 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::fd::AsRawFd,
     sync::{
         Arc,
         mpsc::{Receiver, SyncSender, sync_channel},
@@ -17,8 +16,7 @@ use std::{
 use gridspan_model::{Digest, job::Blob};
 use tempfile::NamedTempFile;
 
-use super::{BLOCK_BYTES, BlobStore};
-use crate::sync_folder;
+use super::{BLOCK_BYTES, BlobStore, start_write_back};
 
 /// Lets each thread ride out another's pause, in a few megabytes.
 const QUEUED_BLOCKS: usize = 8;
@@ -58,12 +56,7 @@ impl BlobWriter {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes have another hash"));
         }
         self.draft.write_all(&trailer)?;
-        self.draft.as_file().sync_all()?;
-        self.blob_store.protect(blob);
-        self.draft.persist(self.blob_store.path(blob))?;
-        sync_folder(&self.blob_store.folder)?;
-        self.blob_store.protect(blob);
-        Ok(blob)
+        self.blob_store.keep(self.draft, blob)
     }
 
     fn hand_over(&mut self) -> io::Result<()> {
@@ -120,12 +113,7 @@ fn hash(blocks: Receiver<Block>) -> (Blob, Vec<u8>) {
 fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {
     for (block, offset) in blocks.iter().zip((0..).step_by(BLOCK_BYTES as usize)) {
         file.write_all(&block)?;
-        // SAFETY: the descriptor is open, and the call takes no pointer. It is a hint, and the last
-        // sync reports any error.
-        unsafe {
-            let bytes = BLOCK_BYTES as i64;
-            libc::sync_file_range(file.as_raw_fd(), offset, bytes, libc::SYNC_FILE_RANGE_WRITE);
-        }
+        start_write_back(&file, offset);
     }
     Ok(())
 }

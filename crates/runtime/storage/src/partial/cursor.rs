@@ -9,7 +9,7 @@ use super::{
     format::{BLOCK_BYTES, Partial, WINDOW_HEADER_BYTES},
 };
 
-/// A position in one partial's cells, which only moves forwards.
+/// A position in one partial's cells, which moves forwards.
 pub struct Cursor<'a> {
     partial: &'a Partial,
     sections: &'a Sections,
@@ -28,6 +28,11 @@ impl<'a> Cursor<'a> {
     pub fn new(partial: &'a Partial, sections: &'a Sections) -> Self {
         let (cell_bytes, block) = (sections.at(0).cell.bytes(), Vec::new());
         Self { partial, sections, cell_bytes, window: 0..0, offset: 0, block, loaded: 0..0 }
+    }
+
+    /// Returns to the start. The block is dropped, since its cells may have been overwritten.
+    pub fn rewind(&mut self) {
+        *self = Self::new(self.partial, self.sections);
     }
 
     /// Moves to the first written cell in `cells`, if there is one, and returns its number.

@@ -2,6 +2,7 @@
 
 use std::{
     io::{Seek, Write},
+    ops::Range,
     sync::mpsc::sync_channel,
     thread,
 };
@@ -15,7 +16,7 @@ use super::{
 /// One thread's turn. Each stripe re-reads up to a block of every part, which is then 3% more.
 const STRIPE_BYTES: u64 = 2 << 20;
 
-/// More threads would only wait for the caller's, which writes all the stripes.
+/// More threads would only wait for the disk.
 const MAX_THREADS: usize = 6;
 
 pub fn write_result(
@@ -63,22 +64,11 @@ fn write_dense(
     sections: &Sections,
     mut result: impl Write,
 ) -> Result<(), Error> {
-    let cells = sections.cells();
-    let stripe_cells = STRIPE_BYTES / (sections.bytes() / cells.max(1)).max(1);
-    let stripes = cells.div_ceil(stripe_cells) as usize;
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = cores.min(MAX_THREADS).min(stripes);
+    let stripes = sections.bytes().div_ceil(STRIPE_BYTES) as usize;
+    let threads = thread_count(stripes);
     let make_stripe = |merge: &mut Merge, stripe: usize| {
-        let start = stripe as u64 * stripe_cells;
-        let end = cells.min(start.saturating_add(stripe_cells));
-        let place = |cell| (sections.offset_of(cell) - sections.offset_of(start)) as usize;
-        let mut bytes = Vec::with_capacity(place(end));
-        merge.run(start..end, |first, run| {
-            bytes.resize(place(first), 0);
-            bytes.write_all(run)
-        })?;
-        bytes.resize(place(end), 0);
-        Ok::<_, Error>(bytes)
+        let start = stripe as u64 * STRIPE_BYTES;
+        make_bytes(merge, sections, start..sections.bytes().min(start + STRIPE_BYTES))
     };
     thread::scope(|scope| {
         let start_thread = |turn| {
@@ -96,4 +86,28 @@ fn write_dense(
         }
         Ok(())
     })
+}
+
+pub fn thread_count(tasks: usize) -> usize {
+    thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS).min(tasks)
+}
+
+/// These bytes of the result, with zeros where no part has written.
+pub fn make_bytes(
+    merge: &mut Merge,
+    sections: &Sections,
+    bytes: Range<u64>,
+) -> Result<Vec<u8>, Error> {
+    // A wide cell may straddle either end.
+    let cells = sections.cell_at(bytes.start)..sections.cell_at(bytes.end - 1) + 1;
+    let origin = sections.offset_of(cells.start);
+    let place = |cell| (sections.offset_of(cell) - origin) as usize;
+    let mut made = Vec::with_capacity(place(cells.end));
+    merge.run(cells, |first, run| {
+        made.resize(place(first), 0);
+        made.write_all(run)
+    })?;
+    made.resize((bytes.end - origin) as usize, 0);
+    made.drain(..(bytes.start - origin) as usize);
+    Ok(made)
 }

@@ -3,7 +3,7 @@
 //! The data is in the form in which kernels write it, and all that describes it comes afterwards.
 //! So a kernel's output becomes a partial without being copied.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, time::SystemTime};
 
 use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec};
 use serde::{Deserialize, Serialize};
@@ -120,11 +120,21 @@ pub struct Partial {
     /// The data and the headers.
     body_bytes: u64,
     file_bytes: u64,
+    version: Version,
+}
+
+/// Tells apart the files that have had one name: two attempts of a kernel may write different bits.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Version {
+    id: PartialId,
+    written_at: SystemTime,
+    index_checksum: [u8; 4],
 }
 
 impl Partial {
     pub fn open(file: File, job: JobId, id: PartialId) -> Option<Self> {
-        let file_bytes = file.metadata().ok()?.len();
+        let metadata = file.metadata().ok()?;
+        let file_bytes = metadata.len();
         let index_end = file_bytes.checked_sub(TRAILER_BYTES)?;
         let mut trailer = [[0; 4]; 3];
         file.read_exact_at(trailer.as_flattened_mut(), index_end).ok()?;
@@ -140,7 +150,9 @@ impl Partial {
         let sound = (index.job, index.id) == (job, id)
             && index.contents.data_bytes <= body_bytes
             && index.checksums.len() as u64 == body_bytes.div_ceil(BLOCK_BYTES);
-        sound.then_some(Self { file, index, body_bytes, file_bytes })
+        let version =
+            Version { id, written_at: metadata.modified().ok()?, index_checksum: checksum };
+        sound.then_some(Self { file, index, body_bytes, file_bytes, version })
     }
 
     /// Makes it another job's, in place.
@@ -152,6 +164,10 @@ impl Partial {
 
     pub fn id(&self) -> PartialId {
         self.index.id
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     pub fn contents(&self) -> &Contents {

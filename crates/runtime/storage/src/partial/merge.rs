@@ -18,21 +18,26 @@ pub struct Merge<'a> {
     firsts: Vec<Option<u64>>,
     /// For each place in the steps, the cursor that holds its value over the present run.
     holders: Vec<Option<usize>>,
+    /// Where the last call's cells ended.
+    reached: u64,
 }
 
 impl<'a> Merge<'a> {
     pub fn new(parts: &'a [Partial], steps: &'a Steps, sections: &'a Sections) -> Self {
         let cursors = parts.iter().map(|part| Cursor::new(part, sections)).collect();
         let (firsts, holders) = (vec![None; parts.len()], vec![None; parts.len()]);
-        Self { cursors, steps, sections, firsts, holders }
+        Self { cursors, steps, sections, firsts, holders, reached: 0 }
     }
 
-    /// Emits each written run within `cells`, with its first cell. Later calls must lie further on.
+    /// Emits each written run within `cells`, with its first cell.
     pub fn run(
         &mut self,
         mut cells: Range<u64>,
         mut emit: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> Result<(), Error> {
+        if cells.start < std::mem::replace(&mut self.reached, cells.end) {
+            self.cursors.iter_mut().for_each(Cursor::rewind);
+        }
         while let Some(run) = self.next_run(&cells)? {
             emit(run.start, self.fold(self.sections.at(run.start), run.end - run.start)?)?;
             cells.start = run.end;

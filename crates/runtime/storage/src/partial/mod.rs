@@ -4,6 +4,7 @@
 //! is synced, since a lost partial is recomputed.
 
 mod cursor;
+mod draft;
 mod finish;
 mod format;
 mod leaf;
@@ -29,17 +30,18 @@ use gridspan_model::{
 };
 use tempfile::NamedTempFile;
 
+pub use self::{
+    draft::Draft,
+    output::{KernelOutput, Outputs},
+    pool::{MemoryBudget, Pool, Reservation},
+    resident::{Layout, Resident},
+    set::{Fetched, Outgoing, PartialSet},
+};
 use self::{
     format::{Contents, Partial},
     merge::Merge,
     nan::NanScan,
     writer::Writer,
-};
-pub use self::{
-    output::{KernelOutput, Outputs},
-    pool::{MemoryBudget, Pool, Reservation},
-    resident::{Layout, Resident},
-    set::{Fetched, Outgoing, PartialSet},
 };
 
 /// Why a partial could not be made or read.

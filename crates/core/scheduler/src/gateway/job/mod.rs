@@ -179,7 +179,7 @@ impl SiteJob {
             evidence: Evidence::default(),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
-            partials: Partials::new(work.tree()),
+            partials: Partials::new(work.tree(), work.output.sections().map(|it| it.bytes())),
             status: StatusLog::new(now),
         }
     }
@@ -243,7 +243,8 @@ impl SiteJob {
         let single = |chunk| chunk..chunk + 1;
         let exhausted: ChunkSet =
             self.attempts.exhausted(cx.site.now, &self.health).map(single).collect();
-        let share = self.share.clone().without(&self.saved);
+        // A node that held a delivered partial may have gone, and one copy is enough.
+        let share = self.share.clone().without(&self.saved).without(&self.partials.delivered);
         for gone in self.started.clone().without(&share).ranges() {
             self.runs.dissolve_within(&gone);
         }
@@ -291,6 +292,7 @@ impl SiteJob {
             estimate: self.pace.estimate(),
             saving_interval: self.saving_interval,
             least_chunks: self.least_early_chunks,
+            finish_in: self.finish_in,
         };
         if self.evidence.is_released() {
             self.partials.advance(cx, &self.coming, &policy);

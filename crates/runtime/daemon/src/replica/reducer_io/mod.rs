@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Instant,
 };
 
@@ -20,14 +20,23 @@ use gridspan_scheduler::{
     reducer::{Effect, Event},
     replica::Collection,
 };
-use gridspan_storage::partial::Partials;
+use gridspan_storage::{
+    blob_store::BlobStore,
+    partial::{self, Draft, Partials},
+};
 use tokio::{sync::mpsc, task::AbortHandle};
 
 use super::{
     Context, blobs,
     partials::{check, partials_of, pull, sync_later},
 };
-use crate::{tasks::blocking, transfer::combine_fault};
+use crate::{
+    tasks::{BackgroundDrop, blocking},
+    transfer::combine_fault,
+};
+
+/// A job's result so far, if any of it has been made. It is locked while tiles are being made.
+type SharedDraft = Arc<Mutex<Option<Draft>>>;
 
 /// Work for the task that manages the partials on the disk.
 pub enum ReducerCommand {
@@ -40,7 +49,10 @@ pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let (commands, mut waiting) = mpsc::unbounded_channel();
     let folder = context.data.join("partials");
     let mut finishing = context.finishing.subscribe();
-    let mut reducer_io = ReducerIo { context, folder, pulls: BTreeMap::new(), sweep_all_but: None };
+    let mut reducer_io = {
+        let (pulls, drafts, sweep_all_but) = Default::default();
+        ReducerIo { context, folder, pulls, drafts, sweep_all_but }
+    };
     tokio::spawn(async move {
         loop {
             let none_finishing = async { drop(finishing.wait_for(|&results| results == 0).await) };
@@ -61,6 +73,7 @@ struct ReducerIo {
     context: Arc<Context>,
     folder: PathBuf,
     pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
+    drafts: BTreeMap<JobId, SharedDraft>,
     /// The jobs to keep, while the others' folders wait for the results that are being made of
     /// them.
     sweep_all_but: Option<Collection>,
@@ -73,6 +86,8 @@ impl ReducerIo {
         self.pulls
             .extract_if(.., |(job, _), _| !jobs.contains_key(job))
             .for_each(|(_, p)| p.abort());
+        let ended = self.drafts.extract_if(.., |job, _| !jobs.contains_key(job));
+        drop(BackgroundDrop::new(Vec::from_iter(ended)));
         for (&job, work) in jobs {
             if !self.context.jobs.borrow().contains_key(&job) {
                 self.open(job, work.clone(), collection.inheritances.get(&job).cloned()).await;
@@ -128,9 +143,14 @@ impl ReducerIo {
             Effect::Combine { job, target, parts } => {
                 tokio::spawn(combine(context, job, target, parts));
             }
+            Effect::Draft { job, parts } => {
+                let draft = self.drafts.entry(job).or_default().clone();
+                tokio::spawn(update_draft(context, job, draft, parts));
+            }
             Effect::Finish { job, parts, left_out } => {
                 context.finishing.send_modify(|results| *results += 1);
-                tokio::spawn(finish(context, job, parts, left_out));
+                let draft = self.drafts.entry(job).or_default().clone();
+                tokio::spawn(finish(context, job, draft, parts, left_out));
             }
             Effect::Copy { job, result, inputs, from } => {
                 drop(tokio::spawn(copy(context, job, result, inputs, from)))
@@ -176,13 +196,56 @@ async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Ve
     }
 }
 
+async fn update_draft(
+    context: Arc<Context>,
+    job: JobId,
+    draft: SharedDraft,
+    parts: Vec<PartialId>,
+) {
+    let (partials, blob_store) = (partials_of(&context, job), context.blob_store.clone());
+    let outcome = blocking(move || {
+        let mut draft = draft.lock().unwrap();
+        work_on(&mut draft, &partials?, &blob_store, |draft| draft.update(&parts))
+    });
+    let outcome = outcome.await.map_err(combine_fault);
+    tracing::debug!(%job, tiles = ?outcome, "updated the draft of the result");
+    context.tell_reducer(Event::Drafted { job, outcome: outcome.map(drop) }).await;
+}
+
+/// Begins a draft if there is none, and drops one that the disk may have spoilt. Returns `None` if
+/// the job's result is not cells.
+fn work_on<T>(
+    draft: &mut Option<Draft>,
+    partials: &Partials,
+    blob_store: &BlobStore,
+    work: impl FnOnce(&mut Draft) -> Result<T, partial::Error>,
+) -> Result<Option<T>, partial::Error> {
+    if draft.is_none() {
+        *draft = Draft::new(partials, blob_store)?;
+    }
+    let outcome = draft.as_mut().map(work).transpose();
+    draft.take_if(|_| matches!(outcome, Err(partial::Error::Disk(_))));
+    outcome
+}
+
 /// Carries on if the job ends meanwhile: every replica is to have the result.
-async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>, left_out: ChunkSet) {
+async fn finish(
+    context: Arc<Context>,
+    job: JobId,
+    draft: SharedDraft,
+    parts: Vec<PartialId>,
+    left_out: ChunkSet,
+) {
     let (partials, blob_store) = (partials_of(&context, job), context.blob_store.clone());
     let started = Instant::now();
     let outcome = blocking(move || {
         let partials = partials?;
-        blob_store.require_room(partials.result_bytes().unwrap_or(0))?;
+        let mut draft = draft.lock().unwrap();
+        let inputs =
+            work_on(&mut draft, &partials, &blob_store, |it| it.complete(&parts, &left_out))?;
+        if let Some((draft, inputs)) = draft.take().zip(inputs) {
+            return Ok((draft.save()?, inputs));
+        }
         let mut writer = blob_store.writer()?;
         let (_, inputs) = partials.finish_without(&parts, &left_out, &mut writer)?;
         Ok((writer.finish(None)?, inputs))
