@@ -53,6 +53,7 @@ pub struct World {
     pub has_bad_shots: bool,
     /// Some jobs' chunks span two nodes.
     pub has_node_sets: bool,
+    pub has_large_results: bool,
     pub upgrade: Upgrade,
     pub history: History,
     pub totals: Totals,
@@ -104,6 +105,7 @@ impl World {
             faults: Faults::default(),
             has_bad_shots: false,
             has_node_sets: false,
+            has_large_results: false,
             upgrade: Upgrade::default(),
             history: History::default(),
             totals: Totals::new(topology.sites.len()),

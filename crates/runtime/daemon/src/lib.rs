@@ -13,6 +13,7 @@ pub mod health;
 mod metrics;
 pub mod node;
 mod packing;
+mod partial_files;
 mod reading;
 pub mod replica;
 #[cfg(test)]

@@ -245,7 +245,7 @@ proptest! {
                 };
                 nodes[at].1.combine(parent, parts.iter().map(obtain).collect())?;
                 drop(sending);
-                parts.iter().for_each(|&(id, from)| drop(nodes[from].1.remove(id)));
+                parts.iter().for_each(|&(id, from)| nodes[from].1.remove(id));
                 held.push((parent, at));
             }
         }
@@ -476,4 +476,25 @@ fn a_late_partial_costs_only_its_own_tiles_even_where_cells_straddle_them() {
     }
     assert_eq!(made, [7, 4, 2]);
     assert_saves(draft, &blob_store, &parts, &self::result(&partials, &parts).unwrap());
+}
+
+/// On a host with little memory, each slot once reserved the whole result on the disk.
+#[test]
+fn the_first_window_of_a_huge_result_needs_no_room_for_all_of_it() {
+    let (_folder, node) = node(1, sums(1 << 38, true), 100 << 20);
+    assert!(matches!(node.kernel_output().unwrap(), KernelOutput::InMemory(_, Some(_))));
+}
+
+#[test]
+fn an_output_that_waits_to_be_taken_in_is_checked_and_can_no_longer_change() {
+    let (_folder, node) = node(2, sums(10, true), 100 << 20);
+    let check = |bytes: &[u8]| {
+        let output = node.kernel_output().unwrap();
+        output.file().write_all(bytes).unwrap();
+        node.check_leaf(0, Digest([0; 32]), &output).map(|extent| (output, extent.unwrap()))
+    };
+    assert!(matches!(check(&window(9, &[1.0, 2.0])), Err(Error::Malformed(_))));
+    let (output, extent) = check(&window(3, &[1.0, 2.0])).unwrap();
+    assert!(output.file().set_len(0).is_err() && output.file().write_all(b"late").is_err());
+    assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output).unwrap(), extent);
 }

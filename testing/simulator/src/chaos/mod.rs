@@ -20,6 +20,7 @@ mod users;
 use std::{
     cell::Cell,
     fmt,
+    ops::Range,
     panic::{self, AssertUnwindSafe, catch_unwind},
     sync::Once,
     time::Duration,
@@ -74,6 +75,9 @@ impl Verdict {
     /// The same holds from this far into the seeds with bad shots.
     pub const FIRST_WITH_SLOTS: u64 = 1_000_000_000;
 
+    /// In these seeds results are large. So they are drafted, or collected by one replica.
+    pub const WITH_LARGE_RESULTS: Range<u64> = 500_000_000..Self::FIRST_WITH_SLOTS;
+
     /// From this seed on, some chunks also span two nodes, and some nodes' allocations end.
     pub const FIRST_WITH_NODE_SETS: u64 = 2_000_000_000;
 
@@ -104,6 +108,7 @@ impl Verdict {
         }
         let mut world = World::new(seed, shape, trace);
         world.has_node_sets = has_node_sets;
+        world.has_large_results = Self::WITH_LARGE_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_bad_shots = seed >= repairs::FIRST_SEED;
         if has_node_sets {
             scenario::limit_some_allocations(&mut world);

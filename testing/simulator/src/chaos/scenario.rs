@@ -4,9 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Role, Site,
+    job::{Cell, Operator, Output},
     workload::{Compute, LinkSpec, SiteSpec, Topology},
 };
 use gridspan_nemesis::log_uniform;
+use gridspan_protocol::message::LARGE_BYTES;
 use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
@@ -149,6 +151,14 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
     if world.has_node_sets && random.random_bool(0.5) {
         Arc::make_mut(&mut work).needs.nodes = 2.try_into().expect("it is not zero");
     }
+    // No two jobs' results have one size, so that no result is mistaken for a copy of another.
+    let large_cell_bytes = world.has_large_results.then(|| {
+        let cell_bytes = 8 * (LARGE_BYTES.div_ceil(8 * job.cells as u64) + index as u64);
+        let cells = cell_bytes / 8 * job.cells as u64;
+        Arc::make_mut(&mut work).output =
+            Output::Cells { operator: Operator::Sum, cell: Cell::F64, cells, windows: true };
+        cell_bytes
+    });
     SimulatedJob {
         name,
         priority: random.random_range(-1..=1),
@@ -158,10 +168,10 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
             spread: random.random_range(0.0..0.8),
             hot: Vec::new(),
         },
-        // No two jobs' results have one size, so that no result is mistaken for a copy of another.
         outputs: Outputs::Exact {
             job,
-            cell_bytes: 64 * log_uniform(1.0..150.0, random) as u64 + index as u64,
+            cell_bytes: large_cell_bytes
+                .unwrap_or_else(|| 64 * log_uniform(1.0..150.0, random) as u64 + index as u64),
         },
         doomed,
     }

@@ -13,15 +13,12 @@ use gridspan_storage::partial::Fetched;
 use super::{Context, job::NodeJob, parts};
 use crate::{
     calls,
-    tasks::{SMALL_BYTES, blocking},
+    tasks::blocking,
     transfer::{TransferError, combine_fault},
 };
 
 /// Enough to fill the node's link while some senders are slow to start.
 const CONCURRENT_FETCHES: usize = 4;
-
-/// Combining up to this many small parts takes less time than handing them to another thread.
-const SMALL_PARTS: usize = 4;
 
 pub async fn combine(
     context: Arc<Context>,
@@ -32,11 +29,6 @@ pub async fn combine(
     let job = job.map_err(disk_fault)?;
     let parts = stream::iter(parts).map(|part| obtain(&context, &job, part));
     let parts: Vec<_> = parts.buffered(CONCURRENT_FETCHES).try_collect().await?;
-    if job.partials.result_bytes().is_some_and(|bytes| bytes <= SMALL_BYTES)
-        && parts.len() <= SMALL_PARTS
-    {
-        return job.partials.combine(target, parts).map_err(combine_fault);
-    }
     let _permit = context.combines.acquire().await;
     blocking(move || job.partials.combine(target, parts)).await.map_err(combine_fault)
 }
@@ -49,7 +41,10 @@ async fn obtain(
     part: Part,
 ) -> Result<(PartialId, Option<Fetched>), CombineFault> {
     let Part { partial, from } = part;
-    let Some(address) = from else { return Ok((partial, None)) };
+    let Some(address) = from else {
+        job.adopted(partial).await;
+        return Ok((partial, None));
+    };
     let fetch = async {
         let call = Call::Partial { job: job.id, partial };
         let stream = calls::call_node(&context.fabric, address, &call).await;

@@ -1,12 +1,18 @@
 //! Runs the kernel on a loaded chunk, and keeps its output as a leaf of the combine tree.
 
-use std::{fmt::Display, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
+use std::{
+    fmt::Display,
+    io,
+    os::unix::fs::FileExt,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
 
 use gridspan_executor::{Error, Runner, Setup, is_disk_full, with_stderr};
-use gridspan_model::{Chunk, Fingerprint};
+use gridspan_model::{Chunk, Digest, Extent, Fingerprint, PartialId};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_software::Seal;
-use gridspan_storage::partial;
+use gridspan_storage::partial::{self, KernelOutput};
 
 use super::{Context, job::NodeJob, node_set, program::Finding, unpacked::Unpacked, warm};
 use crate::tasks::{SMALL_BYTES, blocking};
@@ -29,7 +35,7 @@ pub async fn compute(
         return Err(ChunkFault::Input);
     }
     let (files, runner, installation) = ready(&context, &job).await?;
-    let output = job.partials.kernel_output().map_err(own_fault)?;
+    let output = new_output(&job).await?;
     let (streams, number) = ([input.file(), output.file()], job.work.survey.number_of(chunk));
     let ran = match &node_set {
         Some(node_set) => node_set::lead(&context, &runner, (number, node_set), streams)
@@ -37,7 +43,7 @@ pub async fn compute(
             .ok_or(ChunkFault::Input)?,
         None => runner.run(number, streams[0], streams[1]).await,
     };
-    let bytes = job.partials.measure(&output).map_err(own_fault)?;
+    let (output, bytes) = measure(&job, output).await?;
     let stderr = judge(&context, &job, &files, &runner, &installation, ran).await?;
     let bytes = bytes.ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
@@ -46,25 +52,65 @@ pub async fn compute(
             &stderr,
         )));
     }
-    let (holder, digest) = (job.clone(), input.digest());
+    let digest = input.digest();
     match job.work.kernel.long_lived {
         // The kernel might still have the file mapped.
         true => drop(input),
         false => job.inputs.recycle(input),
     }
-    let adopt = move || {
-        let read_at = |buffer: &mut [u8], offset| output.file().read_exact_at(buffer, offset);
-        let length = output.file().metadata()?.len();
-        let fingerprint = Fingerprint::read(&holder.work.output, length, read_at)?;
-        Ok((holder.partials.adopt_leaf(chunk, digest, output)?, fingerprint))
-    };
-    match if bytes <= SMALL_BYTES { adopt() } else { blocking(adopt).await } {
+    match adopt(job.clone(), (chunk, digest), output, bytes).await {
         Ok((extent, fingerprint)) => {
             Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint })
         }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(&job, with_stderr(malformed, &stderr))),
     }
+}
+
+async fn new_output(job: &Arc<NodeJob>) -> Result<KernelOutput, ChunkFault> {
+    let job = job.clone();
+    blocking(move || job.partials.kernel_output()).await.map_err(own_fault)
+}
+
+async fn measure(
+    job: &Arc<NodeJob>,
+    output: KernelOutput,
+) -> Result<(KernelOutput, Option<u64>), ChunkFault> {
+    let (job, is_in_memory) = (job.clone(), matches!(output, KernelOutput::InMemory(..)));
+    let measure = move || job.partials.measure(&output).map(|bytes| (output, bytes));
+    if is_in_memory { measure() } else { blocking(measure).await }.map_err(own_fault)
+}
+
+/// Makes the output the chunk's leaf. A large one is only checked here, and taken in while its slot
+/// runs the next kernel. Whoever asks for the leaf meanwhile waits.
+async fn adopt(
+    job: Arc<NodeJob>,
+    (chunk, input): (Chunk, Digest),
+    output: KernelOutput,
+    bytes: u64,
+) -> Result<(Extent, Fingerprint), partial::Error> {
+    let leaf = PartialId::leaf(chunk);
+    job.adopted(leaf).await;
+    blocking(move || {
+        let read_at = |buffer: &mut [u8], offset| output.file().read_exact_at(buffer, offset);
+        let fingerprint =
+            Fingerprint::read(&job.work.output, output.file().metadata()?.len(), read_at)?;
+        let may_wait = bytes > SMALL_BYTES && !job.adopts_first.load(Relaxed);
+        let checked = may_wait.then(|| job.partials.check_leaf(chunk, input, &output));
+        let Some(extent) = checked.transpose()?.flatten() else {
+            return Ok((job.partials.adopt_leaf(chunk, input, output)?, fingerprint));
+        };
+        job.adopting.send_modify(|all| _ = all.insert(leaf));
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = job.partials.adopt_leaf(chunk, input, output) {
+                tracing::warn!(job = %job.id, chunk, %error, "cannot keep an output");
+                job.adopts_first.store(true, Relaxed);
+            }
+            job.adopting.send_modify(|all| _ = all.remove(&leaf));
+        });
+        Ok((extent, fingerprint))
+    })
+    .await
 }
 
 /// Runs a rank of another node's chunk, and sends that node its output.
@@ -75,12 +121,12 @@ async fn assist(
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
     let (files, runner, installation) = ready(context, job).await?;
-    let output = job.partials.kernel_output().map_err(own_fault)?;
+    let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
     let number = job.work.survey.number_of(chunk);
     let ran =
         node_set::assist(context, &runner, (number, node_set), output.file(), &mut link).await;
-    let bytes = job.partials.measure(&output).map_err(own_fault)?;
+    let (output, bytes) = measure(job, output).await?;
     let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
     let written = output.file().try_clone().map_err(own_fault)?;

@@ -120,7 +120,7 @@ impl Driver {
                 self.tasks.start((job, Task::Combine(target)), task);
             }
             Effect::Discard { job, partial } => {
-                context.job(job).inspect(|job| job.discard(partial));
+                context.job(job).map(|job| tokio::spawn(job.discard(partial)));
             }
             Effect::LaunchRanks(gang, gateway) => {
                 let (sender, drained) = oneshot::channel();

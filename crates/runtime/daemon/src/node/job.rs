@@ -1,9 +1,9 @@
 //! What a node keeps of one job. It all goes when the last task lets go of this.
 
 use std::{
-    fs::File,
+    collections::BTreeSet,
     io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
 
@@ -11,6 +11,7 @@ use gridspan_executor::Runner;
 use gridspan_model::{JobId, Needs, PartialId, Resources, Tree, User, job::Divisible};
 use gridspan_storage::partial::{MemoryBudget, PartialSet, Partials};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use super::{
     Context,
@@ -19,7 +20,7 @@ use super::{
     program,
     unpacked::{self, Unpacked},
 };
-use crate::tasks::{BackgroundDrop, SMALL_BYTES};
+use crate::tasks::{BackgroundDrop, blocking};
 
 /// Partials may take this part of the node's memory. Beyond it they are files. Chunks may take half
 /// as much.
@@ -32,6 +33,10 @@ pub struct NodeJob {
     pub work: Arc<Divisible>,
     pub chunks: u64,
     pub partials: BackgroundDrop<PartialSet>,
+    /// The leaves that have been reported, and whose outputs are still being taken in.
+    pub adopting: watch::Sender<BTreeSet<PartialId>>,
+    /// That has failed once. From then on it comes before the report, which can say why.
+    pub adopts_first: AtomicBool,
     /// The most that one kernel's output takes of the memory.
     pub output_memory_bytes: u64,
     pub opened: Instant,
@@ -69,6 +74,8 @@ impl NodeJob {
             partials.result_bytes().map_or(limit_bytes, |it| it.saturating_mul(2));
         Ok(Self {
             output_memory_bytes,
+            adopting: watch::Sender::default(),
+            adopts_first: AtomicBool::default(),
             id,
             owner,
             partials: BackgroundDrop::new(PartialSet::new(partials, memory)),
@@ -84,9 +91,17 @@ impl NodeJob {
         })
     }
 
-    pub fn discard(&self, partial: PartialId) {
-        let is_large = |file: &File| file.metadata().is_ok_and(|about| about.len() > SMALL_BYTES);
-        self.partials.remove(partial).filter(is_large).map(BackgroundDrop::new);
+    /// Waits until the partial is no longer being made from its kernel's output.
+    pub async fn adopted(&self, partial: PartialId) {
+        let mut adopting = self.adopting.subscribe();
+        let done = adopting.wait_for(|all| !all.contains(&partial)).await;
+        drop(done.expect("the job holds the sender"));
+    }
+
+    /// Should this overtake a new partial of the same name, that one is computed again.
+    pub async fn discard(self: Arc<Self>, partial: PartialId) {
+        self.adopted(partial).await;
+        blocking(move || self.partials.remove(partial)).await;
     }
 }
 

@@ -12,8 +12,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::job::NodeJob;
 use crate::{
+    partial_files,
     tasks::blocking,
-    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, within},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
 };
 
 pub async fn send(
@@ -22,6 +23,9 @@ pub async fn send(
     job: Option<Arc<NodeJob>>,
     id: PartialId,
 ) -> io::Result<()> {
+    if let Some(job) = &job {
+        job.adopted(id).await;
+    }
     if to == Role::Node {
         let resident = job.as_ref().and_then(|job| job.partials.resident(id));
         let layout = resident.as_ref().and_then(|it| it.layout());
@@ -37,10 +41,8 @@ pub async fn send(
             within(INTER_SITE_STALL, wire::write(stream, &Some(encoded.bytes()))).await?;
             send_pieces(stream, encoded.pieces()).await
         }
-        Some(Outgoing::File(file)) => {
-            transfer::send_file(stream, Some(&file), INTER_SITE_STALL).await
-        }
-        None => transfer::send_file(stream, None, INTER_SITE_STALL).await,
+        Some(Outgoing::File(file)) => partial_files::send(stream, Some(file)).await,
+        None => partial_files::send(stream, None).await,
     }
 }
 
@@ -70,6 +72,8 @@ pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched,
             return Ok(Fetched::Memory(room));
         }
     }
-    let mut file = tempfile::tempfile_in(job.folder.path()).map_err(TransferError::Sink)?;
-    transfer::receive_file(stream, &mut file, INTRA_SITE_STALL).await.map(|()| Fetched::File(file))
+    let bytes = receive_length(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
+    let folder = job.folder.path().to_owned();
+    let file = blocking(|| tempfile::tempfile_in(folder)).await.map_err(TransferError::Sink)?;
+    partial_files::receive_into(stream, file, bytes, INTRA_SITE_STALL).await.map(Fetched::File)
 }

@@ -8,7 +8,8 @@ use gridspan_storage::blob_store::REMOVAL_GRACE;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncRead;
 
-use super::{Context, receive::receive_into};
+use super::Context;
+use crate::partial_files::receive_into;
 use crate::{
     blob_store,
     get::{self, Refusal},
@@ -109,7 +110,7 @@ async fn write(
     let blob_store = context.blob_store.clone();
     let writer =
         blocking(move || blob_store.require_room(blob.bytes).and_then(|()| blob_store.writer()));
-    let writer = receive_into(source, writer.await?, blob.bytes).await?;
+    let writer = receive_into(source, writer.await?, blob.bytes, INTER_SITE_STALL).await?;
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }
 

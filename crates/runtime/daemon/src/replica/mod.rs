@@ -5,7 +5,6 @@ mod disk;
 mod driver;
 mod messages;
 mod partials;
-mod receive;
 mod reducer_io;
 mod serve;
 mod unfinished;

@@ -9,11 +9,12 @@ use gridspan_storage::partial::{self, Partials};
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncWriteExt;
 
-use super::{Context, receive::receive_into};
+use super::Context;
 use crate::{
     calls,
+    partial_files::{self, receive_into},
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, receive_length, send_file, within},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, receive_length, within},
 };
 
 /// A partial that lasts this long is synced, so that a power cut costs little work. Most are merged
@@ -59,9 +60,11 @@ pub async fn give(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let partials = partials_of(context, job)?;
-    let file = File::open(partials.path(partial)).ok();
-    send_file(stream, file.as_ref(), INTER_SITE_STALL).await?;
-    let sound = file.is_some() && within(INTER_SITE_STALL, wire::read(stream)).await?;
+    let path = partials.path(partial);
+    let file = blocking(|| File::open(path).ok()).await;
+    let exists = file.is_some();
+    partial_files::send(stream, file).await?;
+    let sound = exists && within(INTER_SITE_STALL, wire::read(stream)).await?;
     if !sound && check(&partials, partial).await.is_none() {
         context.tell_reducer(Event::Damaged { job, partial }).await;
     }
@@ -104,7 +107,8 @@ async fn receive(
     let blob_store = context.blob_store.clone();
     let file =
         blocking(move || blob_store.require_room(bytes).and_then(|()| folder.scratch())).await?;
-    let file = receive_into(stream, file, bytes).await?;
+    let file =
+        receive_into(stream, file, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
     let extent = blocking(move || partials.adopt(partial, file)).await?;
     context.tell_reducer(Event::Stored { job, partial, extent }).await;
     tokio::spawn(sync_later(path));

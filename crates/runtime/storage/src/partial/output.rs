@@ -9,7 +9,7 @@ use std::{
 };
 
 use nix::{
-    fcntl::{FallocateFlags, fallocate},
+    fcntl::{FallocateFlags, FcntlArg, SealFlag, fallocate, fcntl},
     sys::{
         memfd::{MFdFlags, memfd_create},
         statvfs::fstatvfs,
@@ -19,7 +19,7 @@ use tempfile::NamedTempFile;
 
 use super::{MemoryBudget, Partials, pool::Reservation};
 
-/// A guess at a job's first outputs, if the result's length is not known.
+/// A guess at a job's first outputs, unless each must be the whole result.
 const FIRST_OUTPUT_BYTES: u64 = 64 << 20;
 
 /// Extra room that a valid output never reaches. If it is no longer allocated afterwards, the
@@ -59,9 +59,10 @@ impl Outputs {
     /// Makes an output file. It is in memory, safe from disk faults too, if there is room for one
     /// as large as any so far.
     pub fn create(&self, files: &Partials, memory: &MemoryBudget) -> io::Result<KernelOutput> {
-        let expected = match self.largest_bytes.load(Relaxed) {
-            0 => files.result_bytes().unwrap_or(FIRST_OUTPUT_BYTES),
-            largest => largest,
+        let expected = match (self.largest_bytes.load(Relaxed), files.result_bytes()) {
+            (0, Some(whole)) if !files.output.has_windows() => whole,
+            (0, whole) => FIRST_OUTPUT_BYTES.min(whole.unwrap_or(u64::MAX)),
+            (largest, _) => largest,
         };
         let reservation = memory.reserve(expected);
         if reservation.is_none() && !self.avoids_disk.load(Relaxed) {
@@ -70,7 +71,7 @@ impl Outputs {
                 return Ok(KernelOutput::OnDisk { file, room_bytes });
             }
         }
-        let file = memfd_create("output", MFdFlags::MFD_CLOEXEC)?;
+        let file = memfd_create("output", MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?;
         Ok(KernelOutput::InMemory(file.into(), reservation))
     }
 
@@ -118,6 +119,13 @@ impl KernelOutput {
             Self::InMemory(file, _) => file,
             Self::OnDisk { file, .. } => file.as_file(),
         }
+    }
+
+    /// Makes sure that a kernel which lives on cannot change it. False if that cannot be done: it is
+    /// on the disk, or the kernel still has it mapped. False too if no memory is reserved for it.
+    pub(super) fn seal(&self) -> bool {
+        let seals = SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
+        matches!(self, Self::InMemory(file, Some(_)) if fcntl(file, FcntlArg::F_ADD_SEALS(seals)).is_ok())
     }
 
     /// As a file among the partials.

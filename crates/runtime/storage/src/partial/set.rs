@@ -68,6 +68,22 @@ impl PartialSet {
         self.outputs.measure(output)
     }
 
+    /// Checks a kernel's output without reading its cells, and returns its extent, if the output
+    /// can safely wait for [`Self::adopt_leaf`] while its slot runs the next kernel.
+    pub fn check_leaf(
+        &self,
+        chunk: Chunk,
+        input: Digest,
+        output: &KernelOutput,
+    ) -> Result<Option<Extent>, Error> {
+        if self.files.cells().is_none() || !output.seal() {
+            return Ok(None);
+        }
+        let contents = leaf::examine_cells(&self.files, output.file(), |_, _| {})?;
+        let (bytes, cells) = (contents.data_bytes, contents.cells);
+        Ok(Some(Extent { bytes, cells, first_nan: None, inputs: InputDigest::of(chunk, input) }))
+    }
+
     /// Checks a kernel's output, and makes it the chunk's partial.
     pub fn adopt_leaf(
         &self,
@@ -140,10 +156,6 @@ impl PartialSet {
         }
     }
 
-    pub fn result_bytes(&self) -> Option<u64> {
-        self.files.result_bytes()
-    }
-
     pub fn outgoing(&self, id: PartialId) -> Option<Outgoing> {
         match self.resident(id) {
             Some(resident) => resident.encode(self.files.job, id).ok().map(Outgoing::Memory),
@@ -151,10 +163,9 @@ impl PartialSet {
         }
     }
 
-    /// Returns its file, if it had one, whose closing frees the pages and may take a while.
-    pub fn remove(&self, id: PartialId) -> Option<File> {
+    pub fn remove(&self, id: PartialId) {
         self.resident.lock().unwrap().remove(&id);
-        self.files.file(id).ok().inspect(|_| self.files.remove(id))
+        self.files.remove(id);
     }
 
     /// It cannot be combined in place for as long as this is held.
