@@ -280,6 +280,7 @@ fn forecast_s(world: &World, workload: &Workload, job: &SimulatedJob) -> Option<
         network: Network::clone(&world.net.view(world.site_index(workload.model.at))),
         chunk_bytes: job.work.mean_chunk_bytes(),
         output_bytes: earlier.output_bytes,
+        returned_bytes: job.work.output.returned_bytes(earlier.output_bytes, job.work.chunks()),
         sources: job.work.sources(),
         files: (workload.model.at, job.work.file_bytes()),
         sites: sites.collect(),

@@ -18,6 +18,8 @@ pub enum Limit {
     /// The machines of the site's gateways, together.
     Gateways(Site),
     Link(Site, Site),
+    /// The site's links out, which carry its partials beside any chunks.
+    Return(Site),
 }
 
 /// Links that add up to this part of what a site's gateways can move are held back by those.
@@ -54,6 +56,7 @@ impl fmt::Display for Bottleneck {
                 Limit::Nodes(site) => nodes.push(site.to_string()),
                 Limit::Uplink(site) => uplinks.push(format!("the uplink of {site}")),
                 Limit::Gateways(site) => uplinks.push(format!("the gateways of {site}")),
+                Limit::Return(site) => uplinks.push(format!("the results' way out of {site}")),
                 Limit::Link(from, to) => links.push((from, to)),
             }
         }

@@ -17,6 +17,8 @@ pub struct InitialState {
     pub chunk_bytes: u64,
     /// The size of one chunk's output.
     pub output_bytes: u64,
+    /// As in a [`Problem`].
+    pub returned_bytes: u64,
     pub sources: Vec<Source>,
     pub costs: Costs,
     /// Where the broadcast files lie, and how large they are together.
@@ -35,6 +37,7 @@ impl InitialState {
             network: &self.network,
             link_share: 1.0,
             chunk_bytes: self.chunk_bytes,
+            returned_bytes: self.returned_bytes,
             sources: &self.sources,
             unstarted: all.collect(),
             is_informed: true,

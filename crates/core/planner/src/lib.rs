@@ -43,6 +43,8 @@ pub struct Problem<'a> {
     /// The part of each link that the job can count on.
     pub link_share: f64,
     pub chunk_bytes: u64,
+    /// What each chunk adds to the partials that leave its site.
+    pub returned_bytes: u64,
     pub sources: &'a [Source],
     /// The chunks that nobody has started.
     pub unstarted: ChunkSet,

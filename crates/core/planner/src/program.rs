@@ -9,8 +9,10 @@ use gridspan_model::{Link, Rate, Site};
 use microlp::{ComparisonOp, Constraint, OptimizationDirection, Solution, Variable};
 
 use crate::{
-    Bottleneck, Limit, Plan, Problem, Quotas, Slots, routes::Traffic, supply::Supply,
-    tuning::JITTER,
+    Bottleneck, Limit, Plan, Problem, Quotas, Slots,
+    routes::Traffic,
+    supply::Supply,
+    tuning::{JITTER, OVERHEAD},
 };
 
 /// The search for the finishing time runs from a millisecond to three years.
@@ -83,6 +85,7 @@ impl<'a> Program<'a> {
         (0..supply.costs.len()).for_each(|class| this.limit_links(class));
         for (&site, slots) in &problem.sites {
             (0..supply.costs.len()).for_each(|class| this.limit_slots(site, slots, class));
+            this.limit_return(site);
             if !problem.is_informed {
                 this.reward_first_round(site, slots);
             }
@@ -215,6 +218,22 @@ impl<'a> Program<'a> {
                     self.limit(limit, terms, self.chunks_at(rate, *seconds));
                 }
             }
+        }
+    }
+
+    /// The results of the chunks that the site computes must leave it, beside the chunks that it
+    /// sends. Results too small to matter are left out, so that they are never named as a bottleneck.
+    fn limit_return(&mut self, site: Site) {
+        let Problem { network, returned_bytes, chunk_bytes, .. } = *self.problem;
+        let (weight, rate) = (returned_bytes as f64 / chunk_bytes as f64, network.outbound(site));
+        if weight > OVERHEAD && rate.bytes_per_second > 0.0 {
+            let mut terms = self.crossing(0, |link| link.from == site);
+            let computed = self.computed.iter().flatten().filter(|it| it.0 == site);
+            terms.extend(computed.flat_map(|it| scaled(&it.1, weight)));
+            // Counted in the larger of the two, for the solver's arithmetic.
+            let unit = weight.max(1.0);
+            let terms = scaled(&terms, 1.0 / unit).collect();
+            self.limit(Limit::Return(site), &terms, self.chunks_at(rate, self.deadline_s) / unit);
         }
     }
 

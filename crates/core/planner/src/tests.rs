@@ -30,6 +30,7 @@ fn job(links: &[(&str, &str, f64)], slots: &[(&str, u64)]) -> InitialState {
     InitialState {
         network: network(links),
         chunk_bytes: 1,
+        returned_bytes: 0,
         output_bytes: 0,
         sources: vec![Source { site: site("home"), chunks: (0..10_000).into() }],
         costs: Costs::default(),
@@ -58,6 +59,29 @@ fn shares_follow_compute_when_links_are_ample() {
     let (home, far) = (assigned(&plan, "home"), assigned(&plan, "far"));
     assert_eq!((home.ranges().count(), far.ranges().count()), (1, 1));
     assert_eq!((home.count() + far.count(), home.with(&far)), (10_000, (0..10_000).into()));
+}
+
+#[test]
+fn a_site_computes_no_more_than_it_can_send_back() {
+    let links = [("home", "far", 100.0), ("far", "home", 40.0)];
+    let mut job = job(&links, &[("home", 10), ("far", 30)]);
+    job.network.links.retain(|link| link.from != site("far"));
+    job.network.links.extend(network(&links[1..]).links.into_iter().take(1));
+    job.returned_bytes = 4;
+    let plan = job.plan();
+    assert_near(plan.finish_s, 500.0);
+    assert_eq!(plan.bottleneck.to_string(), "the results' way out of far; the nodes at home");
+}
+
+#[test]
+fn large_partials_make_every_share_a_few_whole_subtrees() {
+    let links = [("home", "near", 1e3), ("home", "far", 1e3)];
+    let mut job = job(&links, &[("home", 13), ("near", 29), ("far", 17)]);
+    job.output_bytes = 10_000;
+    job.cached.insert(site("far"), (1_111..4_321).into());
+    let plan = job.plan();
+    let ends = plan.moves.iter().flat_map(|it| [it.chunks.start, it.chunks.end]);
+    assert!(ends.clone().all(|end| end % 256 == 0 || end == 10_000), "{:?}", plan.moves);
 }
 
 #[test]
@@ -160,6 +184,7 @@ fn moves_from(first: u64, is_informed: bool) -> Vec<Move> {
         network: &job.network,
         link_share: 1.0,
         chunk_bytes: 1,
+        returned_bytes: 0,
         sources: &job.sources,
         unstarted: (0..8_192).into(),
         is_informed,
@@ -194,6 +219,7 @@ fn replan(job: &InitialState, is_informed: bool, assigned: ChunkSet) -> Plan {
         network: &job.network,
         link_share: 1.0,
         chunk_bytes: 1,
+        returned_bytes: 0,
         sources: &job.sources,
         unstarted: job.sources.iter().flat_map(|it| it.chunks.ranges()).collect(),
         is_informed,

@@ -110,6 +110,7 @@ fn state_of_workload(workload: &Workload) -> InitialState {
         },
         chunk_bytes: survey.chunk_bytes(),
         output_bytes: (image.gb * image.aperture * 1e9) as u64,
+        returned_bytes: (image.gb * 1e9) as u64 / chunks,
         sources: sources.into_iter().map(|(site, chunks)| Source { site, chunks }).collect(),
         costs: Costs::from_steps((0..chunks).map(heat)),
         files: (model.at, model.bytes()),
@@ -149,11 +150,13 @@ async fn state_of_cluster(
         return Err(Error::Invalid("the job fits on no node that is up".into()));
     }
     let sites = sites.map(|(site, slots)| Ok((site, (slots, pace(site)?))));
+    let output_bytes = earlier.as_ref().map_or(0, |earlier| earlier.output_bytes);
     Ok(InitialState {
         sites: sites.collect::<Result<_, Error>>()?,
         network: open_links(&cluster.network, &work.sources(), work.needs.may_relay).into_owned(),
         chunk_bytes: work.mean_chunk_bytes(),
-        output_bytes: earlier.as_ref().map_or(0, |earlier| earlier.output_bytes),
+        output_bytes,
+        returned_bytes: work.output.returned_bytes(output_bytes, work.chunks()),
         sources: work.sources(),
         costs: work.costs.clone().or(earlier.clone().map(|it| it.costs)).unwrap_or_default(),
         files: (work.files_at().unwrap_or(client.site()), work.file_bytes()),

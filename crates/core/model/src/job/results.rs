@@ -71,6 +71,16 @@ impl Output {
         }
     }
 
+    /// What each of a job's `chunks` adds to the bytes that its site must send back, given the size
+    /// of one output. The part that overlaps its neighbours' is combined before it leaves.
+    pub fn returned_bytes(&self, output_bytes: u64, chunks: u64) -> u64 {
+        match (self, self.sections()) {
+            (Self::Traces { .. }, _) => 0,
+            (_, Some(sections)) => output_bytes.min(sections.bytes() / chunks.max(1)),
+            (_, None) => output_bytes,
+        }
+    }
+
     pub fn has_windows(&self) -> bool {
         matches!(self, Self::Cells { windows: true, .. } | Self::Named { windows: true, .. })
     }

@@ -60,6 +60,7 @@ impl ScheduledJob {
             network: &network,
             link_share: fraction,
             chunk_bytes: self.sent_bytes(),
+            returned_bytes: self.returned_bytes(),
             sources: &self.sources,
             unstarted,
             is_informed,
@@ -195,6 +196,10 @@ impl ScheduledJob {
     pub(super) fn output_bytes(&self) -> u64 {
         let earlier = self.earlier.as_ref().map_or(0, |earlier| earlier.output_bytes);
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
+    }
+
+    pub(super) fn returned_bytes(&self) -> u64 {
+        self.work.output.returned_bytes(self.output_bytes(), self.tree.chunks())
     }
 
     /// What a partial adds to the traffic.

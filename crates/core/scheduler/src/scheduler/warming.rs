@@ -34,6 +34,7 @@ impl ScheduledJob {
                 .into_owned(),
             chunk_bytes: self.chunk_bytes,
             output_bytes: measured.output_bytes,
+            returned_bytes: self.returned_bytes(),
             sources: self.sources.clone(),
             files: (files_at, self.work.file_bytes()),
             sites: able().map(|(site, it)| (site, (it.report.slots, pace(site)))).collect(),
