@@ -65,8 +65,6 @@ fn shares_follow_compute_when_links_are_ample() {
 fn a_site_computes_no_more_than_it_can_send_back() {
     let links = [("home", "far", 100.0), ("far", "home", 40.0)];
     let mut job = job(&links, &[("home", 10), ("far", 30)]);
-    job.network.links.retain(|link| link.from != site("far"));
-    job.network.links.extend(network(&links[1..]).links.into_iter().take(1));
     job.returned_bytes = 4;
     let plan = job.plan();
     assert_near(plan.finish_s, 500.0);
@@ -76,6 +74,7 @@ fn a_site_computes_no_more_than_it_can_send_back() {
 #[test]
 fn large_partials_make_every_share_a_few_whole_subtrees() {
     let links = [("home", "near", 1e3), ("home", "far", 1e3)];
+    let links = [links, links.map(|(from, to, rate)| (to, from, rate))].concat();
     let mut job = job(&links, &[("home", 13), ("near", 29), ("far", 17)]);
     job.output_bytes = 10_000;
     job.cached.insert(site("far"), (1_111..4_321).into());
