@@ -177,7 +177,7 @@ impl Shares<'_> {
             if self.next_rounds(site, kind) == 0.0 {
                 continue;
             }
-            let mut cutter = Cutter::new(lack, self.grain as f64, FINE_TOLERANCE);
+            let mut cutter = Cutter::new(lack, 1.0, FINE_TOLERANCE);
             cutter.cut(free.ranges(), End::Front);
             let share: ChunkSet = cutter.blocks.into_iter().collect();
             free = free.without(&share);
@@ -185,7 +185,8 @@ impl Shares<'_> {
             stretches.sort_by_key(|it| Reverse(it.end - it.start));
             for stretch in stretches {
                 let (count, error) = self.wanted(site, kind);
-                self.give((None, site), front(stretch, count.max(0.0), error, self.grain));
+                let grain = self.grain.min(1 << (count as u64).max(1).ilog2());
+                self.give((None, site), front(stretch, count.max(0.0), error, grain));
             }
         }
     }

@@ -238,6 +238,25 @@ fn a_blind_plan_uses_idle_slots_although_another_site_needs_two_rounds() {
     assert_eq!(replan(&job, false, ChunkSet::default()).share(site("far")), 10);
 }
 
+/// As in a job that resumes another.
+#[test]
+fn a_blind_plan_assigns_chunks_that_fill_no_block() {
+    let job = job(&[("home", "far", 1e3)], &[("home", 64), ("far", 64)]);
+    let problem = Problem {
+        network: &job.network,
+        link_share: 1.0,
+        chunk_bytes: 1,
+        returned_bytes: 0,
+        sources: &job.sources,
+        unstarted: vec![7..8, 900..903].into(),
+        is_informed: false,
+        costs: &job.costs,
+        sites: job.sites.iter().map(|(&site, it)| (site, job.slots(site, it))).collect(),
+    };
+    let plan = problem.solve(1.0);
+    assert_eq!(assigned(&plan, "home").with(&assigned(&plan, "far")), problem.unstarted);
+}
+
 #[test]
 fn a_last_chunk_stays_where_it_is_unless_it_would_end_sooner_elsewhere() {
     let links = [("home", "near", 10.0), ("near", "far", 10.0)];
