@@ -17,6 +17,9 @@ use crate::tuning::{
 /// How many of each site's paces are kept. The next job starts from their median.
 const MOST_PACES: usize = 256;
 
+/// Work is saved once a day even over a link that is all but cut.
+const LONGEST_INTERVAL_S: f64 = 86_400.0;
+
 impl ScheduledJob {
     /// What a chunk has lately come to on the links, after compression.
     fn sent_bytes(&self) -> u64 {
@@ -208,7 +211,7 @@ impl ScheduledJob {
     }
 
     pub(super) fn note_saving_times(&mut self, view: View, selection: &ReducerSelection) {
-        let (bytes, length_s) = (self.output_bytes(), self.elapsed_s(view) + self.plan.finish_s);
+        let bytes = self.output_bytes();
         let costly_bytes = self.costly_output_bytes();
         let chunks_per_save = INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
         for (&site, share) in &mut self.shares {
@@ -221,7 +224,7 @@ impl ScheduledJob {
             let round_s = share.report.pace.map_or(0.0, |pace| pace.mean.as_secs_f64());
             let for_bytes_s = chunks_per_save * round_s / share.report.slots.max(1) as f64;
             let interval_s = interval_s.max(for_bytes_s.min(LONGEST_UNSAVED_S));
-            share.saving_interval = Duration::from_secs_f64(interval_s.min(length_s));
+            share.saving_interval = Duration::from_secs_f64(interval_s.min(LONGEST_INTERVAL_S));
         }
     }
 
