@@ -116,3 +116,8 @@ fn a_bad_node_is_not_the_only_one_while_a_site_has_yet_to_elect_a_leader() {
 fn a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it() {
     pass(&[4345027139]);
 }
+
+#[test]
+fn a_partial_does_not_wait_for_a_sibling_that_another_site_has_delivered() {
+    pass(&[500000044, 500000098]);
+}

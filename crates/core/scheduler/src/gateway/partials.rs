@@ -252,7 +252,9 @@ impl Partials {
                 || policy.is_due(span, cx.site.now - held.since);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, _)| {
                 let sibling = self.tree.span(sibling);
-                coming.covers(&sibling) && !self.leaving.touches(&sibling)
+                coming.covers(&sibling)
+                    && !self.leaving.touches(&sibling)
+                    && !self.delivered.touches(&sibling)
             });
             if is_due || !(self.combine(cx, id) || can_grow) {
                 self.upload(cx, at);
