@@ -25,6 +25,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [A cache that asks before each use](a-cache-that-asks-first.md)
 - [Warming the caches between jobs](warming-between-jobs.md)
 - [Saving a result quickly](saving-a-result-quickly.md)
+- [Results that cross once](results-that-cross-once.md)
 - [One site leader on slots](one-leader-on-slots.md)
 - [A leader's work for one event](work-for-one-event.md)
 - [Shares, starvation and overload](shares-starvation-and-overload.md)
