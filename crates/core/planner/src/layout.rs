@@ -78,7 +78,7 @@ impl Layout<'_> {
         sites.into_iter().map(|(site, _, allotment)| (site, allotment)).collect()
     }
 
-    /// At `most` so many of the chunks, worth `work` or one chunk more. It deducts their work.
+    /// At `most` so many of the chunks, worth `work` or a little more. It deducts their work.
     fn choose(&self, among: &ChunkSet, prefer: Prefer, work: &mut f64, most: u64) -> ChunkSet {
         let mut stretches: Vec<_> = among.ranges().flat_map(|it| self.costs.within(it)).collect();
         // Costs within a factor of two count as equal, so that what is chosen stays in one piece.
@@ -86,8 +86,11 @@ impl Layout<'_> {
         let (mut chosen, mut left) = (ChunkSet::default(), most);
         for (range, cost) in stretches {
             let wanted = (*work / cost - 1e-6).ceil() as u64;
-            // A stretch that ends on a round number leaves few partials.
-            let aligned = front(range.clone(), wanted as f64, FINE_TOLERANCE / 2.0, 1);
+            // A stretch that ends on a round number leaves few partials. It is never shortened,
+            // or some chunks would be left for nobody.
+            let leeway = wanted as f64 * FINE_TOLERANCE / 4.0;
+            let middle = wanted as f64 + leeway;
+            let aligned = front(range.clone(), middle, leeway / middle.max(1.0), 1);
             let count = left.min(aligned.end - aligned.start);
             chosen.insert(range.start..range.start + count);
             (*work, left) = (*work - count as f64 * cost, left - count);
@@ -120,7 +123,7 @@ mod tests {
     #[test]
     fn sites_keep_what_they_have_and_fetch_one_stretch_each_as_far_as_they_have_room() {
         let found = allot(&Costs::default(), [(1.0, 0..0, 0), (2.0, 0..10, 99), (1.0, 0..0, 20)]);
-        assert_eq!(found, [((0..0).into(), 0), ((35..75).into(), 0), ((75..95).into(), 5)]);
+        assert_eq!(found, [((0..0).into(), 0), ((36..76).into(), 0), ((76..96).into(), 4)]);
     }
 
     #[test]

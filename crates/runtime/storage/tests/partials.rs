@@ -474,7 +474,7 @@ fn a_late_partial_costs_only_its_own_tiles_even_where_cells_straddle_them() {
         parts.push(leaf(&partials, chunk as u64, &output).unwrap());
         made.push(draft.update(&parts).unwrap());
     }
-    assert_eq!(made, [7, 4, 2]);
+    assert_eq!(made, [6, 3, 1]);
     assert_saves(draft, &blob_store, &parts, &self::result(&partials, &parts).unwrap());
 }
 
