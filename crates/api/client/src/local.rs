@@ -255,9 +255,10 @@ impl LocalJob {
         let ranks = self.work.needs.nodes.get();
         let at_once = at_once.map_or((has.fits(demand) / ranks).max(1), NonZeroU32::get);
         let at_once = u64::from(at_once).min(self.chunks()) as u32;
-        let gpus = demand.gpus.saturating_mul(at_once).saturating_mul(ranks);
-        if gpus > has.gpus {
-            let why = format!("--gpus: this machine has {} of the {gpus} GPUs needed", has.gpus);
+        let gpu_parts = demand.gpu_parts.saturating_mul(at_once).saturating_mul(ranks);
+        if gpu_parts > has.gpu_parts {
+            let (has, needed) = (has.gpus(), Capacity { gpu_parts, ..demand }.gpus());
+            let why = format!("--gpus: this machine has {has} of the {needed} GPUs needed");
             return Err(Error::Invalid(why));
         }
         hardware.cores = demand.cores.saturating_mul(at_once).saturating_mul(ranks);

@@ -44,7 +44,7 @@ def submit(
     chunk_timeout: float | None = None,
     priority: int = 0,
     cpus: int | Literal["all"] | None = None,
-    gpus: int | None = None,
+    gpus: float | None = None,
     mem: int | str | None = None,
     sites: str | Iterable[str] = (),
     require: str | Iterable[str] = (),

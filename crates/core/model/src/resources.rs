@@ -12,11 +12,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Name, Site, software::Platform, version::Since};
 
+/// A GPU is counted in so many parts, which up to eight chunks, or sixteen, can share evenly.
+pub const PARTS_OF_A_GPU: u32 = 1680;
+
 /// A quantity of the things that a chunk holds while it runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Capacity {
     pub cores: u32,
-    pub gpus: u32,
+    /// See [`PARTS_OF_A_GPU`].
+    pub gpu_parts: u32,
     pub memory_bytes: u64,
 }
 
@@ -67,6 +71,9 @@ pub struct Needs {
     /// Whether its ranks share a folder, which their nodes mount.
     #[serde(default)]
     pub fuse: Since<3, bool>,
+    /// If it takes only part of a GPU: how many such chunks fill one. `gpus` is then 1.
+    #[serde(default)]
+    pub chunks_per_gpu: Option<NonZeroU32>,
 }
 
 impl Default for Needs {
@@ -76,6 +83,7 @@ impl Default for Needs {
             verifies_input: false,
             cpus: Cpus::Count(NonZeroU32::MIN),
             gpus: 0,
+            chunks_per_gpu: None,
             memory_bytes: 0,
             sites: BTreeSet::new(),
             tags: BTreeSet::new(),
@@ -94,7 +102,9 @@ impl Needs {
             Cpus::Count(cores) => cores.get(),
             Cpus::All => node.cores.max(1),
         };
-        Capacity { cores, gpus: self.gpus, memory_bytes: self.memory_bytes }
+        let sharers = self.chunks_per_gpu.map_or(1, NonZeroU32::get);
+        let gpu_parts = self.gpus.saturating_mul(PARTS_OF_A_GPU).div_ceil(sharers);
+        Capacity { cores, gpu_parts, memory_bytes: self.memory_bytes }
     }
 
     pub fn allows_site(&self, site: Site) -> bool {
@@ -106,7 +116,7 @@ impl Resources {
     /// A node that isolates users, and has these cores, 4 GiB for each, and no GPUs or tags.
     pub fn with_cores(cores: u32) -> Self {
         Self {
-            capacity: Capacity { cores, gpus: 0, memory_bytes: u64::from(cores) << 32 },
+            capacity: Capacity { cores, gpu_parts: 0, memory_bytes: u64::from(cores) << 32 },
             scratch_bytes: 1 << 40,
             tags: BTreeSet::new(),
             platform: Platform::default(),
@@ -126,8 +136,12 @@ impl Resources {
                 has.cores, wants.cores
             ));
         }
-        if has.gpus < wants.gpus {
-            lacks.push(format!("has {} of the {} GPUs that --gpus asks for", has.gpus, wants.gpus));
+        if has.gpu_parts < wants.gpu_parts {
+            lacks.push(format!(
+                "has {} of the {} GPUs that --gpus asks for",
+                has.gpus(),
+                needs.gpus
+            ));
         }
         if has.memory_bytes < wants.memory_bytes {
             let (has, wants) = (gigabytes(has.memory_bytes), gigabytes(wants.memory_bytes));
@@ -171,17 +185,26 @@ impl Resources {
 }
 
 impl Capacity {
+    pub fn gpus(self) -> f64 {
+        f64::from(self.gpu_parts) / f64::from(PARTS_OF_A_GPU)
+    }
+
     /// How many times `part` fits.
     pub fn fits(self, part: Self) -> u32 {
         let by_memory = self.memory_bytes.checked_div(part.memory_bytes);
         let by_memory = by_memory.map(|times| u32::try_from(times).unwrap_or(u32::MAX));
-        let limits =
-            [self.cores.checked_div(part.cores), self.gpus.checked_div(part.gpus), by_memory];
+        let limits = [
+            self.cores.checked_div(part.cores),
+            self.gpu_parts.checked_div(part.gpu_parts),
+            by_memory,
+        ];
         limits.into_iter().flatten().min().unwrap_or(u32::MAX)
     }
 
     pub fn holds(self, part: Self) -> bool {
-        self.cores >= part.cores && self.gpus >= part.gpus && self.memory_bytes >= part.memory_bytes
+        self.cores >= part.cores
+            && self.gpu_parts >= part.gpu_parts
+            && self.memory_bytes >= part.memory_bytes
     }
 }
 
@@ -191,7 +214,7 @@ impl Add for Capacity {
     fn add(self, other: Self) -> Self {
         Self {
             cores: self.cores.saturating_add(other.cores),
-            gpus: self.gpus.saturating_add(other.gpus),
+            gpu_parts: self.gpu_parts.saturating_add(other.gpu_parts),
             memory_bytes: self.memory_bytes.saturating_add(other.memory_bytes),
         }
     }
@@ -204,7 +227,7 @@ impl Sub for Capacity {
     fn sub(self, other: Self) -> Self {
         Self {
             cores: self.cores.saturating_sub(other.cores),
-            gpus: self.gpus.saturating_sub(other.gpus),
+            gpu_parts: self.gpu_parts.saturating_sub(other.gpu_parts),
             memory_bytes: self.memory_bytes.saturating_sub(other.memory_bytes),
         }
     }

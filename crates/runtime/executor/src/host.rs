@@ -7,7 +7,7 @@ use std::{
     thread,
 };
 
-use gridspan_model::{Capacity, config::NodeConfig};
+use gridspan_model::{Capacity, PARTS_OF_A_GPU, config::NodeConfig};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 /// The cores, GPUs and memory that a host offers to kernels.
@@ -69,7 +69,8 @@ impl Hardware {
             None => (0..installed_gpus()).map(|number| number.to_string()).collect(),
         };
         match config.gpus.map(|count| count as usize) {
-            Some(count) if count > gpus.len() => {
+            // They are of a make that cannot be detected, so the operator is believed.
+            Some(count) if gpus.is_empty() && installed_gpus() == 0 => {
                 gpus = (0..count).map(|it| it.to_string()).collect()
             }
             Some(count) => gpus.truncate(count),
@@ -81,7 +82,7 @@ impl Hardware {
     pub fn capacity(&self) -> Capacity {
         Capacity {
             cores: self.cores,
-            gpus: self.gpus.len() as u32,
+            gpu_parts: (self.gpus.len() as u32).saturating_mul(PARTS_OF_A_GPU),
             memory_bytes: self.memory_bytes,
         }
     }

@@ -86,6 +86,7 @@ impl Runner {
     /// A runner whose long-lived kernels may come from other jobs, and go on to others.
     pub fn sharing(mut setup: Setup, idle: Arc<IdleKernels>) -> Self {
         static RUNNERS: AtomicU64 = AtomicU64::new(0);
+        setup.slots.register(&idle);
         let policy = &mut setup.policy;
         match &setup.software {
             Some(root) if root.kind == Software::Root => {
@@ -120,11 +121,12 @@ impl Runner {
     pub async fn prepare(&self, chunk: Chunk) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(self.setup.demand).await;
         let clean = self.clean.lock().unwrap().pop().filter(Sandbox::is_alive);
-        let sandbox = match clean {
+        let mut sandbox = match clean {
             Some(sandbox) => sandbox,
             None => Sandbox::start(&self.setup.policy).await?,
         };
         sandbox.firewall().reset();
+        sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let mut command = self.setup.command(&sandbox.home(), &slot, &self.setup.files, None)?;
         command.env("GRIDSPAN_CHUNK", chunk.to_string());
         Ok(Prepared { command, sandbox, _slot: slot })
@@ -133,7 +135,7 @@ impl Runner {
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, sandbox, _slot }: Prepared,
+        Prepared { command, mut sandbox, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -145,6 +147,7 @@ impl Runner {
         let stderr = process.run_to_end(self.setup.kernel.timeout).await;
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
+        sandbox.gpu_memory.clear();
         if !process.child.wait().await?.left_files {
             self.clean.lock().unwrap().push(sandbox);
         }

@@ -50,6 +50,11 @@ impl IdleKernels {
         Self { kernels: Mutex::default(), links: Some(links) }
     }
 
+    /// Stops a kernel whose devices are wanted. False if there is none.
+    pub(crate) fn stop_one(&self, is_wanted: impl Fn(&Devices) -> bool) -> bool {
+        self.kernels.lock().unwrap().extract_if(.., |it| is_wanted(&it.devices)).next().is_some()
+    }
+
     pub fn stop(&self) {
         self.kernels.lock().unwrap().clear();
     }
@@ -144,7 +149,8 @@ impl Runner {
             policy.readable.push(links.path().into());
             files = own;
         }
-        let sandbox = Sandbox::start(&policy).await?;
+        let mut sandbox = Sandbox::start(&policy).await?;
+        sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let folder = links.as_ref().map(TempDir::path);

@@ -1,14 +1,21 @@
 //! Which of a host's cores and GPUs each running chunk has.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
 
-use gridspan_model::Capacity;
-use tokio::sync::Notify;
+use gridspan_model::{Capacity, PARTS_OF_A_GPU};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{
+    IdleKernels,
     host::{Hardware, Processor},
     sandbox::Command,
 };
+
+/// An idle kernel that has been stopped gets this long to give its GPU up, before another is stopped.
+const TIME_TO_END: Duration = Duration::from_millis(500);
 
 /// A host's cores and GPUs, shared by all of its jobs.
 pub struct Slots {
@@ -16,6 +23,11 @@ pub struct Slots {
     /// What chunks have, and what ranks have.
     busy: Mutex<[Busy; 2]>,
     freed: Notify,
+    /// The parts of each GPU's memory. A kernel has its own until its last process has ended, which
+    /// for a long-lived one is long after it has given up its slot.
+    gpu_memory: Vec<Arc<Semaphore>>,
+    /// Where long-lived kernels wait.
+    idle: Mutex<Vec<Weak<IdleKernels>>>,
 }
 
 /// Who holds a slot. Chunks and ranks use different devices while there are enough. They have to
@@ -29,7 +41,8 @@ enum Holder {
 #[derive(Clone)]
 struct Busy {
     cores: Vec<bool>,
-    gpus: Vec<bool>,
+    /// How many parts of each are taken.
+    gpus: Vec<u32>,
 }
 
 /// Places in the host's lists of cores and of GPUs.
@@ -37,6 +50,8 @@ struct Busy {
 pub(crate) struct Devices {
     cores: Vec<usize>,
     gpus: Vec<usize>,
+    /// How many parts it has of each of those.
+    gpu_parts: u32,
 }
 
 /// The cores and GPUs of one chunk or rank, until it is dropped.
@@ -49,8 +64,11 @@ pub struct Slot {
 impl Slots {
     pub fn new(hardware: Hardware) -> Arc<Self> {
         let (cores, gpus) = (hardware.cores as usize, hardware.gpus.len());
-        let none = Busy { cores: vec![false; cores], gpus: vec![false; gpus] };
-        Arc::new(Self { hardware, busy: Mutex::new([none.clone(), none]), freed: Notify::new() })
+        let none = Busy { cores: vec![false; cores], gpus: vec![0; gpus] };
+        let gpu_memory =
+            (0..gpus).map(|_| Semaphore::new(PARTS_OF_A_GPU as usize).into()).collect();
+        let busy = Mutex::new([none.clone(), none]);
+        Arc::new(Self { hardware, busy, freed: Notify::new(), gpu_memory, idle: Mutex::default() })
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -65,7 +83,22 @@ impl Slots {
 
     /// The same for a rank, which at most waits for those of an earlier incarnation.
     pub async fn take_for_rank(self: &Arc<Self>, demand: Capacity) -> Slot {
-        self.wait_for(Holder::Rank, demand).await
+        let slot = self.wait_for(Holder::Rank, demand).await;
+        slot.devices.gpus.iter().for_each(|&gpu| while self.stop_an_idle_kernel_on(gpu) {});
+        slot
+    }
+
+    /// Lets these kernels be stopped when their GPUs are needed.
+    pub(crate) fn register(&self, kernels: &Arc<IdleKernels>) {
+        let mut idle = self.idle.lock().unwrap();
+        idle.retain(|it| it.strong_count() > 0 && !it.ptr_eq(&Arc::downgrade(kernels)));
+        idle.push(Arc::downgrade(kernels));
+    }
+
+    /// False if there is none.
+    fn stop_an_idle_kernel_on(&self, gpu: usize) -> bool {
+        let idle = self.idle.lock().unwrap();
+        idle.iter().filter_map(Weak::upgrade).any(|it| it.stop_one(|it| it.gpus.contains(&gpu)))
     }
 
     async fn wait_for(self: &Arc<Self>, holder: Holder, demand: Capacity) -> Slot {
@@ -80,38 +113,49 @@ impl Slots {
 
     fn try_take(self: &Arc<Self>, holder: Holder, demand: Capacity) -> Option<Slot> {
         let mut busy = self.busy.lock().unwrap();
-        let (cores, gpus) = (demand.cores.max(1) as usize, demand.gpus as usize);
-        let avoided = Self::avoided(&busy, holder, cores, gpus);
-        let gpus = free(&avoided.gpus).get(..gpus)?.to_vec();
-        let cores = self.choose_cores(&avoided.cores, cores)?;
-        Some(self.occupy(&mut busy, holder, Devices { cores, gpus }))
+        let cores = demand.cores.max(1) as usize;
+        let cores = self.choose_cores(&Self::avoided_cores(&busy, holder, cores), cores)?;
+        let count = demand.gpu_parts.div_ceil(PARTS_OF_A_GPU) as usize;
+        let gpu_parts = demand.gpu_parts.min(PARTS_OF_A_GPU);
+        let mut gpus = Self::usable_gpus(&busy, holder, count, gpu_parts);
+        (gpus.len() >= count).then(|| gpus.truncate(count))?;
+        Some(self.occupy(&mut busy, holder, Devices { cores, gpus, gpu_parts }))
     }
 
     /// The same devices as before, if they are all free.
     pub(crate) fn retake(self: &Arc<Self>, devices: &Devices) -> Option<Slot> {
         let mut busy = self.busy.lock().unwrap();
-        let avoided = Self::avoided(&busy, Holder::Chunk, devices.cores.len(), devices.gpus.len());
+        let avoided = Self::avoided_cores(&busy, Holder::Chunk, devices.cores.len());
+        let usable = Self::usable_gpus(&busy, Holder::Chunk, devices.gpus.len(), devices.gpu_parts);
         let mut devices = devices.clone();
         if self.hardware.processors.is_empty() {
-            devices.cores = self.choose_cores(&avoided.cores, devices.cores.len())?;
+            devices.cores = self.choose_cores(&avoided, devices.cores.len())?;
         }
-        let is_taken = devices.cores.iter().any(|&core| avoided.cores[core])
-            || devices.gpus.iter().any(|&gpu| avoided.gpus[gpu]);
+        let is_taken = devices.cores.iter().any(|&core| avoided[core])
+            || devices.gpus.iter().any(|gpu| !usable.contains(gpu));
         (!is_taken).then(|| self.occupy(&mut busy, Holder::Chunk, devices))
     }
 
-    /// The devices of both kinds of holder if that leaves enough, and else those of this kind.
-    fn avoided(busy: &[Busy; 2], holder: Holder, cores: usize, gpus: usize) -> Busy {
-        let choose = |part: fn(&Busy) -> &Vec<bool>, wanted: usize| {
-            let either: Vec<bool> =
-                part(&busy[0]).iter().zip(part(&busy[1])).map(|(a, b)| a | b).collect();
-            if free(&either).len() >= wanted {
-                either
-            } else {
-                part(&busy[holder as usize]).clone()
-            }
+    /// The cores of both kinds of holder if that leaves enough, and else those of this kind.
+    fn avoided_cores(busy: &[Busy; 2], holder: Holder, wanted: usize) -> Vec<bool> {
+        let either = Vec::from_iter(busy[0].cores.iter().zip(&busy[1].cores).map(|(a, b)| a | b));
+        if free(&either).len() >= wanted { either } else { busy[holder as usize].cores.clone() }
+    }
+
+    /// The GPUs that have so many parts free, by the same rule. The fullest come first, so that
+    /// whole ones are left for chunks that need them.
+    fn usable_gpus(busy: &[Busy; 2], holder: Holder, wanted: usize, parts: u32) -> Vec<usize> {
+        let with_room = |taken: &dyn Fn(usize) -> u32| {
+            let all = 0..busy[0].gpus.len();
+            let mut gpus = Vec::from_iter(all.filter(|&gpu| taken(gpu) + parts <= PARTS_OF_A_GPU));
+            gpus.sort_by_key(|&gpu| std::cmp::Reverse(taken(gpu)));
+            gpus
         };
-        Busy { cores: choose(|it| &it.cores, cores), gpus: choose(|it| &it.gpus, gpus) }
+        let beside_both = with_room(&|gpu| busy[0].gpus[gpu] + busy[1].gpus[gpu]);
+        match beside_both.len() >= wanted {
+            true => beside_both,
+            false => with_room(&|gpu| busy[holder as usize].gpus[gpu]),
+        }
     }
 
     /// Chooses cores that span as few memory nodes and caches as possible, preferring physical
@@ -150,7 +194,12 @@ impl Slots {
 impl Busy {
     fn set(&mut self, devices: &Devices, is_busy: bool) {
         devices.cores.iter().for_each(|&core| self.cores[core] = is_busy);
-        devices.gpus.iter().for_each(|&gpu| self.gpus[gpu] = is_busy);
+        for &gpu in &devices.gpus {
+            match is_busy {
+                true => self.gpus[gpu] += devices.gpu_parts,
+                false => self.gpus[gpu] -= devices.gpu_parts,
+            }
+        }
     }
 }
 
@@ -161,13 +210,33 @@ fn free(busy: &[bool]) -> Vec<usize> {
 impl Slot {
     /// Pins the program, and tells it what it has. Only the number of threads is the user's to set.
     pub fn apply(&self, command: &mut Command) {
-        let (hardware, Devices { cores, gpus }) = (&self.slots.hardware, &self.devices);
+        let (hardware, Devices { cores, gpus, .. }) = (&self.slots.hardware, &self.devices);
         let processors = cores.iter().filter_map(|&core| hardware.processors.get(core));
         command.processors = processors.map(|processor| processor.number).collect();
         let gpus: Vec<_> = gpus.iter().map(|&gpu| hardware.gpus[gpu].as_str()).collect();
         let count = cores.len().to_string();
         command.env("GRIDSPAN_CPUS", &count).env("CUDA_VISIBLE_DEVICES", gpus.join(","));
         command.environment.entry("OMP_NUM_THREADS".into()).or_insert(count.into());
+    }
+
+    /// Waits until no earlier kernel has the memory of this slot's GPUs, stopping idle ones. It is
+    /// this kernel's for as long as the permits are kept.
+    pub(crate) async fn claim_gpu_memory(&self) -> Vec<OwnedSemaphorePermit> {
+        let (parts, mut permits) = (self.devices.gpu_parts, Vec::new());
+        for &gpu in &self.devices.gpus {
+            let memory = &self.slots.gpu_memory[gpu];
+            let mut claim = std::pin::pin!(memory.clone().acquire_many_owned(parts));
+            let mut patience = Duration::ZERO;
+            let permit = loop {
+                match tokio::time::timeout(patience, &mut claim).await {
+                    Ok(permit) => break permit.expect("it is never closed"),
+                    Err(_) => _ = self.slots.stop_an_idle_kernel_on(gpu),
+                }
+                patience = TIME_TO_END;
+            };
+            permits.push(permit);
+        }
+        permits
     }
 
     pub(crate) fn devices(&self) -> &Devices {
@@ -198,8 +267,9 @@ mod tests {
         Slots::new(Hardware { cores: 16, processors, gpus, memory_bytes: 0 })
     }
 
-    fn take(slots: &Arc<Slots>, cores: u32, gpus: u32) -> Option<(Slot, Command)> {
-        let slot = slots.try_take(Holder::Chunk, Capacity { cores, gpus, memory_bytes: 0 })?;
+    fn take(slots: &Arc<Slots>, cores: u32, gpus: impl Into<f64>) -> Option<(Slot, Command)> {
+        let gpu_parts = (gpus.into() * f64::from(PARTS_OF_A_GPU)) as u32;
+        let slot = slots.try_take(Holder::Chunk, Capacity { cores, gpu_parts, memory_bytes: 0 })?;
         let mut command = Command::default();
         slot.apply(&mut command);
         Some((slot, command))
@@ -224,7 +294,7 @@ mod tests {
     }
 
     #[test]
-    fn a_gpu_has_one_chunk_at_a_time() {
+    fn a_gpu_has_one_chunk_at_a_time_unless_they_ask_for_parts() {
         let slots = host();
         let visible = |it: &(Slot, Command)| {
             it.1.environment[std::ffi::OsStr::new("CUDA_VISIBLE_DEVICES")].clone()
@@ -234,5 +304,9 @@ mod tests {
         assert!(take(&slots, 1, 1).is_none());
         drop(first);
         assert_eq!(visible(&take(&slots, 1, 1).unwrap()), "3");
+        drop(second);
+        let parts = [0.5, 0.25, 0.25, 0.5].map(|part| take(&slots, 1, part).unwrap());
+        assert_eq!(parts.each_ref().map(visible), ["3", "3", "3", "5"]);
+        assert!(take(&slots, 1, 1).is_none() && take(&slots, 1, 0.5).is_some());
     }
 }

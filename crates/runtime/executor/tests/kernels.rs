@@ -436,7 +436,7 @@ async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_f
         echo chunk $n >&2; printf '\1' >&0; done";
     let mut setup = setup(folder.path(), script);
     (setup.kernel.long_lived, setup.demand) = (true, setup.slots.capacity());
-    setup.demand.gpus = 0;
+    setup.demand.gpu_parts = 0;
     let runner = Runner::sharing(setup, IdleKernels::warm(folder.path().join("data/other")).into());
     let file = tempfile::tempfile().unwrap();
     tokio::select! {
@@ -445,4 +445,28 @@ async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_f
     }
     fs::write(folder.path().join("open/go"), "").unwrap();
     assert_eq!(runner.run(1, &file, &file).await.unwrap(), "chunk 2\n");
+}
+
+/// A lock stands for the GPU's memory, which a kernel has for as long as it lives.
+#[tokio::test]
+async fn an_idle_kernel_has_left_its_gpu_before_another_users_kernel_starts_on_it() {
+    let folder = folder();
+    let script = r"exec 9>>$FOLDER/open/gpu; flock -n 9 || exit 1; n=0
+        while [ $(dd bs=8 count=1 2>/dev/null | wc -c) = 8 ]; do echo $((n += 1)) >&2; printf '\1' >&0; done";
+    let slots = Slots::new(Hardware {
+        cores: 4,
+        processors: Vec::new(),
+        gpus: vec!["0".into()],
+        memory_bytes: 0,
+    });
+    let [first, second] = [(); 2].map(|()| {
+        let mut setup = setup(folder.path(), script);
+        setup.kernel.long_lived = true;
+        setup.demand.gpu_parts = gridspan_model::PARTS_OF_A_GPU;
+        Runner::new(Setup { slots: slots.clone(), ..setup })
+    });
+    let file = tempfile::tempfile().unwrap();
+    for (runner, taken) in [(&first, "1\n"), (&first, "2\n"), (&second, "1\n"), (&first, "1\n")] {
+        assert_eq!(runner.run(0, &file, &file).await.unwrap(), taken);
+    }
 }

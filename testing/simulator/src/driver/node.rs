@@ -100,8 +100,8 @@ impl World {
         let mut resources =
             Resources::with_cores(self.topology.sites[self.processes[incarnation.pid].site].slots);
         let machine = self.processes[incarnation.pid].machine;
-        (resources.capacity.gpus, resources.isolates_users) =
-            (machine.gpus, !machine.cannot_isolate);
+        (resources.capacity.gpu_parts, resources.isolates_users) =
+            (machine.gpus * gridspan_model::PARTS_OF_A_GPU, !machine.cannot_isolate);
         let (worker, (jobs, sessions)) = (Worker::new(&resources), Default::default());
         let hello =
             Hello { node, host, address: address_of(incarnation), resources: resources.into() };

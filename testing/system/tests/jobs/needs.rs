@@ -34,6 +34,8 @@ fn chunks_run_only_where_they_fit_and_are_told_what_they_have() {
         Vec::from_iter(said.lines().map(String::from).collect::<BTreeSet<_>>())
     };
     assert_eq!(told("--gpus 2 --cpus 3"), ["east 3 3 0,1"]);
+    // No node has more than four cores, so all its chunks fit on its first card.
+    assert_eq!(told("--gpus 0.25"), ["east 1 1 0"]);
     assert_eq!(told("--require fast --cpus all"), ["west 4 4"]);
     assert_eq!(told("--sites east -x OMP_NUM_THREADS=7"), ["east 1 7"]);
     workstation.write(

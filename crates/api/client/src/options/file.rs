@@ -35,7 +35,7 @@ struct JobFile {
     long_lived: bool,
     warm: bool,
     cpus: Option<Amount>,
-    gpus: Option<u32>,
+    gpus: Option<f64>,
     mem: Option<Amount>,
     sites: Option<Words>,
     require: Option<Words>,

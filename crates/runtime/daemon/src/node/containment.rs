@@ -51,7 +51,7 @@ impl Context {
             .map(|now| now.max(self.hello.resources.scratch_bytes));
         let scratch_bytes = config.scratch_limit_mib.map(|mib| mib.saturating_mul(1 << 20));
         let mut writable = config.writable.clone();
-        if demand.gpus > 0 {
+        if demand.gpu_parts > 0 {
             writable.extend(devices(&GPU_DEVICES));
             readable.push("/run/nvidia-persistenced".into());
         }

@@ -140,7 +140,15 @@ pub async fn run(
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_identity::follow_membership(&fabric);
     let address = fabric.local_address().parse()?;
-    let slots = Slots::new(Hardware::discover(config));
+    let hardware = Hardware::discover(config);
+    if let Some(asked) = config.gpus.filter(|&asked| asked as usize > hardware.gpus.len()) {
+        anyhow::bail!(
+            "this node is to offer {asked} GPUs, but it has {}. Chunks share a card when their job \
+             asks for a part of one, as with `gridspan run --gpus 0.25`",
+            hardware.gpus.len()
+        );
+    }
+    let slots = Slots::new(hardware);
     let resources = Arc::new(Resources {
         capacity: slots.capacity(),
         scratch_bytes: health::free_bytes(&scratch).unwrap_or_default(),

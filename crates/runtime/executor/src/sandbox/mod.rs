@@ -128,6 +128,8 @@ pub struct Sandbox {
     folder: Folder,
     view: View,
     firewall: Firewall,
+    /// Given back only once its last process has ended.
+    pub(crate) gpu_memory: Vec<tokio::sync::OwnedSemaphorePermit>,
     cgroup: Option<Cgroup>,
 }
 
@@ -224,7 +226,15 @@ impl Sandbox {
                 folder.remove();
                 cgroup.iter().for_each(Cgroup::remove);
             })?;
-        Ok(Self { control, subreaper, folder, view, firewall: Firewall::default(), cgroup })
+        Ok(Self {
+            control,
+            subreaper,
+            folder,
+            view,
+            firewall: Firewall::default(),
+            gpu_memory: Vec::new(),
+            cgroup,
+        })
     }
 
     /// False if somebody has killed its subreaper.
@@ -277,8 +287,10 @@ impl Drop for Sandbox {
         // Closing would not do while a process that is being forked shares the descriptor.
         let _ = self.control.shutdown(std::net::Shutdown::Both);
         let (subreaper, folder, cgroup) = (self.subreaper, self.folder.clone(), self.cgroup.take());
+        let gpu_memory = std::mem::take(&mut self.gpu_memory);
         let _ = thread::Builder::new().spawn(move || {
             let _ = rustix::io::retry_on_intr(|| waitpid(Some(subreaper), WaitOptions::empty()));
+            drop(gpu_memory);
             folder.remove();
             cgroup.iter().for_each(Cgroup::remove);
         });

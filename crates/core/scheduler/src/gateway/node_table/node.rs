@@ -120,7 +120,7 @@ impl Node {
         let in_cores = |part: u64, of: u64| {
             (u128::from(part.min(of)) * u128::from(whole.cores) / u128::from(of.max(1))) as u64
         };
-        let by_gpus = in_cores(part.gpus.into(), whole.gpus.into());
+        let by_gpus = in_cores(part.gpu_parts.into(), whole.gpu_parts.into());
         by_gpus.max(in_cores(part.memory_bytes, whole.memory_bytes)).max(part.cores.into())
     }
 
