@@ -1,5 +1,6 @@
 #!/bin/bash
-# Lends a Slurm allocation to Gridspan: one node a task, until the allocation ends.
+# Lends a Slurm allocation to Gridspan: one node a task, until the allocation ends, the site is drained,
+# or the nodes have been idle for as long as the site allows.
 #
 #   GRIDSPAN_INVITATION=$(cat SITE.secret) sbatch --nodes 100 --time 8:00:00 gridspan-nodes.sbatch
 #

@@ -93,6 +93,9 @@ struct NodeOverrides {
     /// Offer this much memory [default: that of its cgroup or allocation]
     #[arg(long, value_name = "N")]
     memory_mib: Option<u64>,
+    /// Give the allocation back after this long without work, such as 10m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    idle_limit: Option<Duration>,
     /// A word that jobs can ask for with --require
     #[arg(long, value_name = "TAG", value_delimiter = ',')]
     tag: Vec<Name>,
@@ -109,6 +112,7 @@ impl NodeOverrides {
         config.cores = self.cores.or(config.cores);
         config.gpus = self.gpus.or(config.gpus);
         config.memory_mib = self.memory_mib.or(config.memory_mib);
+        config.idle_limit_s = self.idle_limit.map(|it| it.as_secs()).or(config.idle_limit_s);
         config.tags.extend(self.tag);
         config.writable.extend(self.writable);
         if !self.interconnect.is_empty() {

@@ -74,6 +74,8 @@ pub struct NodeConfig {
     /// What they may connect to over TCP, such as a licence server.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub network: Vec<Destination>,
+    /// After so many seconds without work, a node that runs in a batch system's allocation leaves.
+    pub idle_limit_s: Option<u64>,
     /// True lets the node take work even if its host cannot contain users' programs.
     pub uncontained: Option<bool>,
     /// Folders in which every user's programs may write.

@@ -119,6 +119,29 @@ fn nodes_come_with_an_allocation_and_leave_cleanly_when_it_is_cancelled_or_runs_
     world.finish_job();
 }
 
+#[test]
+fn nodes_give_their_allocation_back_when_their_site_is_drained_or_they_have_been_idle() {
+    let world = World::whole("");
+    let (slurm, invitation) = (Slurm::start(&world), world.invite("b/node"));
+    let assert_given_back = |number: &str, why: &str| {
+        slurm.assert_left_cleanly(number);
+        let log = fs::read_to_string(world.path(&format!("slurm-{number}.out"))).unwrap();
+        assert_eq!(log.matches(why).count(), 2, "{log}");
+    };
+    world.begin_job("a");
+    let drained = slurm.lend_nodes(&invitation);
+    world.run("b/gateway/g0", "gridspan drain b");
+    assert_given_back(&drained, "its site is drained");
+    world.run("b/gateway/g0", "gridspan drain b --undo");
+    world.finish_job();
+
+    let idle = slurm.run(&format!(
+        "GRIDSPAN_INVITATION={invitation} GRIDSPAN_NODE_OPTIONS=--idle-limit=2s sbatch --parsable \
+         -N 2 -t 10 {ROOT}/packaging/services/gridspan-nodes.sbatch --listen 127.0.0.1:0"
+    ));
+    assert_given_back(idle.trim(), "it has been idle");
+}
+
 /// The script's nodes leave 50 s before the limit, and so have 70 s here.
 #[test]
 fn nodes_whose_allocation_ends_begin_no_chunk_in_vain_and_hand_over_all_that_they_computed() {

@@ -119,6 +119,12 @@ impl Worker {
         }
     }
 
+    /// Whether it has no chunk, no rank and no partial, so that nothing is lost if it leaves.
+    pub fn is_idle(&self) -> bool {
+        let holds_nothing = |job: &WorkerJob| job.partials.is_empty() && job.combining.is_empty();
+        self.queue.is_empty() && self.gang.is_none() && self.jobs.values().all(holds_nothing)
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.effects.pop_front()
     }

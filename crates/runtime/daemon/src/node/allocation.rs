@@ -1,4 +1,4 @@
-//! When this node's allocation ends, as its operator or Slurm says.
+//! When this node's allocation ends, as its operator or Slurm says, and when it is given back sooner.
 
 use std::{env, process::Stdio, time::Duration};
 
@@ -7,6 +7,11 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
+
+use super::Context;
+
+/// A chunk that was dispatched just before its site was drained arrives within this time.
+const DRAINED_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Slurm's controller serves a whole centre, so it is asked more often only as the end comes near.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(10);
@@ -34,6 +39,25 @@ pub async fn follow(limit: Option<Duration>, early: Duration) -> End {
         }
     });
     end
+}
+
+/// Why a node that has had no work for so long should give its allocation back, if it should.
+pub fn reason_to_leave(context: &Context, idle: Duration) -> Option<&'static str> {
+    let has_allocation =
+        context.options.time_limit.is_some() || env::var_os("SLURM_JOB_ID").is_some();
+    // Jobs may be reading files that only this host has.
+    let serves_files = !context.exports.is_empty();
+    if !has_allocation || serves_files {
+        return None;
+    }
+    let membership = context.fabric.credentials().membership();
+    if membership.is_some_and(|it| it.draining.contains(&context.fabric.peer().site))
+        && idle > DRAINED_PATIENCE
+    {
+        return Some("its site is drained");
+    }
+    let limit = context.home.config.node.idle_limit_s?;
+    (idle.as_secs() >= limit).then_some("it has been idle for as long as its site allows")
 }
 
 pub fn time_left(end: &End) -> Option<Duration> {

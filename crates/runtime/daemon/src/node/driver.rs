@@ -48,9 +48,10 @@ impl Driver {
         }
     }
 
-    /// Returns when the node's allocation ends.
+    /// Returns when the node's allocation ends, or is to be given back.
     pub async fn run(mut self, mut events: mpsc::Receiver<SessionEvent>, end: allocation::End) {
         let mut ticks = ticks(TICK);
+        let mut last_busy = std::time::Instant::now();
         self.handle(Event::TimeLeft(allocation::time_left(&end)));
         while allocation::time_left(&end).is_none_or(|left| !left.is_zero()) {
             tokio::select! {
@@ -59,7 +60,13 @@ impl Driver {
                 _ = ticks.tick() => {
                     self.handle(Event::TimeLeft(allocation::time_left(&end)));
                     self.handle(Event::Tick);
+                    if self.worker.is_idle() && let Some(why) = allocation::reason_to_leave(&self.context, last_busy.elapsed()) {
+                        return tracing::info!("gives its allocation back, since {why}");
+                    }
                 }
+            }
+            if !self.worker.is_idle() {
+                last_busy = std::time::Instant::now();
             }
         }
     }
