@@ -9,7 +9,10 @@ use std::{
 
 use gridspan_model::{job::Program, software};
 
-use crate::{Error, Setup, Slot, sandbox::Command};
+use crate::{
+    Error, Setup, Slot,
+    sandbox::{Command, Sandbox},
+};
 
 type Files = [(String, PathBuf)];
 
@@ -18,11 +21,12 @@ impl Setup {
     /// `files` are the job's, where this kernel finds them. Those in `links` may be replaced.
     pub(crate) fn command(
         &self,
-        folder: &Path,
+        sandbox: &Sandbox,
         slot: &Slot,
         files: &Files,
         links: Option<&Path>,
     ) -> Result<Command, Error> {
+        let folder = &*sandbox.home();
         let program = match &self.kernel.program {
             Program::Installed(name) => self.substitute(files, name),
             Program::Sent(name) => self
@@ -35,7 +39,9 @@ impl Setup {
         let mut command = Command::new(program, folder);
         command.arguments.extend(self.kernel.arguments.iter().map(|it| self.substitute(files, it)));
         command.envs(env::var_os("PATH").map(|path| ("PATH", path)));
-        command.env("HOME", folder).env("TMPDIR", folder);
+        let is_in_image = self.kernel.software == Some(software::Software::Image);
+        let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };
+        command.env("HOME", folder).env("TMPDIR", temporary);
         if let Some(file) = &self.environment_file {
             command.envs(fs::read_to_string(file)?.lines().filter_map(|line| line.split_once('=')));
         }

@@ -1,6 +1,7 @@
 //! Runs a job's kernel. Nodes and the single-machine reference share this, so they cannot differ.
 
 mod command;
+mod compiled;
 mod disk;
 pub mod host;
 mod long_lived;
@@ -24,11 +25,13 @@ use gridspan_software::Installed;
 use tokio::net::unix::pipe;
 
 pub use self::{
+    compiled::CompiledCode,
     disk::is_disk_full,
     long_lived::IdleKernels,
     slots::{Slot, Slots},
 };
 use self::{
+    compiled::Lease,
     process::Process,
     sandbox::{Command, Excess, Policy, Sandbox, SpawnError},
 };
@@ -65,7 +68,8 @@ pub enum Error {
 pub struct Runner {
     setup: Setup,
     /// Sandboxes that can be used again, because their last kernel left no files.
-    clean: Mutex<Vec<Sandbox>>,
+    clean: Mutex<Vec<(Sandbox, Lease)>>,
+    compiled: Arc<CompiledCode>,
     idle: Arc<IdleKernels>,
     /// Tells its kernels from those of other runners.
     id: u64,
@@ -75,16 +79,18 @@ pub struct Runner {
 pub struct Prepared {
     pub command: Command,
     pub sandbox: Sandbox,
+    compiled: Lease,
     _slot: Slot,
 }
 
 impl Runner {
     pub fn new(setup: Setup) -> Self {
-        Self::sharing(setup, Arc::default())
+        let compiled = CompiledCode::new(setup.policy.scratch.clone());
+        Self::sharing(setup, Arc::default(), compiled)
     }
 
-    /// A runner whose long-lived kernels may come from other jobs, and go on to others.
-    pub fn sharing(mut setup: Setup, idle: Arc<IdleKernels>) -> Self {
+    /// A runner whose long-lived kernels and compiled code may come from other jobs, and go on to others.
+    pub fn sharing(mut setup: Setup, idle: Arc<IdleKernels>, compiled: Arc<CompiledCode>) -> Self {
         static RUNNERS: AtomicU64 = AtomicU64::new(0);
         setup.slots.register(&idle);
         let policy = &mut setup.policy;
@@ -96,7 +102,7 @@ impl Runner {
             other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
         }
         policy.readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
-        Self { setup, clean: Mutex::default(), idle, id: RUNNERS.fetch_add(1, Relaxed) }
+        Self { setup, clean: Mutex::default(), compiled, idle, id: RUNNERS.fetch_add(1, Relaxed) }
     }
 
     /// Returns the end of the kernel's standard error. Dropping the future kills the kernel.
@@ -120,22 +126,31 @@ impl Runner {
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
     pub async fn prepare(&self, chunk: Chunk) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(self.setup.demand).await;
-        let clean = self.clean.lock().unwrap().pop().filter(Sandbox::is_alive);
-        let mut sandbox = match clean {
-            Some(sandbox) => sandbox,
-            None => Sandbox::start(&self.setup.policy).await?,
+        let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| it.is_alive());
+        let (mut sandbox, mut compiled) = match clean {
+            Some(both) => both,
+            None => {
+                let (mut policy, compiled) = (self.setup.policy.clone(), self.compiled.lease()?);
+                compiled.add_to(&mut policy);
+                (Sandbox::start(&policy).await?, compiled)
+            }
         };
+        compiled.open().await?;
         sandbox.firewall().reset();
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
-        let mut command = self.setup.command(&sandbox.home(), &slot, &self.setup.files, None)?;
+        let mut command = self.setup.command(&sandbox, &slot, &self.setup.files, None)?;
         command.env("GRIDSPAN_CHUNK", chunk.to_string());
-        Ok(Prepared { command, sandbox, _slot: slot })
+        // An image's wrapper shows the kernel only its own folder and the job's files.
+        if self.setup.kernel.software != Some(Software::Image) {
+            compiled.announce(&mut command);
+        }
+        Ok(Prepared { command, sandbox, compiled, _slot: slot })
     }
 
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, mut sandbox, _slot }: Prepared,
+        Prepared { command, mut sandbox, mut compiled, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -148,8 +163,8 @@ impl Runner {
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         sandbox.gpu_memory.clear();
-        if !process.child.wait().await?.left_files {
-            self.clean.lock().unwrap().push(sandbox);
+        if compiled.close().await && !process.child.wait().await?.left_files {
+            self.clean.lock().unwrap().push((sandbox, compiled));
         }
         Ok(stderr)
     }

@@ -154,7 +154,7 @@ impl Runner {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let folder = links.as_ref().map(TempDir::path);
-        let mut command = self.setup.command(&sandbox.home(), &slot, &files, folder)?;
+        let mut command = self.setup.command(&sandbox, &slot, &files, folder)?;
         command.env(channel::VARIABLE, "1");
         let process = start(&sandbox, &command, theirs.into(), None, None).await;
         let process = process.map_err(|error| self.explain(error, &sandbox))?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridspan_executor::{
-    Error, IdleKernels, Runner, Setup, Slots,
+    CompiledCode, Error, IdleKernels, Runner, Setup, Slots,
     host::Hardware,
     sandbox::{Cgroups, Isolation, Limits, Policy, TEMPORARY_FOLDERS},
 };
@@ -109,7 +109,7 @@ async fn until(condition: impl Fn() -> bool) {
 #[tokio::test]
 async fn a_kernel_gets_its_chunk_its_files_and_a_clean_environment() {
     let script = "cat - {model}; echo ${GRIDSPAN_CHUNK} $GRIDSPAN_CHUNKS $GRIDSPAN_SITE {x}; \
-                  ls -A; env | grep -c CARGO; ulimit -c; echo kept > file; cat $TMPDIR/file";
+                  ls -A; env | grep -c CARGO; ulimit -c; echo kept > file; mv ~/file $TMPDIR; cat $TMPDIR/file";
     assert_eq!(run(script).await.unwrap(), "tracesvelocities4 9 north {x}\n0\n0\nkept\n");
 }
 
@@ -437,7 +437,8 @@ async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_f
     let mut setup = setup(folder.path(), script);
     (setup.kernel.long_lived, setup.demand) = (true, setup.slots.capacity());
     setup.demand.gpu_parts = 0;
-    let runner = Runner::sharing(setup, IdleKernels::warm(folder.path().join("data/other")).into());
+    let idle = IdleKernels::warm(folder.path().join("data/other"));
+    let runner = Runner::sharing(setup, idle.into(), CompiledCode::new(folder.path().into()));
     let file = tempfile::tempfile().unwrap();
     tokio::select! {
         _ = runner.run(0, &file, &file) => panic!("it did not wait"),
@@ -468,5 +469,24 @@ async fn an_idle_kernel_has_left_its_gpu_before_another_users_kernel_starts_on_i
     let file = tempfile::tempfile().unwrap();
     for (runner, taken) in [(&first, "1\n"), (&first, "2\n"), (&second, "1\n"), (&first, "1\n")] {
         assert_eq!(runner.run(0, &file, &file).await.unwrap(), taken);
+    }
+}
+
+#[tokio::test]
+async fn compiled_code_is_kept_for_the_next_chunk_unless_its_kernel_failed_or_it_has_rotted() {
+    let script = "for it in $XDG_CACHE_HOME $TMPDIR/devito-jitcache-*; do echo $GRIDSPAN_CHUNK >>$it/code; \
+                  cat $it/code; done | xargs; touch ~/$((GRIDSPAN_CHUNK % 2 ? 1 : 0)); rm -f ~/0; [ $GRIDSPAN_CHUNK != 3 ]";
+    for isolation in isolations() {
+        let folder = folder();
+        let runner = runner(folder.path(), script, |it| it.isolation = isolation);
+        for (chunk, kept) in [(0, "0 0\n"), (1, "0 1 0 1\n"), (2, "0 1 2 0 1 2\n")] {
+            assert_eq!(output(&runner, chunk).await.unwrap(), kept, "{isolation:?}");
+        }
+        output(&runner, 3).await.unwrap_err();
+        assert_eq!(output(&runner, 4).await.unwrap(), "4 4\n");
+        let all = fs::read_dir(folder.path().join("data/scratch")).unwrap().flatten();
+        let mut kept = all.map(|it| it.path().join("code")).filter(|it| it.exists());
+        fs::write(kept.next().unwrap(), "rot\n").unwrap();
+        assert_eq!(output(&runner, 6).await.unwrap(), "6 6\n");
     }
 }

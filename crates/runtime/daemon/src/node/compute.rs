@@ -212,7 +212,11 @@ async fn runner(
         return Ok(runner.clone());
     }
     let idle = key.map(|key| context.warm.share(context, key, files)).transpose()?;
-    let runner = Arc::new(Runner::sharing(setup(context, job, files), idle.unwrap_or_default()));
+    let runner = Arc::new(Runner::sharing(
+        setup(context, job, files),
+        idle.unwrap_or_default(),
+        context.compiled_code_of(job.owner),
+    ));
     *slot = Some((files.clone(), runner.clone()));
     Ok(runner)
 }

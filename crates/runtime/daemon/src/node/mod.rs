@@ -32,13 +32,13 @@ use std::{
 
 use anyhow::Context as _;
 use gridspan_executor::{
-    Slots,
+    CompiledCode, Slots,
     host::Hardware,
     sandbox::{Cgroups, Isolation},
 };
 use gridspan_launcher::Interconnect;
 pub use gridspan_launcher::PMIX_STORE;
-use gridspan_model::{JobId, NodeId, Peer, Priority, Resources, Role, config::NodeConfig};
+use gridspan_model::{JobId, Name, NodeId, Peer, Priority, Resources, Role, config::NodeConfig};
 use gridspan_protocol::{
     call::{Call, Machine},
     exports::Exports,
@@ -102,6 +102,8 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
+    /// By user, the latest first.
+    compiled: Mutex<Vec<(Name, Arc<CompiledCode>)>>,
     connections: Connections,
     loads: Semaphore,
     combines: Semaphore,
@@ -183,6 +185,7 @@ pub async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
+        compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
@@ -209,6 +212,17 @@ impl Context {
     pub fn software(&self) -> Store {
         let memory = self.host.for_unpacking(self.hello.resources.capacity.memory_bytes);
         Store::for_software(&self.options.host_data, memory.as_ref())
+    }
+
+    /// What this user's kernels have compiled here. The node keeps that of its latest few users.
+    fn compiled_code_of(&self, user: Name) -> Arc<CompiledCode> {
+        const USERS: usize = 4;
+        let mut all = self.compiled.lock().unwrap();
+        let known = all.extract_if(.., |(known, _)| *known == user).next();
+        let code = known.map_or_else(|| CompiledCode::new(self.scratch.clone()), |(_, code)| code);
+        all.insert(0, (user, code.clone()));
+        all.truncate(USERS);
+        code
     }
 
     fn job(&self, job: JobId) -> Option<Arc<NodeJob>> {

@@ -66,6 +66,8 @@ pub struct Policy {
     pub served: Vec<PathBuf>,
     /// Folders within those that stay as they would be without them. The owner serves a folder there.
     pub kept: Vec<PathBuf>,
+    /// Folders to which its temporary folder has a link, under the same name.
+    pub temporary_links: Vec<PathBuf>,
     /// Folders besides the sandbox's own that count as its scratch space.
     pub counted: Vec<PathBuf>,
     /// What programs may connect to, besides each other.
@@ -138,10 +140,16 @@ pub struct Sandbox {
 struct Folder(PathBuf);
 
 impl Folder {
-    fn create(scratch: &Path) -> io::Result<Self> {
-        let made = tempfile::Builder::new().prefix("sandbox-").tempdir_in(scratch)?;
+    fn create(policy: &Policy) -> io::Result<Self> {
+        let made = tempfile::Builder::new().prefix("sandbox-").tempdir_in(&policy.scratch)?;
         let folder = Self(made.path().canonicalize()?);
         [folder.home(), folder.temporary()].iter().try_for_each(fs::create_dir)?;
+        for target in &policy.temporary_links {
+            std::os::unix::fs::symlink(
+                target,
+                folder.temporary().join(target.file_name().unwrap_or_default()),
+            )?;
+        }
         let _ = made.keep();
         Ok(folder)
     }
@@ -153,6 +161,10 @@ impl Folder {
     /// Appears as `/tmp`.
     fn temporary(&self) -> PathBuf {
         self.0.join("tmp")
+    }
+
+    fn temporary_inside(&self, isolation: Isolation) -> PathBuf {
+        if isolation == Isolation::Namespaces { "/tmp".into() } else { self.temporary() }
     }
 
     /// Restores permissions if it must, since a program may have removed its own.
@@ -215,7 +227,7 @@ impl Sandbox {
             return Err(io::Error::other("this host allows no user namespaces"));
         }
         let (control, theirs) = UnixStream::pair()?;
-        let folder = Folder::create(&policy.scratch)?;
+        let folder = Folder::create(policy)?;
         let view = View::new(policy, &folder);
         // The subreaper asks this too, and must find the answer ready.
         policy.has_firewall();
@@ -245,6 +257,11 @@ impl Sandbox {
     /// An empty folder that only this sandbox can see.
     pub fn home(&self) -> PathBuf {
         self.folder.home()
+    }
+
+    /// Where its programs find their own folder for temporary files.
+    pub fn temporary(&self) -> PathBuf {
+        self.folder.temporary_inside(self.view.isolation)
     }
 
     /// The files as its programs see them. Not valid for a sandbox with a root of its own.

@@ -94,7 +94,9 @@ impl View {
                 view.add(["/dev/fuse"], Access::Writable);
             }
             // Semaphores and MPI cannot do without it.
-            Isolation::Landlock => view.add([in_memory], Access::Writable),
+            Isolation::Landlock => {
+                view.add([in_memory.into(), folder.temporary()], Access::Writable)
+            }
             Isolation::None => {
                 view.add(["/"], Access::Readable);
                 view.add(TEMPORARY_FOLDERS, Access::Writable);
