@@ -159,3 +159,18 @@ fn a_used_id_is_refused_after_a_write_that_left_the_file_s_stamp_as_it_was() {
         workstation.fails(&job, 2, &["different job", "has changed"]);
     }
 }
+
+#[test]
+fn an_interrupted_run_cancels_its_job_only_on_request() {
+    let workstation = Workstation::new();
+    for (id, option, state) in
+        [("kept", "", "running"), ("gone", "--cancel-on-signal", "cancelled")]
+    {
+        let run = format!("gridspan run --id {id} {option} {EIGHT} {}", workstation.gated());
+        let script = format!(
+            "{run} 2>{id}.log & until grep -q 'is running' {id}.log; do sleep .05; done; kill $!; wait $!"
+        );
+        workstation.fails(&script, 128 + 15, &[]);
+        assert_eq!(workstation.json(&format!("gridspan status {id} --json"))["state"], state);
+    }
+}

@@ -120,6 +120,9 @@ pub struct SubmitArguments {
     /// Run on this machine alone: no cluster, and the same bits
     #[arg(long)]
     local: bool,
+    /// With `run`: cancel the job if this command is interrupted or terminated, as cron and Snakemake expect
+    #[arg(long)]
+    cancel_on_signal: bool,
     /// With --local: how many kernels run at once [default: as many as fit]
     #[arg(short = 'j', long, value_name = "N", requires = "local")]
     jobs: Option<NonZeroU32>,
@@ -159,10 +162,14 @@ impl CommonOptions {
 
 impl Command {
     /// A signal stops the command, removes its half-written files and kills its local kernels. A
-    /// submitted job carries on.
+    /// submitted job carries on, unless the user has asked otherwise.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let code = runtime.block_on(async {
+            if let Self::Run(job) = &self && job.cancel_on_signal && !job.local {
+                let outcome = async { run::until_signalled(job.options.clone().check()?, &job.common).await };
+                return Ok(outcome.await.unwrap_or_else(|error| report_error(&error)));
+            }
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             anyhow::Ok(tokio::select! {
@@ -184,6 +191,9 @@ impl Command {
             Self::Submit(job) if job.local => {
                 Err(Error::Invalid("--local: a local job cannot be left running; use `run`".into()))
             }
+            Self::Submit(job) if job.cancel_on_signal => Err(Error::Invalid(
+                "--cancel-on-signal: `submit` returns at once; use `run`".into(),
+            )),
             Self::Submit(job) => run::submit(job.options.check()?, &job.common).await,
             Self::Plan(arguments) => plan::run(arguments).await,
             Self::Stage(survey) => stage::run(survey).await,

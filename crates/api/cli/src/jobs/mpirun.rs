@@ -48,31 +48,12 @@ impl Command {
         Ok(code.unwrap_or_else(|error| report_error(&error)).into())
     }
 
-    /// Unlike other jobs, this one ends with its command. A second signal does not wait for that.
+    /// Unlike other jobs, this one ends with its command.
     async fn until_signalled(self) -> Result<u8, Error> {
         let client =
             self.home.as_deref().map_or_else(Client::from_environment, Client::from_home)?;
         let id = self.id.as_deref().map_or_else(|| Ok(ValidJob::new_id()), ValidJob::checked_id)?;
-        let mut job = pin!(self.execute(&client, &id));
-        let signal = tokio::select! {
-            code = &mut job => return code,
-            signal = next_signal() => signal,
-        };
-        let cancel = async {
-            // If there is no such job yet, its submission is dropped with `job`.
-            if client.cancel(&id).await.inspect_err(|error| _ = report_error(error)).is_ok() {
-                let _ = job.await;
-            }
-        };
-        let second_signal = async {
-            tokio::time::sleep(SAME_SIGNAL_WITHIN).await;
-            next_signal().await
-        };
-        tokio::select! {
-            () = cancel => {}
-            _ = second_signal => eprintln!("gridspan: job {id} may still be running"),
-        }
-        Ok(128 + signal as u8)
+        cancel_on_signal(&client, &id, self.execute(&client, &id)).await
     }
 
     async fn execute(&self, client: &Client, id: &str) -> Result<u8, Error> {
@@ -129,6 +110,35 @@ impl Command {
         }
         Ok(exit_code)
     }
+}
+
+/// Runs `job` for its exit code. A signal cancels the job of this id, and a second does not wait for
+/// that.
+pub(super) async fn cancel_on_signal(
+    client: &Client,
+    id: &str,
+    job: impl Future<Output = Result<u8, Error>>,
+) -> Result<u8, Error> {
+    let mut job = pin!(job);
+    let signal = tokio::select! {
+        code = &mut job => return code,
+        signal = next_signal() => signal,
+    };
+    let cancel = async {
+        // If there is no such job yet, its submission is dropped with `job`.
+        if client.cancel(id).await.inspect_err(|error| _ = report_error(error)).is_ok() {
+            let _ = job.await;
+        }
+    };
+    let second_signal = async {
+        tokio::time::sleep(SAME_SIGNAL_WITHIN).await;
+        next_signal().await
+    };
+    tokio::select! {
+        () = cancel => {}
+        _ = second_signal => eprintln!("gridspan: job {id} may still be running"),
+    }
+    Ok(128 + signal as u8)
 }
 
 async fn next_signal() -> i32 {

@@ -63,7 +63,19 @@ fn report_submission(
     outcome.map(drop)
 }
 
+/// As [`run`], but a signal cancels the job. Returns the exit code.
+pub async fn until_signalled(job: ValidJob, common: &CommonOptions) -> Result<u8, Error> {
+    let id = job.id.clone();
+    let run = async { run_and_say(job, common, "is cancelled").await.map(|()| 0) };
+    super::mpirun::cancel_on_signal(&common.client()?, &id, run).await
+}
+
 pub async fn run(job: ValidJob, common: &CommonOptions) -> Result<(), Error> {
+    run_and_say(job, common, "carries on").await
+}
+
+/// `fate` is what happens to the job if this command is stopped.
+async fn run_and_say(job: ValidJob, common: &CommonOptions, fate: &str) -> Result<(), Error> {
     let client = common.client()?;
     // The output is only tested now, and created later, so that a killed client leaves no temporary
     // file behind.
@@ -75,7 +87,7 @@ pub async fn run(job: ValidJob, common: &CommonOptions) -> Result<(), Error> {
         terminal::print(&format!("{}\n", job.id));
     }
     submitted?;
-    eprintln!("Job {} is running, and carries on if this command is stopped.", job.id);
+    eprintln!("Job {} is running, and {fate} if this command is stopped.", job.id);
     let (status, _) = follow(&client, &job.id).await?;
     let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
     write_output(&client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
