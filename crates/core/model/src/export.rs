@@ -38,11 +38,26 @@ pub struct Access {
     /// Empty for any site.
     pub sites: BTreeSet<Site>,
     pub may_relay: bool,
+    pub on_touch: OnTouch,
+}
+
+/// What becomes of a read of a file that has been touched: its inode has changed since it was listed,
+/// but not its length or its time of modification. `chmod` and `ln` do that, and so does a write whose
+/// time has been put back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnTouch {
+    #[default]
+    Fail,
+    /// It is refused for now, so that the job can begin to verify its input.
+    Wait,
+    /// It goes ahead, since the job verifies its input.
+    Read,
 }
 
 impl Access {
     pub fn new(user: User, needs: &Needs) -> Self {
-        Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay }
+        let on_touch = if needs.verifies_input { OnTouch::Read } else { OnTouch::Fail };
+        Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay, on_touch }
     }
 
     /// `route`, unless the bytes may not be relayed.
@@ -96,7 +111,7 @@ impl Rules {
     /// Why this reader may not have the bytes, if it may not.
     pub fn refusal(
         &self,
-        Access { user, sites, may_relay }: &Access,
+        Access { user, sites, may_relay, .. }: &Access,
         here: Site,
     ) -> Option<String> {
         let is_within = |allowed: &BTreeSet<Site>| !sites.is_empty() && sites.is_subset(allowed);

@@ -43,6 +43,9 @@ pub const MOST_BUILDS_A_SITE: usize = 8;
 pub const CHANGED_UNSEEN: &str =
     "it has changed while the job ran, although its times do not show it";
 
+/// Follows the name of an input whose read waits for the job to verify its input.
+pub const TOUCHED: &str = "its stamp has moved, so its bytes are to be checked";
+
 const SEND_IT: &str = "make it the same everywhere, or send one with --broadcast";
 
 /// What a site found in its part of a job's input, in two passes that agreed.
@@ -85,9 +88,17 @@ pub struct Record {
     /// Why the job must fail, once a node has found an installation that does not fit with those.
     #[serde(default)]
     pub misfit: Option<String>,
+    /// An input has been touched, so the job verifies its input although it did not set out to.
+    #[serde(default)]
+    pub is_input_touched: bool,
 }
 
 impl Record {
+    /// Whether the job is saved only if hashing its input twice gives the bytes that it has used.
+    pub fn verifies_input(&self, work: &Divisible) -> bool {
+        work.needs.verifies_input || self.is_input_touched
+    }
+
     /// For the job that takes over this one's partials. It remembers the files and the builds that
     /// those were computed with, and fails if it finds others.
     pub fn for_successor(self) -> Self {

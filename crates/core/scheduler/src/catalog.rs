@@ -90,6 +90,8 @@ pub enum Command {
     Installed(JobId, Site, recovery::Installation, BTreeSet<Digest>),
     /// Changes a user's allowance, or the default.
     AllowUser(Option<User>, AllowanceChange),
+    /// From now on the job verifies its input.
+    InputTouched(JobId),
 }
 
 /// The chunks of one job that each site has computed.
@@ -217,6 +219,9 @@ impl Catalog {
             }
             Command::Installed(job, site, found, beside) => {
                 self.jobs.entry(job).and_modify(|it| it.kept.admit(site, found, &beside));
+            }
+            Command::InputTouched(job) => {
+                self.jobs.entry(job).and_modify(|it| it.kept.is_input_touched = true);
             }
             Command::InputVerified(job, site, verdict) => {
                 self.jobs

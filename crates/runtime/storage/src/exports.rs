@@ -10,7 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::export::{self, Rules};
+use gridspan_model::{
+    export::{self, Rules},
+    job::SiteFile,
+};
 
 /// Opens a regular file that really lies under an export.
 ///
@@ -114,12 +117,22 @@ pub fn watch_mappings(file: &File) -> bool {
 
 /// Changes whenever the file does, and is the same on every host that sees the file. The inode
 /// tells apart two files that were written within one tick of the clock.
+///
+/// The lower half leaves out the time of the inode's last change: see [`is_only_touched`].
 pub fn stamp(metadata: &Metadata) -> u64 {
-    let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(times.map(i64::to_le_bytes).as_flattened());
-    let hash = hasher.update(&metadata.ino().to_le_bytes()).finalize();
-    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+    let hash = |fields: &[i64]| {
+        let bytes = Vec::from_iter(fields.iter().flat_map(|it| it.to_le_bytes()));
+        u64::from(u32::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0]))
+    };
+    let written = [metadata.ino() as i64, metadata.mtime(), metadata.mtime_nsec()];
+    let changed = [metadata.ctime(), metadata.ctime_nsec()];
+    hash(&[&written[..], &changed].concat()) << 32 | hash(&written)
+}
+
+/// Whether this is the file that was listed, with the same length and time of modification. Only
+/// its bytes can then tell whether it has changed.
+pub fn is_only_touched(listed: &SiteFile, now: &Metadata) -> bool {
+    now.len() == listed.bytes && stamp(now) as u32 == listed.stamp as u32
 }
 
 #[cfg(test)]

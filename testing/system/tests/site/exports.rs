@@ -51,6 +51,30 @@ fn an_input_that_is_removed_cut_short_or_turned_into_a_link_fails_the_job() {
     assert!(reasons.iter().any(|reason| message.contains(reason)), "{message}");
 }
 
+/// Starts a job on far more chunks than a site reads ahead, and runs the script beside its input.
+fn meanwhile(world: &World, id: &str, script: &str) {
+    fs::write(world.exported(id), vec![b'o'; 300 << 20]).unwrap();
+    let kernel =
+        format!("cd $OUTSIDE; touch {id}; until [ -e {id}.go ]; do sleep 0.02; done; head -c 1");
+    world.submit(id, &format!("-i {id} --split bytes:1048576 --reduce concat"), &kernel);
+    world.wait_for_word(id);
+    world.lab.run("north", script);
+    fs::write(world.outside(&format!("{id}.go")), "").unwrap();
+}
+
+#[test]
+fn an_input_whose_stamp_moves_is_hashed_and_fails_its_job_only_if_its_bytes_have_changed() {
+    let world = World::new(ONE_BUSY_SITE);
+    meanwhile(&world, "same", "chmod g+w same; ln same backup");
+    assert_eq!(world.result("same"), [b'o'; 300]);
+    world.lab.run("north", "rm same backup");
+    let write = "touch -r other date; for at in 0 299; do \
+                 printf n | dd of=other bs=1M seek=$at conv=notrunc; done; touch -r date other";
+    meanwhile(&world, "other", write);
+    let message = world.failure("other");
+    assert!(message.contains("other: it has changed"), "{message}");
+}
+
 #[test]
 fn chunks_larger_than_a_gateways_memory_pass_through_its_disk() {
     const MEMORY_BYTES: u64 = 96 << 20;

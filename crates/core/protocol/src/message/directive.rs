@@ -48,6 +48,8 @@ pub struct JobDirective {
     pub job: JobId,
     /// The job has ended without a result: stop its kernels, and upload what is finished.
     pub is_stopped: bool,
+    /// An input has been touched: read it all the same, and verify it.
+    pub is_input_touched: bool,
     /// The job's description. It is sent only until the site has reported on the job.
     pub spec: Option<Arc<JobSpec>>,
     /// The job's claim on slots, against the other jobs'.

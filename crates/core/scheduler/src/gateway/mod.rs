@@ -92,6 +92,11 @@ impl Gateway {
         self.leader.as_ref().and_then(|leader| leader.time_left(job)).unwrap_or_default()
     }
 
+    /// Whether the log says that an input of the job has been touched.
+    pub fn is_input_touched(&self, job: JobId) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.touched_inputs.contains(&job))
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.site.effects.pop_front().or_else(|| self.warmer.poll())
     }

@@ -365,7 +365,7 @@ impl Pass<'_> {
         verdict: &Result<Verified, String>,
     ) -> Step {
         let entry = self.catalog().job(job).filter(|entry| entry.ending.is_none());
-        let work = entry.and_then(Entry::divisible).filter(|work| work.needs.verifies_input);
+        let work = entry.and_then(|it| it.divisible().filter(|work| it.kept.verifies_input(work)));
         if gateway.role != Role::Gateway
             || !work
                 .is_some_and(|work| work.survey.stretches.iter().any(|it| it.site == gateway.site))

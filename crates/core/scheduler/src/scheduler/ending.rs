@@ -20,6 +20,7 @@ use crate::{
     reducer::Inventory,
     tuning::{ABSENCE, SLOW_ROUND},
 };
+use gridspan_protocol::recovery::TOUCHED;
 
 impl ScheduledJob {
     /// Whether to delay the job's end for the sites' counts of chunks, which go into its record. A
@@ -51,7 +52,7 @@ impl ScheduledJob {
             (reducers::saved_result(view, inventories), view.catalog.job(self.job())?);
         let work = &self.work;
         let computed_from = match saved {
-            Some(Outcome::Saved(blob)) if work.needs.verifies_input => {
+            Some(Outcome::Saved(blob)) if entry.kept.verifies_input(work) => {
                 Some(self.inputs_of(blob, inventories)?)
             }
             _ => None,
@@ -76,6 +77,16 @@ impl ScheduledJob {
             Ok(None) => {}
             Ok(skip) => return skip,
             Err(why) => _ = self.failure.get_or_insert(why),
+        }
+        let is_touched = |why: &String| why.ends_with(TOUCHED);
+        let is_logged = view.catalog.job(self.job()).is_none_or(|it| it.kept.is_input_touched);
+        let may_propose = self.ending_at.is_none_or(|at| now - at >= SLOW_ROUND);
+        if !is_logged
+            && may_propose
+            && self.present().any(|(_, it)| it.report.waiting_for.as_ref().is_some_and(is_touched))
+        {
+            self.ending_at = Some(now);
+            return Some(Command::InputTouched(self.job()));
         }
         self.disk_trouble = inventories.iter().find_map(|(replica, inventory)| {
             Some(format!(

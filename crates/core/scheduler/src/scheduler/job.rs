@@ -349,6 +349,7 @@ impl ScheduledJob {
         JobDirective {
             job: self.job,
             is_stopped: false,
+            is_input_touched: false,
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),

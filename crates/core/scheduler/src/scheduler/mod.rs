@@ -296,7 +296,11 @@ impl Scheduler {
         let leads = leadership.is_some_and(|leadership| leadership.gateway == gateway);
         let jobs = self.jobs.values().filter(|run| leads && run.is_admitted());
         let directives = jobs.map(|run| {
-            run.directive_for(gateway.site, self.sites.needs_spec(now, gateway, run.job()))
+            let mut directive =
+                run.directive_for(gateway.site, self.sites.needs_spec(now, gateway, run.job()));
+            directive.is_input_touched =
+                view.catalog.job(run.job()).is_some_and(|it| it.kept.is_input_touched);
+            directive
         });
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {

@@ -90,6 +90,9 @@ impl Driver {
         self.gateway.set_compression(parts.collect());
         for (&id, job) in jobs.iter() {
             job.set_time_left(self.gateway.time_left(id));
+            if self.gateway.is_input_touched(id) {
+                job.manifest.is_verified.send_replace(true);
+            }
         }
         drop(jobs);
         self.handle(Event::Tick(self.context.fabric.network()));

@@ -15,6 +15,7 @@ use gridspan_protocol::{
     cache::Version,
     call::{Call, Machine, Read},
     get::Get,
+    recovery::TOUCHED,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Stream, heartbeat};
@@ -206,6 +207,9 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
                 return Some(machine);
             }
             Err(Refusal::Fault(SourceFault::Fatal(_))) => refuser = Some(machine),
+            Err(Refusal::Fault(SourceFault::OutOfReach(why))) if why.ends_with(TOUCHED) => {
+                return Some(machine);
+            }
             Err(_) => {}
         }
     }

@@ -8,13 +8,16 @@ use std::{
 
 use gridspan_model::{
     Chunk, Priority,
-    export::Access,
+    export::{Access, OnTouch},
     job::{MAX_CHUNK_BYTES, Malformed, Manifest, Page, PageEntry, PageTable, Selection},
 };
 use gridspan_protocol::call::Read;
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::Fabric;
-use tokio::{io::AsyncReadExt, sync::OnceCell};
+use tokio::{
+    io::AsyncReadExt,
+    sync::{OnceCell, watch},
+};
 
 use crate::blob_store;
 
@@ -28,6 +31,8 @@ pub struct ManifestReader {
     manifest: Manifest,
     /// Goes with every read of the files that it lists.
     pub access: Arc<Access>,
+    /// Whether the job verifies its input, which it may begin to do at any time.
+    pub is_verified: watch::Sender<bool>,
     table: OnceCell<PageTable>,
     /// By their first chunks, the latest used last. All who want one page share one load.
     pages: Mutex<VecDeque<(Chunk, Slot)>>,
@@ -35,7 +40,14 @@ pub struct ManifestReader {
 
 impl ManifestReader {
     pub fn new(manifest: Manifest, access: Access) -> Self {
-        Self { manifest, access: Arc::new(access), table: OnceCell::new(), pages: Mutex::default() }
+        let is_verified = watch::Sender::new(access.on_touch == OnTouch::Read);
+        Self {
+            manifest,
+            is_verified,
+            access: Arc::new(access),
+            table: OnceCell::new(),
+            pages: Mutex::default(),
+        }
     }
 
     pub async fn locate(&self, fabric: &Fabric, chunk: Chunk) -> Result<Read, SourceFault> {
@@ -45,7 +57,13 @@ impl ManifestReader {
         if chunk.header_bytes + (chunk.range.end - chunk.range.start) > MAX_CHUNK_BYTES {
             return Err(malformed());
         }
-        Ok(Read { chunk, access: self.access.clone() })
+        Ok(Read { chunk, access: self.access_to_chunks() })
+    }
+
+    /// Unlike a file that is being broadcast, a survey can be verified after it has been touched.
+    pub fn access_to_chunks(&self) -> Arc<Access> {
+        let on_touch = if *self.is_verified.borrow() { OnTouch::Read } else { OnTouch::Wait };
+        Arc::new(Access { on_touch, ..Access::clone(&self.access) })
     }
 
     pub async fn table(&self, fabric: &Fabric) -> Result<&PageTable, SourceFault> {

@@ -38,7 +38,7 @@ use gridspan_executor::{
 };
 use gridspan_launcher::Interconnect;
 pub use gridspan_launcher::PMIX_STORE;
-use gridspan_model::{JobId, Name, NodeId, Peer, Priority, Resources, Role, config::NodeConfig};
+use gridspan_model::{JobId, NodeId, Peer, Priority, Resources, Role, User, config::NodeConfig};
 use gridspan_protocol::{
     call::{Call, Machine},
     exports::Exports,
@@ -103,7 +103,7 @@ pub struct Context {
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
     /// By user, the latest first.
-    compiled: Mutex<Vec<(Name, Arc<CompiledCode>)>>,
+    compiled: Mutex<Vec<(User, Arc<CompiledCode>)>>,
     connections: Connections,
     loads: Semaphore,
     combines: Semaphore,
@@ -215,7 +215,7 @@ impl Context {
     }
 
     /// What this user's kernels have compiled here. The node keeps that of its latest few users.
-    fn compiled_code_of(&self, user: Name) -> Arc<CompiledCode> {
+    fn compiled_code_of(&self, user: User) -> Arc<CompiledCode> {
         const USERS: usize = 4;
         let mut all = self.compiled.lock().unwrap();
         let known = all.extract_if(.., |(known, _)| *known == user).next();

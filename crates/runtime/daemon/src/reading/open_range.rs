@@ -9,10 +9,11 @@ use std::{
 };
 
 use bytes::BytesMut;
-use gridspan_model::{Digest, Site, job::SiteFile};
+use gridspan_model::{Digest, Site, export::OnTouch};
 use gridspan_protocol::{
     cache::{Export, Terms, Version},
     call::Read,
+    recovery::TOUCHED,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_storage::exports;
@@ -63,7 +64,7 @@ impl OpenRange {
             0 => Ok(Vec::new()),
             bytes => gridspan_seismic::chunk_headers(&file, bytes),
         };
-        require_unchanged(&file, named)?;
+        require_unchanged(&file, &request)?;
         Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })
     }
 
@@ -138,7 +139,7 @@ impl OpenRange {
 
     pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
         let read = self.file.read_exact_at(bytes, start);
-        require_unchanged(&self.file, &self.request.file)?;
+        require_unchanged(&self.file, &self.request)?;
         read.map_err(|error| out_of_reach(&self.request.file, error))
     }
 }
@@ -160,12 +161,17 @@ fn terms(
     Ok(Terms { export, may_keep: rules.keep, is_immutable: rules.immutable })
 }
 
-fn require_unchanged(file: &File, named: &SiteFile) -> Result<(), SourceFault> {
-    let metadata = file.metadata().map_err(|error| out_of_reach(named, error))?;
-    if (metadata.len(), exports::stamp(&metadata)) != (named.bytes, named.stamp) {
-        return Err(fatal(named, "it has changed since the job was submitted"));
+fn require_unchanged(file: &File, request: &Read) -> Result<(), SourceFault> {
+    let named = &request.file;
+    let now = file.metadata().map_err(|error| out_of_reach(named, error))?;
+    if (now.len(), exports::stamp(&now)) == (named.bytes, named.stamp) {
+        return Ok(());
     }
-    Ok(())
+    match (exports::is_only_touched(named, &now), request.access.on_touch) {
+        (true, OnTouch::Read) => Ok(()),
+        (true, OnTouch::Wait) => Err(out_of_reach(named, TOUCHED)),
+        _ => Err(fatal(named, "it has changed since the job was submitted")),
+    }
 }
 
 /// Answers from what this machine sees.

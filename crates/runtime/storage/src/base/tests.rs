@@ -7,6 +7,7 @@ fn read(server: &Server, user: &str, path: &Path) -> Reply {
         user: format!("{user}@a").parse().unwrap(),
         sites: <_>::default(),
         may_relay: false,
+        on_touch: <_>::default(),
     };
     let stamp = path.metadata().map_or(0, |it| exports::stamp(&it));
     server.answer(

@@ -41,6 +41,9 @@ const FILES_A_THREAD: usize = 1024;
 const BYTES_A_THREAD: u64 = 256 << 20;
 const MAX_THREADS: usize = 8;
 
+/// A file that is touched during each of so many readings counts as changed.
+const MOST_READINGS: usize = 8;
+
 /// A machine's view of the folders that its site exports.
 #[derive(Clone, Debug)]
 pub struct FileSource {
@@ -165,23 +168,25 @@ impl FileSource {
 
     /// The digest of each chunk as a kernel gets it, with the file's headers in front.
     pub fn hash_chunks(&self, segment: &Segment) -> Result<Vec<Digest>, String> {
+        self.read_steadily(&segment.input.file, |file| Self::hash_chunks_of(file, segment))
+    }
+
+    fn hash_chunks_of(file: &File, segment: &Segment) -> Result<Vec<Digest>, String> {
         let input = &segment.input;
-        let (file, named) = (self.open(&input.file)?, input.file.clone());
-        let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", named.path.display());
+        let failed =
+            |error: &dyn std::fmt::Display| format!("{}: {error}", input.file.path.display());
         let headers = match input.header_bytes {
             0 => Vec::new(),
-            bytes => gridspan_seismic::chunk_headers(&file, bytes).map_err(|it| failed(&it))?,
+            bytes => gridspan_seismic::chunk_headers(file, bytes).map_err(|it| failed(&it))?,
         };
         let hash = |range: &Range<u64>| {
             let mut hasher = blake3::Hasher::new();
             hasher.update(&headers);
-            hashing::update(&mut hasher, &file, range.clone()).map_err(|it| failed(&it))?;
+            hashing::update(&mut hasher, file, range.clone()).map_err(|it| failed(&it))?;
             Ok(Digest(hasher.finalize().into()))
         };
         let ranges: Vec<_> = segment.chunks().map(|chunk| chunk.range).collect();
-        let digests =
-            map_on_threads(&ranges, (segment.chunk_bytes() / BYTES_A_THREAD) as usize, hash);
-        self.open(&named).and(digests)
+        map_on_threads(&ranges, (segment.chunk_bytes() / BYTES_A_THREAD) as usize, hash)
     }
 
     /// As [`hash`](Self::hash), unless the file's stamp will show any write to it.
@@ -193,9 +198,10 @@ impl FileSource {
 
     /// The digest of the file's bytes.
     pub fn hash(&self, file: &SiteFile) -> Result<Digest, String> {
-        let digest = hashing::digest(&self.open(file)?, file.bytes);
-        self.open(file)?;
-        digest.map_err(|error| format!("{}: {error}", file.path.display()))
+        self.read_steadily(file, |opened| {
+            hashing::digest(opened, file.bytes)
+                .map_err(|it| format!("{}: {it}", file.path.display()))
+        })
     }
 
     pub fn divide(&self, file: SiteFile, split: &Split) -> Result<Input, String> {
@@ -206,19 +212,39 @@ impl FileSource {
             Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
             Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
         };
-        let opened = self.open(&file)?;
-        let layout = by.and_then(|by| gridspan_seismic::scan(&opened, format, by));
-        let layout = layout.map_err(|error| format!("{}: {error}", file.path.display()))?;
+        let failed = |error| format!("{}: {error}", file.path.display());
+        let by = by.map_err(failed)?;
+        let scan = |opened: &File| gridspan_seismic::scan(opened, format, by).map_err(failed);
+        let layout = self.read_steadily(&file, scan)?;
         let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
-        self.open(&file)?;
         Ok(Input { file, header_bytes: layout.header_bytes, runs: runs.collect() })
+    }
+
+    /// Reads one state of the file, again if it is touched meanwhile. That may be a later state than
+    /// the one that was listed, if the file has been touched since.
+    fn read_steadily<T>(
+        &self,
+        file: &SiteFile,
+        read: impl Fn(&File) -> Result<T, String>,
+    ) -> Result<T, String> {
+        for _ in 0..MOST_READINGS {
+            let (opened, before) = self.open_path(file.path.clone())?;
+            if !opened.metadata().is_ok_and(|now| exports::is_only_touched(file, &now)) {
+                break;
+            }
+            let outcome = read(&opened);
+            if self.describe(file.path.clone())? == before {
+                return outcome;
+            }
+        }
+        Err(changed(file))
     }
 
     /// Fails unless the file is still as it was found.
     pub fn open(&self, file: &SiteFile) -> Result<File, String> {
         let (opened, now) = self.open_path(file.path.clone())?;
         if now != *file {
-            return Err(format!("{}: it has changed while it was being read", file.path.display()));
+            return Err(changed(file));
         }
         Ok(opened)
     }
@@ -243,6 +269,10 @@ impl FileSource {
         let folders = if folders.is_empty() { "none".into() } else { folders.join(", ") };
         format!("{}: not under a folder that {} exports ({folders})", path.display(), self.site)
     }
+}
+
+fn changed(file: &SiteFile) -> String {
+    format!("{}: it has changed while it was being read", file.path.display())
 }
 
 /// Keeps the order, and reports the first error in it.

@@ -60,6 +60,8 @@ pub struct Leader {
     touched: BTreeSet<JobId>,
     open: BTreeSet<JobId>,
     next_job: JobId,
+    /// The jobs that verify their input because it has been touched.
+    pub touched_inputs: BTreeSet<JobId>,
 }
 
 impl Leader {
@@ -87,6 +89,7 @@ impl Leader {
             touched: BTreeSet::new(),
             open: BTreeSet::new(),
             next_job: JobId(0),
+            touched_inputs: BTreeSet::new(),
         };
         sessions.for_each(|hello| leader.request_inventory(site, hello.clone()));
         leader
@@ -208,6 +211,8 @@ impl Leader {
             (self.open, self.next_job) = (open, directive.next_job);
             self.forget_ended_jobs(site);
         }
+        self.touched_inputs =
+            directive.jobs.iter().filter(|it| it.is_input_touched).map(|it| it.job).collect();
         for job_directive in directive.jobs {
             let id = job_directive.job;
             if let Some(spec) = job_directive.spec.as_ref().filter(|_| !self.jobs.contains_key(&id))

@@ -1,4 +1,5 @@
-//! Shows that a job read one state of its files, where their stamps cannot.
+//! Shows that a job read one state of its files, where their stamps cannot: on file systems whose
+//! stamps miss writes, and once a stamp has moved although the file seems not to have been written.
 //!
 //! Beside the job, the leader of each site that holds input hashes it twice. If the two passes
 //! agree, the files had just those bytes at the moment between them. The log is told their digest,
@@ -48,7 +49,8 @@ struct Verifier<'a> {
 /// stands.
 pub async fn verify_input(context: Arc<Context>, job: Arc<GatewayJob>) {
     let site = context.fabric.peer().site;
-    if job.work.needs.verifies_input && job.work.survey.holders().any(|it| it == site) {
+    if job.work.survey.holders().any(|it| it == site) {
+        let _ = job.manifest.is_verified.subscribe().wait_for(|&it| it).await;
         let verdict = Verifier { context: &context, job: &job }.verdict().await;
         tracing::info!(job = %job.id, is_unchanged = verdict.is_ok(), "the input has been hashed twice");
         relay::record(&context, Request::InputVerified(job.id, verdict)).await;
@@ -207,7 +209,7 @@ impl<'a> Verifier<'a> {
         own: impl Fn() -> Own,
     ) -> Result<T, String> {
         let chunk = ChunkLocation { file: file.clone(), header_bytes: 0, range: 0..0 };
-        let read = Read { chunk, access: self.job.manifest.access.clone() };
+        let read = Read { chunk, access: self.job.manifest.access_to_chunks() };
         retry(|| async {
             let answer = match find_reader(self.context, &read).await? {
                 Some(host) => ask_host(self.context, host, question.clone()).await,
