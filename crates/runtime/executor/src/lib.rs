@@ -67,7 +67,7 @@ pub enum Error {
 /// Runs any number of one job's chunks at once, each in a sandbox to itself.
 pub struct Runner {
     setup: Setup,
-    /// Sandboxes that can be used again, because their last kernel left no files.
+    /// Sandboxes that have been cleared for another chunk.
     clean: Mutex<Vec<(Sandbox, Lease)>>,
     compiled: Arc<CompiledCode>,
     idle: Arc<IdleKernels>,
@@ -163,7 +163,8 @@ impl Runner {
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         sandbox.gpu_memory.clear();
-        if compiled.close().await && !process.child.wait().await?.left_files {
+        let left_shared_memory = process.child.wait().await?.left_shared_memory;
+        if compiled.close().await && !left_shared_memory && sandbox.clear().is_ok() {
             self.clean.lock().unwrap().push((sandbox, compiled));
         }
         Ok(stderr)

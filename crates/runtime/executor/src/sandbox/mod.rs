@@ -21,6 +21,7 @@ mod usage;
 mod view;
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     os::{
         fd::{OwnedFd, RawFd},
@@ -130,6 +131,8 @@ pub struct Sandbox {
     folder: Folder,
     view: View,
     firewall: Firewall,
+    /// What was in its home and its temporary folder before any program ran.
+    furniture: BTreeSet<PathBuf>,
     /// Given back only once its last process has ended.
     pub(crate) gpu_memory: Vec<tokio::sync::OwnedSemaphorePermit>,
     cgroup: Option<Cgroup>,
@@ -165,6 +168,12 @@ impl Folder {
 
     fn temporary_inside(&self, isolation: Isolation) -> PathBuf {
         if isolation == Isolation::Namespaces { "/tmp".into() } else { self.temporary() }
+    }
+
+    /// What lies directly in the home and the temporary folder.
+    fn entries(&self) -> io::Result<BTreeSet<PathBuf>> {
+        let entries = self.home().read_dir()?.chain(self.temporary().read_dir()?);
+        entries.map(|entry| Ok(entry?.path())).collect()
     }
 
     /// Restores permissions if it must, since a program may have removed its own.
@@ -204,6 +213,7 @@ impl Sandbox {
         self.control.set_nonblocking(true)?;
         let mut control = tokio::net::UnixStream::from_std(self.control.try_clone()?)?;
         readiness(protocol::read(&mut control).await?)?;
+        self.furniture = self.folder.entries()?;
         if policy.has_firewall() {
             let has_spoken = || match protocol::is_silent(&self.control) {
                 true => Err(io::ErrorKind::WouldBlock.into()),
@@ -244,9 +254,30 @@ impl Sandbox {
             folder,
             view,
             firewall: Firewall::default(),
+            furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
             cgroup,
         })
+    }
+
+    /// Takes away the files that its programs have left, which costs far less than a new sandbox.
+    /// If this fails, the sandbox must not be used again.
+    pub(crate) fn clear(&self) -> io::Result<()> {
+        let entries = self.folder.entries()?;
+        if !entries.is_superset(&self.furniture) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        if entries.len() > self.furniture.len() {
+            let parent = self.folder.0.with_file_name("");
+            let trash = Folder(tempfile::TempDir::with_prefix_in("trash-", parent)?.keep());
+            let mut left = entries.difference(&self.furniture).enumerate();
+            let moved =
+                left.try_for_each(|(place, it)| fs::rename(it, trash.0.join(place.to_string())));
+            // Removing a large file takes long.
+            thread::Builder::new().spawn(move || trash.remove())?;
+            moved?;
+        }
+        Ok(())
     }
 
     /// False if somebody has killed its subreaper.

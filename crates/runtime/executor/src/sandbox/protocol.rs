@@ -72,8 +72,8 @@ pub struct Ending {
     pub(super) wait_status: i32,
     /// Why the subreaper killed it.
     pub excess: Option<Excess>,
-    /// Whether the sandbox's own folders hold more than they did at first.
-    pub left_files: bool,
+    /// Whether the sandbox's own `/dev/shm` holds more than it did at first.
+    pub left_shared_memory: bool,
 }
 
 impl Ending {

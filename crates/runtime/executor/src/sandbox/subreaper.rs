@@ -270,8 +270,9 @@ impl Subreaper {
             if self.programs.is_empty() {
                 kill_everything();
             }
-            let (wait_status, left_files) = (status.as_raw(), self.meter.has_new_files());
-            protocol::report(&program.socket, &Ending { wait_status, excess, left_files });
+            let (wait_status, left_shared_memory) =
+                (status.as_raw(), self.meter.has_new_shared_memory());
+            protocol::report(&program.socket, &Ending { wait_status, excess, left_shared_memory });
         }
     }
 }

@@ -114,7 +114,12 @@ impl Meter {
             .or(self.scratch_excess(&orphans))
     }
 
-    pub(super) fn has_new_files(&self) -> bool {
+    pub(super) fn has_new_shared_memory(&self) -> bool {
+        let mut own = self.own.iter().filter(|(folder, _)| folder == Path::new("/dev/shm"));
+        own.any(|(folder, count)| entries(folder).count() != *count)
+    }
+
+    fn has_new_files(&self) -> bool {
         self.own.iter().any(|(folder, count)| entries(folder).count() != *count)
     }
 
