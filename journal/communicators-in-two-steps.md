@@ -26,3 +26,6 @@ A window skips the step, since its component ends with a barrier of its own. Tha
 
 **MPICH** hides every inner function, and checks that a new group is within its parent, so neither trick applies. Its control variables could make
 the inner all-reduce a star, of two crossings. They are global to the process, so another thread's all-reduce could see them at one rank and not at another. Not built.
+
+**Removed in 0.4.** It found fields by comparing heap memory and overwrote function pointers, in every Open MPI 4 and 5.0, to save half a second for
+each communicator. A wrong guess there would corrupt a user's program. It was last in 93416b2c. What is left is the first row of the table.

@@ -39,7 +39,6 @@ pub use {
     abi::is,
     calls::yielding,
     waiting::{waiting, without_sleeping},
-    windows::window_ends_in_a_barrier,
 };
 
 /// An integer, a pointer or an MPI handle, as one register or stack slot holds it.

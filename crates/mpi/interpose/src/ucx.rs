@@ -3,7 +3,6 @@
 //! for the launcher.
 
 use std::{
-    env,
     ffi::{CStr, c_char, c_int},
     fs::File,
     path::Path,
@@ -50,8 +49,6 @@ const WITHOUT_ENDPOINT: [&str; 13] = [
 
 /// MPICH's own worker, which is the first whose address is asked for in `MPI_Init`.
 static WORKER: AtomicUsize = AtomicUsize::new(0);
-/// The length of an address that has no frame, or zero if that is unknown.
-static UNFRAMED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static MAY_BE_LAZY: AtomicBool = AtomicBool::new(false);
 static INITIALIZING: AtomicBool = AtomicBool::new(false);
 static FINALIZING: AtomicBool = AtomicBool::new(false);
@@ -88,21 +85,17 @@ unsafe extern "C" fn ucp_worker_get_address(
         && INITIALIZING.load(Relaxed)
         && abi::is(Abi::Mpich, "")
         && WORKER.compare_exchange(0, worker, Relaxed, Relaxed).is_ok();
-    let (true, Some(world)) = (is_mpichs_own, world()) else { return status };
+    let (true, Some(_)) = (is_mpichs_own, world()) else { return status };
     let imports = abi::loaded().first().and_then(|(_, path)| imports_from_ucx(path));
     // If it imports nothing, it uses UCX through some other library.
     let Some(imports) = imports.filter(|names| !names.is_empty()) else { return status };
     MAY_BE_LAZY.store(imports.iter().all(|name| may_take_false_handles(name)), Relaxed);
     // SAFETY: UCX has just written an address and its length there. The frame is never freed.
     unsafe {
-        if world.is_upgraded {
-            let length = (*bytes as u32).to_le_bytes();
-            let framed = [&[FRAMED], &length[..], slice::from_raw_parts(*address, *bytes)].concat();
-            ucp_worker_release_address(worker, *address);
-            (*bytes, *address) = (framed.len(), framed.leak().as_mut_ptr());
-        } else if has_one_tcp_device() {
-            UNFRAMED_BYTES.store(*bytes, Relaxed);
-        }
+        let length = (*bytes as u32).to_le_bytes();
+        let framed = [&[FRAMED], &length[..], slice::from_raw_parts(*address, *bytes)].concat();
+        ucp_worker_release_address(worker, *address);
+        (*bytes, *address) = (framed.len(), framed.leak().as_mut_ptr());
     }
     status
 }
@@ -118,12 +111,6 @@ unsafe extern "C" fn ucp_worker_release_address(worker: Word, address: *mut u8) 
             next!("ucp_worker_release_address", Release)(worker, address)
         }
     }
-}
-
-/// Release 0.2 frames nothing. Beside it every rank has one TCP device, and so one length of address.
-fn has_one_tcp_device() -> bool {
-    env::var("UCX_TLS").is_ok_and(|transports| transports == "tcp,self")
-        && env::var("UCX_NET_DEVICES").is_ok_and(|it| it != "all" && !it.contains([',', '^']))
 }
 
 /// A lazy endpoint's handle is false, so every call to which the MPI may pass it must be wrapped below.
@@ -160,7 +147,7 @@ unsafe extern "C" fn ucp_ep_create(
             at if *at == FRAMED => {
                 (at.add(FRAME_BYTES), u32::from_le_bytes(*at.add(1).cast()) as usize)
             }
-            at => (at, UNFRAMED_BYTES.load(Relaxed)),
+            at => (at, 0),
         }
     };
     if bytes == 0 || worker != WORKER.load(Relaxed) || !MAY_BE_LAZY.load(Relaxed) {

@@ -5,7 +5,6 @@
 //! have one thread in MPI, so the refusal is put off until a second one appears.
 
 use std::{
-    cell::Cell,
     ffi::c_int,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -16,10 +15,6 @@ use gridspan_rank::protocol::NATIVE_VARIABLE;
 use crate::{Word, abi, fail, waiting};
 
 static IS_REFUSAL_PUT_OFF: AtomicBool = AtomicBool::new(false);
-
-thread_local! {
-    static IS_ON_WINDOW: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Names the one-sided components that work over TCP, unless the user has. They depend on Open MPI's
 /// version, which the launcher cannot know.
@@ -88,15 +83,6 @@ pub fn on_window(call: impl FnOnce() -> c_int) -> c_int {
         if IS_REFUSAL_PUT_OFF.load(Relaxed) && waiting::is_threaded() {
             fail("Open MPI has no one-sided calls over TCP when several threads call MPI");
         }
-        IS_ON_WINDOW.set(true);
-        let code = call();
-        IS_ON_WINDOW.set(false);
-        code
+        call()
     })
-}
-
-/// Whether this thread is making a window with Open MPI 4's component for TCP. That sends nothing on
-/// the window's communicator before a barrier of its own.
-pub fn window_ends_in_a_barrier() -> bool {
-    IS_ON_WINDOW.get() && std::env::var("OMPI_MCA_osc").is_ok_and(|it| it == "sm,pt2pt")
 }

@@ -54,8 +54,6 @@ pub struct Launcher {
     interface: String,
     /// Whether this node has several ranks, and they are to share memory.
     shares_memory: bool,
-    /// Whether the ranks of all nodes have release 0.3 or later.
-    pub is_upgraded: bool,
     pmi: Option<Arc<pmi::Server>>,
     pmix: Option<pmix::Namespace>,
     pmi_connections: JoinSet<std::io::Result<()>>,
@@ -82,16 +80,7 @@ impl Launcher {
             .then(|| pmi::Server::new(layout.world_size, layout.ranks.len(), requests));
         let (interface, pmi_connections) = (interface_with(layout.address)?, JoinSet::new());
         Ok((
-            Self {
-                layout,
-                linkages,
-                interface,
-                shares_memory: false,
-                is_upgraded: false,
-                pmi,
-                pmix,
-                pmi_connections,
-            },
+            Self { layout, linkages, interface, shares_memory: false, pmi, pmix, pmi_connections },
             receiver,
         ))
     }
@@ -182,7 +171,6 @@ impl Launcher {
             may_trace: self.layout.may_trace,
             spans_nodes: ranks.len() < *world_size as usize,
             spans_sites: self.layout.spans_sites,
-            is_upgraded: self.is_upgraded,
         };
         settings.extend(transports.settings());
         settings.extend([

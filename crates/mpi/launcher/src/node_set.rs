@@ -138,9 +138,6 @@ impl Member<'_> {
         };
         let (linkage, warning) = ([(0, linkage)].into(), &warning);
         let (mut launcher, mut requests) = Launcher::new(layout, linkage).map_err(start_error)?;
-        // A node set cannot ask its nodes for their releases. But a site that names an interconnect
-        // has upgraded, since that setting is new in 0.3.
-        launcher.is_upgraded = !self.interconnect.is_automatic();
         let firewalls = Vec::from_iter(kernels.iter().map(|it| it.sandbox.firewall().clone()));
         let mut runs = Vec::new();
         for (mut kernel, &(rank, input, output)) in kernels.into_iter().zip(ranks) {

@@ -19,21 +19,14 @@ pub struct Transports<'a> {
     pub may_trace: bool,
     pub spans_nodes: bool,
     pub spans_sites: bool,
-    /// Ranks of release 0.2 understand only addresses that are like their own: TCP's.
-    pub is_upgraded: bool,
 }
 
 impl Transports<'_> {
     pub fn settings(&self) -> Vec<(&'static str, String)> {
-        let Self { interconnect, interface, shares_memory, spans_sites, is_upgraded, .. } = *self;
-        let ports = match (is_upgraded, spans_sites) {
-            (false, _) => &[][..],
-            (true, true) => &interconnect.distinct_ports,
-            (true, false) => &interconnect.ports,
-        };
+        let Self { interconnect, interface, shares_memory, spans_sites, .. } = *self;
+        let ports = if spans_sites { &interconnect.distinct_ports } else { &interconnect.ports };
         // With no tunnel to serve, the MPI chooses as it does under its own launcher.
-        let is_free =
-            is_upgraded && !spans_sites && (interconnect.is_automatic() || !ports.is_empty());
+        let is_free = !spans_sites && (interconnect.is_automatic() || !ports.is_empty());
         let may_use_rdma = !ports.is_empty() || (is_free && interconnect.has_rdma);
         // Only a message on a socket wakes a rank that sleeps.
         let spins = shares_memory || may_use_rdma;
@@ -48,12 +41,11 @@ impl Transports<'_> {
         } else if !may_use_rdma {
             set("UCX_NET_DEVICES", interface);
         }
-        match (is_upgraded, shares_memory, self.may_trace) {
-            (false, ..) => set("UCX_TLS", "tcp,self"),
+        match (shares_memory, self.may_trace) {
             // Another node may be on this host.
-            (true, false, _) => set("UCX_TLS", "^sm"),
-            (true, true, false) => set("UCX_TLS", "^cma,posix"),
-            (true, true, true) => {}
+            (false, _) => set("UCX_TLS", "^sm"),
+            (true, false) => set("UCX_TLS", "^cma,posix"),
+            (true, true) => {}
         }
         if !self.may_trace {
             set("OMPI_MCA_btl_vader_single_copy_mechanism", "none");
@@ -118,7 +110,6 @@ mod tests {
             may_trace: true,
             spans_nodes: true,
             spans_sites,
-            is_upgraded: true,
         };
         let settings = transports.settings();
         ["UCX_NET_DEVICES", "OMPI_MCA_pml", SPIN_VARIABLE].map(|name| {

@@ -81,7 +81,7 @@ impl Arguments {
     /// The addresses must be as MPI demands, for as long as the task lives.
     pub unsafe fn describe(self, kind: Kind, on: &Communicator) -> Option<(Signature, Task)> {
         let signature = Signature { kind, root: None, bytes: None, counts: 0 };
-        let is_compared = on.spans_sites() || !on.process.world.is_upgraded;
+        let is_compared = on.spans_sites();
         let mut reader = Reader { me: on.me, ranks: on.size(), is_compared, signature };
         let task = match self {
             Self::Barrier => Task::Barrier,

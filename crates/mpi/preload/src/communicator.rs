@@ -232,7 +232,7 @@ pub unsafe extern "C" fn inherit(
     // SAFETY: promised by the caller.
     unsafe {
         let parent = (*kept.cast::<Option<Arc<Communicator>>>()).as_ref();
-        let parent = parent.filter(|it| it.process.world.is_upgraded && it.name.get().is_some());
+        let parent = parent.filter(|it| it.name.get().is_some());
         *is_copied = parent.is_some().into();
         if let Some(parent) = parent {
             *copy = Box::into_raw(Box::new(Some(Arc::new(parent.duplicate())))).cast();

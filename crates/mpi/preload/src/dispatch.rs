@@ -23,7 +23,7 @@ pub unsafe fn dispatch(
     arguments: Arguments,
     vendor: impl FnOnce() -> c_int,
 ) -> c_int {
-    let Some(process) = Process::get().filter(|it| it.world.is_upgraded || !kind.is_new()) else {
+    let Some(process) = Process::get() else {
         return vendor();
     };
     if process.world.sites.len() == 1 && process.log.is_none() && !arguments.order_matters() {
@@ -47,7 +47,7 @@ pub unsafe fn dispatch(
             return vendor();
         }
         match &task {
-            Task::Reduce(reduction) if !communicator.spans_sites() && process.world.is_upgraded => {
+            Task::Reduce(reduction) if !communicator.spans_sites() => {
                 reduction.run_at_one_site(communicator)
             }
             _ => task.run(&Call::open(communicator, number, signature)),
@@ -75,7 +75,7 @@ pub unsafe fn dispatch_request(
 ) -> c_int {
     // SAFETY: promised by the caller.
     let ours = || unsafe {
-        let process = Process::get().filter(|it| it.world.is_upgraded && !request.is_null())?;
+        let process = Process::get().filter(|_| !request.is_null())?;
         let communicator = Communicator::of(process, handle)
             .filter(|it| it.name.get().is_some() && is_ours(it, &arguments))?;
         let (signature, task) = arguments.describe(kind, communicator)?;

@@ -16,7 +16,6 @@ use crate::{
     call::{Call, Kind, Signature},
     collectives,
     communicator::{self, Communicator, CommunicatorId},
-    constructors,
     inter_site::Transport,
     log::Log,
     vendor::*,
@@ -130,7 +129,6 @@ fn started() {
     let size = output(|size| unsafe { PMPI_Comm_size(MPI.world, size) });
     if size as usize == world.site_of.len() {
         PROCESS.get_or_init(|| Process::new(node, world));
-        constructors::start();
     }
 }
 

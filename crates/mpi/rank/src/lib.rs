@@ -37,9 +37,6 @@ pub struct World {
     pub site_of: Vec<u16>,
     /// For each rank, its address within its own site.
     pub addresses: Vec<Ipv4Addr>,
-    /// Whether every rank has release 0.3 or later. Otherwise all must keep to 0.2's messages.
-    #[serde(default)]
-    pub is_upgraded: bool,
 }
 
 /// The node that started this rank.

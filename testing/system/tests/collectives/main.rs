@@ -147,17 +147,6 @@ fn every_binding_reaches_the_replaced_collectives() {
     run_and_read_the_log(&format!("/usr/bin/python3 {}", sources().join("binding.py").display()));
 }
 
-#[test]
-fn open_mpi_s_windows_use_the_replaced_collectives() {
-    let lab = lab();
-    compile(&lab, "mpicc.openmpi", "../../../../examples/collectives/timed.c");
-    let log = tempfile::tempdir_in(lab.shared()).unwrap();
-    let variable = format!("GRIDSPAN_COLLECTIVE_LOG={}", log.path().display());
-    lab.run("north", &mpirun(&format!("-x {variable} ./program Window 8 0")));
-    let calls = kinds_and_hashes(&log.path().join("0-0.jsonl"));
-    assert!(calls.iter().any(|(kind, _)| kind == "Reduce_scatter_block"), "{calls:?}");
-}
-
 fn kinds_and_hashes(log: &Path) -> Vec<(String, u64)> {
     let call = |line: &str| {
         let line: serde_json::Value = serde_json::from_str(line).unwrap();

@@ -35,13 +35,6 @@ pub enum Kind {
     CommCreate,
 }
 
-impl Kind {
-    /// Whether release 0.2.0 leaves it to the vendor.
-    pub fn is_new(self) -> bool {
-        matches!(self, Self::Alltoallw | Self::Exscan | Self::Scan)
-    }
-}
-
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("MPI_")?;

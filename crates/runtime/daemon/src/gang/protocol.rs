@@ -147,10 +147,6 @@ pub struct Contribution {
     pub data: Vec<u8>,
     /// A rank that will never come, because it exited without calling `MPI_Init`.
     pub absent: Option<Rank>,
-    /// In the first fence, the ranks whose nodes run release 0.3 or later. An older site proxy drops
-    /// the count, so it is full either at every node or at none.
-    #[serde(default)]
-    pub upgraded_ranks: u32,
     /// Between sites: what the sender's ranks may know of the shared folder.
     #[serde(default)]
     pub clock: Clock,
@@ -164,7 +160,6 @@ impl FromIterator<Contribution> for Contribution {
             all.listeners.extend(contribution.listeners);
             all.data.extend(contribution.data);
             all.absent = all.absent.or(contribution.absent);
-            all.upgraded_ranks = all.upgraded_ranks.saturating_add(contribution.upgraded_ranks);
             all
         })
     }

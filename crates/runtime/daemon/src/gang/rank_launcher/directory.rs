@@ -38,7 +38,6 @@ impl Directory {
             sites: spec.parts.iter().map(|part| part.gateway.site).collect(),
             addresses: vec![Ipv4Addr::UNSPECIFIED; site_of.len()],
             site_of,
-            is_upgraded: false,
         };
         Self {
             world,
@@ -82,7 +81,6 @@ impl Directory {
     /// Sites may use the same private addresses, unless two ranks then also draw the same port.
     pub fn learn(&mut self, combined: &Contribution) -> Result<()> {
         require_one_mpi(combined)?;
-        self.world.is_upgraded |= combined.upgraded_ranks as usize == self.world.site_of.len();
         for &(rank, address) in &combined.addresses {
             self.world.addresses.get_mut(rank as usize).into_iter().for_each(|at| *at = address);
         }

@@ -180,16 +180,12 @@ async fn first_fence(
         .say(FromRankLauncher::Fence(Contribution {
             addresses,
             data: mpi.introduction(),
-            upgraded_ranks: launcher.spec.ranks.len() as u32,
             ..Contribution::default()
         }))
         .await;
     let combined = fences.recv().await.context("the gateway has gone")?;
     mpi.share_memory(&combined.data);
-    let mut directory = lock(&launcher.directory);
-    directory.learn(&combined)?;
-    mpi.is_upgraded = directory.world.is_upgraded;
-    Ok(())
+    lock(&launcher.directory).learn(&combined)
 }
 
 impl LocalRanks<'_> {

@@ -1,7 +1,5 @@
 //! The calls that make communicators. Each names its result, since a non-blocking collective could
-//! not. A split also gathers its colours in two tiers, and `open_mpi` shortens the rest.
-
-mod open_mpi;
+//! not. A split also gathers its colours in two tiers.
 
 use std::{ffi::c_int, sync::Arc};
 
@@ -15,18 +13,10 @@ use crate::{
     vendor::*,
 };
 
-/// Collective, in `MPI_Init`.
-pub fn start() {
-    // SAFETY: the world lives until MPI is finalized. Its duplicates need its attribute.
-    if let Some(world) = unsafe { ours(MPI.world) }.filter(|world| world.spans_sites()) {
-        open_mpi::start(world);
-    }
-}
-
 /// # Safety
 /// As for [`Communicator::of`].
 unsafe fn ours<'a>(handle: Handle) -> Option<&'a Arc<Communicator>> {
-    let process = Process::get().filter(|process| process.world.is_upgraded)?;
+    let process = Process::get()?;
     // SAFETY: promised by the caller.
     unsafe { Communicator::of(process, handle) }
 }
@@ -74,14 +64,11 @@ unsafe fn split(
     [colour, key]: [c_int; 2],
     made: *mut Handle,
 ) -> c_int {
-    let offer = open_mpi::Offer::reserve(0);
-    let [first, free] = offer.numbers();
-    let all = gather(on, [colour.into(), key.into(), first, free]);
+    let all = gather(on, [colour.into(), key.into()]);
     let is_member =
         |&rank: &c_int| colour != MPI.undefined && all[rank as usize][0] == i64::from(colour);
     let mut members = Vec::from_iter((0..on.size() as c_int).filter(is_member));
     members.sort_by_key(|&rank| all[rank as usize][1]);
-    offer.keep_for_next_constructor(all.iter().map(|&[.., first, free]| [first, free]));
     // SAFETY: promised by the caller.
     unsafe {
         let mut whole = output(|group| PMPI_Comm_group(parent, group));
