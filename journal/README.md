@@ -142,3 +142,4 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [A sandbox that starts empty](a-sandbox-that-starts-empty.md)
 - [One seal for a host's files](one-seal.md)
 - [What a kernel uses from outside its job](what-a-kernel-uses-from-outside.md)
+- [Three ways to the user's files, and one way back](three-ways-to-the-users-files.md)

@@ -75,7 +75,7 @@ libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, see
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let mut mirror = Mirror::new(Tree::new(Path::new("/work"), &[]), 0, 2);
+    let mut mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0, 2);
     let (mut locks, mut saved) = (Locks::default(), 0);
     for (step, number) in values(input).take(64).zip(0..) {
         let piece = |rank: bool| PieceId { rank: rank.into(), number };

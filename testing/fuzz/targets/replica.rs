@@ -125,6 +125,7 @@ fn mpi() -> Work {
         folder: Default::default(),
         programs: Default::default(),
 inherited: Default::default(),
+in_place: None,
     }))
 }
 

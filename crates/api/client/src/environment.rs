@@ -18,8 +18,8 @@ use gridspan_executor::sandbox::TEMPORARY_FOLDERS;
 /// As `--software`, this leaves every program to what each site has installed.
 pub const NO_SOFTWARE: &str = "none";
 
-const SYSTEM_FOLDERS: [&str; 9] =
-    ["/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc", "/opt", "/snap", "/nix"];
+const SYSTEM_FOLDERS: [&str; 11] =
+    ["/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc", "/opt", "/snap", "/nix", "/proc", "/sys"];
 
 /// The scripts of these name the programs that they start in plain words.
 const SHELLS: [&str; 7] = ["sh", "bash", "dash", "zsh", "ksh", "csh", "tcsh"];
@@ -126,7 +126,11 @@ pub fn is_own(folder: &Path) -> bool {
     let is_gridspans = env::current_exe().is_ok_and(|own| own.parent() == Some(&real));
     real.metadata().is_ok_and(|found| found.is_dir() && found.uid() == user)
         && !is_gridspans
-        && !SYSTEM_FOLDERS.iter().any(|system| real.starts_with(system))
+        && !is_system(&real)
+}
+
+pub fn is_system(real: &Path) -> bool {
+    SYSTEM_FOLDERS.iter().any(|system| real.starts_with(system))
 }
 
 /// Whether a folder holds too much else to be given to a job unasked, as the user's home does.
@@ -153,8 +157,7 @@ fn is_program(path: &Path) -> bool {
 /// `None` for anything but a script of the user's own.
 fn read_script(path: &Path) -> Option<String> {
     let real = path.canonicalize().ok().filter(|real| real.is_file())?;
-    let is_system = SYSTEM_FOLDERS.iter().chain(&["/proc", "/sys"]).any(|it| real.starts_with(it));
-    let mut file = File::open(&real).ok().filter(|_| !is_system)?;
+    let mut file = File::open(&real).ok().filter(|_| !is_system(&real))?;
     let mut bytes = vec![0; 2];
     file.read_exact(&mut bytes).ok()?;
     (bytes == b"#!" || path.extension().is_some_and(|end| end == "sh")).then_some(())?;

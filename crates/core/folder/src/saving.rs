@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use gridspan_model::{
@@ -113,7 +113,7 @@ impl Tree {
         let kept = BTreeSet::from_iter(
             paths.filter(|(path, id)| self.is_original(path, *id)).map(|it| it.1),
         );
-        let own = self.found.iter().filter(|(_, it)| it.path.starts_with(&*self.directory));
+        let own = self.found.iter().filter(|(_, it)| self.is_writable(&it.path));
         own.filter(move |(id, _)| !kept.contains(id)).map(|(_, it)| it.path.clone())
     }
 
@@ -146,18 +146,21 @@ impl Tree {
     /// leaves out: files with bytes that no pack holds, and folders that have moved unlisted. The
     /// user's originals are then the only copies, so none is removed or replaced unnoticed.
     pub fn change_set(&self) -> (ChangeSet, Vec<RawPath>) {
-        let originals = self.found.values().filter(|it| it.path.starts_with(&*self.directory));
+        let originals = self.found.values().filter(|it| self.is_writable(&it.path));
         let mut paths: BTreeMap<_, _> =
             originals.map(|it| (it.path.clone(), (Some(it), None))).collect();
         for (path, id) in self.paths() {
             paths.entry(path).or_default().1 = Some(id);
         }
-        paths.remove(&self.directory);
+        paths.retain(|path, (was, _)| {
+            was.is_none_or(|it| it.original.kind != Kind::Directory)
+                || self.writable_roots().all(|root| root != &**path)
+        });
         let (mut changes, mut first_names, mut left_out) =
             (Vec::new(), BTreeMap::new(), Vec::new());
         let mut only_copies = BTreeSet::new();
         for (absolute, (was, id)) in paths {
-            let path = RawPath::new(absolute.strip_prefix(&*self.directory).expect("it is within"));
+            let path = RawPath::new(absolute.strip_prefix(&*self.directory).unwrap_or(&absolute));
             let was = was.map(|it| it.original.clone());
             let Some(id) = id else {
                 changes.push(Change { path, was, now: None });
@@ -201,12 +204,18 @@ impl Tree {
         self.found.get(&id).is_some_and(|it| it.path == *path) && self.inodes[&id].version == 0
     }
 
-    /// Every name in the working directory, as an absolute path.
+    /// Every name that ranks can change, as an absolute path.
     fn paths(&self) -> Vec<(RawPath, InodeId)> {
-        let root = self.found.iter().find(|(_, it)| it.path == self.directory);
+        let is_inner = |path: &Path| path.parent().is_some_and(|above| self.is_writable(above));
+        let roots = self.found.iter().filter(|(id, it)| {
+            self.writable_roots().any(|root| root == &*it.path)
+                && !is_inner(&it.path)
+                && self.inodes.contains_key(id)
+        });
         let mut folders =
-            Vec::from_iter(root.map(|(&id, _)| (PathBuf::from(&*self.directory), id)));
-        let mut paths = Vec::new();
+            Vec::from_iter(roots.clone().map(|(&id, it)| (PathBuf::from(&*it.path), id)));
+        let files = roots.filter(|(_, it)| it.original.kind != Kind::Directory);
+        let mut paths = Vec::from_iter(files.map(|(&id, it)| (it.path.clone(), id)));
         while let Some((folder, id)) = folders.pop() {
             for (name, &id) in &self.inodes[&id].entries {
                 let path = folder.join(&**name);

@@ -88,7 +88,7 @@ fn model(files: &mut Files, act: &Act) -> bool {
 
 impl Job {
     fn new() -> Self {
-        let mirror = Mirror::new(Tree::new(Path::new("/work"), &[]), 0, RANKS);
+        let mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0, RANKS);
         let mut job = Self { mirror, stores: BTreeMap::new() };
         job.list(ROOT);
         job

@@ -19,13 +19,15 @@ const FIRST_INODE: u64 = 2;
 /// All that the ranks have seen of the user's files, with their changes. A checkpoint saves one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tree {
-    /// The working directory, outside which nothing can change.
+    /// The working directory. Outside it, only `shares` can change.
     pub(crate) directory: RawPath,
     pub(crate) inodes: BTreeMap<InodeId, Inode>,
     /// Everything that has been listed, by the inode that it began as.
     pub(crate) found: BTreeMap<InodeId, Arc<Found>>,
     pub(crate) read: BTreeSet<RawPath>,
     pub(crate) next: InodeId,
+    #[serde(default)]
+    pub(crate) shares: Vec<PathBuf>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -133,11 +135,17 @@ impl Freed {
 
 impl Tree {
     /// The folder as it was submitted, of which nothing is listed yet.
-    pub fn new(directory: &Path, exports: &[PathBuf]) -> Self {
+    pub fn new(directory: &Path, others: &[PathBuf], shares: Vec<PathBuf>) -> Self {
         let (inodes, found, read) = Default::default();
-        let mut tree =
-            Self { directory: RawPath::new(directory), inodes, found, read, next: InodeId(0) };
-        for (path, id) in mount_points(directory, exports) {
+        let mut tree = Self {
+            directory: RawPath::new(directory),
+            inodes,
+            found,
+            read,
+            next: InodeId(0),
+            shares,
+        };
+        for (path, id) in mount_points(directory, others) {
             let original = Original {
                 kind: Kind::Directory,
                 mode: 0o755,
@@ -176,9 +184,9 @@ impl Tree {
         id: InodeId,
         changes: impl Iterator<Item = &'a Logged>,
     ) -> Option<Inode> {
-        let (inodes, (directory, found, read)) =
+        let (inodes, (directory, found, read, shares)) =
             ([(id, self.inode(id)?.clone())].into(), Default::default());
-        let mut alone = Self { directory, inodes, found, read, next: self.next };
+        let mut alone = Self { directory, inodes, found, read, next: self.next, shares };
         changes.for_each(|it| alone.apply(it, &mut Vec::new()));
         alone.inodes.remove(&id)
     }
@@ -232,6 +240,15 @@ impl Tree {
         }
     }
 
+    /// The working directory and the shares.
+    pub(crate) fn writable_roots(&self) -> impl Iterator<Item = &Path> {
+        self.shares.iter().map(PathBuf::as_path).chain([&*self.directory])
+    }
+
+    pub(crate) fn is_writable(&self, path: &Path) -> bool {
+        self.writable_roots().any(|root| path.starts_with(root))
+    }
+
     pub(crate) fn at(&self, place: &Place) -> Option<InodeId> {
         self.inodes.get(&place.folder)?.entries.get(&place.name).copied()
     }
@@ -243,8 +260,7 @@ impl Tree {
     }
 
     fn discover(&mut self, id: InodeId, parent: InodeId, found: Found) -> &mut Inode {
-        let mut inode =
-            Inode::new(&found.original, parent, found.path.starts_with(&*self.directory));
+        let mut inode = Inode::new(&found.original, parent, self.is_writable(&found.path));
         inode.is_listed = inode.kind != Kind::Directory;
         if inode.kind == Kind::File && inode.bytes > 0 {
             inode.extents.insert(0..inode.bytes, Source::new(Store::Original(id), 0, 0));

@@ -24,12 +24,45 @@ pub struct SharedFolder {
     /// The user's own programs and libraries. Ranks may read these folders too.
     #[serde(default)]
     pub software: Vec<PathBuf>,
+    /// What `--share` adds. Ranks may write these, like the working directory.
+    #[serde(default)]
+    pub shares: Vec<Share>,
+    /// The user's home. A rank's own has links to whatever is shared from there.
+    #[serde(default)]
+    pub home: Option<PathBuf>,
+    /// With `--no-shared-folder` each rank gets a copy of the working directory, without these
+    /// files. They are where `mpirun`'s own output goes.
+    #[serde(default)]
+    pub copied_without: Option<Vec<PathBuf>>,
+}
+
+/// A file or a folder besides the working directory that ranks share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub path: PathBuf,
+    pub is_file: bool,
+}
+
+impl Share {
+    /// Only a folder can be mounted. That of a shared file shows nothing else.
+    pub fn folder(&self) -> &Path {
+        self.path.parent().filter(|_| self.is_file).unwrap_or(&self.path)
+    }
 }
 
 impl SharedFolder {
     /// The folders that ranks see besides the working directory.
     pub fn others(&self) -> Vec<PathBuf> {
-        [&self.exports[..], &self.software].concat()
+        let shares = self.shares.iter().map(|share| share.folder().into());
+        self.exports.iter().chain(&self.software).cloned().chain(shares).collect()
+    }
+
+    pub fn shared_paths(&self) -> Vec<PathBuf> {
+        self.shares.iter().map(|share| share.path.clone()).collect()
+    }
+
+    pub fn is_copied(&self) -> bool {
+        self.copied_without.is_some()
     }
 }
 
@@ -84,7 +117,7 @@ pub struct ChangeSet {
 /// One path that differs from what the job found.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
-    /// Relative to the working directory.
+    /// Relative to the working directory, or absolute for what `--share` has added.
     pub path: RawPath,
     /// `None` if there was nothing.
     pub was: Option<Original>,

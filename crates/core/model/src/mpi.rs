@@ -1,7 +1,7 @@
 //! An MPI program as a job: what the user asks for, and the files that its ranks leave.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     ops::Range,
     path::{Component, Path, PathBuf},
@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Needs, Peer, Site,
+    HostId, Needs, Peer, Site,
     folder::SharedFolder,
     job::Blob,
     version::{Requires, Since},
@@ -19,9 +19,6 @@ use crate::{
 
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
 pub const SOFTWARE_PATH: &str = "/proc/gridspan/software";
-
-/// Where in the output folder `mpirun` keeps the user's files that outputs replace. It is no output.
-pub const REPLACED: &str = ".gridspan-replaced";
 
 /// A rank of `MPI_COMM_WORLD`.
 pub type Rank = u32;
@@ -44,7 +41,7 @@ pub struct Mpi {
     pub command: Vec<String>,
     /// The variables that `-x` gives.
     pub environment: Vec<(String, String)>,
-    /// The user's working directory. Ranks that cannot see it get a folder of their own.
+    /// The user's working directory.
     pub directory: PathBuf,
     /// The name of a link in that directory, which leads to the user's name. By it a node tells the
     /// directory from another with the same path. `None` if the user cannot write there.
@@ -56,11 +53,12 @@ pub struct Mpi {
     /// `None` leaves it to the libraries that the program loads.
     pub abi: Option<Abi>,
     pub trigger: Trigger,
+    /// Only in jobs of release 0.3, whose result was the files in this folder.
     pub output_dir: Option<PathBuf>,
     pub max_restarts: u32,
     /// For how long a site, a node or a rank may be silent before it is given up.
     pub outage_limit: Duration,
-    /// With this, all ranks share the working directory. Without, each site has its own.
+    /// The user's files that are served to the ranks, unless they work in place.
     #[serde(default)]
     pub folder: Since<3, Option<SharedFolder>>,
     /// Empty unless the world has several.
@@ -68,6 +66,26 @@ pub struct Mpi {
     pub programs: Since<3, Vec<AppContext>>,
     #[serde(default)]
     pub inherited: Inherited,
+    #[serde(default)]
+    pub in_place: Option<InPlace>,
+}
+
+/// The terms of a job whose ranks work directly in their site's own file system.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InPlace {
+    /// The working directory and the folders of `--share`. Each holds the job's mark, as do `readable`.
+    pub writable: Vec<PathBuf>,
+    /// The user's own software.
+    pub readable: Vec<PathBuf>,
+    pub blind: BlindHosts,
+}
+
+/// The hosts of a site that cannot see a job's folders, and so get none of its ranks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlindHosts {
+    pub hosts: BTreeSet<HostId>,
+    /// How many of the job's ranks would have fitted on them.
+    pub slots: u32,
 }
 
 /// The user's variables that ranks get without `-x`. They are no part of a job's identity, are never
@@ -92,6 +110,11 @@ pub struct AppContext {
 }
 
 impl Mpi {
+    /// The site at which it was submitted.
+    pub fn origin(&self) -> Option<Site> {
+        self.folder.as_ref().map(|folder| folder.site)
+    }
+
     /// The place of the program that this rank runs.
     pub fn program_of(&self, rank: Rank) -> usize {
         let ends = self.programs.iter().scan(0, |end, program| {
@@ -115,6 +138,8 @@ pub enum MapBy {
     Site,
     /// Assigns the ranks to the sites in turn.
     RoundRobin,
+    /// Takes one site if the job fits, the user's own first, and else the nearest set of sites.
+    Nearest,
 }
 
 /// A family of MPI libraries that share one binary interface.
@@ -212,11 +237,14 @@ pub struct MpiProgress {
     pub incarnations: Vec<IncarnationRecord>,
     /// That of the first rank to fail.
     pub exit_code: Option<u8>,
-    /// Whether the output folder was saved. A job that fails for losing other files still has it.
+    /// Whether its result was saved. A job that fails for losing other files still has one.
     pub has_outputs: bool,
     /// What is missing from a done job's result, or in doubt. Its commands then exit with 5.
     #[serde(default)]
     pub shortfall: Option<String>,
+    /// For a job on several sites: how long its ranks waited, and where it might run faster.
+    #[serde(default)]
+    pub advice: Option<String>,
 }
 
 /// Whether a folder may have a file of this name.

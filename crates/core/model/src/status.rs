@@ -226,6 +226,6 @@ pub enum NoteKind {
     /// What a program wrote to its standard error.
     Output,
     Fault,
-    /// Chunks went from one site's share to another's.
+    /// Where work went: chunks from one site's share to another's, or ranks to several sites.
     Move,
 }

@@ -54,6 +54,8 @@ pub enum ApiRequest {
     Stage { survey: Survey, needs: Needs },
     /// Passed on to the gateway that has some of an MPI job's ranks.
     Console { gateway: Peer, gang: GangId, what: Console },
+    /// Answered in bulk with the site's `BlindHosts` for these marks, and the slots of the other hosts.
+    BlindHosts(Marks, Needs),
     /// Answered with the folders that the gateway's site exports, none inside another.
     Exports,
     /// The client serves an MPI job's working directory. From now on the gateway makes the calls,
@@ -77,6 +79,15 @@ pub struct Inspection {
     pub skips_silent_hosts: bool,
     /// Whether to read every chunk, for its digest.
     pub hashes_chunks: bool,
+}
+
+/// Links that a user has made, each of which leads to their name. One proves that they may write in
+/// its folder, and tells that folder from another of the same path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marks {
+    pub folders: Vec<PathBuf>,
+    pub name: String,
+    pub user: Peer,
 }
 
 /// The answer to an [`Inspection`].
@@ -114,6 +125,8 @@ pub enum HostQuery {
     Find(PathBuf, Searched),
     /// Answered in bulk with the `Rules` of this export, or `None` if the host has no such export.
     Rules(PathBuf),
+    /// Answered in bulk with whether the host sees all of them.
+    Sees(Marks),
     /// Answered in bulk with an `Input`.
     Divide(SiteFile, Split),
     /// Answered in bulk with the `Digest` of the file's bytes.

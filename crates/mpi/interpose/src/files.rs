@@ -7,9 +7,9 @@
 use std::{
     cell::Cell,
     env,
-    ffi::{CStr, OsStr, c_char, c_int, c_uint},
-    fs,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    ffi::{CStr, CString, OsStr, c_char, c_int, c_uint},
+    mem::MaybeUninit,
+    os::unix::ffi::OsStrExt,
     path::Path,
 };
 
@@ -60,7 +60,9 @@ unsafe extern "C" fn PMPI_File_open(
             path.display()
         ));
     }
-    ADDED_FLAGS.set(if is_shared && !only_reads { libc::O_DSYNC } else { 0 });
+    // The ranks of one node share Linux's cache, and so see each other's writes at once.
+    let is_one_node = env::var_os("OMPI_COMM_WORLD_LOCAL_SIZE") == env::var_os("GRIDSPAN_RANKS");
+    ADDED_FLAGS.set(if is_shared && !only_reads && !is_one_node { libc::O_DSYNC } else { 0 });
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
     let code =
         waiting(|| unsafe { next!("PMPI_File_open", Open)(communicator, name, mode, info, file) });
@@ -70,9 +72,17 @@ unsafe extern "C" fn PMPI_File_open(
 
 /// Judged by the nearest path that exists, so that the MPI reports a missing file by itself.
 fn is_in_job_folder(path: &Path) -> bool {
-    let device = |path: &Path| Some(fs::metadata(path).ok()?.dev());
-    let found = Path::new(".").join(path).ancestors().find_map(device);
-    env::var_os(FOLDER_VARIABLE).is_some_and(|folder| device(folder.as_ref()) == found)
+    let is_served = |path: &Path| {
+        let name = CString::new(path.as_os_str().as_bytes()).ok()?;
+        let mut found = MaybeUninit::<libc::statfs>::uninit();
+        // SAFETY: the name is a C string, and the call fills `found` if it succeeds.
+        unsafe {
+            (libc::statfs(name.as_ptr(), found.as_mut_ptr()) == 0)
+                .then(|| found.assume_init().f_type == libc::FUSE_SUPER_MAGIC)
+        }
+    };
+    env::var_os(FOLDER_VARIABLE).is_some()
+        && Path::new(".").join(path).ancestors().find_map(is_served) == Some(true)
 }
 
 macro_rules! add_flags {

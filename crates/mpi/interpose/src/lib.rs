@@ -21,6 +21,7 @@ mod files;
 mod pmi;
 mod sockets;
 mod spinning;
+pub mod timing;
 mod ucx;
 mod unsupported;
 mod waiting;

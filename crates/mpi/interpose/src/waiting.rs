@@ -66,7 +66,7 @@ pub fn initialize() {
 
 /// Runs a blocking call of the vendor's MPI, letting its polls sleep.
 pub fn waiting<T>(call: impl FnOnce() -> T) -> T {
-    with_empty_polls(Some(0), call)
+    crate::timing::timed(|| with_empty_polls(Some(0), call))
 }
 
 /// Runs a call that must return at once, even from within [`waiting`].

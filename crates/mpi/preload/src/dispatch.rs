@@ -2,6 +2,8 @@
 
 use std::ffi::c_int;
 
+use gridspan_interpose::timing::timed;
+
 use crate::{
     arguments::Arguments,
     call::{Call, Kind},
@@ -50,7 +52,7 @@ pub unsafe fn dispatch(
             Task::Reduce(reduction) if !communicator.spans_sites() => {
                 reduction.run_at_one_site(communicator)
             }
-            _ => task.run(&Call::open(communicator, number, signature)),
+            _ => timed(|| task.run(&Call::open(communicator, number, signature))),
         }
         SUCCESS
     };

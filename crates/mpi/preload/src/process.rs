@@ -9,7 +9,9 @@ use std::{
     },
 };
 
+use gridspan_interpose::timing;
 use gridspan_model::Network;
+use gridspan_rank::protocol::Request;
 use gridspan_rank::{Node, Rank, World};
 
 use crate::{
@@ -127,13 +129,20 @@ fn started() {
     let world = node.world().unwrap_or_else(|error| node.abort(&format!("no layout: {error}")));
     // SAFETY: MPI is initialized.
     let size = output(|size| unsafe { PMPI_Comm_size(MPI.world, size) });
-    if size as usize == world.site_of.len() {
-        PROCESS.get_or_init(|| Process::new(node, world));
+    if size as usize != world.site_of.len() {
+        return;
+    }
+    if PROCESS.get_or_init(|| Process::new(node, world)).world.sites.len() > 1 {
+        timing::start();
     }
 }
 
 /// Ending counts as a collective, so a rank that has skipped the last one is caught.
 fn finishing() {
+    if let Some((process, (waited, elapsed))) = Process::get().zip(timing::so_far()) {
+        // Only advice depends on it.
+        let _ = process.node.ask::<()>(&Request::Finalizing { waited, elapsed });
+    }
     // SAFETY: the world lives until MPI is finalized.
     let world = Process::get().and_then(|process| unsafe { Communicator::of(process, MPI.world) });
     if let Some(world) = world.filter(|world| world.spans_sites()) {

@@ -4,6 +4,7 @@ use std::{
     io::{self, Read, Write},
     net::{Ipv4Addr, SocketAddrV4},
     path::PathBuf,
+    time::Duration,
 };
 
 use gridspan_model::{Priority, Route, codec, mpi::Rank};
@@ -57,6 +58,8 @@ pub enum Request {
     CheckpointFailed { file: PathBuf, errno: i32 },
     /// The rank is entering `MPI_Init` with this MPI. Answered with `()`.
     Loaded(Build),
+    /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
+    Finalizing { waited: Duration, elapsed: Duration },
 }
 
 /// The origin of a stream that another rank has opened.

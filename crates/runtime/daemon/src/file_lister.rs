@@ -80,6 +80,10 @@ impl FileLister {
             HostQuery::Find(pattern, searched) => {
                 heartbeat::answer_in_bulk(stream, self.find(pattern, searched)).await
             }
+            HostQuery::Sees(marks) => {
+                let looking = blocking(move || Ok::<_, ApiError>(crate::gang::are_here(&marks)));
+                heartbeat::answer_in_bulk(stream, looking).await
+            }
             HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,
             HostQuery::Divide(file, split) => {
                 heartbeat::answer_in_bulk(stream, self.divide(file, split)).await

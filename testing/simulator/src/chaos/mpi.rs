@@ -94,6 +94,7 @@ pub fn arrive_as(
         folder: Default::default(),
         programs: Default::default(),
         inherited: Default::default(),
+        in_place: None,
     };
     let spec = Arc::new(JobSpec {
         name: name.clone(),

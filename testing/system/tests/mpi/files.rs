@@ -24,10 +24,14 @@ fn a_rank_cannot_have_its_node_save_what_it_may_not_read() {
     for secrets in [keys_at_north(&user), "/proc/self/environ".into()] {
         let links = format!("for it in {secrets}; do ln -sf $it loot$((n += 1)); done");
         let script = format!("cd $GRIDSPAN_CHECKPOINT; {links}; :>state; sleep 600");
-        user.fails(&format!("-n 1 --checkpoint-each state sh -c '{script}'"), 1, "node hides it");
-        let collected = format!("-n 1 --no-shared-folder --output-dir out sh -c 'cd out; {links}'");
-        user.fails(&collected, 1, "the node hides it");
-        user.mpirun(&format!("-n 1 sh -c '{links}'"));
+        user.fails(
+            &format!("-n 1 --sites north --checkpoint-each state sh -c '{script}'"),
+            1,
+            "node hides it",
+        );
+        user.mpirun(&format!("-n 1 --sites north --no-shared-folder sh -c '{links}'"));
+        assert_eq!(user.run("find loot* ! -type l; rm loot*"), "");
+        user.mpirun(&format!("-n 1 --sites north sh -c '{links}'"));
         assert_eq!(user.run("find loot* ! -type l"), "");
     }
 }

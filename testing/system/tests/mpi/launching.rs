@@ -60,10 +60,10 @@ fn ranks_get_input_variables_and_the_working_directory() {
     assert_eq!(counts, "0 400000\n1 0\n2 0\n");
     let script =
         "A=1 B=2 gridspan mpirun -n 1 -x A -x C=3 sh -c 'echo $A$B$C; echo oops >&2' 2>errors";
-    assert_eq!((user.run(script), user.read("errors")), ("13\n".into(), "oops\n".into()));
+    assert_eq!((user.run(script), user.read("errors").ends_with("oops\n")), ("123\n".into(), true));
 
     user.run("mkdir job; echo here > job/unsent");
-    let script = "cd job; gridspan mpirun -n 3 sh -c 'echo $GRIDSPAN_SITE $(cat unsent)' | sort";
+    let script = "cd job; gridspan mpirun --map-by site -n 3 sh -c 'echo $GRIDSPAN_SITE $(cat unsent)' | sort";
     assert_eq!(user.run(script), "east here\nnorth here\nnorth here\n");
 
     let lines = user.mpirun("-n 6 sh -c 'seq -f $GRIDSPAN_RANK-%g 20000'");

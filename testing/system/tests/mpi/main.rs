@@ -9,6 +9,7 @@ mod launching;
 mod losses;
 mod one_site;
 mod origin;
+mod placing;
 mod programs;
 mod restarts;
 mod slots;

@@ -138,7 +138,7 @@ fn unread_files_wait_for_a_command_and_a_gateway(user: &User) {
 
 fn a_failed_write_back_is_reported_and_can_be_repeated(user: &User) {
     user.run("echo old > image");
-    let job = "-n 1 --id full sh -c 'head -c 3000000 /dev/zero > image'";
+    let job = "-n 1 --sites north --id full sh -c 'head -c 3000000 /dev/zero > image'";
     let output = user.lab.attempt(
         "east",
         &format!("trap '' XFSZ; ulimit -f 2000; timeout 120 gridspan mpirun {job}"),
@@ -149,7 +149,7 @@ fn a_failed_write_back_is_reported_and_can_be_repeated(user: &User) {
     assert_eq!(user.read("image").len(), 3_000_000);
     let ranks = format!("echo up; {}; :>out", after_gate(user, "moved"));
     let line = format!(
-        "exec > moved.out; mkdir old; cd old; exec gridspan mpirun --id moved -n 1 sh -c '{ranks}'"
+        "exec > moved.out; mkdir old; cd old; exec gridspan mpirun --id moved --sites north -n 1 sh -c '{ranks}'"
     );
     let mut job =
         Running { user, id: "moved", command: user.lab.shell("east", &line).spawn().unwrap() };

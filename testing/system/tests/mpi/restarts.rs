@@ -15,7 +15,7 @@ const STEPS: u64 = 20;
 fn half_way<'a>(user: &'a User, mpi: &str, way: &str, options: &str) -> Running<'a> {
     user.compile("mpicc", mpi, "steps.c", "steps");
     let program = format!("./steps {way} {STEPS} {}", user.gate());
-    let job = user.start("steps", &format!("-n {RANKS} {options} {program}"));
+    let job = user.start("steps", &format!("-n {RANKS} --map-by site {options} {program}"));
     wait_until("half is saved", || job.status()["mpi"]["checkpoint"] == STEPS / 2);
     job.wait_for_lines(RANKS as usize);
     job

@@ -84,8 +84,9 @@ impl Trial {
             Some(_) => ("cd work", "-x FILES=1", ".."),
             None => (":", "", "."),
         };
+        let order = if options.contains("--map-by") { "" } else { "--map-by site" };
         let script = format!(
-            "{enter}; exec gridspan mpirun --id ledger -n {ranks} {files} {trigger} {options} \
+            "{enter}; exec gridspan mpirun --id ledger -n {ranks} {order} {files} {trigger} {options} \
              -x GRIDSPAN_COLLECTIVE_LOG={folder} {up}/ledger {way} {STEPS} {HEAVY_STEP} {folder} \
              >{folder}/mpirun.txt 2>&1"
         );

@@ -91,15 +91,14 @@ fn a_node_saves_nothing_for_a_rank_from_an_export_that_is_closed_to_its_user() {
     let (survey, export) = (survey.display(), export.display());
     let mpirun = "timeout 120 gridspan mpirun -n 1 --sites north --checkpoint-each state";
     let checkpoint = "echo >$GRIDSPAN_CHECKPOINT/state; sleep 600";
-    let collect = "--no-shared-folder --output-dir";
-    for attack in [
-        format!("{collect} out ln -s {survey} out/loot"),
-        format!("{collect} out sh -c 'rmdir out; ln -s {export} out'"),
-        format!("{collect} {export} true"),
-        format!("sh -c 'ln -s {export} $GRIDSPAN_CHECKPOINT; {checkpoint}'"),
-    ] {
-        expect(&world.as_bob("east", &format!("{mpirun} {attack}")), 1, "the node hides it");
-    }
+    let attack = format!("sh -c 'ln -s {export} $GRIDSPAN_CHECKPOINT; {checkpoint}'");
+    expect(&world.as_bob("east", &format!("{mpirun} {attack}")), 1, "the node hides it");
+    // A copy's links come back as links, also one that has taken the copy's own place.
+    let links = format!("ln -s {survey} file; ln -s {export} folder");
+    expect(&world.as_bob("east", &format!("{mpirun} --no-shared-folder sh -c '{links}'")), 0, "");
+    let swap = format!("cd ..; rm -r $OLDPWD; ln -s {export} $OLDPWD");
+    world.as_bob("east", &format!("mkdir job; cd job; {mpirun} --no-shared-folder sh -c '{swap}'"));
+    assert_eq!(world.lab.run("east", "find file folder job -type f"), "");
     expect(&world.as_bob("east", &format!("{mpirun} cp {survey} loot")), 1, "cp: ");
     expect(&world.as_bob("east", &format!("{mpirun} ln -s {survey} link")), 0, "");
     assert!(world.lab.dir(site("east")).join("link").is_symlink());

@@ -96,6 +96,11 @@ fn equivalent(
                 "Gridspan chooses the nodes; narrow its choice with --sites or --require",
             );
         }
+        "send" | "output-dir" => {
+            return refuse(
+                "ranks get your working folder, and all that they write there comes back",
+            );
+        }
         "wdir" | "wd" => return refuse("ranks work in your own folder; change to it first"),
         "genvall" | "envall" => Vec::new(),
         _ => return Ok(None),

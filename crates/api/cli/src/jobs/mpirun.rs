@@ -64,8 +64,9 @@ impl Command {
             );
         }
         let mut mark = client.mark_directory(id)?;
-        let submitted =
-            client.submit_work(id, self.priority, client.describe_mpi(&self.options, &mark)).await;
+        let submitted = client
+            .submit_work(id, self.priority, client.describe_mpi(&self.options, &mut mark))
+            .await;
         mark.is_in_use |= matches!(submitted, Ok(_) | Err(Error::Unknown(_)));
         let submitted = submitted?;
         if mark.is_new() && submitted.status.outcome.is_some() {
@@ -74,32 +75,22 @@ impl Command {
         }
         if submitted.attached {
             eprintln!("gridspan: job {id} exists already: attached to it");
-        } else if self.id.is_none() && self.options.output_dir.is_some() {
-            eprintln!("gridspan: this is job {id}");
         }
         let mut reporter = WaitReporter::default();
         let is_terminal = std::io::stdin().is_terminal();
         let (status, printed) = client
             .attach_console(&submitted, input(), is_terminal, |update| reporter.observe(id, update))
             .await?;
+        if let Some(advice) =
+            status.job_record.progress.mpi.as_ref().and_then(|mpi| mpi.advice.as_ref())
+        {
+            eprintln!("gridspan: {advice}");
+        }
         let delivery = client.deliver(&status).await;
         mark.is_in_use = delivery.is_err();
-        let has_outputs =
-            status.job_record.progress.mpi.as_ref().is_some_and(|mpi| mpi.has_outputs);
         let mut exit_code = 0;
         for error in [printed, delivery].into_iter().filter_map(Result::err) {
             exit_code = report_error(&error);
-        }
-        if let Some(folder) = self.options.output_dir.as_ref().filter(|_| has_outputs)
-            && let Some(copies) = client.deliver_outputs(&status, folder).await?
-        {
-            let why = format!(
-                "outputs have replaced files of yours, which ranks at other sites cannot see. If \
-                 they meant to add to them, the outputs lack what was there. The earlier files are \
-                 in {}. Use a new --output-dir, or --send those files",
-                copies.display()
-            );
-            exit_code = report_error(&Error::Incomplete { why, missing: Default::default() });
         }
         if let Err(error) = Client::result_of(&status) {
             let own = status.job_record.progress.mpi.as_ref().and_then(|mpi| mpi.exit_code);

@@ -80,7 +80,9 @@ pub fn where_files_are(status: &JobStatus) -> String {
             folder.site,
             work.directory.display()
         ),
-        None if status.job_record.progress.mpi.as_ref().is_some_and(|it| it.has_outputs) => {
+        None if work.output_dir.is_some()
+            && status.job_record.progress.mpi.as_ref().is_some_and(|it| it.has_outputs) =>
+        {
             format!("The job's files are saved: {fetch}.\n")
         }
         None => String::new(),

@@ -1,38 +1,65 @@
-//! Lets nodes tell the user's working directory from another that has the same path.
+//! Lets nodes tell the user's folders from others that have the same paths.
 
-use std::{fs, io, os::unix::fs::symlink};
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use gridspan_model::Peer;
+use gridspan_protocol::client_api::Marks;
+use gridspan_storage::base::STATE_PREFIX;
 
 use crate::{Client, Error, gateways::Gateways};
 
 /// A symbolic link in the working directory whose target is the user's name. It is removed when
 /// dropped, unless a job may still need it.
+#[derive(Default)]
 pub struct DirectoryMarker {
     pub(super) name: Option<String>,
     /// A job may need it, so it stays even if this command ends.
     pub is_in_use: bool,
     is_new: bool,
+    user: Option<Peer>,
+    /// The folders that have such a link.
+    folders: Vec<PathBuf>,
 }
 
 impl Client {
     /// Creates the marker. There is none in a directory that the user cannot write to, or when the
     /// caller is a rank.
     pub fn mark_directory(&self, id: &str) -> Result<DirectoryMarker, Error> {
-        let (name, none) = (
-            format!(".gridspan-job-{id}"),
-            DirectoryMarker { name: None, is_in_use: false, is_new: false },
-        );
-        let Gateways::Dialled { credentials, .. } = &self.gateways else { return Ok(none) };
-        use io::ErrorKind::{AlreadyExists, PermissionDenied, ReadOnlyFilesystem};
-        // Without it, `wait` would take the job's changes for delivered.
-        let sync = |()| fs::File::open(".")?.sync_all();
-        match symlink(credentials.peer().to_string(), &name).and_then(sync) {
-            Ok(()) => Ok(DirectoryMarker { name: Some(name), is_in_use: false, is_new: true }),
-            Err(it) if it.kind() == AlreadyExists => {
-                Ok(DirectoryMarker { name: Some(name), is_in_use: true, is_new: false })
+        let mut marker = DirectoryMarker::default();
+        let Gateways::Dialled { credentials, .. } = &self.gateways else { return Ok(marker) };
+        let (name, user) = (format!("{STATE_PREFIX}{id}"), credentials.peer());
+        marker.is_new = match mark(".".as_ref(), &name, user) {
+            Ok(is_new) => is_new,
+            Err(it)
+                if matches!(
+                    it.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                ) =>
+            {
+                return Ok(marker);
             }
-            Err(it) if matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(none),
-            Err(error) => Err(Error::in_file(name.as_ref(), error)),
-        }
+            Err(error) => return Err(Error::in_file(name.as_ref(), error)),
+        };
+        marker.is_in_use = !marker.is_new;
+        marker.name = Some(name);
+        marker.user = Some(user);
+        marker.folders.push(".".into());
+        Ok(marker)
+    }
+}
+
+/// False if the link was there already.
+fn mark(folder: &Path, name: &str, user: Peer) -> io::Result<bool> {
+    match symlink(user.to_string(), folder.join(name)) {
+        // Without it, `wait` would take the job's changes for delivered.
+        Ok(()) => fs::File::open(folder)?.sync_all().map(|()| true),
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        Err(error) => Err(error),
     }
 }
 
@@ -42,9 +69,22 @@ impl DirectoryMarker {
         self.is_new
     }
 
+    /// Marks these folders too, which proves to nodes that the user may write in them.
+    pub(super) fn extend(&mut self, folders: Vec<PathBuf>) -> Result<Marks, Error> {
+        let needs = "--in-place needs folders in which you may write";
+        let (name, user) = self.name.clone().zip(self.user).ok_or(Error::Invalid(needs.into()))?;
+        for folder in &folders {
+            mark(folder, &name, user)
+                .map_err(|error| Error::in_file(folder, format!("{error}: {needs}")))?;
+            self.folders.push(folder.clone());
+        }
+        Ok(Marks { folders, name, user })
+    }
+
     pub fn remove(&self) {
-        if let Some(name) = &self.name {
-            let _ = fs::remove_file(name);
+        for (folder, name) in self.folders.iter().filter_map(|it| Some(it).zip(self.name.as_ref()))
+        {
+            let _ = fs::remove_file(folder.join(name));
         }
     }
 }

@@ -26,6 +26,7 @@ use gridspan_storage::{base::Working, input::FileSource};
 use super::{
     DirectoryMarker, named, own_software,
     programs::{Segment, exported},
+    sharing::{SharingOptions, seen_by_ranks},
     variables::Variables,
 };
 use crate::{
@@ -37,8 +38,7 @@ use crate::{
 /// A file that an argument names is sent along if it is no larger: a script or a parameter file.
 const SMALL_FILE_BYTES: u64 = 16 << 20;
 
-const RETIRED: &str = "--send and --output-dir are no longer needed: every rank sees your working \
-    folder, and all that the ranks write there comes back. Leave them out, or add --no-shared-folder";
+const USUAL_RESTARTS: u32 = 5;
 
 /// The options of `gridspan mpirun`, as the user wrote them.
 #[derive(Clone, Debug, clap::Args)]
@@ -49,10 +49,11 @@ pub struct MpiOptions {
     /// How many ranks go to each node [default: as many as fit]
     #[arg(short = 'N', value_name = "K")]
     ranks_per_node: Option<NonZeroU32>,
-    /// Fill the sites one after another, or assign ranks to the sites in turn
-    #[arg(long, default_value = "site", value_parser = PossibleValuesParser::new(["site", "round-robin"])
+    /// Fill the sites one after another, or assign ranks to the sites in turn [default: one site if
+    /// the job fits, yours first, and else the nearest set]
+    #[arg(long, value_parser = PossibleValuesParser::new(["site", "round-robin"])
         .map(|order| if order == "site" { MapBy::Site } else { MapBy::RoundRobin }))]
-    map_by: MapBy,
+    map_by: Option<MapBy>,
     #[command(flatten)]
     needs: NeedsOptions,
     /// Make floating-point reductions independent of which ranks share a site
@@ -65,12 +66,8 @@ pub struct MpiOptions {
     /// The same, for the first of several programs alone
     #[arg(long, value_name = "VAR[=VALUE]")]
     env: Vec<String>,
-    /// For sites that cannot mount your folder: ranks that cannot see it get an empty one
-    #[arg(long)]
-    no_shared_folder: bool,
-    /// With --no-shared-folder: send this file too. Small files that the arguments name go anyway
-    #[arg(long, value_name = "PATH", hide_short_help = true)]
-    send: Vec<PathBuf>,
+    #[command(flatten)]
+    sharing: SharingOptions,
     /// A folder or an environment, or an archive of one, that the ranks need; its `bin` leads the PATH
     #[arg(long, value_name = "PATH")]
     software: Option<PathBuf>,
@@ -84,12 +81,9 @@ pub struct MpiOptions {
     /// Checkpoint each such file that rank 0 writes; after a restart every rank has the last one
     #[arg(long, value_name = "GLOB")]
     checkpoint_on: Option<String>,
-    /// With --no-shared-folder: the files that the ranks leave in this folder are the job's result
-    #[arg(long, value_name = "DIR", hide_short_help = true)]
-    pub output_dir: Option<PathBuf>,
-    /// How often to restart after losing a rank, a node or a site
-    #[arg(long, value_name = "N", default_value_t = 5)]
-    max_restarts: u32,
+    /// How often to restart after losing a rank, a node or a site [default: 5, or 0 with --in-place]
+    #[arg(long, value_name = "N")]
+    max_restarts: Option<u32>,
     /// For how long a site, a node or a rank may be silent before the job restarts without it
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     outage_limit: u32,
@@ -104,22 +98,16 @@ impl Client {
     pub async fn describe_mpi(
         &self,
         options: &MpiOptions,
-        mark: &DirectoryMarker,
+        mark: &mut DirectoryMarker,
     ) -> Result<Work, Error> {
         let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
         let (mut segments, mut needs) = (options.segments(&directory)?, options.needs.check()?);
         needs.ranks_per_node = options.ranks_per_node;
-        let mut folder = match options.no_shared_folder {
-            true => None,
-            false => Some(self.describe_folder(&directory).await?),
-        };
-        if folder.is_some() && (options.output_dir.is_some() || !options.send.is_empty()) {
-            return Err(Error::Invalid(RETIRED.into()));
-        }
-        *needs.fuse = folder.is_some();
+        let sharing = &options.sharing;
+        *needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
         let mut sites = self.sites_for(&options.needs.sites_in_order()?)?;
         let mut paths =
-            BTreeSet::from_iter(segments.iter().flat_map(|it| options.files(&it.command)));
+            BTreeSet::from_iter(segments.iter().flat_map(|it| named_files(&it.command)));
         let mut environment = options.exported()?;
         let mut programs = segments.iter().map(Segment::program).collect::<Result<Vec<_>, _>>()?;
         if programs.len() == 1 {
@@ -129,7 +117,7 @@ impl Client {
         if let Some((base, _)) = environment::user_packages() {
             inherited.0.insert("PYTHONUSERBASE".into(), base.display().to_string());
         }
-        let mut own = own_software(options, &segments, &environment, &inherited);
+        let own = own_software(options, &segments, &environment, &inherited);
         let mut software = None;
         if let Some(path) = options.software.clone().filter(|path| path != NO_SOFTWARE) {
             let packed = tokio::task::spawn_blocking(move || pack(&path));
@@ -149,25 +137,34 @@ impl Client {
         let variables = environment.iter().chain(programs.iter().flat_map(|it| &it.environment));
         let arguments = segments.iter().flat_map(|it| &it.command[1..]);
         let words = Vec::from_iter(arguments.chain(variables.map(|(_, value)| value)).cloned());
-        let (mut shared, mut roots) = (Vec::new(), Vec::new());
-        if let Some(folder) = &mut folder {
-            let named = words.iter().flat_map(|word| environment::parts(word)).chain([&*directory]);
-            self.confine(folder, named, (&mut needs, &mut sites))?;
-            roots = [&folder.exports[..], std::slice::from_ref(&directory)].concat();
-            own.retain(|path| !roots.iter().any(|root| path.starts_with(root)));
-            folder.software.extend(own);
-            roots.extend(folder.software.iter().cloned());
-            let is_program = |path: &Path| segments.iter().any(|it| it.command[0] == *path);
-            shared.extend(paths.extract_if(.., |path| {
-                named::is_shared(path, &roots)
-                    || is_program(path) && named::is_shared_program(path, &roots)
-            }));
-        } else if let Some(path) = own.iter().find(|path| {
-            software.is_none() && environment::environment_of(&path.join("bin")).is_some()
-        }) {
-            let why =
-                format!("the ranks cannot see your environment: add --software {}", path.display());
-            return Err(Error::Invalid(why));
+        // What --software brings leads the PATH, and is what a user without a mount is told to give.
+        let own =
+            if sharing.no_shared_folder && software.is_some() { BTreeSet::new() } else { own };
+        let folder = self.describe_folder(&directory, sharing, own).await?;
+        let named = words.iter().flat_map(|word| environment::parts(word)).chain([&*directory]);
+        self.confine(
+            &folder,
+            named.chain(folder.shares.iter().map(|it| &*it.path)),
+            (&mut needs, &mut sites),
+        )?;
+        let roots = seen_by_ranks(&folder, &directory);
+        let is_program = |path: &Path| segments.iter().any(|it| it.command[0] == *path);
+        let shared = Vec::from_iter(paths.extract_if(.., |path| {
+            named::is_shared(path, &roots)
+                || is_program(path) && named::is_shared_program(path, &roots)
+        }));
+        let ranks = segments.iter().fold(0, |sum, it| it.ranks.saturating_add(sum));
+        let mut in_place = None;
+        if sharing.in_place {
+            sites.retain(|&site| site == self.site);
+            if sites.is_empty() {
+                return Err(Error::Invalid(format!(
+                    "--in-place runs only at your site, {}",
+                    self.site
+                )));
+            }
+            in_place =
+                Some(self.describe_in_place(&folder, &directory, (ranks, &needs), mark).await?);
         }
         let (sent, working) = (paths.clone(), Working::of(&directory, mark.name.as_deref()));
         let pinning = move || {
@@ -179,10 +176,10 @@ impl Client {
         let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
         let on = options.checkpoint_on.clone().map(Trigger::On);
         Ok(Work::Mpi(Arc::new(Mpi {
-            ranks: segments.iter().fold(0, |sum, it| it.ranks.saturating_add(sum)),
+            ranks,
             needs,
             sites,
-            map_by: options.map_by,
+            map_by: options.map_by.unwrap_or(MapBy::Nearest),
             reproducible: options.reproducible,
             command: segments.into_iter().flat_map(|it| it.command).collect(),
             environment,
@@ -194,12 +191,17 @@ impl Client {
             trigger: on
                 .or(options.checkpoint_each.clone().map(Trigger::Each))
                 .unwrap_or(Trigger::Call),
-            output_dir: options.output_dir.clone(),
-            max_restarts: options.max_restarts,
+            output_dir: None,
+            max_restarts: options.max_restarts.unwrap_or(if sharing.in_place {
+                0
+            } else {
+                USUAL_RESTARTS
+            }),
             outage_limit: Duration::from_secs(options.outage_limit.into()),
-            folder: Since(folder),
+            folder: Since((!sharing.in_place).then_some(folder)),
             programs: Since(programs),
             inherited,
+            in_place,
         })))
     }
 
@@ -248,20 +250,6 @@ impl MpiOptions {
         Ok(segments)
     }
 
-    fn files(&self, command: &[String]) -> BTreeSet<PathBuf> {
-        let is_small = |path: &PathBuf| {
-            let size = path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len());
-            // What is under /proc and /dev is each process's own.
-            let is_special = ["/proc", "/sys", "/dev/std", "/dev/fd"]
-                .iter()
-                .any(|it| path.to_string_lossy().starts_with(it));
-            !is_special && size.is_some_and(|bytes| (1..=SMALL_FILE_BYTES).contains(&bytes))
-        };
-        let program = Some(&command[0]).filter(|name| name.contains('/')).map(PathBuf::from);
-        let named = command[1..].iter().map(PathBuf::from).filter(is_small);
-        program.into_iter().chain(named).chain(self.send.iter().cloned()).collect()
-    }
-
     fn exported(&self) -> Result<Vec<(String, String)>, Error> {
         self.export.iter().map(|entry| exported(entry)).collect()
     }
@@ -290,4 +278,19 @@ fn own_software(
     let mentions = Vec::from_iter(segments.iter().map(mentions));
     let variables = exported.iter().map(|(name, value)| (name, value)).chain(&inherited.0);
     own_software::folders(&search_path, &mentions, variables)
+}
+
+/// The program if it is named by a path, and the small files that the arguments name.
+fn named_files(command: &[String]) -> BTreeSet<PathBuf> {
+    let is_small = |path: &PathBuf| {
+        let size = path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len());
+        // What is under /proc and /dev is each process's own.
+        let is_special = ["/proc", "/sys", "/dev/std", "/dev/fd"]
+            .iter()
+            .any(|it| path.to_string_lossy().starts_with(it));
+        !is_special && size.is_some_and(|bytes| (1..=SMALL_FILE_BYTES).contains(&bytes))
+    };
+    let program = Some(&command[0]).filter(|name| name.contains('/')).map(PathBuf::from);
+    let named = command[1..].iter().map(PathBuf::from).filter(is_small);
+    program.into_iter().chain(named).collect()
 }

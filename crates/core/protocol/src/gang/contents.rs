@@ -21,8 +21,7 @@ const NAMED_FILES: usize = 20;
 pub struct Contents {
     pub folders: BTreeMap<FileGroup, Folder>,
     pub printed: Transcript,
-    /// Only in a checkpoint: what the ranks have written to the output folder so far. These bytes
-    /// are not stored, so after a restart the result is checked against them.
+    /// Only in the log of release 0.3: what the ranks had written to the output folder so far.
     pub written: BTreeMap<PathBuf, Blob>,
     /// Files that the result will lack. In a checkpoint: if the job restarts from it.
     pub lost: BTreeSet<(Loss, PathBuf)>,
@@ -36,7 +35,7 @@ pub struct Contents {
 pub enum FileGroup {
     /// A rank's restart files.
     Rank(Rank),
-    /// Changed in this incarnation, in this rank's output folder.
+    /// Only in the log of release 0.3, as is the next: changed in this rank's output folder.
     Written(Rank, FolderId),
     /// In this rank's output folder, but not changed in this incarnation.
     Leftover(Rank),
@@ -131,14 +130,18 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
     let reasons = [
         (
             Loss::Uncollected,
-            "ranks wrote these in a folder that goes with the job, and only files in --output-dir \
-             come back",
+            "ranks wrote these in a folder that goes with the job, and only the job's own \
+             folder comes back",
         ),
-        (Loss::Conflict, "ranks that share no folder each have their own file of these names"),
+        (
+            Loss::Conflict,
+            "ranks that share no folder have each changed these. Later versions are beside them, as \
+             NAME.from-rank-N",
+        ),
         (
             Loss::Restart,
-            "these outputs were written before the checkpoint that the job restarted from, and \
-             only $GRIDSPAN_CHECKPOINT is restored",
+            "these outputs were written before the checkpoint that the job restarted from, by \
+             ranks that take no checkpoints and share no folder",
         ),
         (
             Loss::Mapping(Requires),

@@ -126,6 +126,25 @@ pub struct GangStatus {
     pub failure: Option<Failure>,
     /// A rank, a node or a path is gone, through no fault of the program.
     pub loss: Option<String>,
+    /// Of the ranks that have finished.
+    pub waiting: Waiting,
+}
+
+/// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// In MPI calls that lasted longer than a message takes within a site.
+    pub waited: Duration,
+    pub elapsed: Duration,
+}
+
+impl std::iter::Sum for Waiting {
+    fn sum<T: Iterator<Item = Self>>(parts: T) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            waited: sum.waited.saturating_add(part.waited),
+            elapsed: sum.elapsed.saturating_add(part.elapsed),
+        })
+    }
 }
 
 /// The program's own failure, or one that a restart would only repeat.

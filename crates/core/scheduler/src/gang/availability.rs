@@ -61,12 +61,22 @@ impl AvailabilityTable {
                 continue;
             };
             let free = availability.slots(needs, |holder| holder.is_none_or(|it| it == job));
+            // Blind hosts are taken to be free, so the leader surely finds this many on others.
+            let blind = work.in_place.as_ref().map_or(0, |terms| terms.blind.slots);
+            let free = free.saturating_sub(blind);
             found.offers.extend(reachable.contains(&site).then_some((leader, free)));
-            found.slots += availability.slots(needs, |_| true);
+            found.slots += availability.slots(needs, |_| true).saturating_sub(blind);
             found.is_changing |= availability.holders().any(has_ended);
         }
         found.free = found.offers.iter().map(|(_, free)| free).sum();
         found
+    }
+
+    /// The slots that each site in reach has for the job's ranks, whoever holds them now.
+    pub fn capacities(&self, now: Time, view: View, work: &Mpi) -> Vec<(Peer, u32)> {
+        let sites = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
+        let counted = sites.filter_map(|site| self.availability(now, view, site));
+        counted.map(|(leader, found)| (leader, found.slots(&work.needs, |_| true))).collect()
     }
 
     /// The most slots that the job could have, if every site and node that is away came back.

@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 
 use gridspan_protocol::gang::{
-    Contents, Failure, FileSet, GangCommand, GangStatus, RECOVERY_TIME, Record, Step,
+    Contents, Failure, FileSet, GangCommand, GangStatus, RECOVERY_TIME, Record, Step, Waiting,
 };
 
 /// A file set's list is one entry of the log, and must fit a frame with room to spare.
@@ -60,6 +60,10 @@ impl LiveIncarnation {
 
     pub fn has_started(&self) -> bool {
         self.all(|status| status.started)
+    }
+
+    pub fn waiting(&self) -> Waiting {
+        self.statuses().map(|status| status.waiting).sum()
     }
 
     /// Each gateway, and for how long it has not reported.

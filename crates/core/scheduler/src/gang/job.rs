@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gridspan_model::{
     JobId, Peer, Time,
     job::JobSpec,
-    mpi::{Incarnation, Mpi, MpiProgress},
+    mpi::{Incarnation, MapBy, Mpi, MpiProgress},
     status::{JobRecord, Note, NoteKind, Outcome},
 };
 
@@ -109,8 +109,7 @@ impl GangJob {
         let ((incarnation, run), (_, live)) = (self.run.as_ref()?, record.live()?);
         live.parts.iter().find(|part| part.gateway == gateway)?;
         let launch = (self.placed == Some(*incarnation) && !run.has_reported(gateway)).then(|| {
-            let (work, mut checkpoint) = (self.work.clone(), record.checkpoint.clone());
-            Arc::make_mut(&mut checkpoint.contents).written = record.resumed.written.clone();
+            let (work, checkpoint) = (self.work.clone(), record.checkpoint.clone());
             Arc::new(Launch { owner: self.spec.owner, work, parts: live.parts.clone(), checkpoint })
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
@@ -142,6 +141,7 @@ impl GangJob {
             exit_code: None,
             has_outputs: record.outputs.is_some(),
             shortfall: record.shortfall.clone(),
+            advice: None,
         });
     }
 
@@ -155,6 +155,10 @@ impl GangJob {
     ) -> Option<Command> {
         let record = &view.catalog.job(self.id)?.gang;
         let is_abandoned = *record.is_cancelled && !self.can_save_before_ending(now, record);
+        if record.outputs.is_some() {
+            let advice = self.advice(now, view, availabilities, record);
+            self.job_record.progress.mpi.get_or_insert_default().advice = advice;
+        }
         let command = match (&record.outputs, &self.run) {
             (Some(outputs), _) => match record.lost.clone() {
                 Some(lost) => self.end(Outcome::Failed(lost), 1),
@@ -173,6 +177,20 @@ impl GangJob {
         }
         self.proposed = Some((now, record.clone()));
         Some(command)
+    }
+
+    fn advice(
+        &self,
+        now: Time,
+        view: View,
+        availabilities: &AvailabilityTable,
+        record: &Record,
+    ) -> Option<String> {
+        let ((_, run), (_, live)) = (self.run.as_ref()?, record.live()?);
+        let capacities = availabilities.capacities(now, view, &self.work);
+        let best =
+            placement::nearest(self.work.ranks, &capacities, self.work.origin(), view.network);
+        placement::advice(run.waiting(), &live.parts, &capacities, &best)
     }
 
     /// A cancelled job waits for no site that is out of reach, and is not restarted.
@@ -256,7 +274,13 @@ impl GangJob {
             _ if found.is_changing && waited < COUNTING_TIME => "nodes are being counted".into(),
             _ => {
                 self.placed = Some(record.next());
-                let step = Step::Start(placement::place(ranks, map_by, &found.offers));
+                let offers = match map_by {
+                    MapBy::Nearest => {
+                        placement::nearest(ranks, &found.offers, self.work.origin(), view.network)
+                    }
+                    MapBy::Site | MapBy::RoundRobin => found.offers,
+                };
+                let step = Step::Start(placement::place(ranks, map_by, &offers));
                 return Some(Command::Gang(
                     GangId { job: self.id, incarnation: record.next() },
                     step,
@@ -290,6 +314,14 @@ impl GangJob {
     fn end(&self, outcome: Outcome, exit_code: u8) -> Command {
         let mut job_record = self.job_record.clone();
         job_record.notes.extend(self.cancellation_note.clone());
+        let advice = job_record.progress.mpi.as_ref().and_then(|mpi| mpi.advice.clone());
+        let at_s = job_record.progress.elapsed_s;
+        job_record.notes.extend(advice.map(|text| Note {
+            at_s,
+            site: None,
+            kind: NoteKind::Move,
+            text,
+        }));
         job_record.progress.waiting_for = None;
         job_record.progress.mpi.get_or_insert_default().exit_code = Some(exit_code);
         Command::End { job: self.id, ending: Ending { outcome, job_record: Arc::new(job_record) } }

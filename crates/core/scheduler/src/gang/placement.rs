@@ -1,9 +1,103 @@
-//! How many ranks go to each site.
+//! Which sites a job takes, and how many ranks go to each.
+
+use std::collections::BTreeMap;
 
 use gridspan_model::{
-    Peer,
+    Network, Peer, Site,
     mpi::{MapBy, Part},
 };
+use gridspan_protocol::gang::Waiting;
+
+/// Every step of a program waits for its longest round trip. Beside that, each further site and the
+/// way to the user's files count for this much: enough to decide between sets that are about as near.
+const TIE_BREAK: f64 = 0.1;
+
+/// The round trip that is assumed where none has been measured.
+const UNKNOWN_S: f64 = 1.0;
+
+/// Ranks that wait for less of their time than this would gain little anywhere else.
+const NOTABLE_WAITING: f64 = 0.2;
+
+/// Those of the `offers` that hold the ranks at the least cost, or all if they are too few. One site
+/// costs nothing between ranks, so it wins whenever the job fits, and the user's own before any.
+pub fn nearest(
+    ranks: u32,
+    offers: &[(Peer, u32)],
+    origin: Option<Site>,
+    network: &Network,
+) -> Vec<(Peer, u32)> {
+    let round_trips =
+        |&(gateway, _): &(Peer, u32)| (gateway.site, network.round_trips(gateway.site));
+    let round_trips = BTreeMap::from_iter(offers.iter().map(round_trips));
+    let between = |from: Site, to: Site| {
+        round_trips[&from].get(&to).map_or(UNKNOWN_S, |time| time.as_secs_f64())
+    };
+    let cost = |set: &[(Peer, u32)]| {
+        let sites = || set.iter().map(|(gateway, _)| gateway.site);
+        let longest =
+            sites().flat_map(|from| sites().map(move |to| between(from, to))).fold(0.0, f64::max);
+        let to_user = origin.and_then(|to| sites().map(|from| between(from, to)).reduce(f64::min));
+        longest * (1.0 + TIE_BREAK * set.len() as f64) + TIE_BREAK * to_user.unwrap_or(0.0)
+    };
+    let slots = |set: &[(Peer, u32)]| set.iter().map(|&(_, slots)| u64::from(slots)).sum::<u64>();
+    // From each site in turn, a set grows by the site that costs it least.
+    let grow = |&first: &(Peer, u32)| {
+        let mut set = vec![first];
+        while slots(&set) < ranks.into() {
+            let others = offers.iter().filter(|offer| offer.1 > 0 && !set.contains(offer));
+            let larger = others.map(|&offer| [&set[..], &[offer]].concat());
+            set = larger.min_by(|one, other| cost(one).total_cmp(&cost(other)))?;
+        }
+        // A large site that came last may have made small ones needless.
+        set.sort_by_key(|&(_, slots)| slots);
+        while set.len() > 1 && slots(&set[1..]) >= ranks.into() {
+            set.remove(0);
+        }
+        Some(set)
+    };
+    let sets = offers.iter().filter_map(grow);
+    let best = sets.min_by(|one, other| {
+        (one.len() > 1).cmp(&(other.len() > 1)).then(cost(one).total_cmp(&cost(other)))
+    });
+    let is_chosen = |offer: &(Peer, u32)| best.as_ref().is_none_or(|set| set.contains(offer));
+    offers.iter().copied().filter(is_chosen).collect()
+}
+
+/// Tells the user of a job on several sites what those have cost it. `capacities` are all the slots
+/// that each site has for such ranks, and `best` those that [`nearest`] would choose.
+pub fn advice(
+    waiting: Waiting,
+    parts: &[Part],
+    capacities: &[(Peer, u32)],
+    best: &[(Peer, u32)],
+) -> Option<String> {
+    let share = waiting.waited.div_duration_f64(waiting.elapsed).min(1.0);
+    if parts.len() < 2 || waiting.elapsed.is_zero() {
+        return None;
+    }
+    let said = format!(
+        "ranks at {} sites waited for other sites, or for slower ranks, {:.0}% of the time",
+        parts.len(),
+        100.0 * share
+    );
+    let ranks: u32 = parts.iter().map(|part| part.ranks).sum();
+    let is_used = |site| parts.iter().any(|part| part.gateway.site == site);
+    let is_other =
+        best.len() < parts.len() || best.iter().any(|(gateway, _)| !is_used(gateway.site));
+    // With no waiting, the largest site would do all the ranks' work by itself in this much of the time.
+    let largest = capacities.iter().max_by_key(|&&(_, slots)| slots);
+    let alone = largest.filter(|&&(_, slots)| (1.0 - share) * f64::from(ranks) < f64::from(slots));
+    let options = match alone {
+        _ if share < NOTABLE_WAITING => return Some(said),
+        Some((gateway, slots)) if *slots < ranks => format!("--sites {} -n {slots}", gateway.site),
+        _ if is_other => {
+            let sites = Vec::from_iter(best.iter().map(|(gateway, _)| gateway.site.to_string()));
+            format!("--sites {}", sites.join(","))
+        }
+        _ => return Some(said),
+    };
+    Some(format!("{said}. `{options}` would probably be faster"))
+}
 
 /// `offers` are the sites' leaders and their slots, in the order in which to fill them. Ranks share
 /// slots only if there are too few, and then as evenly as can be.
@@ -20,4 +114,41 @@ pub fn place(ranks: u32, map_by: MapBy, offers: &[(Peer, u32)]) -> Vec<Part> {
     parts.retain(|part| part.ranks > 0);
     parts.iter_mut().for_each(|part| part.slots = part.slots.min(part.ranks));
     parts
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use gridspan_model::{Link, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_job_takes_one_site_if_it_fits_and_else_the_nearest_set() {
+        // Each site's slots, and its place on a line in milliseconds.
+        let sites = [("a", 8, 0u64), ("b", 16, 10), ("c", 16, 100), ("d", 2, 150), ("e", 20, 105)];
+        let site = |name: &str| name.parse::<Site>().unwrap();
+        let gateway = |name| Peer { site: site(name), role: Role::Gateway, name: site(name).0 };
+        let offers = sites.map(|(name, slots, _)| (gateway(name), slots));
+        let mut network = Network::default();
+        for (from, to) in sites.iter().flat_map(|from| sites.map(|to| (from, to))) {
+            let (capacity, used) = Default::default();
+            let round_trip = Duration::from_millis(from.2.abs_diff(to.2));
+            network.links.push(Link {
+                from: site(from.0),
+                to: site(to.0),
+                capacity,
+                used,
+                round_trip,
+            });
+        }
+        let chosen = |ranks, origin| {
+            let set = nearest(ranks, &offers, Some(site(origin)), &network);
+            String::from_iter(set.iter().map(|(gateway, _)| gateway.site.to_string()))
+        };
+        let asked = [(2, "d"), (15, "a"), (20, "a"), (24, "a"), (30, "a"), (38, "a"), (99, "a")];
+        let expected = ["d", "b", "e", "ab", "ce", "cde", "abcde"];
+        assert_eq!(asked.map(|(ranks, origin)| chosen(ranks, origin)), expected);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Needs, NodeId, Peer, Time};
+use gridspan_model::{NodeId, Peer, Time, mpi::Mpi};
 
 use super::GangEffect;
 use gridspan_protocol::gang::{GangCommand, GangDirective, GangId, GangStatus, RECOVERY_TIME};
@@ -30,7 +30,7 @@ impl SiteAgent {
         now: Time,
         me: Peer,
         directives: &[GangDirective],
-        mut reserve: impl FnMut(GangId, &Needs, u32) -> Option<Vec<NodeId>>,
+        mut reserve: impl FnMut(GangId, &Mpi, u32) -> Option<Vec<NodeId>>,
     ) -> Vec<(GangId, GangEffect)> {
         let mut effects = self.expire(now, me);
         self.directed_at = now;
@@ -47,7 +47,7 @@ impl SiteAgent {
                 };
                 let part = launch.parts.iter().find(|part| part.gateway == me);
                 let Some(nodes) =
-                    part.and_then(|part| reserve(directive.gang, &launch.work.needs, part.slots))
+                    part.and_then(|part| reserve(directive.gang, &launch.work, part.slots))
                 else {
                     return Gang::lost(format!(
                         "{} lost nodes before its ranks had started",

@@ -69,6 +69,7 @@ impl Consortium {
             folder: Default::default(),
             programs: Default::default(),
             inherited: Default::default(),
+            in_place: None,
         }));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {

@@ -175,8 +175,7 @@ impl Gateway {
     fn direct_gangs(&mut self, directives: &[gang::GangDirective]) {
         let (site, leader) = (&mut self.site, &mut self.leader);
         let (now, me) = (site.now, site.me);
-        let reserve =
-            |gang, needs: &_, slots| leader.as_mut()?.place_ranks(site, gang, needs, slots);
+        let reserve = |gang, work: &_, slots| leader.as_mut()?.place_ranks(site, gang, work, slots);
         let effects = self.site_agent.apply_directives(now, me, directives, reserve);
         site.effects.extend(effects.into_iter().map(|(gang, effect)| Effect::Gang(gang, effect)));
     }

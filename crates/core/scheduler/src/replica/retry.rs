@@ -56,6 +56,14 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     if let (Some(now), Some(earlier)) = (&mut *now.folder, &*earlier.folder) {
         now.exports.clone_from(&earlier.exports);
         now.software.clone_from(&earlier.software);
+        now.home.clone_from(&earlier.home);
+        if let (Some(now), Some(earlier)) = (&mut now.copied_without, &earlier.copied_without) {
+            now.clone_from(earlier);
+        }
+    }
+    if let (Some(now), Some(earlier)) = (&mut now.in_place, &earlier.in_place) {
+        now.readable.clone_from(&earlier.readable);
+        now.blind.clone_from(&earlier.blind);
     }
     (*earlier != now).then(|| "its program, arguments, folder or options differ".into())
 }

@@ -32,12 +32,26 @@ use gridspan_model::{
     base::{BLOCK_BYTES, Refusal},
     job::Blob,
 };
+use gridspan_protocol::client_api::Marks;
+use gridspan_storage::base::is_state;
 
 /// The blocks that one node may ask for at once. It so holds 8 MB of another host's memory at most.
 const READS_AT_ONCE: usize = 32;
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
+}
+
+/// Whether this host has the marked folders, at paths that lead through no link.
+pub fn are_here(marks: &Marks) -> bool {
+    let is_marked = |folder: &std::path::PathBuf| {
+        let target = folder.join(&marks.name).read_link();
+        folder.canonicalize().is_ok_and(|real| real == *folder)
+            && target.is_ok_and(|target| target == marks.user.to_string())
+    };
+    is_state(marks.name.as_ref())
+        && !marks.name.contains('/')
+        && marks.folders.iter().all(is_marked)
 }
 
 fn identify(path: &Path) -> io::Result<Blob> {

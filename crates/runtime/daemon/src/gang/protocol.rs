@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -19,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Checkpoints, Contents, Failure, FileSet, FolderId, TunnelRequest},
+    gang::{Checkpoints, Contents, Failure, FileSet, TunnelRequest, Waiting},
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,8 +86,6 @@ pub struct LaunchSpec {
     /// How many of the node's slots they have: one each, unless a restart has found too few.
     pub slots: usize,
     pub checkpoint: u64,
-    /// What the ranks had written to the output folder by that checkpoint.
-    pub written: BTreeMap<PathBuf, Blob>,
 }
 
 /// A message from a site proxy on the control channel.
@@ -97,12 +94,8 @@ pub enum ToRankLauncher {
     Heartbeat,
     /// Every rank launcher's contribution to the oldest fence that is open.
     Fence(Contribution),
-    /// Answered once all that the ranks have printed so far is sent. Without `has_files`, another
-    /// rank launcher lists the output folder that this one shares.
-    List {
-        file_set: FileSet,
-        has_files: bool,
-    },
+    /// Answered once all that the ranks have printed so far is sent.
+    List(FileSet),
     Stop,
 }
 
@@ -118,9 +111,8 @@ pub enum FromRankLauncher {
     /// Every rank here has taken this checkpoint.
     Taken(u64),
     Listed(FileSet, Contents),
-    /// Every rank here has exited with success. Rank launchers that share an output folder name the
-    /// same.
-    Finished(Option<FolderId>),
+    /// Every rank here has exited with success.
+    Finished(Waiting),
     Failed(Failure),
     Lost(String),
     Stopped,

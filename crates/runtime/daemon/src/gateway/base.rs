@@ -85,7 +85,9 @@ pub async fn serve(context: Arc<Context>, reader: BaseReader, stream: Stream) ->
 impl Session {
     async fn answer(self: Arc<Self>, query: Query) -> Reply {
         let BaseReader { job, access, directory, folder, .. } = &self.reader;
-        if !folder.software.iter().chain([directory]).any(|root| query.path.starts_with(root)) {
+        let is_exported = folder.exports.iter().any(|export| query.path.starts_with(export));
+        let mut own = folder.shares.iter().map(|share| &share.path).chain([directory]);
+        if is_exported && !own.any(|root| query.path.starts_with(root)) {
             return self.ask_hosts(&query).await.unwrap_or(Err(Refusal::Missing));
         }
         let (mut clients, key) = (self.context.folder_clients.0.subscribe(), (*job, access.user));

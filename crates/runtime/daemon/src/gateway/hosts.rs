@@ -60,6 +60,10 @@ impl Hosts {
         hosts.into_values().collect()
     }
 
+    pub fn nodes(&self) -> Vec<Hello> {
+        self.present.lock().unwrap().values().map(|(hello, _)| hello.clone()).collect()
+    }
+
     pub fn own(&self) -> &Exports {
         &self.own
     }

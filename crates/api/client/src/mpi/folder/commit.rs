@@ -220,7 +220,8 @@ impl Commit<'_> {
         if entry.content == Content::Unchanged {
             return Ok(());
         }
-        for above in Vec::from_iter(path.ancestors().skip(1)).into_iter().rev().skip(1) {
+        let folders = path.ancestors().skip(1).take_while(|above| self.target.allows(above));
+        for above in Vec::from_iter(folders).into_iter().rev() {
             let place = self.target.place(above)?;
             place.path.symlink_metadata().map(drop).or_else(|_| fs::create_dir(&place.path))?;
         }

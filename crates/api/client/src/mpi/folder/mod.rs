@@ -18,8 +18,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{Needs, Site, folder::SharedFolder, job::Work, mpi::Mpi};
-use gridspan_protocol::client_api::ApiRequest;
+use gridspan_model::{
+    Needs, Site,
+    folder::{ChangeSet, Content, Entry, RawPath, SharedFolder},
+    job::Work,
+    mpi::Mpi,
+};
 use gridspan_storage::{
     base::{STATE_PREFIX, Secrets},
     exports,
@@ -40,16 +44,6 @@ pub enum Delivery {
 }
 
 impl Client {
-    pub(super) async fn describe_folder(&self, directory: &Path) -> Result<SharedFolder, Error> {
-        if directory.parent().is_none() {
-            let why = "ranks share your working folder, which cannot be `/`: change to another";
-            return Err(Error::Invalid(why.into()));
-        }
-        let exports = self.retry_from_start(|| self.gateways.call(&ApiRequest::Exports)).await?;
-        let inode = directory.metadata().map_err(|error| Error::in_file(directory, error))?.ino();
-        Ok(SharedFolder { exports, site: self.site, inode, software: Vec::new() })
-    }
-
     /// Narrows a job to what the exports of its directory allow, and of the files that it names.
     pub(super) fn confine<'a>(
         &self,
@@ -118,7 +112,11 @@ impl Client {
         let id = &job.spec.name;
         let undelivered = |error| undelivered(job, folder, error);
         let mut target = Target::new(folder, id, self.secrets());
-        let changes = self.change_set(id).await.map_err(undelivered)?;
+        let mut changes = self.change_set(id).await.map_err(undelivered)?;
+        match self.own_folder(job).filter(|_| is_own) {
+            Some((_, shared)) => target.shares.clone_from(&shared.shares),
+            None => changes.iter_mut().for_each(move_shares_inside),
+        }
         let has_work =
             changes.as_ref().is_some_and(|it| !it.changes.is_empty()) || target.has_state();
         let marker = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0));
@@ -152,6 +150,17 @@ impl Client {
             Gateways::Relayed(_) => None,
         };
         Secrets::with(home.into_iter().chain(env::var_os("GRIDSPAN_HOME").map(PathBuf::from)))
+    }
+}
+
+/// In any other folder than the job's own, a share's files go under their whole paths.
+fn move_shares_inside(changes: &mut ChangeSet) {
+    let inside = |path: &mut RawPath| *path = RawPath::new(path.strip_prefix("/").unwrap_or(path));
+    for change in &mut changes.changes {
+        inside(&mut change.path);
+        if let Some(Entry { content: Content::HardLink(first), .. }) = &mut change.now {
+            inside(first);
+        }
     }
 }
 

@@ -1,17 +1,22 @@
 //! Serves the working directory to a job's ranks, through every gateway of the user's site.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridspan_model::{
-    base::{Query, Refusal},
+    base::{Answer, Query, Refusal, Reply},
     export::Access,
 };
 use gridspan_protocol::client_api::ApiRequest;
 use gridspan_storage::base::{Server, Working};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Client, Error, JobStatus};
+use crate::{Client, Error, JobStatus, mpi::sharing::seen_by_ranks};
 
 /// Enough for six sites to keep their links full, in 32 MB.
 const QUERIES_AT_ONCE: usize = 128;
@@ -19,14 +24,37 @@ const QUERIES_AT_ONCE: usize = 128;
 /// The pause before a gateway is dialled again.
 const PAUSE: Duration = Duration::from_millis(250);
 
+/// A server that shows only these files and folders, and the folders that lead to them.
+struct Shown {
+    server: Server,
+    shown: Vec<PathBuf>,
+}
+
+impl Shown {
+    fn answer(&self, access: &Access, working: &Working, query: &Query) -> Reply {
+        let is_shown =
+            |path: &Path| self.shown.iter().any(|it| path.starts_with(it) || it.starts_with(path));
+        if !is_shown(&query.path) || query.path.iter().any(|part| part == "..") {
+            return Err(Refusal::Missing);
+        }
+        let mut answer = self.server.answer(access, working, query)?;
+        if let Answer::Listing(listing) = &mut answer {
+            listing.retain(|(name, _)| is_shown(&query.path.join(&**name)));
+        }
+        Ok(answer)
+    }
+}
+
 impl Client {
     /// Does nothing for a job whose folder is not on this machine.
     pub(crate) async fn serve_folder(&self, job: &JobStatus) -> Infallible {
         if let Some((work, folder)) = self.own_folder(job) {
-            let roots = [std::slice::from_ref(&work.directory), &folder.software].concat();
-            let exports = folder.exports.clone();
-            let server =
-                &Arc::new(Server { roots, exports, site: self.site, secrets: self.secrets() });
+            let mut shown = seen_by_ranks(folder, &work.directory);
+            shown.extend(folder.exports.iter().cloned());
+            let mut roots = [std::slice::from_ref(&work.directory), &folder.software].concat();
+            roots.extend(folder.shares.iter().map(|share| share.folder().into()));
+            let server = Server { roots, exports: folder.exports.clone(), site: self.site, secrets: self.secrets() };
+            let server = &Arc::new(Shown { server, shown });
             let working = &Arc::new(Working::of(&work.directory, work.mark.as_deref()));
             let through = async |gateway| loop {
                 let _ = self.serve_through(gateway, job, server, working).await;
@@ -41,7 +69,7 @@ impl Client {
         &self,
         gateway: usize,
         job: &JobStatus,
-        server: &Arc<Server>,
+        server: &Arc<Shown>,
         working: &Arc<Working>,
     ) -> Result<(), Error> {
         let mut connection = self.gateways.connect_to(gateway).await?;

@@ -2,6 +2,7 @@
 //! leads out of it, through a link or to a key.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind},
     os::{
@@ -12,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_model::folder::Share;
 use gridspan_storage::base::{STATE_PREFIX, Secrets, Working, is_state};
 
 use crate::Error;
@@ -22,6 +24,8 @@ const LOCK_POLL: Duration = Duration::from_millis(100);
 pub struct Target {
     pub root: PathBuf,
     pub state: PathBuf,
+    /// What else the job may write. Changes name those by absolute paths.
+    pub shares: Vec<Share>,
     secrets: Secrets,
     lock: Option<File>,
 }
@@ -35,7 +39,7 @@ pub struct Place {
 impl Target {
     pub fn new(root: &Path, id: &str, secrets: Secrets) -> Self {
         let state = Working::of(root, Some(&format!("{STATE_PREFIX}{id}"))).state;
-        Self { root: root.into(), state, secrets, lock: None }
+        Self { root: root.into(), state, shares: Vec::new(), secrets, lock: None }
     }
 
     pub fn has_state(&self) -> bool {
@@ -60,14 +64,25 @@ impl Target {
 
     /// Runs `work` while no other job's files are being written here. Blocks.
     pub fn alone<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
-        let path = self.root.join(format!("{STATE_PREFIX}+lock"));
-        loop {
-            if let Some(_held) = try_lock(&path)? {
-                let outcome = work();
-                return fs::remove_file(path).map(|()| outcome);
+        // In one order, so that two commands never wait for each other.
+        let folders =
+            BTreeSet::from_iter(self.shares.iter().map(Share::folder).chain([&*self.root]));
+        let mut held = Vec::new();
+        for path in folders.into_iter().map(|folder| folder.join(format!("{STATE_PREFIX}+lock"))) {
+            let lock = loop {
+                match try_lock(&path).transpose() {
+                    Some(lock) => break lock,
+                    None => std::thread::sleep(LOCK_POLL / 10),
+                }
+            };
+            match lock {
+                // A share may be one that the user can only read.
+                Err(_) if !path.starts_with(&self.root) => {}
+                lock => held.push((path, lock?)),
             }
-            std::thread::sleep(LOCK_POLL / 10);
         }
+        let outcome = work();
+        held.iter().try_for_each(|(path, _)| fs::remove_file(path)).map(|()| outcome)
     }
 
     /// Where the change of this number waits until all are whole.
@@ -81,13 +96,16 @@ impl Target {
         drafts.for_each(|it| drop(fs::remove_file(it.path())));
     }
 
-    /// Whether a job may write at this relative path.
+    /// Whether a job may write at this path, which is relative or in a share.
     pub fn allows(&self, path: &Path) -> bool {
         let is_plain = |part| matches!(part, Component::Normal(name) if !is_state(name));
-        let real = self.root.join(path);
-        path.file_name().is_some()
-            && path.components().all(is_plain)
-            && !self.secrets.covers(&self.root, &real, real.symlink_metadata().ok().as_ref())
+        let share = self.shares.iter().find(|share| path.starts_with(&share.path));
+        let root = share.map_or(&*self.root, Share::folder);
+        let inside = share.and_then(|_| path.strip_prefix(root).ok()).unwrap_or(path);
+        let real = root.join(inside);
+        inside.file_name().is_some()
+            && inside.components().all(is_plain)
+            && !self.secrets.covers(root, &real, real.symlink_metadata().ok().as_ref())
     }
 
     /// Fails with `NotFound` unless every part of the way to `path` is a real folder.

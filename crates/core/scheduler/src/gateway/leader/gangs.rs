@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, iter};
 
-use gridspan_model::{Capacity, JobId, Needs, NodeId};
+use gridspan_model::{Capacity, JobId, NodeId, mpi::Mpi};
 
 use super::Leader;
 use crate::gateway::{
@@ -19,11 +19,15 @@ impl Leader {
         &mut self,
         site: &mut SiteContext,
         gang: GangId,
-        needs: &Needs,
+        work: &Mpi,
         slots: u32,
     ) -> Option<Vec<NodeId>> {
+        let needs = &work.needs;
         let is_free = |node: &&Node| self.node_table.holder(node).is_none_or(|job| job == gang.job);
         let mut free: Vec<&Node> = self.node_table.by_host().filter(is_free).collect();
+        free.retain(|node| {
+            work.in_place.iter().all(|terms| !terms.blind.hosts.contains(&node.hello.host))
+        });
         free.sort_by_key(|node| (node.tasks().count(), Reverse(node.hello.resources.slots(needs))));
         let each_slot = free.into_iter().flat_map(|node| {
             iter::repeat_n(node.hello.node, node.hello.resources.slots(needs) as usize)

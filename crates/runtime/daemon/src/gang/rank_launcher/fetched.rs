@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use gridspan_model::{
     job::Blob,
-    mpi::{File, Mpi, SOFTWARE_PATH, stays_inside},
+    mpi::{File, SOFTWARE_PATH, stays_inside},
 };
 use tokio::task::spawn_blocking;
 
@@ -41,16 +41,11 @@ impl FetchedFile {
     }
 }
 
-pub fn is_named(work: &Mpi, path: &Path) -> bool {
-    work.command.iter().any(|word| Path::new(word) == path)
-}
-
 /// Puts the files that were sent where the ranks will find them, and returns the command line too.
 /// Where a file cannot go in its own place, the word that named it names a copy instead.
 pub async fn fetch_files(
     launcher: &RankLauncher,
     directory: &Path,
-    is_users: bool,
 ) -> Result<(Vec<String>, Vec<FetchedFile>)> {
     let (mut words, mut fetched) = (launcher.spec.work.command.clone(), Vec::new());
     for (index, (path, &file)) in launcher.spec.work.files.iter().enumerate() {
@@ -64,16 +59,6 @@ pub async fn fetch_files(
         {
             continue;
         }
-        if !is_users && stays_inside(path) {
-            link(launcher, file, &place).await?;
-            fetched.push(FetchedFile { path: place.clone(), place, blob: file.blob });
-            continue;
-        }
-        ensure!(
-            is_named(&launcher.spec.work, path) || found.is_none(),
-            "{} is not the file that was sent, and no argument can name a copy instead",
-            place.display()
-        );
         let name = path.file_name().context("a file has no name")?;
         let copy = launcher.scratch.root().join(format!("sent-{index}")).join(name);
         link(launcher, file, &copy).await?;
@@ -86,7 +71,28 @@ pub async fn fetch_files(
     Ok((words, fetched))
 }
 
-pub async fn holds(path: PathBuf, blob: Blob) -> bool {
+/// A file that was not sent may be missing here, which a program notices. It may not be another
+/// file.
+pub async fn require_users_files(launcher: &RankLauncher) -> Result<()> {
+    let work = &launcher.spec.work;
+    let is_at_home = work.origin().is_none_or(|site| site == launcher.site());
+    for (path, pin) in work.pins.iter().filter(|(path, _)| path.is_absolute()) {
+        let Ok(found) = launcher.view()?.resolve(path) else { continue };
+        let Ok(metadata) = found.metadata() else { continue };
+        // Ranks on other nodes may be writing to it already.
+        let is_users_own = metadata.ino() == pin.inode
+            && (is_at_home || gridspan_storage::exports::stamp(&metadata) == pin.stamp);
+        ensure!(
+            is_users_own || holds(found, pin.blob).await,
+            "{} is another file at {} than yours: leave that site out with --sites",
+            path.display(),
+            launcher.site()
+        );
+    }
+    Ok(())
+}
+
+async fn holds(path: PathBuf, blob: Blob) -> bool {
     path.metadata().is_ok_and(|file| file.is_file() && file.len() == blob.bytes)
         && spawn_blocking(move || identify(&path).is_ok_and(|found| found == blob))
             .await

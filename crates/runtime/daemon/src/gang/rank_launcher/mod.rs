@@ -5,6 +5,7 @@ mod base;
 mod directory;
 mod fetched;
 mod folder;
+mod in_place;
 mod listing;
 #[cfg(feature = "planted")]
 mod planted;
@@ -15,7 +16,6 @@ mod ranks;
 mod scratch;
 mod service;
 mod snapshots;
-mod unshared;
 mod workspace;
 
 use std::{
@@ -31,7 +31,7 @@ use gridspan_executor::sandbox::View;
 use gridspan_model::{Capacity, Peer, Site, mpi::Rank};
 use gridspan_protocol::{
     call::Call,
-    gang::{Failure, GangCall, GangId, RECOVERY_TIME},
+    gang::{Failure, GangCall, GangId, RECOVERY_TIME, Waiting},
 };
 use gridspan_software::Unpacked;
 use gridspan_transport::wire;
@@ -46,7 +46,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::base::Readers;
 use self::{
     directory::Directory, fetched::FetchedFile, printing::Flushes, private::PrivateFolders,
-    scratch::Scratch, service::Inbox, snapshots::Snapshots, unshared::Outputs,
+    scratch::Scratch, service::Inbox, snapshots::Snapshots,
 };
 use super::{
     mux::{self, Incoming, Mux},
@@ -77,8 +77,6 @@ struct RankLauncher {
     /// What the ranks can see, once their sandbox has started.
     view: OnceLock<View>,
     private: OnceLock<PrivateFolders>,
-    /// With `--output-dir`, once the working directory is chosen.
-    outputs: OnceLock<Outputs>,
     /// The user's files that had to be fetched, once they have been.
     fetched: OnceLock<Vec<FetchedFile>>,
     /// The job's own software, once it has been unpacked.
@@ -86,6 +84,8 @@ struct RankLauncher {
     /// The shared folder, once it is being mounted.
     folder: OnceLock<Arc<folder::Folder>>,
     flushes: Flushes,
+    /// What each rank has said in `MPI_Finalize`.
+    waiting: Mutex<BTreeMap<Rank, Waiting>>,
     /// Rank 0's standard input, once it has been started here.
     input: sync::SetOnce<Mutex<Option<pipe::Sender>>>,
     /// The ranks are to be killed.
@@ -170,8 +170,8 @@ async fn listen(
         match within(launcher.spec.work.outage_limit + RECOVERY_TIME, wire::read(proxy)).await? {
             ToRankLauncher::Heartbeat => {}
             ToRankLauncher::Fence(combined) => drop(fences.send(combined)),
-            ToRankLauncher::List { file_set, has_files } => {
-                launcher.spawn(snapshots::list(launcher.clone(), file_set, has_files))
+            ToRankLauncher::List(file_set) => {
+                launcher.spawn(snapshots::list(launcher.clone(), file_set))
             }
             ToRankLauncher::Stop => launcher.stop.cancel(),
         }
@@ -206,11 +206,11 @@ impl RankLauncher {
             snapshots: Snapshots::new(&spec),
             view: OnceLock::new(),
             private: OnceLock::new(),
-            outputs: OnceLock::new(),
             fetched: OnceLock::new(),
             software: OnceLock::new(),
             folder: OnceLock::new(),
             flushes: Flushes::default(),
+            waiting: Mutex::default(),
             input: sync::SetOnce::new(),
             stop: CancellationToken::new(),
             over: CancellationToken::new(),
@@ -243,6 +243,9 @@ impl RankLauncher {
     /// Called when the ranks have ended.
     async fn publish_files(&self) {
         if let Some(folder) = self.folder.get() {
+            if let Err(error) = folder.return_copies().await {
+                self.give_up(error.context("the ranks' files cannot be read")).await;
+            }
             folder.publish_all().await;
         }
     }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use gridspan_executor::sandbox::{Sandbox, View};
-use gridspan_protocol::gang::{Contents, FileSet, Loss};
+use gridspan_protocol::gang::{Contents, Loss};
 use walkdir::{DirEntry, WalkDir};
 
 use super::RankLauncher;
@@ -35,16 +35,17 @@ impl PrivateFolders {
     /// Must be called before any rank has started.
     pub fn new(launcher: &RankLauncher, sandbox: &Sandbox) -> Self {
         let (scratch, home) = (&launcher.scratch, sandbox.home());
-        let checkpoints = launcher.spec.ranks.keys().map(|&rank| scratch.checkpoint(rank));
+        let checkpoints = launcher
+            .spec
+            .ranks
+            .keys()
+            .flat_map(|&rank| [scratch.checkpoint(rank), scratch.directory(rank)]);
         let mut exempt: BTreeSet<_> = checkpoints.chain([scratch.temporary()]).collect();
-        let mut folders = vec![
-            (scratch.directory(), PathBuf::new()),
-            (scratch.root().to_owned(), "..".into()),
-            (home.clone(), "~".into()),
-        ];
+        let mut folders =
+            vec![(scratch.root().to_owned(), "..".into()), (home.clone(), "~".into())];
         let temporary = sandbox.view().temporary().to_owned();
-        // Files are there already if others are mounted on them.
-        let entries = WalkDir::new(&temporary).into_iter().flatten();
+        // Files are there already if others are mounted on them, and links if they lead to shares.
+        let entries = WalkDir::new(&temporary).into_iter().chain(WalkDir::new(&home)).flatten();
         exempt.extend(entries.filter(|it| !it.file_type().is_dir()).map(DirEntry::into_path));
         folders.extend(in_temporary(sandbox.view(), &launcher.spec.work.directory));
         folders.push((temporary.clone(), TEMPORARY.into()));
@@ -87,23 +88,18 @@ fn in_temporary(view: &View, directory: &Path) -> Option<(PathBuf, PathBuf)> {
     })
 }
 
-/// The ranks' files here that `file_set` does not hold.
-pub fn unsaved(launcher: &RankLauncher, file_set: FileSet) -> Result<Contents> {
+/// The ranks' files here that no checkpoint or result holds.
+pub fn unsaved(launcher: &RankLauncher) -> Result<Contents> {
     ensure!(
         launcher.software.get().is_none_or(|it| it.is_intact()),
         "the job's software is damaged on this disk"
     );
-    let (mut contents, outputs) = (Contents::default(), launcher.outputs.get());
+    let mut contents = Contents::default();
     let fetched = launcher.fetched.get().map_or(&[][..], Vec::as_slice);
-    let is_collected = |path: &Path| outputs.is_some_and(|it| it.collects(path));
-    let folder = launcher.scratch.directory();
+    // A file may go while it is looked at.
     let is_lost = |path: &PathBuf| {
-        // A file may go while it is looked at.
-        let Ok(kind) = path.symlink_metadata().map(|it| it.file_type()) else { return false };
-        match outputs.filter(|_| is_collected(path)) {
-            Some(it) => it.drops(path, kind),
-            None => !kind.is_fifo() && !kind.is_socket(),
-        }
+        path.symlink_metadata()
+            .is_ok_and(|it| !it.file_type().is_fifo() && !it.file_type().is_socket())
     };
     let made = launcher.private.get().into_iter().flat_map(PrivateFolders::files);
     let made = made.filter(|(_, path)| is_lost(path) && fetched.iter().all(|it| it.path != *path));
@@ -111,17 +107,10 @@ pub fn unsaved(launcher: &RankLauncher, file_set: FileSet) -> Result<Contents> {
     let has_bytes =
         |path: &Path| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
     let made = made.filter(|(name, path)| !name.starts_with(TEMPORARY) || has_bytes(path));
-    let rewritten = fetched.iter().filter(|it| !is_collected(&it.place) && it.is_rewritten());
-    let rewritten = rewritten.map(|it| it.place.strip_prefix(&folder).unwrap_or(&it.place).into());
+    let rewritten = fetched.iter().filter(|it| it.is_rewritten()).map(|it| it.place.clone());
     let names = made.map(|(name, _)| name).chain(rewritten);
     let loss =
         |name: &Path| if name.starts_with(TEMPORARY) { Loss::Temporary } else { Loss::Uncollected };
     contents.lost.extend(names.take(MAX_LOST).map(|name| (loss(&name), name)));
-    if let Some(outputs) = outputs {
-        contents.lost.extend(outputs.truncated()?.into_iter().map(|name| (Loss::Restart, name)));
-        if let FileSet::Checkpoint(_) = file_set {
-            contents.written = outputs.written()?;
-        }
-    }
     Ok(contents)
 }

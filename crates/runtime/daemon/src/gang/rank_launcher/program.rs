@@ -75,7 +75,7 @@ async fn own_mpi(launcher: &RankLauncher, program: &Path) -> Option<(Abi, PathBu
 
 impl RankLauncher {
     async fn resolve(&self, path: &Path) -> Resolved {
-        match self.folder.get() {
+        match self.folder.get().filter(|folder| folder.is_mounted()) {
             Some(folder) => folder.resolve(&self.spec.work.directory.join(path)).await,
             None => Resolved::Elsewhere(path.into()),
         }

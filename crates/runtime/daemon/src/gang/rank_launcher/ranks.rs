@@ -143,9 +143,8 @@ async fn run_ranks<'a>(
         ranks.check_all_called_init().await;
     }
     launcher.publish_files().await;
-    let marker = launcher.clone();
-    let folder = tokio::task::spawn_blocking(move || marker.outputs.get()?.mark()).await?;
-    launcher.say(FromRankLauncher::Finished(folder)).await;
+    let waiting = lock(&launcher.waiting).values().copied().sum();
+    launcher.say(FromRankLauncher::Finished(waiting)).await;
     Ok(())
 }
 

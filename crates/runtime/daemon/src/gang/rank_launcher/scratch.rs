@@ -27,7 +27,7 @@ impl Scratch {
         let shared = node.options.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
         let private = TempDir::with_prefix_in("launcher-private-", &node.scratch)?;
         let scratch = Self { root, private, shared };
-        for folder in [scratch.temporary(), scratch.copies(), scratch.directory()] {
+        for folder in [scratch.temporary(), scratch.copies()] {
             fs::create_dir(folder)?;
         }
         Ok(scratch)
@@ -63,9 +63,9 @@ impl Scratch {
         self.root.path().join(format!("checkpoint-{rank}"))
     }
 
-    /// Where the ranks work if they cannot work in the user's folder.
-    pub fn directory(&self) -> PathBuf {
-        self.root.path().join("work")
+    /// Where a rank works if it has a copy of the user's folder.
+    pub fn directory(&self, rank: Rank) -> PathBuf {
+        self.root.path().join(format!("work-{rank}"))
     }
 }
 

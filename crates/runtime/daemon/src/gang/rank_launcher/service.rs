@@ -10,7 +10,7 @@ use std::{
 
 use gridspan_launcher::ProcessTree;
 use gridspan_model::{Network, Priority, Route, mpi::Rank};
-use gridspan_protocol::gang::{TunnelRequest, TunnelTarget};
+use gridspan_protocol::gang::{TunnelRequest, TunnelTarget, Waiting};
 use gridspan_rank::{
     Arrival, World,
     protocol::{Request, stand_in},
@@ -164,6 +164,10 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
                 launcher.give_up(error).await;
                 return std::future::pending().await;
             }
+            wire::write(&mut stream, &()).await
+        }
+        Request::Finalizing { waited, elapsed } => {
+            lock(&launcher.waiting).insert(from, Waiting { waited, elapsed });
             wire::write(&mut stream, &()).await
         }
         Request::Connect(address) => connect(launcher, from, address, stream).await,

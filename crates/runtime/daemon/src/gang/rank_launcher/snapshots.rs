@@ -38,7 +38,7 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(60);
 
 type Folders = BTreeMap<FileGroup, Folder>;
 
-/// The copies of checkpoints and outputs that one rank launcher holds until they are saved.
+/// The copies of checkpoints that one rank launcher holds until they are saved.
 pub struct Snapshots {
     state: Mutex<State>,
     /// The checkpoint that is being saved.
@@ -50,7 +50,6 @@ struct State {
     /// The number of each rank's latest checkpoint, for the ranks that take any.
     latest: BTreeMap<Rank, u64>,
     checkpoints: BTreeMap<(u64, Rank), Snapshot>,
-    outputs: Vec<Snapshot>,
     /// Snapshots share one copy of a file that has not changed.
     copies: BTreeMap<Blob, Weak<TempPath>>,
 }
@@ -96,6 +95,7 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
         None => files_under(launcher.view()?, &root, true)?,
     };
     if let Some(folder) = launcher.folder.get() {
+        folder.return_copy(rank).await?;
         folder.mark_point(rank).await;
     }
     launcher.flushes.mark_checkpoint(rank).await;
@@ -127,8 +127,8 @@ async fn wait_for_room(launcher: &RankLauncher, rank: Rank, number: u64) {
     }
 }
 
-pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet, has_files: bool) {
-    match contents(&launcher, file_set, has_files).await {
+pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
+    match contents(&launcher, file_set).await {
         Ok(contents) => {
             launcher.flushes.flush().await;
             launcher.say(FromRankLauncher::Listed(file_set, contents)).await;
@@ -137,21 +137,19 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet, has_files: boo
     }
 }
 
-async fn contents(
-    launcher: &Arc<RankLauncher>,
-    file_set: FileSet,
-    has_files: bool,
-) -> Result<Contents> {
+async fn contents(launcher: &Arc<RankLauncher>, file_set: FileSet) -> Result<Contents> {
     let unreadable = "the ranks' files cannot be read";
     let folders = match file_set {
         FileSet::Checkpoint(number) => list_checkpoint(&launcher.snapshots, number)?,
-        FileSet::Outputs if has_files => list_outputs(launcher).await.context(unreadable)?,
         FileSet::Outputs | FileSet::Printed => Folders::new(),
     };
     let inspected = launcher.clone();
-    let unsaved = spawn_blocking(move || private::unsaved(&inspected, file_set)).await?;
+    let unsaved = spawn_blocking(move || private::unsaved(&inspected)).await?;
     let (mut contents, spec) =
         (Contents { folders, ..unsaved.context(unreadable)? }, &launcher.spec);
+    if let Some(folder) = launcher.folder.get() {
+        contents.lost.extend(folder.losses_of_copies(file_set).await?);
+    }
     // With `--checkpoint-on` all ranks' changes count, whoever made them.
     if let (FileSet::Checkpoint(number), Some(folder)) = (file_set, launcher.folder.get())
         && !matches!(spec.work.trigger, Trigger::On(_))
@@ -174,20 +172,6 @@ fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
         Ok((FileGroup::Rank(rank), snapshot.folder.clone()))
     };
     state.latest.keys().map(folder).collect()
-}
-
-async fn list_outputs(launcher: &Arc<RankLauncher>) -> Result<Folders> {
-    let rank = lock(&launcher.directory).world.rank;
-    let lister = launcher.clone();
-    let groups =
-        spawn_blocking(move || lister.outputs.get().context("the job has none")?.list_groups(rank));
-    let mut folders = Folders::new();
-    for (group, files) in groups.await?? {
-        let snapshot = copy(launcher, files).await?;
-        folders.insert(group, snapshot.folder.clone());
-        lock(&launcher.snapshots.state).outputs.push(snapshot);
-    }
-    Ok(folders)
 }
 
 async fn copy(launcher: &RankLauncher, files: Files) -> Result<Snapshot> {

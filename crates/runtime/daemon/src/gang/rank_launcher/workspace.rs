@@ -14,7 +14,8 @@ use gridspan_executor::{
 };
 use gridspan_model::{
     Capacity,
-    mpi::{Mpi, Rank, SOFTWARE_PATH, Trigger},
+    folder::SharedFolder,
+    mpi::{Mpi, Rank, SOFTWARE_PATH, Trigger, stays_inside},
     software::Software,
 };
 use gridspan_rank::protocol::{
@@ -25,12 +26,12 @@ use tokio::task::spawn_blocking;
 
 use super::{
     RankLauncher,
-    fetched::{fetch_files, link, restore_checkpoint},
+    fetched::{fetch_files, link, require_users_files, restore_checkpoint},
     folder::Folder,
+    in_place,
     private::PrivateFolders,
     program::Program,
     service,
-    unshared::{self, Outputs},
 };
 use crate::{gang::lock, tasks::BackgroundDrop};
 
@@ -58,38 +59,40 @@ impl Workspace {
             launcher.scratch.private().into(),
             demand,
         );
-        let is_shared = work.folder.is_some();
-        let is_visible = is_shared
-            || (policy.may_grant(&work.directory)
-                && (work.mark.is_some() || policy.view().resolve(&work.directory).is_ok())
-                && unshared::may_use_users_directory(work, launcher.spec.owner).await);
-        let directory =
-            if is_visible { work.directory.clone() } else { launcher.scratch.directory() };
         let software = unpack_software(launcher).await?;
         policy.readable.extend(software.iter().map(|it| it.path.clone()));
         policy.counted.push(launcher.scratch.root().into());
         policy.writable.push(launcher.scratch.root().into());
-        let sandbox = if is_shared {
-            Folder::mount(launcher, &mut policy).await?
-        } else {
-            // The mark proves that the user may write there.
-            policy.writable.extend((is_visible && work.mark.is_some()).then(|| directory.clone()));
-            Sandbox::start(&policy).await?
+        let sandbox = match (&*work.folder, &work.in_place) {
+            (Some(folder), _) if folder.is_copied() => {
+                Folder::copy_for_ranks(launcher, &mut policy).await?;
+                Sandbox::start(&policy).await?
+            }
+            (Some(folder), _) => {
+                let sandbox = Folder::mount(launcher, &mut policy).await?;
+                link_from_home(folder, &work.directory, &sandbox.home())?;
+                sandbox
+            }
+            (None, terms) => {
+                let terms = terms.as_ref().context("the job has no folder")?;
+                in_place::grant(launcher, terms, &mut policy).await?;
+                Sandbox::start(&policy).await?
+            }
         };
         let _ = launcher.view.set(sandbox.view().clone());
         lock(&launcher.directory).firewall = sandbox.firewall().clone();
         let _ = launcher.private.set(PrivateFolders::new(launcher, &sandbox));
-        let (mut words, fetched) = fetch_files(launcher, &directory, is_visible).await?;
-        let is_at_home = work.folder.as_ref().map_or(is_visible, |it| it.site == launcher.site());
-        unshared::require_users_files(launcher, is_at_home).await?;
+        let first = *launcher.spec.ranks.keys().next().context("a rank launcher has no ranks")?;
+        let directory = directory_of(launcher, first);
+        let (mut words, fetched) = fetch_files(launcher, &directory).await?;
+        require_users_files(launcher).await?;
         restore_checkpoint(launcher).await?;
         let mut environment = environment(launcher)?;
-        if is_shared {
+        if work.folder.as_ref().is_some_and(|folder| !folder.is_copied()) {
             environment.push((FOLDER_VARIABLE.into(), directory.display().to_string()));
         }
-        if let Some(output) = work.output_dir.as_ref().map(|output| directory.join(output)) {
-            environment.push(("GRIDSPAN_OUTPUT".into(), output.display().to_string()));
-            let _ = launcher.outputs.set(Outputs::prepare(launcher, output, &fetched)?);
+        for text in words.iter_mut().chain(environment.iter_mut().map(|(_, value)| value)) {
+            *text = moved(text, &work.directory, &directory);
         }
         let _ = launcher.fetched.set(fetched);
         let mut prefix = Vec::new();
@@ -129,6 +132,14 @@ impl Workspace {
     pub fn command(&self, launcher: &RankLauncher, rank: Rank) -> Command {
         let work = &launcher.spec.work;
         let mut command = self.program_command(work, work.program_of(rank));
+        let directory = directory_of(launcher, rank);
+        if directory != self.directory {
+            let words = command.arguments.iter_mut().chain([&mut command.program]);
+            for word in words.chain(command.environment.values_mut()) {
+                *word = moved(&word.to_string_lossy(), &self.directory, &directory).into();
+            }
+            command.directory = directory.into();
+        }
         command.env("GRIDSPAN_RANK", rank.to_string());
         command.env(SOCKET_VARIABLE, service::socket_name(launcher, rank));
         command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank));
@@ -146,6 +157,46 @@ impl Workspace {
         command.env("HOME", self.sandbox.home()).envs(self.environment.iter().cloned());
         command
     }
+}
+
+fn directory_of(launcher: &RankLauncher, rank: Rank) -> PathBuf {
+    let work = &launcher.spec.work;
+    let is_copied = work.folder.as_ref().is_some_and(SharedFolder::is_copied);
+    if is_copied { launcher.scratch.directory(rank) } else { work.directory.clone() }
+}
+
+/// The text with each path in one folder replaced by the same path in another.
+fn moved(text: &str, from: &Path, to: &Path) -> String {
+    let (from, to) = (from.to_string_lossy(), to.to_string_lossy());
+    let is_in_name = |letter: char| letter.is_alphanumeric() || "._-".contains(letter);
+    let mut pieces = text.split(&*from);
+    let mut result = String::from(pieces.next().unwrap_or_default());
+    for piece in pieces {
+        let is_other = result.ends_with(is_in_name) && !result.starts_with('-')
+            || piece.starts_with(is_in_name);
+        result.extend([if is_other { &*from } else { &*to }, piece]);
+    }
+    result
+}
+
+/// Lets `~/NAME` lead to whatever the user shares from their own home.
+fn link_from_home(folder: &SharedFolder, directory: &Path, home: &Path) -> Result<()> {
+    let Some(users) = &folder.home else { return Ok(()) };
+    let mut shared = folder.shared_paths();
+    shared.push(directory.into());
+    shared.retain(|path| path.iter().all(|part| part != ".."));
+    shared.sort();
+    // Nothing may be made by way of an earlier link, which leads to this host's own files.
+    shared.dedup_by(|inner, outer| inner.starts_with(outer));
+    for path in &shared {
+        let inside =
+            path.strip_prefix(users).ok().filter(|it| stays_inside(it) && it.file_name().is_some());
+        if let Some(link) = inside.map(|name| home.join(name)) {
+            fs::create_dir_all(link.parent().unwrap_or(home))?;
+            std::os::unix::fs::symlink(path, link)?;
+        }
+    }
+    Ok(())
 }
 
 async fn unpack_software(launcher: &RankLauncher) -> Result<Option<Installed>> {

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_model::{NodeId, mpi::Rank};
-use gridspan_protocol::gang::{Contents, FileSet, FolderId, GangCommand, GangStatus};
+use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, Waiting};
 use gridspan_transport::wire;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
@@ -33,7 +33,7 @@ struct Aggregator<'a> {
     launchers: BTreeMap<NodeId, UnboundedSender<Bytes>>,
     /// Only for the rank launchers that take checkpoints.
     taken: BTreeMap<NodeId, u64>,
-    finished: BTreeMap<NodeId, Option<FolderId>>,
+    finished: BTreeMap<NodeId, Waiting>,
     /// The rank launchers that have stopped. `Some` once all are to stop, or one is lost.
     stopped: Option<BTreeSet<NodeId>>,
     /// The latest file set that the scheduler has asked to have listed.
@@ -146,8 +146,9 @@ impl<'a> Aggregator<'a> {
                 }
                 self.finish_listing();
             }
-            FromRankLauncher::Finished(folder) => {
-                self.finished.insert(node, folder);
+            FromRankLauncher::Finished(waiting) => {
+                self.finished.insert(node, waiting);
+                self.status.waiting = self.finished.values().copied().sum();
                 self.status.finished = self.finished.len() == self.proxy.launchers.len();
                 if self.status.finished {
                     self.end_output();
@@ -183,19 +184,14 @@ impl<'a> Aggregator<'a> {
             return;
         }
         std::mem::take(&mut self.superseded).cancel();
-        let all: BTreeSet<NodeId> = self.proxy.launchers.keys().copied().collect();
-        let folders = self.finished.iter().filter_map(|(&node, &id)| Some((id?, node)));
-        let (asked, with_files) = match file_set {
-            FileSet::Checkpoint(_) => (all.clone(), all),
-            FileSet::Outputs => (all, folders.collect::<BTreeMap<_, _>>().into_values().collect()),
+        let asked = match file_set {
+            FileSet::Checkpoint(_) | FileSet::Outputs => {
+                self.proxy.launchers.keys().copied().collect()
+            }
             // Every rank launcher has stopped, and has sent its last output.
-            FileSet::Printed => Default::default(),
+            FileSet::Printed => BTreeSet::new(),
         };
-        self.tell(&ToRankLauncher::List { file_set, has_files: true }, &with_files);
-        self.tell(
-            &ToRankLauncher::List { file_set, has_files: false },
-            asked.difference(&with_files),
-        );
+        self.tell(&ToRankLauncher::List(file_set), &asked);
         (self.status.listed, self.listing) = (None, Some((file_set, asked, Contents::default())));
         self.finish_listing();
     }

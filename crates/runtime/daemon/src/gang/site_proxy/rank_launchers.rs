@@ -124,7 +124,6 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
     };
     let ranks = proxy.launchers[&node].ranks.iter().map(restored).collect();
     let (owner, parts) = (proxy.launch.owner, proxy.launch.parts.clone());
-    let written = checkpoint.contents.written.clone();
     let slots = proxy.launchers[&node].slots;
-    LaunchSpec { owner, work, parts, ranks, slots, checkpoint: checkpoint.number, written }
+    LaunchSpec { owner, work, parts, ranks, slots, checkpoint: checkpoint.number }
 }

@@ -11,6 +11,7 @@ mod unseen;
 use std::{fmt::Display, io};
 
 use gridspan_model::{JobId, Peer};
+use gridspan_protocol::client_api::Marks;
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
@@ -20,7 +21,7 @@ use gridspan_protocol::{
 use gridspan_transport::{heartbeat, wire};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-pub use self::inspect::here as inspect_here;
+pub use self::{inspect::here as inspect_here, mpi::blind_hosts_here};
 
 use super::{Context, base, relay};
 use crate::transfer::{INTER_SITE_STALL, within};
@@ -60,6 +61,13 @@ pub async fn serve(
         ApiRequest::Outputs { job, skip } => mpi::outputs(context, user, job, skip, stream).await,
         ApiRequest::Printed { job, seen } => mpi::printed(context, user, job, seen, stream).await,
         ApiRequest::Changes { job, packs } => mpi::changes(context, user, job, packs, stream).await,
+        ApiRequest::BlindHosts(marks, needs) => {
+            heartbeat::answer_in_bulk(
+                stream,
+                mpi::blind_hosts(context, Marks { user, ..marks }, needs),
+            )
+            .await
+        }
         ApiRequest::Exports => heartbeat::answer(stream, base::exports(context)).await,
         ApiRequest::ServeFolder(job) => base::attach(context, job, user, &mut *stream).await,
         ApiRequest::Console { gateway, gang, what } => {

@@ -1,26 +1,83 @@
 //! What users ask about MPI jobs: their ranks' terminals, and the files that they leave.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use futures::StreamExt;
 use gridspan_model::{
-    Peer, Priority, Route,
+    Needs, Peer, Priority, Route,
     job::Blob,
-    mpi::{Folder, Printer, Transcript},
+    mpi::{BlindHosts, Folder, Printer, Transcript},
 };
 use gridspan_protocol::{
-    call::Call,
-    client_api::ApiError,
+    call::{Call, Machine},
+    client_api::{ApiError, HostQuery, Marks},
     request::{Request, Response},
 };
 use gridspan_transport::{heartbeat, wire};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 
-use super::{Context, no_result, relay};
-use crate::{blob_store, transfer::STEP_BYTES};
+use super::{Context, no_result, relay, unavailable};
+use crate::{
+    blob_store,
+    gateway::peers::ask_host,
+    transfer::{STEP_BYTES, within},
+};
 
 /// The starts of so many files are read ahead, to hide the round trips when they are small.
 const FILES_AHEAD: usize = 32;
+
+/// Each question holds a connection.
+const HOSTS_AT_ONCE: usize = 64;
+
+/// Also returns the slots of the hosts that do see the marks. Nodes may be connected to any gateway.
+pub async fn blind_hosts(
+    context: &Context,
+    marks: Marks,
+    needs: Needs,
+) -> Result<(BlindHosts, u32), ApiError> {
+    let (mut blind, mut slots) = blind_hosts_here(context, &marks, &needs).await?;
+    let call = Call::BlindHosts(marks, needs);
+    for partner in context.partners() {
+        let asking = async {
+            let calling = context.call(Machine::Gateway(partner), Priority::Interactive, &call);
+            heartbeat::listen_in_bulk(&mut within(heartbeat::SILENCE, calling).await?).await
+        };
+        let answer: Result<(BlindHosts, u32), ApiError> =
+            asking.await.map_err(|error| unavailable(partner, error))?;
+        let (theirs, their_slots) = answer?;
+        blind.hosts.extend(theirs.hosts);
+        blind.slots += theirs.slots;
+        slots += their_slots;
+    }
+    Ok((blind, slots))
+}
+
+/// A host that does not answer counts as blind.
+pub async fn blind_hosts_here(
+    context: &Context,
+    marks: &Marks,
+    needs: &Needs,
+) -> Result<(BlindHosts, u32), ApiError> {
+    let nodes = context.hosts.nodes();
+    let hosts = BTreeMap::from_iter(nodes.iter().map(|hello| (hello.host, hello.address)));
+    let if_blind = |(host, address)| async move {
+        let asking = ask_host(context, Machine::Node(address), HostQuery::Sees(marks.clone()));
+        let sees = tokio::time::timeout(heartbeat::SILENCE, asking).await;
+        (sees != Ok(Ok(true))).then_some(host)
+    };
+    let blind = futures::stream::iter(hosts).map(if_blind).buffer_unordered(HOSTS_AT_ONCE);
+    let hosts: BTreeSet<_> = blind.collect::<Vec<_>>().await.into_iter().flatten().collect();
+    let slots_of = |is_blind| {
+        let nodes = nodes.iter().filter(|hello| hosts.contains(&hello.host) == is_blind);
+        nodes.map(|hello| hello.resources.slots(needs)).fold(0, u32::saturating_add)
+    };
+    let (slots, seeing) = (slots_of(true), slots_of(false));
+    Ok((BlindHosts { hosts, slots }, seeing))
+}
 
 pub async fn console(
     context: &Context,

@@ -4,6 +4,7 @@
 //! a rank writes goes to this node's disk, and is **published** to the mirror when the rank closes
 //! or syncs the file, unlocks it or takes a checkpoint, and otherwise once a second.
 
+mod copies;
 mod fuse;
 mod handles;
 mod names;
@@ -83,11 +84,13 @@ pub struct Folder {
     /// The points that may hold a rank's later writes to a mapping, counted as in `points`.
     blurred: Mutex<BTreeSet<u64>>,
     notes: Mutex<BTreeSet<String>>,
+    /// Each rank's own copy, if the folder is not mounted.
+    copies: BTreeMap<Rank, copies::RankCopy>,
 }
 
 impl Folder {
-    /// Starts the sandbox with the folder mounted in it.
-    pub async fn mount(launcher: &Arc<RankLauncher>, policy: &mut Policy) -> Result<Sandbox> {
+    /// Connects to the site proxy.
+    fn start(launcher: &Arc<RankLauncher>, policy: &Policy) -> Result<Arc<Self>> {
         let (spec, directory) = (&launcher.spec, &launcher.spec.work.directory);
         let shared = spec.work.folder.as_ref().context("the job shares no folder")?;
         let mut roots = mount_points(directory, &shared.others());
@@ -106,8 +109,16 @@ impl Folder {
         );
         // A user may work in a home folder that holds Gridspan's data, or has the same path as one.
         let options = &launcher.node.options;
-        let own =
-            policy.writable.iter().chain([&options.data, &options.host_data, &policy.scratch]);
+        let program = std::env::current_exe()?;
+        let libraries = ["", "../lib"].map(|folder| program.with_file_name(folder));
+        // A shared file's folder shows nothing else, and would hide the libraries that ranks load.
+        let libraries =
+            libraries.iter().filter(|_| shared.shares.iter().any(|share| share.is_file));
+        let own = policy
+            .writable
+            .iter()
+            .chain([&options.data, &options.host_data, &policy.scratch])
+            .chain(libraries);
         let mut kept = Vec::from_iter(own.flat_map(std::fs::canonicalize));
         kept.sort();
         kept.dedup_by(|inner, outer| inner.starts_with(outer));
@@ -122,7 +133,7 @@ impl Folder {
             pieces: Pieces::new(launcher.scratch.pieces())?,
             points: Mutex::new(spec.ranks.keys().map(|&rank| (rank, 0)).collect()),
             roots,
-            kept: kept.clone(),
+            kept,
             handles: Mutex::default(),
             cached: Mutex::default(),
             read: Mutex::default(),
@@ -131,18 +142,31 @@ impl Folder {
             started: watch::Sender::default(),
             blurred: Mutex::default(),
             notes: Mutex::default(),
+            copies: (spec.ranks.keys().filter(|_| shared.is_copied()))
+                .map(|&rank| (rank, copies::RankCopy::new(launcher.scratch.directory(rank))))
+                .collect(),
         });
         let _ = launcher.folder.set(folder.clone());
         launcher.spawn(proxy::carry(folder.clone()));
+        Ok(folder)
+    }
+
+    pub fn is_mounted(&self) -> bool {
+        self.copies.is_empty()
+    }
+
+    /// Starts the sandbox with the folder mounted in it.
+    pub async fn mount(launcher: &Arc<RankLauncher>, policy: &mut Policy) -> Result<Sandbox> {
+        let folder = Self::start(launcher, policy)?;
         launcher.spawn(folder.clone().publish_regularly());
-        for path in &kept {
+        for path in &folder.kept {
             folder.make_room_for(path).await;
         }
         // The sandbox can count only what it sees.
         policy.readable.push(launcher.scratch.pieces());
         policy.counted.push(launcher.scratch.pieces());
         policy.served = folder.roots.iter().map(|(path, _)| path.clone()).collect();
-        policy.kept = kept;
+        policy.kept = folder.kept.clone();
         let (runtime, ended) = (tokio::runtime::Handle::current(), launcher.over.child_token());
         let (stop, ending) = (launcher.stop.clone(), ended.clone());
         launcher.spawn(async move {
@@ -293,8 +317,8 @@ impl Folder {
             Refusal::Stale | Refusal::Unlisted(_) => Errno::ESTALE,
             Refusal::ReadOnly => self.refuse(
                 Errno::EROFS,
-                "ranks can write only in the folder from which mpirun was given: give it from one \
-                 that holds all the outputs",
+                "ranks can write only in the folder from which mpirun was given: add others \
+                 with --share",
             ),
         }
     }

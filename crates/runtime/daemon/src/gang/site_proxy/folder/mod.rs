@@ -80,7 +80,8 @@ struct State {
 impl Folder {
     /// `None` if the job shares no folder.
     pub fn new(launch: &Launch, me: Peer) -> Option<Self> {
-        let tree = Tree::new(&launch.work.directory, &launch.work.folder.as_ref()?.others());
+        let shared = launch.work.folder.as_ref()?;
+        let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
         let (waiting, pending, mounts) = Default::default();

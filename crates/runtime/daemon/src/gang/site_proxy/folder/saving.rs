@@ -129,7 +129,9 @@ pub async fn list(
     if folder.sequencer.is_none() {
         return Ok(SavedChanges { packs, ..SavedChanges::default() });
     }
-    if file_set != FileSet::Printed {
+    // A copy is of every file, and nobody knows which of them ranks have read.
+    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
+    if file_set != FileSet::Printed && !is_copied {
         let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
         let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
         let replaced = tree.replaced().collect();

@@ -1,0 +1,69 @@
+//! Where a job's ranks go, and which of the user's files they get there.
+
+use std::fs;
+
+use gridspan_lab::testing::site;
+
+use crate::{User, files::at_first};
+
+/// The checks share one lab.
+#[test]
+fn a_job_stays_at_home_if_it_can_and_gets_the_folders_that_its_user_names() {
+    let user = &User::at("west");
+    assert_eq!(user.mpirun("-n 2 printenv GRIDSPAN_SITE"), ["west"; 2]);
+    a_spread_job_says_what_that_cost_it(user);
+    a_job_in_place_works_in_the_sites_own_file_system(user);
+    shares_are_read_and_written_but_show_nothing_beside_them(user);
+}
+
+fn a_spread_job_says_what_that_cost_it(user: &User) {
+    let program = "from mpi4py import MPI\nfor step in range(50): MPI.COMM_WORLD.Barrier()";
+    fs::write(user.path("steps.py"), program).unwrap();
+    let said = user.run(
+        "gridspan mpirun --id spread -n 2 --map-by round-robin /usr/bin/python3 steps.py 2>&1",
+    );
+    assert!(said.contains("% of the time. `--sites west` would probably be faster"), "{said}");
+    user.run("gridspan report spread && grep -q 'probably be faster' spread.html");
+}
+
+fn a_job_in_place_works_in_the_sites_own_file_system(user: &User) {
+    let left =
+        || ["north", "east"].map(|to| user.lab.bytes_between("west", to)).iter().sum::<u64>();
+    let (before, inode) = (left(), user.run("mkdir job data; stat -c %i job"));
+    let in_place = "cd job; timeout 120 gridspan mpirun --in-place";
+    let script = "head -c 50000000 /dev/urandom >../data/$GRIDSPAN_RANK; stat -c %i .";
+    assert_eq!(
+        user.run(&format!("{in_place} --share ../data -n 2 sh -ec '{script}'")),
+        inode.repeat(2)
+    );
+    assert_eq!(user.run("cat data/* | wc -c; rm data/*; find job data -mindepth 1"), "100000000\n");
+    assert!(left() - before < 50_000_000);
+    let code = |arguments: &str| user.run(&format!("{in_place} -n 1 {arguments} || echo $?"));
+    assert_eq!(code("touch ../data/unshared"), "1\n");
+    assert_eq!(code(&format!("sh -c '{}'", at_first("true"))), "1\n");
+    assert_eq!(
+        code(&format!("--max-restarts 1 sh -c '{}; cat kept'", at_first("echo kept >kept"))),
+        "kept\n"
+    );
+
+    let host = user.lab.options().all_hosts().filter(|it| it.site == site("west")).last().unwrap();
+    let on_one_host = |ranks| {
+        let mut shell = user.lab.exec_on(host.site, host.name, "sh");
+        let script = format!("cd $0; timeout 120 gridspan mpirun --in-place -n {ranks} hostname");
+        shell.args(["-c", &script]).arg(user.lab.folder().host_export(&host)).output().unwrap()
+    };
+    assert_eq!(String::from_utf8_lossy(&on_one_host(1).stdout).trim(), host.hostname());
+    assert_eq!(on_one_host(2).status.code(), Some(2));
+}
+
+fn shares_are_read_and_written_but_show_nothing_beside_them(user: &User) {
+    let ranks = "cat ~/.solverrc ~/data/in; ls -A $0 | xargs; echo again >>~/.solverrc
+                 mkdir ../data/new; echo out >../data/new/out; rm ../data/in; ! cat $0/diary ../data/.ssh/id";
+    let said = user.run(&format!(
+        "set -e; export HOME=$(mktemp -d); cd; mkdir -p job data/.ssh
+         echo tight >.solverrc; echo in >data/in; echo private | tee diary >data/.ssh/id; cd job
+         timeout 120 gridspan mpirun -n 1 --sites east --share ~/.solverrc --share ../data sh -ec '{ranks}' ~
+         cd; cat .solverrc data/new/out; ls -A data | xargs; rm -r ~"
+    ));
+    assert_eq!(said, "tight\nin\n.solverrc data job\ntight\nagain\nout\n.ssh new\n");
+}
