@@ -45,6 +45,8 @@ pub struct Store {
 pub enum Medium {
     /// In memory if the budget has room for all of it, and otherwise on the disk.
     Any,
+    /// In a file that small blobs share.
+    SharedFile,
     /// In a file of its own.
     Disk,
 }
@@ -69,7 +71,7 @@ impl Store {
             return Ok(Blob::new(self, blocks, Place::Memory { _reservation: reservation }));
         }
         let (file, offset) = match medium {
-            Medium::Any => self.share_file(blocks.bytes()).await?,
+            Medium::Any | Medium::SharedFile => self.share_file(blocks.bytes()).await?,
             Medium::Disk => (self.new_file().await?, 0),
         };
         let charge = Some(Mutex::new(self.disk.reserve(0)?));

@@ -3,7 +3,8 @@
 use std::{fs::File, io, path::Path, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_model::{JobId, Peer, Site, User, job::Blob};
+use gridspan_blob::Store;
+use gridspan_model::{JobId, User, Peer, Site, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 
@@ -16,6 +17,10 @@ use crate::gang::{
 impl Services for Context {
     fn fabric(&self) -> &Fabric {
         &self.fabric
+    }
+
+    fn store(&self) -> &Store {
+        &self.store
     }
 
     fn scratch(&self) -> &Path {

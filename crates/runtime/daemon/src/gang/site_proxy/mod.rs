@@ -11,6 +11,7 @@ mod folder;
 mod input;
 mod rank_launchers;
 mod services;
+mod spool;
 mod tunnel;
 
 use std::{
@@ -28,7 +29,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::services::{Cache, CachedBlock, Services};
-use self::{base::Base, console::Terminal, event::Event};
+use self::{base::Base, console::Terminal, event::Event, spool::Spool};
 use super::{
     mux::Mux,
     protocol::{self, FromRankLauncher},
@@ -55,6 +56,7 @@ struct SiteProxy {
     over: CancellationToken,
     terminal: Terminal,
     cache: files::Cache,
+    spool: Arc<Spool>,
     base: Base,
     folder: Option<folder::Folder>,
 }
@@ -176,6 +178,7 @@ impl SiteProxy {
         let over = CancellationToken::new();
         Ok(Self {
             folder: folder::Folder::new(&launch, services.fabric().peer()),
+            spool: Arc::new(Spool::new(services.store())),
             services,
             gang,
             launch,
@@ -197,7 +200,7 @@ impl SiteProxy {
         self.terminal.close();
         self.cache.clear();
         self.base.close();
-        self.folder.iter().for_each(folder::Folder::close);
+        self.spool.clear();
         tokio::time::sleep(LINGER).await;
     }
 

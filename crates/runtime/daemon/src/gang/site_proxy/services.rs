@@ -9,7 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridspan_model::{Digest, JobId, Peer, Site, User, folder::RawPath, job::Blob};
+use gridspan_blob::Store;
+use gridspan_model::{Digest, JobId, User, Peer, Site, folder::RawPath, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 
@@ -19,6 +20,9 @@ use crate::gang::mux::Channel;
 pub trait Services: Send + Sync {
     /// The connection to the other sites.
     fn fabric(&self) -> &Fabric;
+
+    /// Where blocks wait for the ranks.
+    fn store(&self) -> &Store;
 
     /// A folder for files that need not outlive the process.
     fn scratch(&self) -> &Path;

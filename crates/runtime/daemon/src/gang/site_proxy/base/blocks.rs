@@ -19,7 +19,10 @@ use gridspan_model::{
 };
 use tokio::{sync::OnceCell, time::timeout};
 
-use super::{super::CachedBlock, Running};
+use super::{
+    super::{CachedBlock, spool::Key},
+    Running,
+};
 use crate::gang::{lock, protocol::BlockRead};
 
 /// 32 MB, which is three round trips of a site with 600 Mb/s at 150 ms.
@@ -55,14 +58,10 @@ impl Running {
             return Err(Refusal::Changed);
         }
         let (digest, extent) = self.digest(&file, block).await?;
-        let spooled =
-            self.spool.get(digest).ok_or_else(|| self.arrival(&file, block, digest, &extent));
+        let arrival = self.arrival(&file, block, digest, &extent);
         let is_read_elsewhere = lock(&self.links.demand).is_claimed(digest);
         self.read_ahead(&file, block, is_read_elsewhere);
-        match spooled {
-            Ok(bytes) => Ok(bytes),
-            Err(arrival) => arrival.await,
-        }
+        arrival.await
     }
 
     /// What another site asks for.
@@ -70,7 +69,7 @@ impl Running {
         let arrival = lock(&self.arriving).get(&digest).cloned();
         match arrival {
             Some(arrival) => timeout(CLAIM_PATIENCE, arrival).await.ok()?.ok(),
-            None => self.spool.get(digest),
+            None => self.spool.get(Key::Original(digest)).await,
         }
     }
 
@@ -96,7 +95,7 @@ impl Running {
         self.spawn(async move {
             for block in new {
                 let (digest, extent) = base.digest(&file, block).await.ok()?;
-                if !base.spool.has(digest) {
+                if !base.spool.has(Key::Original(digest)) {
                     drop(base.arrival(&file, block, digest, &extent));
                 }
             }
@@ -122,7 +121,7 @@ impl Running {
             let Answer::Extent(extent, bytes) = reply? else { return Err(Refusal::Changed) };
             if let Some(bytes) = bytes.filter(|it| it.len() as u64 == file.bytes) {
                 let block = file.block(0, Digest(blake3::hash(&bytes).into()), &extent);
-                self.store(&block, &bytes, extent.may_keep);
+                self.store(&block, &bytes, extent.may_keep).await;
             }
             Ok(Arc::new(extent))
         };
@@ -131,7 +130,7 @@ impl Running {
         Ok((*digest.ok_or(Refusal::Changed)?, extent.clone()))
     }
 
-    /// Starts to fetch the block, unless it is on its way.
+    /// Starts to find the block, unless it is on its way.
     fn arrival(
         self: &Arc<Self>,
         file: &File,
@@ -163,13 +162,12 @@ impl Running {
         may_relay: bool,
     ) -> Result<Bytes, Refusal> {
         let digest = block.digest;
-        // It may have arrived since the caller looked.
-        if let Some(bytes) = self.spool.get(digest) {
+        if let Some(bytes) = self.spool.get(Key::Original(digest)).await {
             return Ok(bytes);
         }
         let cached = if may_keep { self.cache.get(block).await } else { None };
         if let Some(bytes) = cached.filter(|it| blake3::hash(it) == digest.0) {
-            self.store(block, &bytes, false);
+            self.store(block, &bytes, false).await;
             may_relay.then(|| self.links.claim(digest));
             return Ok(bytes);
         }
@@ -179,12 +177,12 @@ impl Running {
         let query = Query { path: block.path.clone(), what };
         let bytes = self.links.fetch(want, &query, self.waiting(&block.path)).await?;
         (bytes.len() as u64 == want.bytes).then_some(()).ok_or(Refusal::Changed)?;
-        self.store(block, &bytes, may_keep);
+        self.store(block, &bytes, may_keep).await;
         Ok(bytes)
     }
 
-    fn store(&self, block: &CachedBlock, bytes: &Bytes, is_for_cache: bool) {
-        self.spool.put(block.digest, bytes);
+    async fn store(&self, block: &CachedBlock, bytes: &Bytes, is_for_cache: bool) {
+        self.spool.put(Key::Original(block.digest), bytes.clone()).await;
         is_for_cache.then(|| self.cache.keep(block, bytes.clone()));
     }
 }

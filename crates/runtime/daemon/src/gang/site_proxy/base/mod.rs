@@ -3,7 +3,6 @@
 
 mod blocks;
 mod links;
-mod spool;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -36,16 +35,14 @@ use tokio_util::sync::CancellationToken;
 use self::{
     blocks::{Arrival, File, Progress},
     links::Links,
-    spool::Spool,
 };
-use super::{Cache, SiteProxy};
+use super::{Cache, SiteProxy, spool::Spool};
 use crate::gang::{
     READS_AT_ONCE, lock,
     mux::Channel,
     protocol::{BlockRead, Reader},
     read_blocks,
 };
-use crate::tasks::BackgroundDrop;
 
 /// The gateway and each node pass a block on to this many nodes.
 const CHILDREN: usize = 2;
@@ -78,7 +75,7 @@ struct Running {
     over: CancellationToken,
     links: Links,
     cache: Box<dyn Cache>,
-    spool: Spool,
+    spool: Arc<Spool>,
     files: Files,
     progress: Mutex<HashMap<RawPath, Progress>>,
     arriving: Mutex<HashMap<Digest, Arrival>>,
@@ -103,7 +100,7 @@ pub fn start(proxy: &Arc<SiteProxy>, earlier: Option<&SiteProxy>) {
             proxy,
             BaseReader { job, access, directory, mark: launch.work.mark.clone(), folder },
         ),
-        spool: Spool::new(services.scratch()),
+        spool: proxy.spool.clone(),
         files,
         progress: Mutex::default(),
         arriving: Mutex::default(),
@@ -203,7 +200,7 @@ impl Base {
     }
 
     pub fn close(&self) {
-        lock(&self.running).take().map(BackgroundDrop::new);
+        lock(&self.running).take();
     }
 
     fn get(&self) -> Result<Arc<Running>, Refusal> {

@@ -2,8 +2,8 @@
 //! checkpoint, enters the site once.
 
 use std::{
-    collections::{HashMap, VecDeque},
-    fs, io,
+    collections::HashMap,
+    io,
     ops::Range,
     sync::{Arc, Mutex},
 };
@@ -12,7 +12,6 @@ use bytes::Bytes;
 use gridspan_folder::{InodeId, PieceId, Store, Tree};
 use gridspan_model::Priority;
 use gridspan_transport::Stream;
-use tempfile::{NamedTempFile, TempPath};
 use tokio::{
     io::AsyncReadExt,
     sync::{OnceCell, Semaphore},
@@ -27,12 +26,9 @@ use crate::{
         lock,
         mux::Channel,
         protocol::ChannelToLauncher,
-        site_proxy::{SiteProxy, event::Event, files},
+        site_proxy::{SiteProxy, event::Event, files, spool::Key},
     },
 };
-
-/// Blocks on the gateway's disk: 4 GiB at most. The oldest makes way.
-const CACHED_BLOCKS: usize = 8192;
 
 /// Blocks that are read ahead from one site at once: enough for 1 Gb/s at 250 ms.
 const AHEAD_AT_ONCE: usize = 64;
@@ -40,12 +36,10 @@ const AHEAD_AT_ONCE: usize = 64;
 /// The furthest that a site reads ahead of a rank, in blocks.
 const MOST_AHEAD: usize = 512;
 
-type Key = (Store, u64);
+/// A block that is on its way, for all who wait for it. `None` if its node has freed it.
+type Arrival = Arc<OnceCell<Option<Bytes>>>;
 
-/// A block on the gateway's disk, and its checksum.
-type Spooled = (TempPath, u32);
-
-/// A site's copies of blocks that lie elsewhere.
+/// The blocks that a site is fetching from elsewhere.
 pub struct Blocks {
     cache: Mutex<Cache>,
     /// By the site that holds the blocks, and last for the replicas.
@@ -54,9 +48,7 @@ pub struct Blocks {
 
 #[derive(Default)]
 struct Cache {
-    /// `None` for a block that its node has freed.
-    copies: HashMap<Key, Arc<OnceCell<Option<Spooled>>>>,
-    order: VecDeque<Key>,
+    arriving: HashMap<Key, Arrival>,
     /// For each file, what was last planned to be read ahead.
     planned: HashMap<InodeId, Range<u64>>,
     /// The file of another site that was last read from its start.
@@ -67,22 +59,6 @@ impl Blocks {
     pub fn new(sites: usize) -> Self {
         let ahead = (0..=sites).map(|_| Semaphore::new(AHEAD_AT_ONCE)).collect();
         Self { cache: Mutex::default(), ahead }
-    }
-
-    pub fn clear(&self) {
-        *lock(&self.cache) = Cache::default();
-    }
-}
-
-impl Cache {
-    fn entry(&mut self, key: Key) -> Arc<OnceCell<Option<Spooled>>> {
-        if !self.copies.contains_key(&key) {
-            self.order.push_back(key);
-        }
-        if self.order.len() > CACHED_BLOCKS {
-            self.order.pop_front().map(|oldest| self.copies.remove(&oldest));
-        }
-        self.copies.entry(key).or_default().clone()
     }
 }
 
@@ -116,11 +92,24 @@ pub async fn get(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Opti
     {
         return from_node(proxy, piece, block).await;
     }
-    let copy = lock(&proxy.shared_folder()?.blocks.cache).entry((store, block));
-    let path = copy.get_or_try_init(|| fetch(proxy, store, block)).await?;
-    let Some((path, sum)) = path else { return Ok(None) };
-    let bytes = Some(fs::read(path)?).filter(|it| crc32fast::hash(it) == *sum);
-    Ok(Some(bytes.ok_or_else(|| io::Error::other("a block is damaged on this disk"))?.into()))
+    let arrival = lock(&proxy.shared_folder()?.blocks.cache)
+        .arriving
+        .entry(Key::Written(store, block))
+        .or_default()
+        .clone();
+    arrival.get_or_try_init(|| obtain(proxy, store, block)).await.cloned()
+}
+
+/// From the spool, or else from wherever it lies.
+async fn obtain(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Option<Bytes>> {
+    let key = Key::Written(store, block);
+    let mut bytes = proxy.spool.get(key).await;
+    if bytes.is_none() {
+        bytes = fetch(proxy, store, block).await?;
+        proxy.spool.put(key, bytes.clone().unwrap_or_default()).await;
+    }
+    lock(&proxy.shared_folder()?.blocks.cache).arriving.remove(&key);
+    Ok(bytes)
 }
 
 async fn from_node(proxy: &SiteProxy, piece: PieceId, block: u64) -> io::Result<Option<Bytes>> {
@@ -130,7 +119,7 @@ async fn from_node(proxy: &SiteProxy, piece: PieceId, block: u64) -> io::Result<
     .await
 }
 
-async fn fetch(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Option<Spooled>> {
+async fn fetch(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Option<Bytes>> {
     let bytes = match store {
         Store::Piece(piece) => {
             let holder = proxy.gateway_of(piece.rank).ok_or(io::ErrorKind::InvalidInput)?;
@@ -151,12 +140,7 @@ async fn fetch(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Option
         }
         Store::Original(_) => return Err(io::ErrorKind::InvalidInput.into()),
     };
-    let spool = |bytes: Bytes| {
-        let mut copy = NamedTempFile::new_in(proxy.services.scratch())?;
-        io::Write::write_all(&mut copy, &bytes)
-            .map(|()| (copy.into_temp_path(), crc32fast::hash(&bytes)))
-    };
-    bytes.map(spool).transpose()
+    Ok(bytes)
 }
 
 /// A site reads ahead a quarter of what a rank has read without a jump. The submitter's site is
@@ -198,14 +182,16 @@ fn read_ahead(
         (holder != usize::from(folder.site)).then_some(blocks)
     });
     let mut seen = std::collections::HashSet::new();
-    for (holder, key @ (store, block)) in
+    for (holder, (store, block)) in
         keys.flatten().filter(|it| seen.insert(*it)).take(2 * MOST_AHEAD)
     {
-        if !cache.copies.contains_key(&key) {
-            let (copy, proxy_of_task) = (cache.entry(key), proxy.clone());
+        let key = Key::Written(store, block);
+        if !cache.arriving.contains_key(&key) && !proxy.spool.has(key) {
+            let arrival = cache.arriving.entry(key).or_default().clone();
+            let proxy_of_task = proxy.clone();
             proxy.spawn(async move {
                 let _room = proxy_of_task.shared_folder()?.blocks.ahead[holder].acquire().await;
-                copy.get_or_try_init(|| fetch(&proxy_of_task, store, block)).await.map(drop)
+                arrival.get_or_try_init(|| obtain(&proxy_of_task, store, block)).await.map(drop)
             });
         }
     }

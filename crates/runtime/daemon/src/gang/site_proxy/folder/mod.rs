@@ -104,11 +104,6 @@ impl Folder {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
     }
 
-    /// The gang is over.
-    pub fn close(&self) {
-        self.blocks.clear();
-    }
-
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.state)
     }
