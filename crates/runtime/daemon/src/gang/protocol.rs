@@ -34,7 +34,7 @@ pub enum ChannelToProxy {
     /// pass.
     Control,
     Tunnel(TunnelRequest, Priority, Route),
-    /// One of the job's files or of its checkpoint's, which comes back as a sent file.
+    /// One of the job's files or of its checkpoint's, whose bytes come back.
     Want(Blob),
     Network,
     ClientApi,

@@ -1,9 +1,9 @@
 //! What a gateway provides to the site proxies that it runs.
 
-use std::{fs::File, io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_blob::Store;
+use gridspan_blob::{Blob as StoredBlob, Store};
 use gridspan_model::{JobId, User, Peer, Site, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
@@ -43,10 +43,9 @@ impl Services for Context {
     fn load_through_cache<'a>(
         self: Arc<Self>,
         file: (Blob, String, User),
-        spool: &'a File,
-        load: BoxFuture<'a, io::Result<()>>,
-    ) -> BoxFuture<'a, io::Result<()>> {
-        async move { cache::load_upload(&self, file, spool, load).await }.boxed()
+        load: BoxFuture<'a, io::Result<Arc<StoredBlob>>>,
+    ) -> BoxFuture<'a, io::Result<Arc<StoredBlob>>> {
+        async move { cache::load_upload(&self, file, load).await }.boxed()
     }
 
     fn block_cache(self: Arc<Self>, user: User, origin: Site) -> Box<dyn Cache> {

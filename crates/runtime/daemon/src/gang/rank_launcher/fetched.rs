@@ -139,7 +139,7 @@ async fn fetch(launcher: &RankLauncher, file: File, path: &Path) -> Result<()> {
     let mut copy = fs::File::create(path)?;
     copy.set_permissions(fs::Permissions::from_mode(if file.executable { 0o755 } else { 0o644 }))?;
     let mut proxy = launcher.mux.open(&ChannelToProxy::Want(file.blob)).await?;
-    match transfer::receive_file(&mut proxy, &mut copy, Duration::MAX).await {
+    match transfer::receive_bytes(&mut proxy, &mut copy, file.blob.bytes, Duration::MAX).await {
         Err(transfer::TransferError::Sink(error)) => Err(error).context(path.display().to_string()),
         Ok(()) if holds(path.to_owned(), file.blob).await => Ok(()),
         _ => {

@@ -4,14 +4,19 @@
 use std::{collections::BTreeMap, io, sync::Arc, sync::Mutex, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
     Peer, Priority,
+    blocks::Blocks,
     job::Blob,
     mpi::{Folder, Rank},
 };
 use gridspan_protocol::gang::{Contents, FileSet, Launch, RECOVERY_TIME};
-use tempfile::{NamedTempFile, TempPath};
-use tokio::sync::{OnceCell, Semaphore};
+use tempfile::NamedTempFile;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::{self, Semaphore},
+};
 
 use super::{SiteProxy, event::Event, folder};
 use crate::{
@@ -33,7 +38,7 @@ const NO_LIMIT: Duration = Duration::MAX;
 
 /// The files that the rank launchers may ask for, once they have been loaded.
 pub struct Cache {
-    files: Mutex<BTreeMap<Blob, Arc<OnceCell<TempPath>>>>,
+    files: Mutex<BTreeMap<Blob, Arc<sync::Mutex<Option<Arc<StoredBlob>>>>>>,
     loads: Semaphore,
 }
 
@@ -49,43 +54,56 @@ impl Cache {
     }
 }
 
+/// Sends the file's bytes. A copy that has rotted is loaded again.
 pub async fn supply(proxy: &SiteProxy, blob: Blob, launcher: &mut Channel) -> io::Result<()> {
     let cell =
         lock(&proxy.cache.files).get(&blob).cloned().ok_or(io::ErrorKind::PermissionDenied)?;
-    let file = match cell.get_or_try_init(|| retry(proxy, || load(proxy, blob))).await {
-        Ok(path) => Some(std::fs::File::open(path)?),
-        Err(error) => {
+    let read = |block| {
+        let cell = &cell;
+        async move {
+            let mut held = cell.lock().await;
+            let copy = match held.clone().filter(|copy| copy.is_whole()) {
+                Some(copy) => copy,
+                None => held.insert(load(proxy, blob).await?).clone(),
+            };
+            drop(held);
+            copy.read(block).await
+        }
+    };
+    for block in Blocks::of(blob.bytes).all() {
+        let bytes = retry(proxy, || read(block)).await.inspect_err(|error| {
             proxy.note(Event::Lost(format!(
                 "{} could not load the job's files: {error}",
                 proxy.me()
-            )));
-            None
-        }
-    };
-    transfer::send_file(launcher, file.as_ref(), NO_LIMIT).await
+            )))
+        })?;
+        launcher.write_all(&bytes).await?;
+    }
+    Ok(())
 }
 
-async fn load(proxy: &SiteProxy, blob: Blob) -> io::Result<TempPath> {
+async fn load(proxy: &SiteProxy, blob: Blob) -> io::Result<Arc<StoredBlob>> {
     let _permit = proxy.cache.loads.acquire().await;
-    let spool = NamedTempFile::new_in(proxy.services.scratch())?;
-    let from_blob_store = async {
-        let mut bytes =
+    let from_replicas = async {
+        let copy =
+            proxy.services.store().create(Blocks::of(blob.bytes), Medium::SharedFile).await?;
+        let mut source =
             blob_store::load(proxy.services.fabric(), &replicas(proxy), blob, 0, Priority::Urgent);
-        Ok(transfer::receive_bytes(&mut bytes, &mut spool.as_file(), blob.bytes, NO_LIMIT).await?)
+        for block in copy.blocks().all() {
+            let mut bytes = vec![0; copy.blocks().range(block).count()];
+            source.read_exact(&mut bytes).await?;
+            copy.write(block, bytes.into()).await?;
+        }
+        Ok(copy)
     };
     // A checkpoint's files are of no use to another job.
     match proxy.launch.work.files.iter().find(|(_, file)| file.blob == blob) {
         Some((path, _)) => {
             let file = (blob, path.display().to_string(), proxy.launch.owner.user());
-            proxy
-                .services
-                .clone()
-                .load_through_cache(file, spool.as_file(), from_blob_store.boxed())
-                .await?;
+            proxy.services.clone().load_through_cache(file, from_replicas.boxed()).await
         }
-        None => from_blob_store.await?,
+        None => from_replicas.await,
     }
-    Ok(spool.into_temp_path())
 }
 
 /// Adds the changes to the shared folder, and what the ranks have printed, to the rank launchers' contents.
@@ -130,6 +148,7 @@ pub async fn store(proxy: Arc<SiteProxy>, file_set: FileSet, contents: Arc<Conte
 
 /// A blob that no rank holds is a segment of what was printed.
 async fn save(proxy: &SiteProxy, holder: Option<Rank>, blob: Blob) -> io::Result<()> {
+    let _room = proxy.services.store().disk.reserve(blob.bytes)?;
     let path = match holder {
         Some(rank) => {
             let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;

@@ -1,7 +1,6 @@
 //! All that a site proxy needs of the process in which it runs.
 
 use std::{
-    fs::File,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -9,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridspan_blob::Store;
+use gridspan_blob::{Blob as StoredBlob, Store};
 use gridspan_model::{Digest, JobId, User, Peer, Site, folder::RawPath, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
@@ -38,14 +37,13 @@ pub trait Services: Send + Sync {
         channel: &'a mut Channel,
     ) -> BoxFuture<'a, io::Result<()>>;
 
-    /// Fills `spool` from the site's cache, or else by `load`. `file` gives the contents, the name
+    /// A file from the site's cache, or else by `load`. `file` gives the contents, the name
     /// and the owner.
     fn load_through_cache<'a>(
         self: Arc<Self>,
         file: (Blob, String, User),
-        spool: &'a File,
-        load: BoxFuture<'a, io::Result<()>>,
-    ) -> BoxFuture<'a, io::Result<()>>;
+        load: BoxFuture<'a, io::Result<Arc<StoredBlob>>>,
+    ) -> BoxFuture<'a, io::Result<Arc<StoredBlob>>>;
 
     /// The blocks that the site's cache has of this user's files at the site `origin`.
     fn block_cache(self: Arc<Self>, user: User, origin: Site) -> Box<dyn Cache>;

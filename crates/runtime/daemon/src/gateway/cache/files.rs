@@ -3,7 +3,7 @@
 //! A file is found by its length and its digest, whatever its name. The site that starts its
 //! broadcast works out the digest as it reads the file.
 
-use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
@@ -113,35 +113,20 @@ impl FileCache {
     }
 }
 
-/// Fills `spool` with an MPI job's uploaded file: from the cache, or else by `load`.
+/// An MPI job's uploaded file: from the cache, or else by `load`.
 pub async fn load_upload(
     context: &Arc<Context>,
     (blob, name, user): (Blob, String, User),
-    spool: &File,
-    load: impl Future<Output = io::Result<()>>,
-) -> io::Result<()> {
+    load: impl Future<Output = io::Result<Arc<StoredBlob>>>,
+) -> io::Result<Arc<StoredBlob>> {
     let file = NamedFile { name, origin: Origin::Uploaded(blob) };
     let Some(cache) = FileCache::open(context, &file, user).await else { return load.await };
-    let copy = context.store.create(Blocks::of(blob.bytes), Medium::Disk).await?;
+    let copy = context.store.create(Blocks::of(blob.bytes), Medium::SharedFile).await?;
     if cache.restore(context, blob.digest, &copy).await.is_ok() {
-        for block in copy.blocks().all() {
-            let (bytes, spool) = (copy.read(block).await?, spool.try_clone()?);
-            let start = copy.blocks().range(block).start;
-            context.store.io(move || spool.write_all_at(&bytes, start)).await?;
-        }
-        return Ok(());
+        return Ok(copy);
     }
-    load.await?;
-    let (context, spool) = (context.clone(), Arc::new(spool.try_clone()?));
-    tokio::spawn(async move {
-        let copy = context.store.create(Blocks::of(blob.bytes), Medium::Disk).await?;
-        for block in copy.blocks().all() {
-            let (range, spool) = (copy.blocks().range(block), spool.clone());
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            let read = move || spool.read_exact_at(&mut bytes, range.start).map(|()| bytes);
-            copy.write(block, context.store.io(read).await?.into()).await?;
-        }
-        cache.keep(&context, &copy, None).await
-    });
-    Ok(())
+    let copy = load.await?;
+    let (context, kept) = (context.clone(), copy.clone());
+    tokio::spawn(async move { cache.keep(&context, &kept, None).await });
+    Ok(copy)
 }
