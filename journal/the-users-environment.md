@@ -16,6 +16,9 @@ scripts and arguments. Those that resolve to a folder of the user's own must rea
 | **Serve to ranks the folders that are mentioned or that override an installed program** | An unserved folder can then only cause "not found", never another program |
 | **Send kernels their environment as `--software`; expect any other own program on the node** | Kernels have no mount. A version manager's shim cannot travel, and only the node knows whether it has the same one |
 
+One exception came later. Importing Devito at luanda through the folder took 156 s in every job, a round trip or two for each file. So the virtual
+environment in which the program itself runs is packed after all, if it is small. The folder still serves the original, so editable installs work.
+
 The first guess was to refuse such programs at submission. But a site may have that very folder installed, as every lab does.
 
 ## Variables

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cache::{self, Filter, Version},
-    client_api::{HostQuery, Inspection, Marks},
+    client_api::{HostQuery, Inspection},
     exports::Exports,
     gang::{BaseReader, GangCall, GangId},
     get::Get,
@@ -30,8 +30,6 @@ pub enum Call {
     ClientApi,
     /// Asks a gateway about files at its own site.
     Inspect(Inspection),
-    /// Asks a gateway of the same site which of the hosts that are connected to it lack these marks.
-    BlindHosts(Marks, gridspan_model::Needs),
     /// Asks a node, or the site's other gateway, about the files that its host can see.
     HostQuery(HostQuery),
     /// Asks for a range of a blob, in the framing of the daemon's module `get`.
@@ -243,7 +241,6 @@ impl Call {
                 User,
                 Gateway,
             ) => true,
-            (Self::BlindHosts(..), Gateway, Gateway) => is_same_site,
             (Self::Inspect(_) | Self::Base(_), Gateway, Gateway) => true,
             (Self::Installed { .. }, Node, Gateway) | (Self::Program(..), Gateway, Node) => {
                 is_same_site

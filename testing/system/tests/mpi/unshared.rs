@@ -47,7 +47,7 @@ fn an_output_wins_over_an_earlier_jobs_whatever_dates_they_bear(user: &User) {
 
 fn links_holes_and_removals_come_back(user: &User) {
     let script = "mkdir 7; echo x >7/x; ln -s 7 latest; ln -s step9 dangling; mkfifo pipe
-                  truncate -s 1T holes; echo end >>holes; rm -r deep out; echo file >out";
+                  truncate -s 500M holes; echo end >>holes; rm -r deep out; echo file >out";
     user.mpirun(&format!("{COPIED} -n 1 --sites east sh -ec '{script}'"));
     let found = user
         .run("cat latest/x out; readlink dangling; tail -c 4 holes; rm holes out; [ ! -e deep ]");

@@ -119,7 +119,16 @@ impl Client {
         }
         let own = own_software(options, &segments, &environment, &inherited);
         let mut software = None;
-        if let Some(path) = options.software.clone().filter(|path| path != NO_SOFTWARE) {
+        let may_leave = !sharing.in_place && sites != [self.site];
+        let unasked = || {
+            let program = segments[0].command[0].as_ref();
+            own_software::environment_to_send(&SearchPath::of_job(&environment), program)
+        };
+        let chosen = options
+            .software
+            .clone()
+            .or_else(|| unasked().filter(|_| may_leave && segments.len() == 1));
+        if let Some(path) = chosen.filter(|path| path != NO_SOFTWARE) {
             let packed = tokio::task::spawn_blocking(move || pack(&path));
             let packed = packed.await.expect("packing does not panic")?;
             for name in segments.iter_mut().map(|it| &mut it.command[0]) {

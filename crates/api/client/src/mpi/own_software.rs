@@ -7,12 +7,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use walkdir::WalkDir;
+
 use crate::environment::{
     Mentions, SearchPath, environment_of, is_own, is_too_wide, user_packages,
 };
 
 /// A folder of programs with one of these names has what they need beside it.
 const PROGRAM_FOLDERS: [&str; 3] = ["bin", "sbin", "shims"];
+
+/// Of a larger environment, ranks read sooner what they use than all of it would arrive.
+const MAX_SENT_BYTES: u64 = 1 << 30;
 
 /// The folders to serve. One on the `PATH` is left out if the command does not mention its programs
 /// and none has an installed program's name: a rank that wants one then fails to find it, and says so.
@@ -46,6 +51,18 @@ pub fn folders<'a>(
     folders.extend(user_packages().into_iter().flat_map(|(_, folders)| folders));
     let absolute = folders.iter().flat_map(std::path::absolute);
     absolute.map(|folder| without_dots(&folder)).filter(|folder| !is_too_wide(folder)).collect()
+}
+
+/// The virtual environment that the program runs in, unless it is very large. Sent as one archive,
+/// which sites keep, it spares a far site a round trip for each of thousands of small files.
+pub fn environment_to_send(search_path: &SearchPath, program: &Path) -> Option<PathBuf> {
+    let certain = search_path.mentions(program, std::iter::empty()).certain;
+    let mut programs = certain.iter().filter_map(|word| search_path.find(word));
+    let prefix =
+        programs.find_map(|program| Some(environment_of(program.parent()?)?.to_owned()))?;
+    let files = WalkDir::new(&prefix).into_iter().flatten().flat_map(|entry| entry.metadata());
+    let is_small = || files.map(|file| file.len()).sum::<u64>() <= MAX_SENT_BYTES;
+    (prefix.join("pyvenv.cfg").exists() && is_small()).then_some(prefix)
 }
 
 /// Where the Python is that a virtual environment was made with.

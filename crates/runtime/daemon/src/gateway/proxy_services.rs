@@ -4,7 +4,7 @@ use std::{io, path::Path, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_blob::{Blob as StoredBlob, Store};
-use gridspan_model::{JobId, User, Peer, Site, job::Blob};
+use gridspan_model::{JobId, Peer, Site, User, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 

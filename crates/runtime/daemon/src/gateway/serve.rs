@@ -56,14 +56,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::ClientApi => client_api::serve(&context, caller, None, &mut stream).await,
-        Call::BlindHosts(marks, needs) => {
-            heartbeat::answer_in_bulk(
-                &mut stream,
-                client_api::blind_hosts_here(&context, &marks, &needs),
-            )
-            .await?;
-            stream.shutdown().await
-        }
         Call::Inspect(what) => {
             heartbeat::answer_in_bulk(&mut stream, client_api::inspect_here(&context, what))
                 .await?;

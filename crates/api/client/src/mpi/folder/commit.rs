@@ -155,7 +155,10 @@ impl Commit<'_> {
                 _ => was.kind == found.kind,
             })
         };
-        let is_followed = self.followed.is_untouched(path, found.as_ref());
+        // A folder that was made for a log's copy has changed with each copy that was put in it.
+        let is_for_logs = found.as_ref().is_some_and(|it| it.kind == Kind::Directory)
+            && self.followed.before(path) == Some(None);
+        let is_followed = is_for_logs || self.followed.is_untouched(path, found.as_ref());
         let before = if is_followed { self.followed.original(path, None) } else { found.clone() };
         match before {
             // A fetch replaces files, as it does any output, but removes only copies of the originals.

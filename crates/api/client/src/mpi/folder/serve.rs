@@ -53,7 +53,12 @@ impl Client {
             shown.extend(folder.exports.iter().cloned());
             let mut roots = [std::slice::from_ref(&work.directory), &folder.software].concat();
             roots.extend(folder.shares.iter().map(|share| share.folder().into()));
-            let server = Server { roots, exports: folder.exports.clone(), site: self.site, secrets: self.secrets() };
+            let server = Server {
+                roots,
+                exports: folder.exports.clone(),
+                site: self.site,
+                secrets: self.secrets(),
+            };
             let server = &Arc::new(Shown { server, shown });
             let working = &Arc::new(Working::of(&work.directory, work.mark.as_deref()));
             let through = async |gateway| loop {

@@ -36,17 +36,26 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A rank launcher that is frozen is given up by its heartbeat, not here.
 const NO_LIMIT: Duration = Duration::MAX;
 
+/// Locked while the file is being loaded.
+type Loaded = sync::Mutex<Option<Arc<StoredBlob>>>;
+
 /// The files that the rank launchers may ask for, once they have been loaded.
 pub struct Cache {
-    files: Mutex<BTreeMap<Blob, Arc<sync::Mutex<Option<Arc<StoredBlob>>>>>>,
+    files: Mutex<BTreeMap<Blob, Arc<Loaded>>>,
     loads: Semaphore,
+    /// Each save that has room holds this for reading.
+    saves: sync::RwLock<()>,
 }
 
 impl Cache {
     pub fn new(launch: &Launch) -> Self {
         let folders = launch.checkpoint.contents.folders.values().chain([&launch.work.files]);
         let files = folders.flat_map(Folder::values).map(|file| (file.blob, Arc::default()));
-        Self { files: Mutex::new(files.collect()), loads: Semaphore::new(FILES_AT_ONCE) }
+        Self {
+            files: Mutex::new(files.collect()),
+            loads: Semaphore::new(FILES_AT_ONCE),
+            saves: <_>::default(),
+        }
     }
 
     pub fn clear(&self) {
@@ -148,7 +157,7 @@ pub async fn store(proxy: Arc<SiteProxy>, file_set: FileSet, contents: Arc<Conte
 
 /// A blob that no rank holds is a segment of what was printed.
 async fn save(proxy: &SiteProxy, holder: Option<Rank>, blob: Blob) -> io::Result<()> {
-    let _room = proxy.services.store().disk.reserve(blob.bytes)?;
+    let _room = room_to_save(proxy, blob).await?;
     let path = match holder {
         Some(rank) => {
             let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
@@ -159,6 +168,19 @@ async fn save(proxy: &SiteProxy, holder: Option<Rank>, blob: Blob) -> io::Result
         None => proxy.terminal.copy_of(blob).ok_or(io::ErrorKind::NotFound)?,
     };
     save_file(proxy, blob, &path).await
+}
+
+/// Charges a file to the store's budget while it is on its way to the replicas. If there is no room,
+/// it first waits for the job's other saves, however slow their links are.
+pub async fn room_to_save(proxy: &SiteProxy, blob: Blob) -> io::Result<impl Sized + Send> {
+    let (saves, disk) = (&proxy.cache.saves, &proxy.services.store().disk);
+    let among_others = saves.read().await;
+    if let Ok(room) = disk.reserve(blob.bytes) {
+        return Ok((among_others, room));
+    }
+    drop(among_others);
+    let alone = saves.write().await;
+    disk.reserve(blob.bytes).map(|room| (alone.downgrade(), room))
 }
 
 pub async fn save_file(proxy: &SiteProxy, blob: Blob, path: &std::path::Path) -> io::Result<()> {

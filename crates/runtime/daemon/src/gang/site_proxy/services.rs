@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridspan_blob::{Blob as StoredBlob, Store};
-use gridspan_model::{Digest, JobId, User, Peer, Site, folder::RawPath, job::Blob};
+use gridspan_model::{Digest, JobId, Peer, Site, User, folder::RawPath, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_transport::Fabric;
 

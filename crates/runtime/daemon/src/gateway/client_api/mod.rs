@@ -21,7 +21,7 @@ use gridspan_protocol::{
 use gridspan_transport::{heartbeat, wire};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-pub use self::{inspect::here as inspect_here, mpi::blind_hosts_here};
+pub use self::inspect::here as inspect_here;
 
 use super::{Context, base, relay};
 use crate::transfer::{INTER_SITE_STALL, within};
@@ -64,7 +64,7 @@ pub async fn serve(
         ApiRequest::BlindHosts(marks, needs) => {
             heartbeat::answer_in_bulk(
                 stream,
-                mpi::blind_hosts(context, Marks { user, ..marks }, needs),
+                mpi::blind_hosts(context, &Marks { user, ..marks }, &needs),
             )
             .await
         }

@@ -20,12 +20,8 @@ use gridspan_protocol::{
 use gridspan_transport::{heartbeat, wire};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 
-use super::{Context, no_result, relay, unavailable};
-use crate::{
-    blob_store,
-    gateway::peers::ask_host,
-    transfer::{STEP_BYTES, within},
-};
+use super::{Context, no_result, relay};
+use crate::{blob_store, gateway::peers::ask_host, transfer::STEP_BYTES};
 
 /// The starts of so many files are read ahead, to hide the round trips when they are small.
 const FILES_AHEAD: usize = 32;
@@ -33,31 +29,8 @@ const FILES_AHEAD: usize = 32;
 /// Each question holds a connection.
 const HOSTS_AT_ONCE: usize = 64;
 
-/// Also returns the slots of the hosts that do see the marks. Nodes may be connected to any gateway.
+/// Also returns the slots of the hosts that do see the marks. One that does not answer is blind.
 pub async fn blind_hosts(
-    context: &Context,
-    marks: Marks,
-    needs: Needs,
-) -> Result<(BlindHosts, u32), ApiError> {
-    let (mut blind, mut slots) = blind_hosts_here(context, &marks, &needs).await?;
-    let call = Call::BlindHosts(marks, needs);
-    for partner in context.partners() {
-        let asking = async {
-            let calling = context.call(Machine::Gateway(partner), Priority::Interactive, &call);
-            heartbeat::listen_in_bulk(&mut within(heartbeat::SILENCE, calling).await?).await
-        };
-        let answer: Result<(BlindHosts, u32), ApiError> =
-            asking.await.map_err(|error| unavailable(partner, error))?;
-        let (theirs, their_slots) = answer?;
-        blind.hosts.extend(theirs.hosts);
-        blind.slots += theirs.slots;
-        slots += their_slots;
-    }
-    Ok((blind, slots))
-}
-
-/// A host that does not answer counts as blind.
-pub async fn blind_hosts_here(
     context: &Context,
     marks: &Marks,
     needs: &Needs,

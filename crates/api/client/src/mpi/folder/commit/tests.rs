@@ -148,3 +148,13 @@ fn the_same_change_by_another_job_is_a_conflict_but_only_at_the_first_delivery()
     assert_eq!([scene.text("table"), scene.text("table.before-j")], ["old row"; 2]);
     assert_eq!(scene.commit(), [""; 0]);
 }
+
+#[test]
+fn a_folder_that_was_made_for_a_followed_log_is_no_conflict() {
+    let mut scene = Scene::new(&["input"]);
+    scene.change("logs", Some(Content::Directory), "");
+    symlink("ada", scene.at("../marker")).unwrap();
+    Followed::load(&scene.target().state).begin("logs".as_ref(), &scene.at("logs")).unwrap();
+    fs::create_dir(scene.at("logs")).unwrap();
+    assert_eq!(scene.commit(), [""; 0]);
+}

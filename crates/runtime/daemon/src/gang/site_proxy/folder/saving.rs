@@ -198,7 +198,7 @@ pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) 
     let Some(folder) = &proxy.folder else { return Ok(()) };
     let save = |blob| async move {
         let Some(recipe) = lock(&folder.saving.unstored).get(&blob).cloned() else { return Ok(()) };
-        let _room = proxy.services.store().disk.reserve(blob.bytes)?;
+        let _room = files::room_to_save(proxy, blob).await?;
         let path = match recipe {
             Recipe::Manifest(path) => path,
             Recipe::Pack(spans) => {
