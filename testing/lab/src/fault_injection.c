@@ -91,7 +91,8 @@ static int applies(int io_fault, int file) {
     struct stat about;
     if (!find_path(file, path) || !strstr(path, (char *)control->path_part)) return 0;
     if (fstat(file, &about) || about.st_size < control->least_bytes) return 0;
-    __sync_fetch_and_add(&control->hits, 1);
+    /* A daemon's probe of its own disk is not the work that a test waits to hit. */
+    if (!strstr(path, "/probe")) __sync_fetch_and_add(&control->hits, 1);
     return 1;
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridspan_model::{HostPart, Rate};
+use gridspan_model::{HostPart, Rate, Role, SickHost, SickPart, SickParts};
 
 use crate::{
     process::{Incarnation, Pid},
@@ -13,6 +13,11 @@ use crate::{
 const STARVING_PERIOD: Duration = Duration::from_millis(400);
 /// How often work that waits for a sick part looks whether it has been healed.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// As the daemons': how long they take to find a sick part, at worst, and below which rates they
+/// call a disk or a mount, and a cable, slow.
+const NOTICED_AFTER: Duration = Duration::from_secs(5);
+const SLOW_STORAGE: Rate = Rate { bytes_per_second: 10e6 };
+const SLOW_CABLE: Rate = Rate { bytes_per_second: 31e6 };
 /// As the lab's: what a sync costs a slow disk.
 pub const SYNC_BYTES: u64 = 1 << 18;
 
@@ -23,6 +28,7 @@ pub struct Sickness {
     number: u64,
     /// What the part still carries. Zero if it hangs.
     rate: Rate,
+    is_noticed: bool,
     /// When it will have done all that it has been given.
     free_at: Duration,
 }
@@ -40,7 +46,11 @@ impl World {
         let rate = Rate::from_mbit(mbit.unwrap_or(0.0));
         for &pid in &victims {
             self.faults.hits += 1;
-            self.faults.sick.insert((pid, part), Sickness { number, rate, free_at: self.now });
+            self.faults.sick.insert(
+                (pid, part),
+                Sickness { number, rate, is_noticed: false, free_at: self.now },
+            );
+            self.after(NOTICED_AFTER, move |world| world.notice(pid, part, number));
             if let Some(share) = share {
                 self.starve(pid, number, share);
             }
@@ -60,7 +70,35 @@ impl World {
         self.faults.sick.get(&(pid, part)).is_some_and(|sickness| sickness.number == number)
     }
 
+    fn notice(&mut self, pid: Pid, part: HostPart, number: u64) {
+        let slow = if part == HostPart::Cable { SLOW_CABLE } else { SLOW_STORAGE };
+        let sickness = self.faults.sick.get_mut(&(pid, part));
+        if let Some(sickness) = sickness.filter(|it| it.number == number && it.rate < slow) {
+            sickness.is_noticed = true;
+            self.reroute();
+        }
+    }
+
+    /// What the daemons have found.
+    pub fn sick_parts(&self) -> SickParts {
+        let noticed = self.faults.sick.iter().filter(|(_, sickness)| sickness.is_noticed);
+        let describe = |(&(pid, part), sickness): (&(Pid, HostPart), &Sickness)| {
+            let peer = self.processes[pid].peer;
+            let host = match peer.role {
+                Role::Node => {
+                    let id = self.hosts.of(pid);
+                    SickHost::Compute { site: peer.site, id, name: id.to_string() }
+                }
+                _ => SickHost::Member(peer),
+            };
+            let is_hung = part != HostPart::Processor && sickness.rate == Rate::default();
+            SickPart { host, part, is_hung }
+        };
+        SickParts(noticed.map(describe).collect())
+    }
+
     fn part_changed(&mut self, pid: Pid, part: HostPart) {
+        self.reroute();
         if part == HostPart::NodeNetwork {
             self.node_network_changed(pid);
         }

@@ -15,6 +15,7 @@ use crate::{Client, Error, gateways::STEP_BYTES};
 impl Client {
     pub(crate) async fn upload_bytes(&self, bytes: &[u8], blob: Blob) -> Result<(), Error> {
         let mut connection = self.gateways.open(&ApiRequest::Upload(blob)).await?;
+        connection.answer::<()>().await?;
         for step in bytes.chunks(STEP_BYTES) {
             connection.send_bytes(step).await?;
         }
@@ -41,6 +42,7 @@ impl Client {
         let mut source = source.map_err(|error| Error::in_file(&file.path, error))?;
         let mut sent = blake3::Hasher::new();
         let mut connection = self.gateways.open(&ApiRequest::Upload(blob)).await?;
+        connection.answer::<()>().await?;
         let mut buffer = vec![0; STEP_BYTES];
         let mut left = blob.bytes;
         while left > 0 {

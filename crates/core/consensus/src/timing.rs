@@ -19,6 +19,9 @@ const ELECTION_WORK: Duration = Duration::from_millis(60);
 /// A change of leader costs the scheduler its plan, so a small gain is not worth one.
 const WORTH_A_HANDOVER: Duration = Duration::from_millis(20);
 
+/// A sick voter is ranked as if it were this much further away, so it leads only if all are sick.
+const SICK_HANDICAP: Duration = Duration::from_secs(2);
+
 /// One stall adds at most this to the patience, so that a replica that was frozen soon has its usual timeouts again.
 const MOST_A_STALL: Duration = Duration::from_millis(500);
 /// A leader that dies among starved replicas is still replaced within 3 s.
@@ -62,15 +65,17 @@ impl Timing {
     pub fn new(network: &Network, voters: &[Peer]) -> Self {
         let is_up = |peer: &&Peer| network.reachable.contains(peer);
         let mut timing = Self::default();
+        let has_healthy_voter =
+            voters.iter().filter(is_up).any(|&voter| !network.sick.is_sick(voter));
         for &voter in voters.iter().filter(is_up) {
             let from_voter = network.round_trips(voter.site);
             let to = |other: &Peer| from_voter.get(&other.site).copied().unwrap_or(UNMEASURED);
             let mut trips: Vec<Duration> = voters.iter().filter(is_up).map(to).collect();
             trips.sort();
             timing.widest = timing.widest.max(trips[trips.len() - 1]);
-            timing
-                .ranking
-                .push((trips.get(voters.len() / 2).copied().unwrap_or(UNMEASURED), voter));
+            let quorum = trips.get(voters.len() / 2).copied().unwrap_or(UNMEASURED);
+            let is_passed_over = has_healthy_voter && network.sick.is_sick(voter);
+            timing.ranking.push((quorum + SICK_HANDICAP * is_passed_over.into(), voter));
         }
         timing.ranking.sort();
         timing

@@ -8,7 +8,7 @@ use std::{
 use pathfinding::prelude::dijkstra_all;
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Rate, Site};
+use crate::{Peer, Rate, SickParts, Site};
 
 /// A link is congested above this part of its capacity. It is low enough that a link stays
 /// congested once compression has cut its traffic by a quarter.
@@ -112,9 +112,18 @@ pub struct Network {
     pub rails: BTreeMap<Site, Rails>,
     /// Whether the first probe of every link has ended.
     pub measured: bool,
+    /// As the members in reach have found them.
+    #[serde(default)]
+    pub sick: SickParts,
 }
 
 impl Network {
+    /// Whether the gateway is in reach, and is not left aside for a healthier one.
+    pub fn is_in_service(&self, gateway: Peer) -> bool {
+        self.reachable.contains(&gateway)
+            && !self.sick.passes_over(gateway, self.reachable.iter().copied())
+    }
+
     pub fn link(&self, from: Site, to: Site) -> Option<&Link> {
         self.links.iter().find(|link| link.from == from && link.to == to)
     }

@@ -120,6 +120,9 @@ pub enum Call {
     /// A node asks its parent for the blocks of an MPI job's folder, with the key that their site
     /// proxy gave it.
     FolderBlocks(Requires<3>, ReaderKey),
+    /// Has a host of the site look for its sick parts. Answered with an
+    /// [`Examination`](crate::health::Examination). The caller may then send pings.
+    Examine,
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -286,7 +289,9 @@ impl Call {
                 Gateway,
             ) => is_same_site,
             (Self::Health, Gateway, Gateway | Replica) => true,
-            (Self::Health, Gateway, Node) => is_same_site,
+            (Self::Health, Gateway, Node) | (Self::Examine, Gateway, Gateway | Replica | Node) => {
+                is_same_site
+            }
             _ => false,
         }
     }

@@ -33,7 +33,8 @@ pub enum ApiRequest {
     /// Answered in bulk with an [`Inspected`], in the order of the files' paths. It is empty if the
     /// place is exported and nothing matches.
     Inspect(Inspection),
-    /// The blob's bytes follow. Answered with `()` once a majority of replicas has synced them.
+    /// Answered with `()` if there is room. The blob's bytes then follow, and are answered with `()`
+    /// once a majority of replicas has synced them.
     Upload(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
     Download { job: String, offset: u64 },

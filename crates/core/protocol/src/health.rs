@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{LinkTraffic, Network, Peer, Site, version::ProtocolVersion};
+use gridspan_model::{HostPart, LinkTraffic, Network, Peer, Site, version::ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::request::ClusterStatus;
@@ -34,6 +34,26 @@ pub struct Health {
     /// For a node: why it cannot mount an MPI job's folder, if so.
     #[serde(default)]
     pub mount_failure: Option<String>,
+}
+
+/// A daemon's answer when a gateway of its site examines it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Examination {
+    pub host_name: String,
+    /// From a node: its host's sick parts, and whether each is hung. Others advertise their own.
+    pub sick: Vec<(HostPart, bool)>,
+    /// From a gateway: how many of the site's compute hosts it can reach.
+    pub hosts_in_reach: Option<usize>,
+}
+
+/// The answer to a ping, which is a fixed number of bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pong {
+    /// From the ping's first byte to its last. A slow cable lengthens that, while a busy processor
+    /// mostly delays both alike.
+    pub spread: Duration,
+    /// What the host's interface has received and sent so far.
+    pub interface_bytes: [u64; 2],
 }
 
 /// What decides whether a gateway's host can fill its links.

@@ -20,3 +20,13 @@ pub struct View<'a> {
     /// Since the Unix epoch. Only for the times that users are shown.
     pub wall_clock: Duration,
 }
+
+impl View<'_> {
+    /// Whether the replica is in reach, and is healthy or else needed for a majority.
+    pub fn can_reduce(&self, replica: Peer) -> bool {
+        let Network { reachable, sick, .. } = self.network;
+        let is_healthy = |voter: &&Peer| reachable.contains(voter) && !sick.is_sick(**voter);
+        let is_needed = || self.voters.iter().filter(is_healthy).count() <= self.voters.len() / 2;
+        reachable.contains(&replica) && (!sick.is_sick(replica) || is_needed())
+    }
+}

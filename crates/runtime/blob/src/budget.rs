@@ -10,7 +10,10 @@ use std::{
 
 /// The bytes of memory or of disk that are left to give out. Its clones share the count.
 #[derive(Clone)]
-pub struct Budget(Arc<AtomicU64>);
+pub struct Budget {
+    pub total_bytes: u64,
+    free: Arc<AtomicU64>,
+}
 
 /// Bytes taken from a [`Budget`]. They go back when this is dropped.
 pub struct Reservation {
@@ -20,11 +23,11 @@ pub struct Reservation {
 
 impl Budget {
     pub fn new(bytes: u64) -> Self {
-        Self(Arc::new(AtomicU64::new(bytes)))
+        Self { total_bytes: bytes, free: Arc::new(AtomicU64::new(bytes)) }
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.free.load(Relaxed)
     }
 
     /// Fails with `StorageFull` if fewer are left.
@@ -38,7 +41,7 @@ impl Budget {
 impl Reservation {
     pub fn grow(&mut self, bytes: u64) -> io::Result<()> {
         if let Err(free) =
-            self.budget.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+            self.budget.free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
         {
             let why = format!("{bytes} more bytes are needed, and the budget has {free} left");
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
@@ -50,6 +53,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.0.fetch_add(self.bytes, Relaxed);
+        self.budget.free.fetch_add(self.bytes, Relaxed);
     }
 }

@@ -17,6 +17,7 @@ use tokio_util::io::StreamReader;
 use crate::{
     calls,
     get::Answer,
+    tasks::in_place,
     transfer::{INTER_SITE_STALL, send_range, within},
 };
 
@@ -43,7 +44,7 @@ pub async fn save_for(
     path: &Path,
     lease: Duration,
 ) -> io::Result<()> {
-    let file = &File::open(path)?;
+    let file = &in_place(|| File::open(path))?;
     let start = |peer| async move { (peer, offer(fabric, peer, blob, file, lease).await) };
     let patience = FIRST_PATIENCE + Rate::from_mbit(EXPECTED_MBIT).time_for(blob.bytes);
     let mut untried = nearest_first(fabric, replicas).into_iter();
@@ -167,13 +168,14 @@ impl Load {
     }
 }
 
+/// Those that are sick or out of reach come last.
 pub fn nearest_first(fabric: &Fabric, replicas: &[Peer]) -> Vec<Peer> {
     let network = fabric.network();
     let round_trips = network.round_trips(fabric.peer().site);
     let mut replicas = replicas.to_vec();
     replicas.sort_by_key(|peer| {
         let round_trip = round_trips.get(&peer.site).copied().unwrap_or(Duration::MAX);
-        (!network.reachable.contains(peer), round_trip)
+        (!network.reachable.contains(peer), network.sick.is_sick(*peer), round_trip)
     });
     replicas
 }

@@ -62,6 +62,18 @@ pub(crate) fn host_name() -> String {
     fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into()
 }
 
+/// The bytes that the host's busiest interface has received and sent. A sum would count a bond
+/// and its members twice.
+pub(crate) fn interface_bytes() -> [u64; 2] {
+    let table = fs::read_to_string("/proc/net/dev").unwrap_or_default();
+    let interfaces = table.lines().filter_map(|line| line.split_once(':'));
+    let counters = interfaces.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, columns)| {
+        let column = |index| columns.split_whitespace().nth(index)?.parse::<u64>().ok();
+        Some([column(0)?, column(8)?])
+    });
+    counters.fold([0; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
+}
+
 pub(crate) fn disk(folder: &Path) -> Option<Disk> {
     let found = rustix::fs::statvfs(folder).ok()?;
     Some(Disk {

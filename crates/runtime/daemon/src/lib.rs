@@ -22,3 +22,4 @@ mod scratch;
 mod session;
 mod tasks;
 mod transfer;
+mod vitals;

@@ -1,9 +1,9 @@
 //! What the drivers need of the runtime: tasks by name, ticks, and threads for work that blocks.
 
-use std::{collections::HashMap, hash::Hash, ops::Deref, time::Duration};
+use std::{collections::HashMap, hash::Hash, io, ops::Deref, thread::JoinHandle, time::Duration};
 
 use tokio::{
-    runtime::Handle,
+    runtime::{Builder, Handle, RuntimeFlavor},
     sync::oneshot,
     task::{AbortHandle, JoinSet},
     time::{Interval, MissedTickBehavior, interval},
@@ -55,6 +55,35 @@ impl<Name: Copy + Eq + Hash + Send + 'static, Outcome: Send + 'static> Tasks<Nam
     }
 }
 
+/// A thread for the tasks that carry heartbeats, which therefore never touch a disk. Dropping it
+/// drops them.
+pub struct ControlThread {
+    pub runtime: Handle,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl ControlThread {
+    pub fn start() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let run = move || {
+            // Nothing is ever sent: the sender is dropped.
+            let _ = runtime.block_on(stopped);
+            runtime.shutdown_background();
+        };
+        let thread = std::thread::Builder::new().name("control".into()).spawn(run)?;
+        Ok(Self { runtime: handle, running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for ControlThread {
+    fn drop(&mut self) {
+        let (stop, thread) = self.running.take().expect("present until dropped");
+        drop(stop);
+        thread.join().expect("it runs only tasks, whose panics the runtime catches");
+    }
+}
+
 /// Ticks that a paused process has missed are not made up for.
 pub fn ticks(period: Duration) -> Interval {
     let mut ticks = interval(period);
@@ -67,6 +96,15 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
         Ok(outcome) => outcome,
         // Panics abort, so the runtime is shutting down.
         Err(_) => std::future::pending().await,
+    }
+}
+
+/// Runs `work`, which may wait for a disk, on this thread. A gateway's or a replica's other tasks,
+/// which carry its heartbeats, first move to another. A node's heartbeats have a thread of their own.
+pub fn in_place<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
+        _ => work(),
     }
 }
 

@@ -18,6 +18,8 @@ use gridspan_storage::partial;
 use gridspan_transport::{Stream, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::tasks::in_place;
+
 /// How long a transfer inside a site may stand still. A loaded machine stalls for a second or so.
 pub const INTRA_SITE_STALL: Duration = Duration::from_secs(5);
 
@@ -40,7 +42,7 @@ pub async fn send_file(
     file: Option<&File>,
     stall: Duration,
 ) -> io::Result<()> {
-    let bytes = file.map(File::metadata).transpose()?.map(|metadata| metadata.len());
+    let bytes = in_place(|| file.map(File::metadata)).transpose()?.map(|metadata| metadata.len());
     within(stall, wire::write(stream, &bytes)).await?;
     match file.zip(bytes) {
         Some((file, bytes)) => send_range(stream, file, 0..bytes, stall).await,
@@ -66,8 +68,7 @@ pub async fn receive_length(
     bytes.ok_or(io::ErrorKind::NotFound.into())
 }
 
-/// Sends a range of a local scratch file, with no length in front. It reads on this thread, since
-/// such a file is usually in the page cache.
+/// Sends a range of a local scratch file, with no length in front.
 pub async fn send_range(
     stream: &mut (impl AsyncWrite + Unpin),
     file: &File,
@@ -77,7 +78,7 @@ pub async fn send_range(
     let mut buffer = vec![0; STEP_BYTES.min(range.end.saturating_sub(range.start)) as usize];
     for step in steps(range) {
         let buffer = &mut buffer[..(step.end - step.start) as usize];
-        file.read_exact_at(buffer, step.start)?;
+        in_place(|| file.read_exact_at(buffer, step.start))?;
         within(stall, stream.write_all(buffer)).await?;
     }
     within(stall, stream.flush()).await
@@ -93,7 +94,7 @@ pub async fn receive_bytes(
     for step in steps(0..bytes) {
         let buffer = &mut buffer[..(step.end - step.start) as usize];
         within(stall, stream.read_exact(buffer)).await.map_err(TransferError::Source)?;
-        sink.write_all(buffer).map_err(TransferError::Sink)?;
+        in_place(|| sink.write_all(buffer)).map_err(TransferError::Sink)?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_model::{
-    LinkTraffic, Network, Peer, Priority, Role, Route, Site, Throughput, config::Config,
+    LinkTraffic, Network, Peer, Priority, Role, Route, SickPart, Site, Throughput, config::Config,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -141,6 +141,13 @@ impl Fabric {
     pub fn set_throughput(&self, throughput: Throughput) {
         if let Some(overlay) = &self.0.overlay {
             overlay.set_throughput(throughput);
+        }
+    }
+
+    /// Tells all members which parts this one has found sick.
+    pub fn set_sick_parts(&self, sick: Vec<SickPart>) {
+        if let Some(overlay) = &self.0.overlay {
+            overlay.set_sick_parts(sick);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use gridspan_model::{Peer, Priority, Rate, Route, Throughput, Uplink};
+use gridspan_model::{Peer, Priority, Rate, Route, SickPart, Throughput, Uplink};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -59,6 +59,9 @@ pub struct Advert {
     pub neighbours: Vec<Adjacency>,
     /// Former neighbours whose ports now refuse connections.
     pub dead: Vec<Incarnation>,
+    /// What it has found in its own host and, if it is a gateway, in the rest of its site.
+    #[serde(default)]
+    pub sick: Vec<SickPart>,
 }
 
 /// One neighbour in an [`Advert`].

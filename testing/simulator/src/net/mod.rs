@@ -178,14 +178,14 @@ impl World {
 
     /// Messages still cross a link whose other direction is cut, which TCP allows only briefly: the
     /// protocols above must not depend on that.
-    fn reroute(&mut self) {
+    pub fn reroute(&mut self) {
         let now = self.now;
         self.net.members.values_mut().for_each(|belief| belief.catch_up(now));
         self.net.lanes.iter_mut().for_each(|lane| lane.open.catch_up(now));
         self.assign_rails();
         let believed = self.any_gateway(|gateway| gateway.believed);
         let working = self.any_gateway(|gateway| gateway.believed && gateway.truly);
-        let black_holing = self.any_gateway(|gateway| gateway.believed && !gateway.truly);
+        let black_holing = self.black_holing();
         let mut best = vec![vec![None; believed.len()]; believed.len()];
         (0..believed.len()).for_each(|site| best[site][site] = Some((Duration::ZERO, true)));
         for index in 0..self.net.lanes.len() {
@@ -209,9 +209,20 @@ impl World {
         self.publish_views();
     }
 
+    /// For each site, whether one of its rails leads through a gateway that has stopped.
+    fn black_holing(&self) -> Vec<bool> {
+        let has_stopped =
+            |(gateway, _): &(Peer, Peer)| !self.net.members[&self.members[gateway]].truly;
+        self.net.rails.iter().map(|rails| rails.pairs(rails).iter().any(has_stopped)).collect()
+    }
+
     fn assign_rails(&mut self) {
         let is_up =
             |peer: &Peer| self.net.members.get(&self.members[peer]).is_some_and(|it| it.believed);
+        let sick = self.sick_parts();
+        let is_up = |&peer: &Peer| {
+            is_up(&peer) && !sick.passes_over(peer, self.members.keys().copied().filter(is_up))
+        };
         let rails = self.topology.sites.iter().map(|site| {
             let is_its = |peer: &Peer| (peer.site, peer.role) == (site.name, Role::Gateway);
             Rails::new(&self.members.keys().copied().filter(is_its).collect::<Vec<_>>(), is_up)

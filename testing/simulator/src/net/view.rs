@@ -94,12 +94,15 @@ impl World {
         };
         let rails = sites.clone().filter(|&(index, _)| includes(index));
         let rails = rails.map(|(index, site)| (site, self.net.rails[index].clone()));
+        let mut sick = self.sick_parts();
+        sick.0.retain(|part| includes(self.site_index(part.host.site())));
         Arc::new(Network {
             links: lanes.iter().filter(|lane| includes(lane.from)).map(link).collect(),
             uplinks: sites.map(uplink).filter(|(_, it)| *it != Uplink::default()).collect(),
             rails: rails.filter(|(_, rails)| rails.gateway(0).is_some()).collect(),
             reachable: members.filter(|member| includes(member.site)).map(|m| m.peer).collect(),
             measured: true,
+            sick,
         })
     }
 }

@@ -11,6 +11,7 @@ mod memory;
 mod neighbours;
 mod rot;
 mod rules;
+mod sick;
 
 use std::{fs, path::PathBuf};
 

@@ -1,11 +1,11 @@
-//! A gateway's memory bound, when far more is asked of it than fits.
+//! A gateway's budgets for memory and disk, when far more is asked of it than fits.
 
 use std::fs;
 
 use gridspan_lab::testing::{TestLab, site};
 use gridspan_model::Role;
 
-use super::noise;
+use super::{ONE_BUSY_SITE, World, noise};
 
 const MEMORY_MIB: u64 = 96;
 
@@ -50,4 +50,15 @@ fn a_gateway_that_serves_many_sites_stays_within_its_bound() {
         let (peer, peak_mib) = (process.member.peer, process.usage.peak_memory_bytes >> 20);
         assert!(peer.role != Role::Gateway || peak_mib < MEMORY_MIB, "{peer} took {peak_mib} MiB");
     }
+}
+
+#[test]
+fn an_upload_that_exceeds_the_gateways_disk_budget_is_refused_before_it_is_sent() {
+    let world = World::with_disks(ONE_BUSY_SITE, Some(64));
+    let model = world.outside("model");
+    fs::File::create(&model).unwrap().set_len(40 << 20).unwrap();
+    let job = format!("--tasks 1 --broadcast model={} --reduce concat -- true", model.display());
+    let output = world.lab.attempt("north", &format!("gridspan submit {job}"));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("too large to send"), "{said}");
 }

@@ -77,6 +77,7 @@ pub fn cluster(cluster: &ClusterStatus) -> Value {
         "replicas": cluster.replicas,
         "sites": cluster.sites,
         "network": cluster.network,
+        "sick": cluster.network.sick.0.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "jobs": jobs.collect::<Vec<_>>(),
         "open_jobs": cluster.open_jobs,
     })

@@ -148,7 +148,8 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
     let stalls = cluster.jobs.iter().filter_map(|job| {
         Some(format!("job {}: {}\n", job.name, stall(job.progress.stall.as_ref()?)))
     });
-    let stalls: String = stalls.collect();
+    let sick = cluster.network.sick.0.iter().map(|part| format!("sick: {part}\n"));
+    let stalls: String = stalls.chain(sick).collect();
     format!(
         "scheduler {}, {voting} of {} replicas voting, {} open jobs\n\n{}\n{}{stalls}",
         cluster.scheduler,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Network, Peer, Role,
+    HostPart, Network, Peer, Role, SickPart,
     config::Config,
     membership::{Membership, majority_site, site_with_half},
 };
@@ -229,6 +229,19 @@ impl Diagnosis {
         }
     }
 
+    fn sick(&mut self, sick: &SickPart) {
+        let remedy = match sick.part {
+            HostPart::Disk => "look at `dmesg` and `iostat -x` there, or give it another --data",
+            HostPart::Mount => "check the file server, and mount the export again",
+            HostPart::Cable => "check the rate with `ethtool`, and then the cable and its port",
+            HostPart::Processor => "look at `top` and `vmstat` there, for swapping or a hog",
+            HostPart::NodeNetwork => "check the routes and firewalls between it and the nodes",
+        };
+        let severity = if sick.is_hung { Severity::Problem } else { Severity::Warning };
+        let remedy = format!("{remedy}; meanwhile others do its work, if any can");
+        self.note(severity, sick.to_string(), remedy);
+    }
+
     fn stalled(&mut self, StalledJob { owner, name, stall }: &StalledJob) {
         let (severity, remedy) = match stall.is_alarm {
             true => (Severity::Problem, "fix what is named, or cancel the job"),
@@ -264,6 +277,7 @@ impl Diagnosis {
             let remedy = format!("`gridspan drain {site} --undo`, or `gridspan dismiss {site}`");
             self.warning(format!("{site} is drained"), remedy);
         }
+        overview.network.sick.0.iter().for_each(|part| self.sick(part));
         let cluster = match &overview.cluster {
             Ok(cluster) => cluster,
             Err(why) => {

@@ -62,9 +62,14 @@ impl SiteContext {
             return Some(self.me);
         }
         let reachable = &self.network.reachable;
-        let leader = self.leaders.get(&site).filter(|leader| reachable.contains(leader));
+        let leader = self.leaders.get(&site).filter(|&&leader| self.network.is_in_service(leader));
         leader
-            .or_else(|| reachable.iter().find(|p| p.site == site && p.role == Role::Gateway))
+            .or_else(|| {
+                reachable
+                    .iter()
+                    .filter(|p| p.site == site && p.role == Role::Gateway)
+                    .find(|&&gateway| self.network.is_in_service(gateway))
+            })
             .copied()
     }
 }

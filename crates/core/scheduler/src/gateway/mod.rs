@@ -18,10 +18,15 @@ mod stripes;
 mod uploading;
 mod warming;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use context::SiteContext;
-use gridspan_model::{ChunkSet, JobId, NodeId, Peer, Role, Site, Time, version::ProtocolVersion};
+use gridspan_model::{
+    ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, version::ProtocolVersion,
+};
 pub use interface::*;
 use leader::Leader;
 use warming::Warmer;
@@ -41,6 +46,8 @@ const MOST_CACHED_RANGES: usize = 512;
 pub struct Gateway {
     site: SiteContext,
     sessions: BTreeMap<NodeId, Hello>,
+    /// The leader is not told of their nodes, which would take chunks and never finish them.
+    hung_hosts: BTreeSet<HostId>,
     scheduler: Option<Peer>,
     applied: Serial,
     version: Option<ProtocolVersion>,
@@ -57,6 +64,7 @@ impl Gateway {
         Self {
             site: SiteContext::new(me, buffer_bytes),
             sessions: BTreeMap::new(),
+            hung_hosts: BTreeSet::new(),
             scheduler: None,
             applied: Serial::default(),
             version: None,
@@ -106,6 +114,7 @@ impl Gateway {
         match &mut event {
             Event::Tick(network) => {
                 self.site.network = network.clone();
+                self.follow_hung_hosts();
                 for (job, chunk) in self.site.recover_transfers() {
                     self.leader.iter_mut().for_each(|it| it.lose_chunk(&mut self.site, job, chunk));
                 }
@@ -140,7 +149,9 @@ impl Gateway {
             Event::NodeLeft(node) => drop(self.sessions.remove(node)),
             _ => {}
         }
-        if let Some(leader) = &mut self.leader {
+        let is_hidden =
+            matches!(&event, Event::NodeJoined(hello) if self.hung_hosts.contains(&hello.host));
+        if let Some(leader) = self.leader.as_mut().filter(|_| !is_hidden) {
             leader.handle(&mut self.site, event);
         }
         // A job's end waits for the report that counts its last chunks, so a report goes out with
@@ -150,6 +161,22 @@ impl Gateway {
         let early = if self.site.has_news { ROUND.saturating_sub(TICK) } else { Duration::ZERO };
         if uploading || now + early >= self.next_report {
             self.report();
+        }
+    }
+
+    /// To the leader, a host's nodes leave when its disk or its mount hangs, and join when it works again.
+    fn follow_hung_hosts(&mut self) {
+        let hung = self.site.network.sick.hung_hosts().collect();
+        let before = std::mem::replace(&mut self.hung_hosts, hung);
+        let Some(leader) = &mut self.leader else { return };
+        for host in before.symmetric_difference(&self.hung_hosts) {
+            for hello in self.sessions.values().filter(|hello| hello.host == *host) {
+                let event = match before.contains(host) {
+                    true => Event::NodeJoined(hello.clone()),
+                    false => Event::NodeLeft(hello.node),
+                };
+                leader.handle(&mut self.site, event);
+            }
         }
     }
 
@@ -169,7 +196,8 @@ impl Gateway {
             deposed.resign(&mut self.site);
         }
         self.site.emit(Effect::Leadership(epoch));
-        self.leader = epoch.map(|epoch| Leader::new(&mut self.site, epoch, self.sessions.values()));
+        let nodes = self.sessions.values().filter(|hello| !self.hung_hosts.contains(&hello.host));
+        self.leader = epoch.map(|epoch| Leader::new(&mut self.site, epoch, nodes));
     }
 
     fn direct_gangs(&mut self, directives: &[gang::GangDirective]) {

@@ -82,7 +82,7 @@ impl SiteContext {
 }
 
 fn is_gone(gateway: Peer, me: Peer, network: &Network) -> bool {
-    gateway != me && !network.reachable.contains(&gateway)
+    gateway != me && !network.is_in_service(gateway)
 }
 
 impl Stripes {

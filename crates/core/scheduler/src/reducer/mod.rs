@@ -192,8 +192,12 @@ fn live_inventories<'a>(
     view: View,
     job: JobId,
 ) -> Vec<(Peer, &'a Inventory)> {
-    let live = inventories
-        .iter()
-        .filter(|(peer, (at, _))| now - *at < ABSENCE && view.network.reachable.contains(peer));
-    live.filter_map(|(&peer, (_, jobs))| Some((peer, jobs.get(&job)?))).collect()
+    let live = inventories.iter().filter(|(_, (at, _))| now - *at < ABSENCE);
+    let all = live.filter_map(|(&peer, (_, jobs))| Some((peer, jobs.get(&job)?)));
+    // What lies on a sick replica is not counted on, unless it is a result that has been synced.
+    let counts = |&(peer, inventory): &(Peer, &Inventory)| {
+        let has_result = inventory.holding.result.is_some();
+        view.can_reduce(peer) || has_result && view.network.reachable.contains(&peer)
+    };
+    all.filter(counts).collect()
 }

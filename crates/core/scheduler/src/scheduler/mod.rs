@@ -150,8 +150,9 @@ impl Scheduler {
     }
 
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
+        let is_from_leader = self.sites.handle_report(now, view, from, &report);
         self.gangs.handle_report(now, from, std::mem::take(&mut report.gangs));
-        if !self.sites.handle_report(now, view, from, &report) {
+        if !is_from_leader {
             return;
         }
         self.salvages.handle_report(now, from.site, &report.jobs);

@@ -64,7 +64,9 @@ impl ReducerSelection {
                 }
         };
         let mut needed = view.voters.to_vec();
-        needed.retain(|voter| view.network.reachable.contains(voter));
+        needed.retain(|&voter| {
+            stuck && view.network.reachable.contains(&voter) || view.can_reduce(voter)
+        });
         needed.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
         let reserve = needed.get(majority(view)).copied().filter(|_| !stuck);
         needed.truncate(if stuck { usize::MAX } else { majority(view) });

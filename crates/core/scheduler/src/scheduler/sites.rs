@@ -37,6 +37,7 @@ struct Contact {
     serial: Serial,
     nodes: u64,
     cores: u64,
+    has_ranks: bool,
     jobs: BTreeSet<JobId>,
     described_at: BTreeMap<JobId, Time>,
 }
@@ -149,6 +150,7 @@ impl Sites {
         {
             self.node_kinds.insert(from.site, kinds.clone());
         }
+        contact.has_ranks = !report.gangs.gangs.is_empty();
         contact.jobs = report.jobs.keys().copied().collect();
         contact.described_at.retain(|_, at| now - *at < ANSWER_TIME);
         view.catalog.leadership(from.site).is_some_and(|leadership| leadership.gateway == from)
@@ -187,17 +189,26 @@ impl Sites {
         let earlier = view.network.reachable.range(..gateway);
         let mut rivals =
             earlier.filter(|peer| (peer.site, peer.role) == (gateway.site, gateway.role));
-        !rivals.any(|&rival| self.is_alive(now, view, rival))
+        !rivals.any(|&rival| self.is_alive(now, view, rival) && view.network.is_in_service(rival))
     }
 
-    /// Proposes a successor for each leader that is missing.
+    /// Whether the leader should give way to a healthy gateway. That would halt the site's ranks,
+    /// which costs more than a slow leader does.
+    fn is_too_sick(&self, view: View, leader: Peer) -> bool {
+        !view.network.is_in_service(leader)
+            && !self.gateways.get(&leader).is_some_and(|contact| contact.has_ranks)
+    }
+
+    /// Proposes a successor for each leader that is missing or sick.
     pub fn elect(&mut self, now: Time, view: View) -> Vec<Command> {
         let mut elections = Vec::new();
         for (&gateway, contact) in &self.gateways {
             let leadership = view.catalog.leadership(gateway.site);
-            let vacant =
-                leadership.is_none_or(|leadership| !self.is_alive(now, view, leadership.gateway));
-            let fit = view.network.reachable.contains(&gateway)
+            let vacant = leadership.is_none_or(|leadership| {
+                !self.is_alive(now, view, leadership.gateway)
+                    || self.is_too_sick(view, leadership.gateway)
+            });
+            let fit = view.network.is_in_service(gateway)
                 && contact.last.is_some_and(|last| now - last < ANSWER_TIME)
                 && (now - contact.steady_since >= ANSWER_TIME)
                 && (leadership.is_some() || self.is_first_alive(now, view, gateway));

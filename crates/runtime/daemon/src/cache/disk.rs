@@ -15,6 +15,7 @@ use gridspan_model::Digest;
 use gridspan_protocol::cache::{Change, DiskUsage, Key, Put, Version};
 use gridspan_scheduler::cache::Index;
 use tempfile::NamedTempFile;
+use tokio::runtime::Handle;
 
 use super::log::Log;
 use crate::health;
@@ -201,7 +202,14 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.disk.with(|index| index.release(self.put.bytes));
+        let (disk, file, bytes) = (self.disk.clone(), self.file.take(), self.put.bytes);
+        // Both the file and the index's lock may wait for the disk.
+        if let Ok(runtime) = Handle::try_current() {
+            runtime.spawn_blocking(move || {
+                drop(file);
+                disk.with(|index| index.release(bytes));
+            });
+        }
     }
 }
 

@@ -12,7 +12,11 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Digest, config::CacheDisk};
+use gridspan_blob::{Budget, Reservation};
+use gridspan_model::{
+    Digest,
+    config::{CacheDisk, Config},
+};
 use gridspan_protocol::cache::{Change, Key, Put, Request, Room, Version};
 use gridspan_transport::{Stream, heartbeat, wire};
 use serde::{Serialize, de::DeserializeOwned};
@@ -36,6 +40,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The cache has at most one entry for so many bytes of the process's memory bound. An entry takes
 /// far less, in the index and in a job's directory together.
 const MEMORY_BYTES_AN_ENTRY: u64 = 4096;
+
+/// A fifth of the store's budget, which by default is half of the free disk.
+const PARTS_OF_BUDGET: u64 = 5;
 
 /// Entries that are listed or moved in one message.
 pub const ENTRIES_A_MESSAGE: usize = 8192;
@@ -63,6 +70,23 @@ impl Cache {
                 )
             })
         })
+    }
+
+    /// A cache in the data folder that has no quota of its own takes a part of the store's budget.
+    pub fn reserve_room(
+        disks: &mut [CacheDisk],
+        config: &Config,
+        budget: &Budget,
+    ) -> io::Result<Reservation> {
+        let Some(disk) =
+            disks.iter_mut().find(|disk| disk.folder.is_none() && disk.quota_mib.is_none())
+        else {
+            return budget.reserve(0);
+        };
+        // With the default budget this part is the cache's own default, which allows for what the
+        // cache holds already and so stays the same over restarts.
+        disk.quota_mib = config.disk_mib.map(|mib| mib / PARTS_OF_BUDGET);
+        budget.reserve(budget.total_bytes / PARTS_OF_BUDGET)
     }
 
     pub fn start(disks: &[CacheDisk], data: &Path, memory_bytes: u64) -> Self {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::volume::Volume;
+use gridspan_model::{HostId, volume::Volume};
 use gridspan_protocol::{
     client_api::ApiError,
     exports::{Change, Changes, Exports, HostFolder},
@@ -51,13 +51,21 @@ impl Hosts {
         (Self { own, present: Mutex::default(), updates }, queue)
     }
 
-    /// A node of each host, drawn afresh so that a frozen one is not asked for ever.
     pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.one_node_each().into_values().collect()
+    }
+
+    /// A node of each host, drawn afresh so that a frozen one is not asked for ever.
+    pub fn one_node_each(&self) -> HashMap<HostId, SocketAddr> {
         let mut nodes: Vec<_> =
             self.present.lock().unwrap().values().map(|it| it.0.clone()).collect();
         nodes.shuffle(&mut rand::rng());
-        let hosts: HashMap<_, _> = nodes.iter().map(|hello| (hello.host, hello.address)).collect();
-        hosts.into_values().collect()
+        nodes.iter().map(|hello| (hello.host, hello.address)).collect()
+    }
+
+    pub fn host_at(&self, node: SocketAddr) -> Option<HostId> {
+        let present = self.present.lock().unwrap();
+        present.values().find(|(hello, _)| hello.address == node).map(|(hello, _)| hello.host)
     }
 
     pub fn nodes(&self) -> Vec<Hello> {

@@ -4,6 +4,7 @@ mod base;
 mod broadcast;
 mod buffer;
 mod cache;
+mod checkups;
 mod client_api;
 mod driver;
 mod exports;
@@ -46,7 +47,7 @@ use self::{
 };
 use crate::{
     cache::Cache, calls, file_lister::FileLister, gang::site_proxy::SiteProxies, get::Connections,
-    metrics, scratch,
+    metrics, scratch, vitals::Vitals,
 };
 
 /// A site reads ahead by this part of its leader's memory and disk budget. The rest of the disk
@@ -70,6 +71,7 @@ pub struct Context {
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     hosts: Hosts,
+    checkups: checkups::Checkups,
     file_lister: FileLister,
     programs: programs::Reported,
     jobs: watch::Sender<HashMap<JobId, Arc<GatewayJob>>>,
@@ -83,11 +85,10 @@ pub struct Context {
     notifications: mpsc::Sender<notification::Notification>,
 }
 
-pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
-    Cache::check_formats(&home.config.cache_disks(Role::Gateway), &data)?;
-    let cache =
-        Cache::start(&home.config.cache_disks(Role::Gateway), &data, home.config.memory().bytes);
-    let data = scratch::wipe(&data)?;
+pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
+    let mut cache_disks = home.config.cache_disks(Role::Gateway);
+    Cache::check_formats(&cache_disks, &folder)?;
+    let data = scratch::wipe(&folder)?;
     // Each node keeps two connections here.
     scratch::allow_many_files()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
@@ -95,6 +96,8 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let memory = home.config.memory();
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE) as u64;
     let store = scratch::open_store(&home.config, &data, memory.chunks_bytes())?;
+    let _cache_room = Cache::reserve_room(&mut cache_disks, &home.config, &store.disk)?;
+    let cache = Cache::start(&cache_disks, &folder, memory.bytes);
     let disk_bytes = (store.disk.free_bytes() as f64 * BUFFER_SHARE) as u64;
     let gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
@@ -112,6 +115,7 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
         scheduler: watch::Sender::default(),
         leaders: watch::Sender::default(),
         hosts,
+        checkups: <_>::default(),
         file_lister,
         programs: <_>::default(),
         jobs: watch::Sender::default(),
@@ -127,6 +131,11 @@ pub async fn run(home: Home, data: PathBuf) -> anyhow::Result<()> {
     tokio::spawn(cache::follow_withdrawals(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
     tokio::spawn(throughput::measure(context.clone()));
+    tokio::spawn(checkups::visit_all(context.clone()));
+    let visitor = context.clone();
+    let found = move || visitor.checkups.sick_parts(visitor.fabric.peer());
+    let vitals = Vitals::new(&context.data, &context.home.config, Role::Gateway);
+    tokio::spawn(vitals.watch(context.fabric.clone(), found));
     tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     // The driver is spawned, so that it runs on the same threads as the tasks that wake it.
     Ok(tokio::spawn(Driver::new(context, gateway).run(notifications, inbox.messages)).await?)

@@ -6,6 +6,7 @@ use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
+    health::Examination,
     request::Request,
 };
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -18,6 +19,7 @@ use super::{
 use crate::{
     calls, get, health,
     transfer::{self, INTRA_SITE_STALL, within},
+    vitals,
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -87,6 +89,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
         Call::Upload { job, partial, from, to } => {
             upload::serve(&context, upload::Upload { job, partial, from, to }, stream).await
+        }
+        Call::Examine => {
+            let hosts_in_reach = Some(context.checkups.hosts_in_reach());
+            vitals::answer(&mut stream, Examination { hosts_in_reach, ..<_>::default() }).await
         }
         Call::Echo => transfer::echo(stream).await,
         Call::Holdings { job, file, host } => {

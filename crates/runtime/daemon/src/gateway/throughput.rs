@@ -4,7 +4,7 @@
 //! site's hosts echo a burst, and after that raises the figure whenever its interface is seen to do
 //! more.
 
-use std::{fs, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use gridspan_model::{Rate, Role, Throughput};
@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::Context;
-use crate::{calls, tasks::ticks, transfer::STEP_BYTES};
+use crate::{calls, health, tasks::ticks, transfer::STEP_BYTES};
 
 /// Enough that together they are faster than the gateway.
 const HOSTS: usize = 6;
@@ -126,22 +126,11 @@ async fn echo(stream: gridspan_transport::Stream, bytes: u64, deadline: Instant)
 
 impl Counters {
     fn read() -> Self {
-        let table = fs::read_to_string("/proc/net/dev").unwrap_or_default();
-        Self { at: Instant::now(), bytes: busiest_interface(&table) }
+        Self { at: Instant::now(), bytes: health::interface_bytes() }
     }
 
     fn rates_since(self, earlier: Self) -> [f64; 2] {
         let seconds = (self.at - earlier.at).max(Duration::from_millis(10)).as_secs_f64();
         [0, 1].map(|way| self.bytes[way].saturating_sub(earlier.bytes[way]) as f64 / seconds)
     }
-}
-
-/// A sum would count a bond and its members twice.
-fn busiest_interface(table: &str) -> [u64; 2] {
-    let interfaces = table.lines().filter_map(|line| line.split_once(':'));
-    let counters = interfaces.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, columns)| {
-        let column = |index| columns.split_whitespace().nth(index)?.parse::<u64>().ok();
-        Some([column(0)?, column(8)?])
-    });
-    counters.fold([0; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
 }

@@ -1,4 +1,7 @@
 //! Feeds the worker its events, and carries out its effects.
+//!
+//! It runs on the control thread, and hands all that touches a job to the work thread, which begins
+//! its tasks in the order in which they were handed over.
 
 use std::{collections::HashMap, io, sync::Arc};
 
@@ -84,8 +87,10 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         tracing::debug!(?event);
+        let work = self.context.work.clone();
+        let _spawns_there = work.enter();
         if let Event::Prepared { job, outcome: Ok(()) } = event {
-            let task = prepare::watch(self.job(job));
+            let task = self.job(job).then(prepare::watch);
             let task = task.map(move |why| Event::Prepared { job, outcome: Err(why) });
             self.tasks.start((job, Task::Prepare), task);
         }
@@ -103,31 +108,39 @@ impl Driver {
                 drop(self.described.insert(job, (work, chunks, owner)))
             }
             Effect::Prepare { job, from } => {
-                let task = prepare::prepare(context, self.job(job), from);
+                let task = self.job(job).then(move |job| prepare::prepare(context, job, from));
                 let task = task.map(move |outcome| Event::Prepared { job, outcome });
                 self.tasks.start((job, Task::Prepare), task);
             }
             Effect::Load { job, chunk, from } => {
-                let task = load::load(context, self.job(job), chunk, from);
+                let task = self.job(job).then(move |job| load::load(context, job, chunk, from));
                 let task = task.map(move |outcome| Event::Loaded { job, chunk, outcome });
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }
             Effect::Run { job, chunk, node_set } => {
-                let task = compute::compute(context, self.job(job), chunk, node_set);
+                let task =
+                    self.job(job).then(move |job| compute::compute(context, job, chunk, node_set));
                 let task = task.map(move |outcome| Event::Ran { job, chunk, outcome });
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }
             Effect::Abandon { job, chunk } => {
                 self.tasks.stop((job, Task::Chunk(chunk)));
-                context.job(job).map(|job| job.inputs.take(chunk));
+                tokio::spawn(
+                    async move { drop(context.job(job).map(|job| job.inputs.take(chunk))) },
+                );
             }
             Effect::Combine { job, target, parts } => {
-                let task = combine::combine(context, self.job(job), target, parts);
+                let task =
+                    self.job(job).then(move |job| combine::combine(context, job, target, parts));
                 let task = task.map(move |outcome| Event::Combined { job, target, outcome });
                 self.tasks.start((job, Task::Combine(target)), task);
             }
             Effect::Discard { job, partial } => {
-                context.job(job).map(|job| tokio::spawn(job.discard(partial)));
+                tokio::spawn(async move {
+                    if let Some(job) = context.job(job) {
+                        job.discard(partial).await;
+                    }
+                });
             }
             Effect::LaunchRanks(gang, gateway) => {
                 let (sender, drained) = oneshot::channel();
@@ -143,7 +156,10 @@ impl Driver {
             Effect::Close(job) => {
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 self.described.remove(&job);
-                context.jobs.lock().unwrap().remove(&job);
+                tokio::spawn(async move {
+                    let closed = context.jobs.lock().unwrap().remove(&job);
+                    drop(closed);
+                });
             }
         }
     }
@@ -154,13 +170,16 @@ impl Driver {
         }
     }
 
-    fn job(&self, id: JobId) -> io::Result<Arc<NodeJob>> {
-        if let Some(job) = self.context.job(id) {
-            return Ok(job);
+    /// The job, whose folders are made when it is first wanted.
+    fn job(&self, id: JobId) -> impl Future<Output = io::Result<Arc<NodeJob>>> + use<> {
+        let (context, (work, chunks, owner)) = (self.context.clone(), self.described[&id].clone());
+        async move {
+            if let Some(job) = context.job(id) {
+                return Ok(job);
+            }
+            let job = Arc::new(NodeJob::open(&context, id, owner, work, chunks)?);
+            context.jobs.lock().unwrap().insert(id, job.clone());
+            Ok(job)
         }
-        let (work, chunks, owner) = self.described[&id].clone();
-        let job = Arc::new(NodeJob::open(&self.context, id, owner, work, chunks)?);
-        self.context.jobs.lock().unwrap().insert(id, job.clone());
-        Ok(job)
     }
 }

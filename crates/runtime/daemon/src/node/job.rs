@@ -22,9 +22,9 @@ use super::{
 };
 use crate::tasks::{BackgroundDrop, blocking};
 
-/// Partials may take this part of the node's memory. Beyond it they are files. Chunks may take half
-/// as much.
-const PARTS_OF_MEMORY: u64 = 8;
+/// All jobs' chunks, outputs and partials may take this part of the node's memory between them.
+/// Beyond it they are files.
+const PARTS_OF_MEMORY: u64 = 6;
 
 /// A node's state for one open job.
 pub struct NodeJob {
@@ -66,8 +66,8 @@ impl NodeJob {
         let limit_bytes = memory_for_partials(&context.hello.resources, &work.needs);
         let memory = MemoryBudget { pool: context.pool.clone(), limit_bytes };
         let memory_for_inputs = MemoryBudget {
-            pool: context.input_pool.clone(),
-            limit_bytes: if context.host.has_memory() { limit_bytes / 2 } else { 0 },
+            pool: context.pool.clone(),
+            limit_bytes: if context.host.has_memory() { limit_bytes } else { 0 },
         };
         // Twice the result, since an output in windows has headers besides its cells.
         let output_memory_bytes =

@@ -17,6 +17,7 @@ use crate::{
     reading::OpenRange,
     tasks::blocking,
     transfer::{self, TransferError},
+    vitals,
 };
 
 /// A few loads at once overlap their round trips. More would only delay the first chunk, and each
@@ -47,9 +48,9 @@ pub async fn load(
 
 /// Asks the leader where the chunk is, and reads it from there.
 async fn follow(
-    context: &Context,
+    context: &Arc<Context>,
     leader: Peer,
-    job: &NodeJob,
+    job: &Arc<NodeJob>,
     chunk: Chunk,
 ) -> Result<Input, TransferError> {
     let call = Call::Chunk { job: job.id, chunk };
@@ -57,10 +58,9 @@ async fn follow(
     let location = location.await.and_then(|found| found.ok_or(io::ErrorKind::NotFound.into()));
     let Location { get, holder } = location.map_err(TransferError::Source)?;
     if let Some(read) = get.as_read()
-        && let Ok(opened) = OpenRange::open(&context.home, &read).await
+        && let Some(outcome) = read_here(context, job, read, holder).await
     {
-        let mut input = job.inputs.create(read.bytes()).map_err(TransferError::Sink)?;
-        return blocking(move || copy(&opened, &read, &mut input).map(|()| input)).await;
+        return outcome;
     }
     let answer = context.connections.get(holder, Priority::Normal, get).await;
     let mut answer = answer.map_err(source_fault)?;
@@ -69,6 +69,35 @@ async fn follow(
         input.write_all(&bytes).map_err(TransferError::Sink)?;
     }
     Ok(input)
+}
+
+/// `None` if this host does not see the file, or if its mount is slow and a gateway can stand in.
+async fn read_here(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    read: Read,
+    holder: Machine,
+) -> Option<Result<Input, TransferError>> {
+    let has_stand_in = matches!(holder, Machine::Gateway(_));
+    let late_read = || context.late_read.lock().unwrap();
+    if has_stand_in && late_read().as_ref().is_some_and(|read| !read.is_finished()) {
+        return None;
+    }
+    let (node, job) = (context.clone(), job.clone());
+    let mut reading = tokio::spawn(async move {
+        let opened = OpenRange::open(&node.home, &read).await.ok()?;
+        let load = move || {
+            let mut input = job.inputs.create(read.bytes()).map_err(TransferError::Sink)?;
+            copy(&opened, &read, &mut input).map(|()| input)
+        };
+        Some(blocking(load).await)
+    });
+    tokio::select! {
+        outcome = &mut reading => return outcome.ok().flatten(),
+        () = vitals::until_exports_are_slow(), if has_stand_in => {}
+    }
+    *late_read() = Some(reading.abort_handle());
+    None
 }
 
 fn copy(opened: &OpenRange, read: &Read, input: &mut Input) -> Result<(), TransferError> {

@@ -13,6 +13,7 @@ mod installation;
 mod job;
 mod leave;
 mod load;
+mod memory;
 mod node_set;
 mod parts;
 mod prepare;
@@ -47,12 +48,19 @@ use gridspan_protocol::{
 use gridspan_software::Store;
 use gridspan_storage::partial::Pool;
 use gridspan_transport::{Fabric, Home, Stream};
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, watch},
+    task::AbortHandle,
+};
 
 pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::NodeJob};
 pub use crate::file_lister::FileLister;
-use crate::{cache::Cache, calls, gang::rank_launcher::Readers, get::Connections, health, scratch};
+use crate::{
+    cache::Cache, calls, gang::rank_launcher::Readers, get::Connections, health, scratch,
+    tasks::ControlThread, vitals::Vitals,
+};
 
 /// At least two, so that a small combine need not wait for a large one. One core keeps up with the
 /// outputs of about eight.
@@ -60,10 +68,10 @@ fn concurrent_combines(cores: u32) -> usize {
     2 + cores as usize / 8
 }
 
-/// How many threads a node needs for work that blocks: its combines, and beside them kernels'
-/// outputs and reading an export.
+/// How many threads a node needs for work that blocks: its combines, beside them kernels'
+/// outputs, and the loads that a hung mount may keep for ever.
 pub fn blocking_threads(config: &NodeConfig) -> usize {
-    2 * concurrent_combines(Hardware::discover(config).cores)
+    2 * concurrent_combines(Hardware::discover(config).cores) + load::LOADS_AT_ONCE
 }
 
 /// A node's settings from its command line.
@@ -99,6 +107,9 @@ pub struct Context {
     /// As they were when the node started.
     exports: Exports,
     host: Host,
+    vitals: Arc<Vitals>,
+    /// Runs all that may wait for a disk. Sessions and the worker are on the control thread.
+    work: Handle,
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
@@ -106,11 +117,11 @@ pub struct Context {
     compiled: Mutex<Vec<(User, Arc<CompiledCode>)>>,
     connections: Connections,
     loads: Semaphore,
+    /// A read of this host's exports that was given up. Until it ends, chunks come from a gateway.
+    late_read: Mutex<Option<AbortHandle>>,
     combines: Semaphore,
     node_sets: node_set::Expected,
     pool: Arc<Pool>,
-    /// Only counts the memory that chunks take.
-    input_pool: Arc<Pool>,
 }
 
 /// `started_lister` is set once the node has started, for [`withdraw_empty`] once it has stopped.
@@ -139,7 +150,9 @@ pub async fn run(
     let memory = Some(&*options.host_memory).filter(|_| isolation != Isolation::Landlock);
     let host = Host::open(&options.host_data, memory)
         .with_context(|| format!("cannot prepare {}", options.host_data.display()))?;
-    let (fabric, inbox) = Fabric::start(&home).await?;
+    let (control, own_home) = (ControlThread::start()?, home.clone());
+    let starting = control.runtime.spawn(async move { Fabric::start(&own_home).await });
+    let (fabric, inbox) = starting.await??;
     gridspan_identity::follow_membership(&fabric);
     let address = fabric.local_address().parse()?;
     let hardware = Hardware::discover(config);
@@ -168,6 +181,8 @@ pub async fn run(
     let disks = home.config.cache_disks(Role::Node);
     let context = Arc::new(Context {
         cache: Cache::start(&disks, &options.host_data, home.config.memory().bytes),
+        vitals: Vitals::new(&scratch, &home.config, Role::Node),
+        work: Handle::current(),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
         connections: Connections::new(&fabric),
         store: scratch::open_store(&home.config, &scratch, 0)?,
@@ -189,15 +204,19 @@ pub async fn run(
         loads: Semaphore::new(load::LOADS_AT_ONCE),
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
+        late_read: Mutex::default(),
         combines,
         pool: Arc::default(),
-        input_pool: Arc::default(),
     });
-    tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
+    control.runtime.spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::spawn(full_disk::return_when_fit(context.clone()));
     tokio::spawn(warm::expire(context.clone()));
-    let events = session::keep_all(&context);
-    Driver::new(context).run(events, end).await;
+    tokio::spawn(memory::give_back(context.clone()));
+    let drive = async move {
+        let events = session::keep_all(&context);
+        Driver::new(context).run(events, end).await
+    };
+    control.runtime.spawn(drive).await?;
     tracing::info!("leaving");
     Ok(())
 }

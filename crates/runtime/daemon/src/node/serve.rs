@@ -6,6 +6,7 @@ use gridspan_model::{FileId, JobId, Peer};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
+    health::Examination,
 };
 use gridspan_transport::Stream;
 use tokio::io::AsyncWriteExt;
@@ -17,10 +18,26 @@ use crate::{
     get, health,
     reading::{self, OpenRange},
     transfer::{self, INTER_SITE_STALL, within},
+    vitals,
 };
 
+/// Runs on the control thread, so that a node can say that its disk hangs.
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
-    let mut call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
+    match calls::accept(&mut stream, caller, context.fabric.peer()).await? {
+        Call::Examine => {
+            let sick = context.vitals.examine().await;
+            vitals::answer(&mut stream, Examination { sick, ..<_>::default() }).await
+        }
+        call => context.work.spawn(work(context.clone(), caller, call, stream)).await?,
+    }
+}
+
+async fn work(
+    context: Arc<Context>,
+    caller: Peer,
+    mut call: Call,
+    mut stream: Stream,
+) -> io::Result<()> {
     // A connection carries one request after another.
     loop {
         match call {

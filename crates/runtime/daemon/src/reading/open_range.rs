@@ -26,6 +26,7 @@ use crate::{
     packing,
     tasks::blocking,
     transfer::{self, STEP_BYTES, within},
+    vitals,
 };
 
 /// Ranges that are hashed at once: several GB/s, with a thread left for a node's own work.
@@ -139,6 +140,7 @@ impl OpenRange {
 
     pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
         let read = self.file.read_exact_at(bytes, start);
+        vitals::note_export_read(&self.request.file.path, start, bytes.len() as u64);
         require_unchanged(&self.file, &self.request)?;
         read.map_err(|error| out_of_reach(&self.request.file, error))
     }

@@ -32,6 +32,7 @@ use self::driver::Driver;
 use crate::{
     calls, metrics,
     tasks::{blocking, ticks},
+    vitals::Vitals,
 };
 
 /// What may arrive during one of the scheduler's rounds. Beyond it the senders wait.
@@ -116,6 +117,8 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     blobs
         .into_iter()
         .for_each(|blob| driver.handle(Event::BlobStore(scrubber::Event::Found(blob))));
+    let vitals = Vitals::new(&context.data, &home.config, me.role);
+    tokio::spawn(vitals.watch(context.fabric.clone(), Vec::new));
     tokio::spawn(measure_room(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));

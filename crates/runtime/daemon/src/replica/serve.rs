@@ -20,6 +20,7 @@ use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials, unfinis
 use crate::{
     calls, health,
     transfer::{INTER_SITE_STALL, within},
+    vitals,
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -41,6 +42,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::LargeMessage { bytes } => {
             messages::receive_large(context, caller, bytes, stream).await?
         }
+        Call::Examine => return vitals::answer(stream, <_>::default()).await,
         Call::Health => {
             let mut health = health::of(&context.fabric, &context.data).await;
             health.waiting = context.waiting.borrow().clone();

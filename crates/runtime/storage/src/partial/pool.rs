@@ -6,11 +6,11 @@ use std::{
     slice,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 
 /// Within a core's cache, and a multiple of every cell's size.
 pub const PAGE_BYTES: usize = 256 << 10;
@@ -22,7 +22,10 @@ const SLAB_BYTES: usize = 2 << 20;
 /// The memory in which all of a node's jobs keep partials.
 #[derive(Default)]
 pub struct Pool {
+    /// The latest used last.
     free: Mutex<Vec<Frame>>,
+    /// So many of the first have not been used since the last call of `trim_idle`.
+    idle: AtomicUsize,
     /// By pages and reservations.
     used_bytes: AtomicU64,
 }
@@ -72,7 +75,34 @@ impl Frame {
     }
 }
 
+impl Drop for Frame {
+    fn drop(&mut self) {
+        // Its slab may last much longer. A failure leaves the memory in use until then.
+        // SAFETY: nothing refers to the frame's bytes any more, and no other frame overlaps it.
+        let _ = unsafe {
+            self.slab.unchecked_advise_range(UncheckedAdvice::DontNeed, self.offset, PAGE_BYTES)
+        };
+    }
+}
+
 impl Pool {
+    /// Returns to the system the pages that have not been used since the last call.
+    pub fn trim_idle(&self) {
+        let mut free = self.free.lock().unwrap();
+        let count = self.idle.load(Relaxed).min(free.len());
+        let idle = Vec::from_iter(free.drain(..count));
+        self.idle.store(free.len(), Relaxed);
+        drop(free);
+        drop(idle);
+    }
+
+    fn recycle(&self) -> Option<Frame> {
+        let mut free = self.free.lock().unwrap();
+        let frame = free.pop();
+        self.idle.fetch_min(free.len(), Relaxed);
+        frame
+    }
+
     /// Returns the unused pages to the system.
     pub fn trim(&self) {
         drop(std::mem::take(&mut *self.free.lock().unwrap()));
@@ -94,8 +124,7 @@ impl MemoryBudget {
             free.extend(frames);
             free.pop()
         };
-        let recycled = self.pool.free.lock().unwrap().pop();
-        Some(Page { memory: Some(recycled.or_else(fresh)?), reservation })
+        Some(Page { memory: Some(self.pool.recycle().or_else(fresh)?), reservation })
     }
 }
 
@@ -127,5 +156,24 @@ impl DerefMut for Page {
 impl Drop for Page {
     fn drop(&mut self) {
         self.reservation.pool.free.lock().unwrap().extend(self.memory.take());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pages_that_nobody_has_used_for_a_whole_interval_are_given_back() {
+        let budget = MemoryBudget { pool: Arc::default(), limit_bytes: u64::MAX };
+        let use_pages = |count| drop(Vec::from_iter((0..count).map(|_| budget.page().unwrap())));
+        let kept_after_trim = || {
+            budget.pool.trim_idle();
+            budget.pool.free.lock().unwrap().len()
+        };
+        use_pages(64);
+        assert_eq!(kept_after_trim(), 64);
+        use_pages(5);
+        assert_eq!([kept_after_trim(), kept_after_trim()], [5, 0]);
     }
 }

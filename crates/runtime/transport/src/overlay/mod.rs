@@ -16,8 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_model::{
-    LinkTraffic, Network, Peer, Priority, Role, Route, Site, Throughput, Time, caps::LocalTime,
-    config::Config,
+    LinkTraffic, Network, Peer, Priority, Role, Route, SickPart, Site, Throughput, Time,
+    caps::LocalTime, config::Config,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -112,6 +112,10 @@ impl Overlay {
 
     pub fn set_throughput(&self, throughput: Throughput) {
         self.router.lock().set_throughput(throughput);
+    }
+
+    pub fn set_sick_parts(&self, sick: Vec<SickPart>) {
+        self.router.lock().set_sick_parts(sick);
     }
 
     pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {

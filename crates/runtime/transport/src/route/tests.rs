@@ -33,6 +33,7 @@ fn adverts(wires: &[Wire]) -> BTreeMap<Peer, Advert> {
                 throughput: None,
                 neighbours: vec![],
                 dead: vec![],
+                sick: vec![],
             };
             let adjacency = Adjacency { incarnation: incarnation(to), round_trip, generation: 0 };
             adverts.entry(peer).or_insert(blank).neighbours.push(adjacency);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use gridspan_model::{Peer, Rails, Role, Site, Throughput};
+use gridspan_model::{Peer, Rails, Role, SickParts, Site, Throughput};
 
 use super::shortest_paths::ShortestPaths;
 use crate::frame::{Advert, Incarnation, Path};
@@ -14,6 +14,9 @@ pub const ME: usize = 0;
 /// What passing through one more process costs a control message, with a margin that keeps routes
 /// from following noise in the round trips.
 const CONTROL_HOP_SECONDS: f64 = 0.001;
+
+/// Outweighs any round trip, so that control messages pass through a sick member only if they must.
+const SICK_HOP_SECONDS: f64 = 10.0;
 
 /// Outweighs any delay, so that the path with the fewest wide-area hops wins.
 const WIDE_HOP_SECONDS: f64 = 1000.0;
@@ -71,6 +74,7 @@ pub struct Topology {
     pub edges: Vec<Edge>,
     /// Of each site that has a gateway in reach.
     pub rails: BTreeMap<Site, Rails>,
+    pub sick: SickParts,
     /// The edges that carry bulk on each direction of each link.
     by_link: HashMap<(Site, Site), Vec<usize>>,
     by_incarnation: HashMap<Incarnation, usize>,
@@ -86,6 +90,7 @@ impl Topology {
             members: Vec::new(),
             edges: Vec::new(),
             rails: BTreeMap::new(),
+            sick: SickParts::default(),
             by_link: HashMap::default(),
             by_incarnation: adverts
                 .iter()
@@ -96,6 +101,7 @@ impl Topology {
         };
         (0..adverts.len()).for_each(|member| topology.add_member(member, &adverts));
         topology.find_quickest_paths();
+        topology.collect_sick_parts(&adverts);
         topology.lay_rails();
         topology.choose_bulk_edges();
         topology.find_straightest_paths();
@@ -134,7 +140,9 @@ impl Topology {
     }
 
     fn control_price(&self, edge: usize) -> f64 {
-        self.edges[edge].delay().as_secs_f64() + CONTROL_HOP_SECONDS
+        let edge = &self.edges[edge];
+        let is_sick = self.sick.is_sick(self.members[edge.to].peer);
+        edge.delay().as_secs_f64() + if is_sick { SICK_HOP_SECONDS } else { CONTROL_HOP_SECONDS }
     }
 
     fn find_quickest_paths(&mut self) {
@@ -147,13 +155,27 @@ impl Topology {
         }
     }
 
+    /// A member is believed only about its own site, and only while it is in reach.
+    fn collect_sick_parts(&mut self, adverts: &[&Advert]) {
+        for (member, advert) in self.members.iter().zip(adverts) {
+            let believed = advert.sick.iter().filter(|sick| sick.host.site() == member.peer.site);
+            self.sick.0.extend(believed.filter(|_| member.quickest.is_some()).cloned());
+        }
+        if !self.sick.0.is_empty() {
+            self.find_quickest_paths();
+        }
+    }
+
     /// Adverts outlive their members, so all agree on a gateway's rail while others are down.
     fn lay_rails(&mut self) {
         let peers = self.members.iter().map(|member| member.peer);
         let mut gateways: Vec<Peer> = peers.filter(|peer| peer.role == Role::Gateway).collect();
         gateways.sort();
         for site in gateways.chunk_by(|a, b| a.site == b.site) {
-            let rails = Rails::new(site, |&gateway| self.quickest_to(gateway).is_some());
+            let rails = Rails::new(site, |&gateway| {
+                let reachable = self.reachable().map(|member| member.peer);
+                self.quickest_to(gateway).is_some() && !self.sick.passes_over(gateway, reachable)
+            });
             self.rails.extend(rails.gateway(0).map(|first| (first.site, rails)));
         }
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridspan_model::{Peer, Throughput, Time, caps::LinkPolicy};
+use gridspan_model::{Peer, SickPart, Throughput, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -24,6 +24,9 @@ const MAX_MEMBERS: usize = 1024;
 
 /// The deaths that an advert lists. Older ones have long been acted on.
 const DEATHS_LISTED: usize = 16;
+
+/// The sick parts that an advert lists, so that a site's many hosts cannot make it large.
+const SICK_PARTS_LISTED: usize = 32;
 
 /// A round trip is advertised again when it has moved by this and by a tenth.
 const ROUND_TRIP_NOISE: Duration = Duration::from_micros(500);
@@ -125,6 +128,12 @@ impl Router {
 
     pub fn set_throughput(&mut self, throughput: Throughput) {
         self.draft.throughput = Some(throughput);
+    }
+
+    pub fn set_sick_parts(&mut self, mut sick: Vec<SickPart>) {
+        sick.sort();
+        sick.truncate(SICK_PARTS_LISTED);
+        self.draft.sick = sick;
     }
 
     pub(super) fn watch_neighbours(&mut self, now: Time, absent: Duration) {

@@ -102,6 +102,7 @@ impl Router {
             throughput: None,
             neighbours: vec![],
             dead: vec![],
+            sick: vec![],
         };
         let adverts = BTreeMap::from([(me, Arc::new(draft.clone()))]);
         Self {

@@ -385,6 +385,7 @@ impl View {
             reachable,
             rails: topology.rails.clone(),
             measured: self.measured,
+            sick: topology.sick.clone(),
         }
     }
 }

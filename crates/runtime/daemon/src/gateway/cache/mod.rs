@@ -18,7 +18,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{Chunk, Digest, Priority, memory::Memory};
+use gridspan_model::{Chunk, Digest, HostPart, Priority, SickHost, memory::Memory};
 use gridspan_protocol::{
     cache::{Dataset, DatasetId, Host, Key, Placement, Request, Version},
     call::Call,
@@ -127,12 +127,21 @@ impl Drop for InUse {
     }
 }
 
-/// The site's cache hosts that are in touch.
+/// The site's cache hosts that are in touch, and whose disks are neither slow nor hung.
 fn hosts(context: &Context) -> Vec<Host> {
     let gateways = context.partners().into_iter().chain([context.fabric.peer()]).map(Host::Gateway);
     let mut hosts: Vec<_> = gateways
         .chain(context.cache.nodes.lock().unwrap().values().map(|&it| Host::Node(it)))
         .collect();
+    for sick in context.fabric.network().sick.0.iter().filter(|sick| sick.part == HostPart::Disk) {
+        hosts.retain(|&host| match (host, &sick.host) {
+            (Host::Gateway(gateway), SickHost::Member(member)) => gateway != *member,
+            (Host::Node(node), SickHost::Compute { id, .. }) => {
+                context.hosts.host_at(node) != Some(*id)
+            }
+            _ => true,
+        });
+    }
     hosts.sort();
     hosts.dedup();
     hosts

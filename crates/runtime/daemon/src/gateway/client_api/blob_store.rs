@@ -2,6 +2,7 @@
 
 use std::io;
 
+use gridspan_blob::Reservation;
 use gridspan_model::{
     Digest, Peer, Priority,
     job::{Blob, Work},
@@ -18,23 +19,40 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use super::{Context, no_result, relay, unavailable};
 use crate::{
     blob_store,
-    tasks::blocking,
+    tasks::{BackgroundDrop, blocking, in_place},
     transfer::{self, INTER_SITE_STALL, STEP_BYTES},
 };
 
+/// The file is spooled within the store's disk budget, and is refused before it is sent if there is
+/// no room.
 pub async fn upload(
     context: &Context,
     blob: Blob,
     client: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let mut spool = NamedTempFile::new_in(&context.data)?;
-    transfer::receive_bytes(client, &mut spool, blob.bytes, INTER_SITE_STALL).await?;
+    let room = find_room(context, blob.bytes);
+    wire::write(client, &Some(room.as_ref().map(drop))).await?;
+    let Ok(_room) = room else { return Ok(()) };
+    let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
+    transfer::receive_bytes(client, &mut spool.as_file(), blob.bytes, INTER_SITE_STALL).await?;
     heartbeat::answer(client, save(context, blob, &spool)).await
+}
+
+fn find_room(context: &Context, bytes: u64) -> Result<Reservation, ApiError> {
+    let (budget, me) = (&context.store.disk, context.fabric.peer());
+    if bytes > budget.total_bytes {
+        return Err(ApiError::Invalid(format!(
+            "a file of {bytes} bytes is too large to send through {me}, which has {} bytes of disk \
+             for it: put it in a folder that the site exports",
+            budget.total_bytes
+        )));
+    }
+    budget.reserve(bytes).map_err(|error| unavailable(format!("{me} has no room just now"), error))
 }
 
 async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<(), ApiError> {
     let failed = |error: io::Error| unavailable("the replicas did not take the job's files", error);
-    let file = spool.reopen().map_err(failed)?;
+    let file = in_place(|| spool.reopen()).map_err(failed)?;
     let hash = move || Ok(Digest(blake3::Hasher::new().update_reader(file)?.finalize().into()));
     if blocking(hash).await.map_err(failed)? != blob.digest {
         return Err(ApiError::Invalid("a file changed while it was being sent".into()));

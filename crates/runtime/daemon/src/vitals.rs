@@ -1,0 +1,277 @@
+//! Finds the parts of this host that are slow or hung, by giving each a little work.
+//!
+//! One quick probe clears a part, so a moment's load never makes it sick. So does the rest of its
+//! work, if that flows well: a probe is also slow behind a healthy part's long queue.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use gridspan_model::{HostPart, Rate, Role, SickHost, SickPart, config::Config};
+use gridspan_protocol::health::{Examination, Pong};
+use gridspan_transport::{Fabric, Stream, wire};
+use rustix::fs::{Advice, fadvise, major, minor};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::{Semaphore, oneshot},
+    time::sleep,
+};
+
+use crate::{
+    health,
+    transfer::{INTRA_SITE_STALL, within},
+};
+
+/// What one probe or ping moves: enough that its time shows a rate.
+pub const PROBE_BYTES: usize = 256 << 10;
+
+/// A disk or a mount that moves less is slow. The oldest hard disk does five times as much.
+const SLOW_STORAGE: Rate = Rate { bytes_per_second: 10e6 };
+/// A sync, or opening a file on a mount, may take this long besides.
+const SLOW_CALL: Duration = Duration::from_millis(200);
+/// A thread that wakes this late was starved. Linux runs a waking thread first, so load alone
+/// seldom does it.
+const LATE_WAKE: Duration = Duration::from_millis(100);
+
+/// A part is slow if none of its probes in this time is quick, and hung if none ends.
+const TRIAL: Duration = Duration::from_secs(3);
+/// The trial is counted in steps, so that a pause of the whole process counts as one.
+const TRIAL_STEPS: u32 = 6;
+/// From one examination of a gateway or a replica to the next.
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// The export that was read last, and where, until a probe has found it quick to read.
+static LAST_READ: Mutex<Option<(PathBuf, u64)>> = Mutex::new(None);
+static EXPORT_BYTES_READ: AtomicU64 = AtomicU64::new(0);
+
+/// To be called for each read of an export.
+pub fn note_export_read(path: &Path, start: u64, bytes: u64) {
+    EXPORT_BYTES_READ.fetch_add(bytes, Ordering::Relaxed);
+    LAST_READ.lock().unwrap().get_or_insert_with(|| (path.to_owned(), start));
+}
+
+fn export_bytes_read() -> u64 {
+    EXPORT_BYTES_READ.load(Ordering::Relaxed)
+}
+
+/// Returns after the first second in which this process's exports deliver no more than a slow mount.
+pub async fn until_exports_are_slow() {
+    loop {
+        let before = export_bytes_read();
+        sleep(INTERVAL).await;
+        if Rate::of(export_bytes_read() - before, INTERVAL) < SLOW_STORAGE {
+            return;
+        }
+    }
+}
+
+/// The probes of one daemon's host.
+pub struct Vitals(Vec<Probe>);
+
+/// A little work for one part.
+struct Probe {
+    part: HostPart,
+    /// Does it, and says whether it was quick.
+    run: Arc<dyn Fn() -> io::Result<bool> + Send + Sync>,
+    /// Counts the bytes that the part has moved for anybody.
+    delivered: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// Held by the thread that probes, so that a hung part costs one thread.
+    turn: Arc<Semaphore>,
+    /// How many probes have ended. On a very slow part one may outlast the trial that began it.
+    ended: Arc<AtomicU64>,
+}
+
+impl Vitals {
+    pub fn new(data: &Path, config: &Config, role: Role) -> Arc<Self> {
+        let caches = config.cache_disks(role).into_iter().filter_map(|disk| disk.folder);
+        let exports = if role == Role::Replica { Vec::new() } else { config.exports.clone() };
+        let others = [
+            Probe::new(HostPart::Mount, move || probe_mount(&exports), export_bytes_read),
+            Probe::new(HostPart::Processor, || Ok(probe_processor()), || 0),
+        ];
+        Arc::new(Self(caches.chain([data.into()]).map(Probe::of_disk).chain(others).collect()))
+    }
+
+    /// The sick parts, and whether each is hung. It takes a [`TRIAL`] only if there is one.
+    pub async fn examine(&self) -> Vec<(HostPart, bool)> {
+        let verdicts = futures::future::join_all(self.0.iter().map(Probe::trial)).await;
+        let mut sick: Vec<_> = verdicts.into_iter().flatten().collect();
+        // On a starved processor everything is slow.
+        if sick.iter().any(|&(part, _)| part == HostPart::Processor) {
+            sick = vec![(HostPart::Processor, false)];
+        }
+        sick
+    }
+
+    /// Examines a gateway or a replica for ever, and advertises its sick parts with `others`.
+    pub async fn watch(self: Arc<Self>, fabric: Fabric, others: impl Fn() -> Vec<SickPart>) {
+        let own = Mutex::new(Vec::new());
+        let examine = async {
+            loop {
+                let host = SickHost::Member(fabric.peer());
+                let found = self.examine().await.into_iter();
+                let found =
+                    found.map(|(part, is_hung)| SickPart { host: host.clone(), part, is_hung });
+                *own.lock().unwrap() = found.collect();
+                sleep(INTERVAL).await;
+            }
+        };
+        let advertise = async {
+            let mut before = Vec::new();
+            loop {
+                let sick = [own.lock().unwrap().clone(), others()].concat();
+                for part in sick.iter().filter(|part| !before.contains(*part)) {
+                    tracing::warn!("{part}");
+                }
+                for part in before.iter().filter(|part| !sick.contains(part)) {
+                    tracing::info!("it is no longer true that {part}");
+                }
+                fabric.set_sick_parts(sick.clone());
+                before = sick;
+                sleep(INTERVAL / 4).await;
+            }
+        };
+        tokio::join!(examine, advertise);
+    }
+}
+
+impl Probe {
+    fn new(
+        part: HostPart,
+        run: impl Fn() -> io::Result<bool> + Send + Sync + 'static,
+        delivered: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
+        let turn = Arc::new(Semaphore::new(1));
+        Self {
+            part,
+            run: Arc::new(run),
+            delivered: Box::new(delivered),
+            turn,
+            ended: Arc::default(),
+        }
+    }
+
+    /// Its file is made by the first probe that can, since the folder may be missing or full.
+    fn of_disk(folder: PathBuf) -> Self {
+        let file_and_device = Arc::new(OnceLock::new());
+        let opened = file_and_device.clone();
+        let run = move || {
+            if opened.get().is_none() {
+                let path = folder.join("probe");
+                let file = File::create(&path)?;
+                let device = file.metadata()?.dev();
+                fs::remove_file(&path)?;
+                opened.get_or_init(|| (file, device));
+            }
+            probe_disk(&opened.wait().0)
+        };
+        let delivered =
+            move || file_and_device.get().map_or(0, |(_, device)| device_bytes(*device));
+        Self::new(HostPart::Disk, run, delivered)
+    }
+
+    async fn trial(&self) -> Option<(HostPart, bool)> {
+        let (began, delivered_before) = (Instant::now(), (self.delivered)());
+        let ended_before = self.ended.load(Ordering::Relaxed);
+        let until_quick = async { while !self.is_quick().await {} };
+        let until_over = async {
+            for _ in 0..TRIAL_STEPS {
+                sleep(TRIAL / TRIAL_STEPS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = until_quick => return None,
+            () = until_over => {}
+        }
+        let is_hung = self.ended.load(Ordering::Relaxed) == ended_before;
+        let delivered = (self.delivered)().saturating_sub(delivered_before);
+        (Rate::of(delivered, began.elapsed()) < SLOW_STORAGE).then_some((self.part, is_hung))
+    }
+
+    /// A probe that fails counts as quick: the work that meets the same error reports it.
+    async fn is_quick(&self) -> bool {
+        let turn = self.turn.clone().acquire_owned().await;
+        let (run, ended) = (self.run.clone(), self.ended.clone());
+        let (sender, outcome) = oneshot::channel();
+        let probe = move || {
+            drop(sender.send(run()));
+            ended.fetch_add(1, Ordering::Relaxed);
+            drop(turn);
+        };
+        let outcome = match thread::Builder::new().name("probe".into()).spawn(probe) {
+            Ok(_) => outcome.await.expect("a panic ends the process"),
+            Err(error) => Err(error),
+        };
+        let part = self.part;
+        outcome
+            .inspect_err(|error| tracing::debug!(?part, %error, "a probe failed"))
+            .unwrap_or(true)
+    }
+}
+
+fn takes_under<T>(limit: Duration, work: impl FnOnce() -> io::Result<T>) -> io::Result<bool> {
+    let began = Instant::now();
+    work().map(|_| began.elapsed() < limit)
+}
+
+fn probe_disk(file: &File) -> io::Result<bool> {
+    let (bytes, limit) = (vec![0; PROBE_BYTES], SLOW_STORAGE.time_for(PROBE_BYTES as u64));
+    Ok(takes_under(limit, || file.write_all_at(&bytes, 0))?
+        && takes_under(limit + SLOW_CALL, || file.sync_data())?)
+}
+
+/// Opens each export, and reads again what a job has lately read.
+fn probe_mount(exports: &[PathBuf]) -> io::Result<bool> {
+    // An export that is missing is for `doctor` to report.
+    let open_all = || Ok(exports.iter().flat_map(fs::read_dir).count());
+    let opens_quickly = takes_under(SLOW_CALL, open_all)?;
+    let Some((path, start)) = LAST_READ.lock().unwrap().take() else { return Ok(opens_quickly) };
+    let (file, mut bytes) = (File::open(&path)?, vec![0; PROBE_BYTES]);
+    fadvise(&file, start, (PROBE_BYTES as u64).try_into().ok(), Advice::DontNeed)?;
+    let limit = SLOW_STORAGE.time_for(PROBE_BYTES as u64);
+    let reads_quickly = takes_under(limit, || file.read_at(&mut bytes, start))?;
+    if !reads_quickly {
+        note_export_read(&path, start, 0);
+    }
+    Ok(opens_quickly && reads_quickly)
+}
+
+fn probe_processor() -> bool {
+    let (began, nap) = (Instant::now(), LATE_WAKE / 2);
+    thread::sleep(nap);
+    began.elapsed() < nap + LATE_WAKE
+}
+
+/// What a block device has read and written. Zero for a file system that has none.
+fn device_bytes(device: u64) -> u64 {
+    const SECTOR_BYTES: u64 = 512;
+    let path = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let sectors = |column| text.split_whitespace().nth(column)?.parse::<u64>().ok();
+    SECTOR_BYTES * [2, 6].into_iter().filter_map(sectors).sum::<u64>()
+}
+
+/// Answers a gateway's `Examine`, and then each of its pings.
+pub async fn answer(stream: &mut Stream, mut examination: Examination) -> io::Result<()> {
+    examination.host_name = health::host_name();
+    within(INTRA_SITE_STALL, wire::write(stream, &examination)).await?;
+    let mut rest = vec![0; PROBE_BYTES - 1];
+    // The gateway hangs up when it has seen enough.
+    while within(INTRA_SITE_STALL, stream.read_u8()).await.is_ok() {
+        let began = Instant::now();
+        within(INTRA_SITE_STALL, stream.read_exact(&mut rest)).await?;
+        let pong = Pong { spread: began.elapsed(), interface_bytes: health::interface_bytes() };
+        within(INTRA_SITE_STALL, wire::write(stream, &pong)).await?;
+    }
+    within(INTRA_SITE_STALL, stream.shutdown()).await
+}
