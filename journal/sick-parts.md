@@ -63,6 +63,7 @@ every host and each other, and compare. A gateway never accuses itself, and one 
 - **That a node can do without its mount.** It took its chunks from a gateway, but each new sandbox hung, since it shows the exports.
   Leaving them out could turn a kernel's failed read into a wrong answer, so such a host gets no chunks.
 - **That a probe which does not end within one trial means a hang.** At 1 Mb/s a probe outlasts a trial, and a slow disk was called hung.
+  A probe now stops at the first 32 KiB that are late.
 - **That nodes kept their memory after a night.** They gave it back (4 MB were left). What filled machines near the end of a night was
   the pool of partials' pages, which stayed at its peak until the job ended: 145 MB a node, with outputs of 20 MB.
 

@@ -36,7 +36,7 @@ pub const PROBE_BYTES: usize = 256 << 10;
 
 /// A disk or a mount that moves less is slow. The oldest hard disk does five times as much.
 const SLOW_STORAGE: Rate = Rate { bytes_per_second: 10e6 };
-/// A sync, or opening a file on a mount, may take this long besides.
+/// A sync, or opening a file on a mount, may take this long.
 const SLOW_CALL: Duration = Duration::from_millis(200);
 /// A thread that wakes this late was starved. Linux runs a waking thread first, so load alone
 /// seldom does it.
@@ -224,10 +224,23 @@ fn takes_under<T>(limit: Duration, work: impl FnOnce() -> io::Result<T>) -> io::
     work().map(|_| began.elapsed() < limit)
 }
 
+/// Moves a probe's bytes in steps, and stops as soon as it is late. So it ends soon even on a very
+/// slow part, which would otherwise be taken for hung.
+fn moves_quickly<T>(step: impl Fn(&mut [u8], u64) -> io::Result<T>) -> io::Result<bool> {
+    let deadline = Instant::now() + SLOW_STORAGE.time_for(PROBE_BYTES as u64);
+    let mut bytes = vec![0; PROBE_BYTES / 8];
+    for offset in (0..PROBE_BYTES as u64).step_by(bytes.len()) {
+        step(&mut bytes, offset)?;
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 fn probe_disk(file: &File) -> io::Result<bool> {
-    let (bytes, limit) = (vec![0; PROBE_BYTES], SLOW_STORAGE.time_for(PROBE_BYTES as u64));
-    Ok(takes_under(limit, || file.write_all_at(&bytes, 0))?
-        && takes_under(limit + SLOW_CALL, || file.sync_data())?)
+    Ok(moves_quickly(|bytes, offset| file.write_all_at(bytes, offset))?
+        && takes_under(SLOW_CALL, || file.sync_data())?)
 }
 
 /// Opens each export, and reads again what a job has lately read.
@@ -236,10 +249,9 @@ fn probe_mount(exports: &[PathBuf]) -> io::Result<bool> {
     let open_all = || Ok(exports.iter().flat_map(fs::read_dir).count());
     let opens_quickly = takes_under(SLOW_CALL, open_all)?;
     let Some((path, start)) = LAST_READ.lock().unwrap().take() else { return Ok(opens_quickly) };
-    let (file, mut bytes) = (File::open(&path)?, vec![0; PROBE_BYTES]);
+    let file = File::open(&path)?;
     fadvise(&file, start, (PROBE_BYTES as u64).try_into().ok(), Advice::DontNeed)?;
-    let limit = SLOW_STORAGE.time_for(PROBE_BYTES as u64);
-    let reads_quickly = takes_under(limit, || file.read_at(&mut bytes, start))?;
+    let reads_quickly = moves_quickly(|bytes, offset| file.read_at(bytes, start + offset))?;
     if !reads_quickly {
         note_export_read(&path, start, 0);
     }
