@@ -18,6 +18,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [Where the worst nights lose their time](the-worst-nights.md)
 - [One cost model for uneven nights](one-cost-model.md)
 - [A site that does nothing, and does it fastest](a-site-that-does-nothing.md)
+- [One ledger, one estimate of time left, one table of blame](three-ideas.md)
 - [Few large blocks](few-large-blocks.md)
 - [Handing over a chunk that moves](handing-over-a-chunk.md)
 - [Partials behind thin links, and costs that spread](partials-behind-thin-links.md)

@@ -20,12 +20,22 @@ pub enum Unevenness {
     CostlyStretches,
     LargeOutputs,
     RepeatedRuns,
+    /// Fewer shots than slots, of unequal cost, on slots of unequal speed; two runs.
+    FewUnequalShots,
+    /// The same with a few shots a slot, and perhaps a costly stretch.
+    FewUnequalRounds,
 }
 
 impl Unevenness {
+    /// From this seed on the shots are few and unequal. Tests name some of the earlier seeds.
+    pub const FIRST_WITH_UNEQUAL_SHOTS: u64 = 100_000;
+
     /// The kinds take turns.
     pub fn of(seed: u64) -> Self {
         use Unevenness::*;
+        if seed >= Self::FIRST_WITH_UNEQUAL_SHOTS {
+            return [FewUnequalShots, FewUnequalRounds][seed as usize % 2];
+        }
         let all = [
             LongShots,
             FewerChunksThanSlots,
@@ -48,6 +58,18 @@ pub fn uneven_workload(seed: u64) -> Result<Workload, Error> {
         }
         Unevenness::FewerChunksThanSlots => {
             lengthen_shots(&mut workload, random.random_range(0.3..1.0), random)
+        }
+        Unevenness::FewUnequalShots => {
+            lengthen_shots(&mut workload, random.random_range(0.5..1.5), random);
+            make_unequal(&mut workload, random);
+        }
+        Unevenness::FewUnequalRounds => {
+            lengthen_shots(&mut workload, random.random_range(2.0..6.0), random);
+            make_unequal(&mut workload, random);
+            if random.random_bool(0.5) {
+                let from = rounded(random.random_range(0.0..0.9));
+                workload.compute.hot = vec![Hot { from, to: rounded(from + 0.1), factor: 2.0 }];
+            }
         }
         Unevenness::MixedSlots => mix_slots(&mut workload, random),
         Unevenness::CostlyStretches => add_stretches(&mut workload, random),
@@ -74,6 +96,16 @@ fn lengthen_shots(workload: &mut Workload, chunks_per_slot: f64, random: &mut im
     workload.compute.node_seconds_per_gb *= random.random_range(1.0..3.0);
     workload.image.aperture = rounded(log_uniform(0.02..0.5, random));
     (workload.compute.spread, workload.compute.hot, workload.events) = Default::default();
+}
+
+/// Shots differ up to fourfold in cost, and sites' slots up to sixfold in speed.
+fn make_unequal(workload: &mut Workload, random: &mut impl Rng) {
+    workload.runs = 2;
+    workload.compute.spread = rounded(random.random_range(0.2..0.6));
+    workload.compute.node_seconds_per_gb *= 3.0;
+    for site in &mut workload.topology.sites {
+        site.speed = rounded(log_uniform(0.5..3.0, random));
+    }
 }
 
 /// Each site keeps about its power, on fewer nodes with more slots, which may be slower.

@@ -186,12 +186,15 @@ fn random(first: u64, count: u64, uneven: bool, scale: Scale) -> anyhow::Result<
         }
     }
     nights.sort_by(|a, b| a.1.ratio().total_cmp(&b.1.ratio()));
-    println!("workload   ratio  floor_s   tail_s  wide area");
+    println!("workload   ratio  over longest first  floor_s   tail_s  wide area");
     let mut kinds: BTreeMap<Option<Unevenness>, Vec<f64>> = BTreeMap::new();
     for (number, night) in &nights {
         let (ratio, tail_s) = (night.ratio(), night.makespan_s - night.last_chunk_s());
         let (name, floor_s, surveys) = (name(*number), night.floor_s, night.wide_surveys());
-        println!("{name:>8}{ratio:8.3}{floor_s:9.1}{tail_s:9.2}{surveys:11.2}");
+        let over_reference = night.ratio_to_reference();
+        println!(
+            "{name:>8}{ratio:8.3}{over_reference:20.3}{floor_s:9.1}{tail_s:9.2}{surveys:11.2}"
+        );
         kinds.entry(uneven.then(|| Unevenness::of(*number))).or_default().push(ratio);
     }
     for (kind, ratios) in kinds {

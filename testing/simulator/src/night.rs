@@ -1,6 +1,15 @@
 //! Times a workload against its floor.
 
-use std::{cell::Cell, collections::BTreeSet, fmt, ops::Range, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+    fmt,
+    ops::Range,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{bail, ensure};
 use gridspan_model::{
@@ -35,6 +44,9 @@ const SAMPLES: f64 = 500.0;
 pub struct Night {
     pub makespan_s: f64,
     pub floor_s: f64,
+    /// What longest first takes, knowing every cost and speed, with free links and no faults. Unlike
+    /// the floor it counts unequal chunks whole, but a cleverer schedule may beat it.
+    pub longest_first_s: f64,
     /// What `gridspan plan` would have said, if an earlier run had measured the job.
     pub forecast_s: Option<f64>,
     /// How long `gridspan stage` took beforehand.
@@ -117,7 +129,13 @@ impl Night {
             world.totals = Totals::new(workload.topology.sites.len());
             world.totals.cpu_time = times_decisions.then(Default::default);
             world.net.reset_counters();
-            let (is_first, job) = (run == 0, job(workload, seed, run));
+            let is_first = run == 0;
+            let mut job = job(workload, seed, run);
+            if caching.knows_costs {
+                let costs_s = Vec::from_iter((0..job.work.chunks()).map(|it| job.seconds(it)));
+                Arc::make_mut(&mut job.work).costs =
+                    Some(gridspan_model::cost::Costs::from_figures(&costs_s));
+            }
             let is_cold = is_first && !caching.is_staged;
             let staging_s = staging.filter(|_| is_first).map(|time| time.as_secs_f64());
             let night = Self::run(&mut world, workload, job, is_first, is_cold)?;
@@ -162,7 +180,8 @@ impl Night {
             (true, false) => gridspan_floor::floor(&staged)?,
             (false, _) => gridspan_floor::warm_floor(workload)?,
         };
-        Ok(Self { forecast_s, ..Self::of(world, workload, &floor, began..end) })
+        let longest_first_s = longest_first_s(workload, &job);
+        Ok(Self { forecast_s, longest_first_s, ..Self::of(world, workload, &floor, began..end) })
     }
 
     fn of(
@@ -208,6 +227,7 @@ impl Night {
         Self {
             makespan_s,
             floor_s: floor.seconds,
+            longest_first_s: 0.0,
             forecast_s: None,
             staging_s: None,
             surveys_in_pause: 0.0,
@@ -233,6 +253,11 @@ impl Night {
         self.makespan_s / self.floor_s
     }
 
+    /// Over the floor or longest first, whichever takes longer.
+    pub fn ratio_to_reference(&self) -> f64 {
+        self.makespan_s / self.floor_s.max(self.longest_first_s)
+    }
+
     pub fn last_chunk_s(&self) -> f64 {
         self.sites.iter().map(|site| site.last_s).fold(0.0, f64::max)
     }
@@ -254,6 +279,9 @@ pub struct Caching {
     /// Leave the links idle for this long between runs
     #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
     pub pause_s: f64,
+    /// Tell each job what its chunks cost, as `gridspan run --costs` does
+    #[arg(long = "costs")]
+    pub knows_costs: bool,
 }
 
 impl Caching {
@@ -269,6 +297,26 @@ impl Caching {
         }
         Ok(())
     }
+}
+
+fn longest_first_s(workload: &Workload, job: &SimulatedJob) -> f64 {
+    let mut costs_s: Vec<f64> = (0..job.work.chunks()).map(|chunk| job.seconds(chunk)).collect();
+    costs_s.sort_by(|a, b| b.total_cmp(a));
+    // Each site's speed, and when its slots come free.
+    let sites = workload.topology.sites.iter().map(|site| {
+        (site.speed, BinaryHeap::from(vec![Reverse(Duration::ZERO); site.total_slots() as usize]))
+    });
+    let mut sites: Vec<_> = sites.collect();
+    let ends = costs_s.into_iter().map(|cost_s| {
+        let ends = sites.iter_mut().filter_map(|(speed, free)| {
+            Some((free.peek()?.0 + Duration::from_secs_f64(cost_s / *speed), free))
+        });
+        let (end, free) = ends.min_by_key(|(end, _)| *end).expect("some site has slots");
+        free.pop();
+        free.push(Reverse(end));
+        end
+    });
+    ends.max().unwrap_or_default().as_secs_f64()
 }
 
 fn forecast_s(world: &World, workload: &Workload, job: &SimulatedJob) -> Option<f64> {
@@ -349,6 +397,7 @@ impl fmt::Display for Night {
         const LANES_SHOWN: usize = 8;
         let Self { makespan_s, floor_s, .. } = self;
         writeln!(f, "makespan {makespan_s:.2} s, floor {floor_s:.2} s, ratio {:.3}", self.ratio())?;
+        writeln!(f, "longest first with free links: {:.2} s", self.longest_first_s)?;
         self.forecast_s.iter().try_for_each(|seconds| writeln!(f, "forecast {seconds:.2} s"))?;
         self.staging_s.iter().try_for_each(|seconds| writeln!(f, "staged in {seconds:.1} s"))?;
         if self.surveys_in_pause > 0.0 {

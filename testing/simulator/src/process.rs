@@ -63,6 +63,7 @@ pub struct Machine {
     /// Its disk has room for the log, but not for a partial.
     pub refuses_partials: bool,
     pub extra_sync_time: Duration,
+    pub extra_planning_time: Duration,
     pub clock_error_s: f64,
 }
 

@@ -85,6 +85,24 @@ fn an_overestimated_cost_does_not_spread_to_the_next_job() {
     assert!(again.ratio() < 1.4 && again.forecast_s.unwrap() < 1.4 * again.floor_s, "{again}");
 }
 
+#[test]
+fn random_nights_of_few_unequal_shots_come_near_longest_first_once_their_costs_are_known() {
+    let first = gridspan_floor::Unevenness::FIRST_WITH_UNEQUAL_SHOTS;
+    let second_run = |seed| {
+        let workload = gridspan_floor::uneven_workload(seed).unwrap().shrink(50.0).thin(50);
+        let runs = Night::simulate_runs(&workload, 0, Trace::Off, false).unwrap();
+        assert!(
+            runs[1].makespan_s < 1.05 * runs[0].makespan_s,
+            "u{seed}: {}\n{}",
+            runs[0],
+            runs[1]
+        );
+        runs[1].ratio_to_reference()
+    };
+    let ratios: Vec<f64> = (first..first + 6).into_par_iter().map(second_run).collect();
+    assert!(ratios.iter().sum::<f64>() / 6.0 < 1.2, "{ratios:?}");
+}
+
 /// The simulator is deterministic, so a change here is a change in the decisions.
 #[test]
 fn every_workload_is_as_near_its_floor_as_is_on_record() {
@@ -94,7 +112,7 @@ fn every_workload_is_as_near_its_floor_as_is_on_record() {
     let moved = recorded.par_iter().filter_map(|then| {
         let now = then.measure(&folder, 0..Ratios::SEEDS).unwrap();
         let is_near =
-            now.runs.iter().zip(&then.runs).all(|(a, b)| *a > 1.0 && (a - b).abs() <= 0.02);
+            now.runs.iter().zip(&then.runs).all(|(a, b)| *a > 1.0 && (a - b).abs() <= 0.005);
         (!is_near).then(|| format!("{}: {:.3?}, and was {:.3?}", now.workload, now.runs, then.runs))
     });
     let moved: Vec<String> = moved.collect();

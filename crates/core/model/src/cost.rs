@@ -42,6 +42,9 @@ pub struct Measurements {
     pub output_bytes: u64,
     /// The time before its first chunk and after its last, which no plan accounts for.
     pub overhead_s: f64,
+    /// `costs` has every chunk's own cost, and not only the costly stretches.
+    #[serde(default)]
+    pub has_each_cost: bool,
 }
 
 impl Measurements {
@@ -63,6 +66,37 @@ impl Measurements {
 }
 
 impl Pace {
+    /// Until the times' spread has been measured, nine chunks in ten are taken to end within this
+    /// multiple of the mean. In one published batch of shots it was 1.5.
+    pub const USUAL_SLOW: f64 = 1.4;
+
+    /// With nothing to go by, an attempt that has run for `age` is taken to be half done.
+    pub fn untimed(age: Duration) -> Self {
+        let mean = age.saturating_mul(2);
+        Self { mean, slow: scaled(mean, Self::USUAL_SLOW) }
+    }
+
+    /// For a chunk of this cost.
+    pub fn scaled(self, cost: f64) -> Self {
+        Self { mean: scaled(self.mean, cost), slow: scaled(self.slow, cost) }
+    }
+
+    pub fn at_least(self, time: Duration) -> Self {
+        Self { mean: self.mean.max(time), slow: self.slow.max(time) }
+    }
+
+    /// How much longer an attempt will take that has run for `age`. Site leaders and the scheduler
+    /// have no other estimate of that.
+    ///
+    /// It follows a normal distribution's mean remaining time. But an attempt that outlasts nine in
+    /// ten is more likely sick than unlucky, and is taken to need twice its overrun yet.
+    pub fn time_left(self, age: Duration) -> Duration {
+        let Self { mean, slow } = self;
+        let if_sound = mean.saturating_sub(age).max(slow.saturating_sub(age) / 2);
+        let if_sick = age.saturating_sub(slow).saturating_mul(2);
+        if_sound.max(if_sick).max(slow.saturating_sub(mean) / 3)
+    }
+
     /// The standard deviation, as a part of the mean.
     pub fn spread(self) -> f64 {
         /// Nine in ten of a normal distribution lie below this many standard deviations.
@@ -73,7 +107,7 @@ impl Pace {
 
 impl Costs {
     /// About 32 kB in a message.
-    const MAX_STEPS: usize = 16_384;
+    pub const MAX_STEPS: usize = 16_384;
 
     /// From consecutive stretches that begin at chunk 0: where each ends, and its cost.
     pub fn from_steps(steps: impl IntoIterator<Item = (Chunk, f64)>) -> Self {
@@ -155,6 +189,12 @@ impl Costs {
         });
         Self::from_steps(steps)
     }
+}
+
+/// `time` multiplied by `factor`, up to a limit far beyond any chunk and far from overflow.
+pub fn scaled(time: Duration, factor: f64) -> Duration {
+    const LONGEST_S: f64 = 1e10;
+    Duration::from_secs_f64((time.as_secs_f64() * factor).min(LONGEST_S))
 }
 
 fn cost_at(level: i8) -> f64 {

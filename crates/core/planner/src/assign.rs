@@ -25,7 +25,7 @@ pub struct Move {
 }
 
 struct Shares<'a> {
-    problem: &'a Problem<'a>,
+    problem: &'a Problem,
     supply: &'a Supply,
     quotas: &'a Quotas,
     finish_s: f64,
@@ -74,7 +74,7 @@ impl Shares<'_> {
 
     /// How far each site's work of this kind is above its quota, in chunks, the lowest first.
     fn surpluses(&self, kind: usize) -> Vec<(Site, f64)> {
-        let (costs, chunks) = (self.problem.costs, &self.supply.kinds[kind].chunks);
+        let (costs, chunks) = (&self.problem.costs, &self.supply.kinds[kind].chunks);
         let mean = costs.total(chunks.ranges()) / chunks.count() as f64;
         let surplus = |&site: &Site| {
             (
@@ -311,7 +311,7 @@ impl Shares<'_> {
     fn fetching(&self, site: Site, kind: usize) -> (f64, f64) {
         let Kind { source, chunks, .. } = &self.supply.kinds[kind];
         let count = self.among(Some(site), chunks).without(&self.problem.sites[&site].held).count();
-        let rate = crate::max_flow(self.problem.network, *source, site);
+        let rate = crate::max_flow(&self.problem.network, *source, site);
         (
             count as f64,
             rate.time_for(self.problem.chunk_bytes).as_secs_f64() / self.problem.link_share,

@@ -34,14 +34,15 @@ impl InitialState {
     pub fn plan(&self) -> Plan {
         let all = self.sources.iter().flat_map(|source| source.chunks.ranges());
         let problem = Problem {
-            network: &self.network,
+            network: self.network.clone(),
             link_share: 1.0,
             chunk_bytes: self.chunk_bytes,
             returned_bytes: self.returned_bytes,
-            sources: &self.sources,
+            sources: self.sources.clone(),
             unstarted: all.collect(),
             is_informed: true,
-            costs: &self.costs,
+            is_listed: false,
+            costs: self.costs.clone(),
             sites: self.sites.iter().map(|(&site, it)| (site, self.slots(site, it))).collect(),
         };
         let plan = problem.solve(1.0);

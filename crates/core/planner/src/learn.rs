@@ -40,13 +40,12 @@ struct Point {
 }
 
 impl Learner {
-    /// Samples can only raise the `prior` costs.
-    pub fn new(chunks: u64, prior: Costs, is_sampling: bool) -> Self {
-        let estimate = Estimate { costs: prior.clone(), ..Estimate::default() };
+    /// Samples can only raise the costs of the first `estimate`.
+    pub fn new(chunks: u64, estimate: Estimate, is_sampling: bool) -> Self {
         Self {
             chunks,
+            prior: estimate.costs.clone(),
             estimate,
-            prior,
             is_sampling,
             timings: BTreeMap::new(),
             has_news: false,
@@ -112,15 +111,9 @@ impl Learner {
         std::mem::replace(&mut self.estimate, estimate) != self.estimate
     }
 
-    /// The costs for the next job. Each chunk's own matters only if a slot gets few of them.
-    pub fn conclusion(&self, slots: u64, spread: f64) -> Costs {
-        let finished = || self.timings.values().filter(|timing| !timing.is_running);
-        if self.chunks < u64::from(AVERAGING_ROUNDS) * slots {
-            let spacing = Timing::spacing(self.chunks);
-            let steps = finished().map(|timing| (timing.chunk + spacing, f64::from(timing.cost)));
-            return Costs::from_steps(steps);
-        }
-        self.fit(finished(), spread).0
+    /// The costly stretches, for the next job.
+    pub fn conclusion(&self, spread: f64) -> Costs {
+        self.fit(self.timings.values().filter(|timing| !timing.is_running), spread).0
     }
 
     /// The costs that explain the timings, and the chunks whose costs they leave in doubt.

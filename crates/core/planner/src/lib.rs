@@ -4,7 +4,7 @@
 //! For a given finishing time each site can start so many whole chunks of each cost (`slots`) and
 //! each link can carry so many, and whether all the remaining chunks fit is a linear program
 //! (`program`). Bisection finds the earliest time at which they do. `assign` turns that answer into
-//! ranges of chunks, and `learn` finds out what chunks cost. `layout` says where a survey should lie
+//! ranges of chunks, or `longest_first` does if they are few. `learn` finds out what chunks cost. `layout` says where a survey should lie
 //! between jobs.
 
 mod assign;
@@ -13,6 +13,7 @@ mod bottleneck;
 mod initial;
 mod layout;
 mod learn;
+mod longest_first;
 mod program;
 mod queue;
 mod routes;
@@ -38,19 +39,21 @@ use supply::Supply;
 
 /// What is left of a job, and what there is to do it with.
 #[derive(Clone, Debug)]
-pub struct Problem<'a> {
-    pub network: &'a Network,
+pub struct Problem {
+    pub network: Network,
     /// The part of each link that the job can count on.
     pub link_share: f64,
     pub chunk_bytes: u64,
     /// What each chunk adds to the partials that leave its site.
     pub returned_bytes: u64,
-    pub sources: &'a [Source],
+    pub sources: Vec<Source>,
     /// The chunks that nobody has started.
     pub unstarted: ChunkSet,
     /// Whether the sites' paces are more than guesses. If not, each gets only its next chunks.
     pub is_informed: bool,
-    pub costs: &'a Costs,
+    pub costs: Costs,
+    /// Whether the chunks are so few, and their costs so well known, that each is placed by itself.
+    pub is_listed: bool,
     pub sites: BTreeMap<Site, Slots>,
 }
 
@@ -63,6 +66,9 @@ pub struct Plan {
     pub bottleneck: Bottleneck,
     /// Sites with chunks that no slot can reach.
     pub stranded: Vec<Site>,
+    /// The sum of the squared sizes of the linear programs that were solved for it.
+    #[serde(skip)]
+    pub effort: f64,
     /// The changes that bring the sites' shares near enough to the plan.
     #[serde(skip)]
     pub moves: Vec<Move>,
@@ -87,7 +93,7 @@ struct Quotas {
     held: Vec<BTreeMap<Site, f64>>,
 }
 
-impl Problem<'_> {
+impl Problem {
     /// The size of block that is worth a partial of its own: every site takes far longer to compute
     /// this many chunks than to send their partial.
     fn worth_a_partial(&self) -> f64 {
@@ -119,6 +125,10 @@ impl Problem<'_> {
         let (mut plan, quotas) = program::solve(self, &supply, guess_s);
         assert!(plan.finish_s.is_finite() && plan.finish_s >= 0.0);
         plan.moves = assign::moves(self, &supply, &quotas, plan.finish_s);
+        if self.is_listed {
+            plan.moves.retain(|it| it.from.is_none());
+            (plan.finish_s, plan.moves) = longest_first::schedule(self, &plan.moves);
+        }
         plan.stranded = supply.stranded;
         plan
     }

@@ -30,7 +30,7 @@ type Terms = Vec<(Variable, f64)>;
 
 /// The program for one deadline. Every variable counts chunks.
 struct Program<'a> {
-    problem: &'a Problem<'a>,
+    problem: &'a Problem,
     supply: &'a Supply,
     deadline_s: f64,
     solver: microlp::Problem,
@@ -56,7 +56,11 @@ pub(crate) fn solve(problem: &Problem, supply: &Supply, guess_s: f64) -> (Plan, 
     let [mut low_s, mut high_s] = HORIZON_S;
     let (mut enough, mut short) = (None, None);
     let (mut deadline_s, mut step) = (guess_s.max(low_s).min(high_s), 1.0 + 2.0 * PRECISION);
+    let size = supply.costs.len() * (problem.network.links.len() + problem.sites.len())
+        + supply.groups.len();
+    let mut effort = 0.0;
     while chunks > 0.0 && high_s > low_s * (1.0 + PRECISION) {
+        effort += (size as f64).powi(2);
         let attempt = Program::new(problem, supply, deadline_s).solve();
         if attempt.as_ref().is_some_and(|attempt| attempt.placed() > chunks - 0.01) {
             (high_s, enough) = (deadline_s, attempt);
@@ -71,7 +75,7 @@ pub(crate) fn solve(problem: &Problem, supply: &Supply, guess_s: f64) -> (Plan, 
     let bottleneck = short.as_ref().map(Attempt::bottleneck).unwrap_or_default();
     let Some(attempt) = enough.or(short) else { return Default::default() };
     let (flows, quotas) = attempt.traffic().routes(problem, supply);
-    (Plan { finish_s: high_s, flows, bottleneck, ..Plan::default() }, quotas)
+    (Plan { finish_s: high_s, flows, bottleneck, effort, ..Plan::default() }, quotas)
 }
 
 impl<'a> Program<'a> {
@@ -196,7 +200,7 @@ impl<'a> Program<'a> {
 
     /// The chunks of this class and of the costlier ones must arrive in time.
     fn limit_links(&mut self, class: usize) {
-        let network = self.problem.network;
+        let network = &self.problem.network;
         for (index, link) in network.links.iter().enumerate() {
             let delay_s = link.round_trip.as_secs_f64() + JITTER.as_secs_f64();
             let chunks = self.chunks_at(link.capacity, self.inflow_s(link.to, class) - delay_s);
@@ -224,7 +228,7 @@ impl<'a> Program<'a> {
     /// The results of the chunks that the site computes must leave it, beside the chunks that it
     /// sends. Results too small to matter are left out, so that they are never named as a bottleneck.
     fn limit_return(&mut self, site: Site) {
-        let Problem { network, returned_bytes, chunk_bytes, .. } = *self.problem;
+        let Problem { ref network, returned_bytes, chunk_bytes, .. } = *self.problem;
         let (weight, rate) = (returned_bytes as f64 / chunk_bytes as f64, network.outbound(site));
         if weight > OVERHEAD && rate.bytes_per_second > 0.0 {
             let mut terms = self.crossing(0, |link| link.from == site);
@@ -291,7 +295,7 @@ impl Attempt<'_> {
         };
         let limits = self.program.limits.iter().filter(|(limit, row)| binds(*row) && exists(limit));
         Bottleneck(limits.map(|(limit, _)| *limit).collect::<BTreeSet<_>>())
-            .blaming_full_gateways(self.program.problem.network)
+            .blaming_full_gateways(&self.program.problem.network)
     }
 
     fn traffic(&self) -> Traffic {

@@ -46,7 +46,7 @@ impl Supply {
         let mean = |chunks: &ChunkSet| problem.costs.total(chunks.ranges()) / chunks.count() as f64;
         let costs = classes.iter().map(mean).collect();
         let (mut kinds, mut groups, mut stranded) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for source in problem.sources {
+        for source in &problem.sources {
             let can_be_sent = reaches_a_slot(problem, source.site);
             for (class, chunks) in classes.iter().enumerate() {
                 let chunks = chunks.shared_with(&source.chunks);
@@ -92,7 +92,7 @@ impl Supply {
 /// The unstarted chunks by cost, the cheapest first. Each class spans a factor of two, or more.
 fn classes(problem: &Problem) -> Vec<ChunkSet> {
     let averaged;
-    let mut costs = problem.costs;
+    let mut costs = &problem.costs;
     if costs.step_count() > MOST_STRETCHES {
         averaged = costs.averaged((problem.worth_a_partial().min(1e9) as u64).next_power_of_two());
         costs = &averaged;

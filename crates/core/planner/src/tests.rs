@@ -180,14 +180,15 @@ fn moves_from(first: u64, is_informed: bool) -> Vec<Move> {
     };
     let own = if is_informed { 0..first } else { 0..0 };
     let problem = Problem {
-        network: &job.network,
+        is_listed: false,
+        network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
         returned_bytes: 0,
-        sources: &job.sources,
+        sources: job.sources.clone(),
         unstarted: (0..8_192).into(),
         is_informed,
-        costs: &job.costs,
+        costs: job.costs.clone(),
         sites: [(site("home"), slots(own)), (site("far"), slots(first..8_192))].into(),
     };
     problem.solve(1.0).moves
@@ -215,14 +216,15 @@ fn replan(job: &InitialState, is_informed: bool, assigned: ChunkSet) -> Plan {
     let mut sites: BTreeMap<_, _> = sites.collect();
     sites.get_mut(&site("far")).unwrap().assigned.update(&assigned);
     let problem = Problem {
-        network: &job.network,
+        is_listed: false,
+        network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
         returned_bytes: 0,
-        sources: &job.sources,
+        sources: job.sources.clone(),
         unstarted: job.sources.iter().flat_map(|it| it.chunks.ranges()).collect(),
         is_informed,
-        costs: &job.costs,
+        costs: job.costs.clone(),
         sites,
     };
     problem.solve(1.0)
@@ -273,7 +275,7 @@ fn sample(chunk: u64, cost: f32, is_running: bool) -> Timing {
 
 /// A learner that has had a noisy timing of every sample of 4,096 chunks but `except`.
 fn sampled(except: u64) -> Learner {
-    let mut learner = Learner::new(4_096, Costs::default(), true);
+    let mut learner = Learner::new(4_096, Estimate::default(), true);
     learner.revise(10, 0.3);
     let samples = learner.estimate().early(0..4_096).filter(|&chunk| chunk != except);
     for (chunk, cost) in samples.zip([0.55, 1.45, 1.0, 1.4, 0.7].into_iter().cycle()) {
@@ -318,14 +320,4 @@ fn a_slow_node_marks_nothing_once_the_neighbours_have_run() {
     (1_020..1_029).for_each(|chunk| learner.hear(sample(chunk, 1.0, false)));
     learner.revise(10, 0.3);
     assert!(learner.estimate().costs.total(Some(0..4_096)) < 4_096.0 + 20.0);
-}
-
-#[test]
-fn the_next_job_is_told_each_chunks_cost_if_a_slot_gets_few() {
-    let mut learner = Learner::new(4, Costs::default(), true);
-    (0..4).for_each(|chunk| learner.hear(sample(chunk, [1.0, 2.0][chunk as usize % 2], false)));
-    assert_eq!(
-        learner.conclusion(2, 0.3),
-        Costs::from_steps([(1, 1.0), (2, 2.0), (3, 1.0), (4, 2.0)])
-    );
 }

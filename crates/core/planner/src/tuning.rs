@@ -34,6 +34,14 @@ pub const ROUNDS_IN_HAND: f64 = 2.0;
 /// shorter job ends before it could learn anything.
 pub const AVERAGING_ROUNDS: u32 = 3;
 
+/// With no more chunks than this for each slot, every chunk's cost is remembered, and the chunks are
+/// placed one by one. With more, their differences average out.
+pub const FEW_ROUNDS: u64 = 8;
+
+/// A chunk that is moved by itself causes a partial. Most of those cross while slots still work, so
+/// the job's end is delayed by only this part of a partial's time.
+pub const DELAY_PER_PARTIAL: f64 = 0.3;
+
 /// A time or a rate within this factor of another does not differ from it.
 pub const SLOW: f64 = 1.5;
 

@@ -16,6 +16,8 @@ pub struct Estimate {
     pub stride: Option<u64>,
     /// The other chunks whose costs are in doubt.
     pub uncertain: ChunkSet,
+    /// `costs` has every chunk's own cost, so one timing shows a slot's speed.
+    pub has_each_cost: bool,
 }
 
 /// The measured cost of one chunk, relative to an ordinary one on the same slot.

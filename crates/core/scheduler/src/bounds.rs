@@ -52,10 +52,20 @@ impl Bounded for JobReport {
         self.compression_ratio.take_if(|part| !(*part > 0.0 && *part <= 1.0));
         cap(LONGEST, [&mut self.stalled, &mut self.running_for]);
         cap(LONGEST, &mut self.since_computed);
+        cap(LONGEST, self.times.iter_mut().map(|(_, took)| took));
         cap(LONGEST, self.outputs.iter_mut().flat_map(|it| [&mut it.mean, &mut it.specimen.took]));
-        cap(LONGEST, self.stragglers.iter_mut().map(|(_, time)| time));
-        cap(LONGEST, self.pace.iter_mut().flat_map(|pace| [&mut pace.mean, &mut pace.slow]));
-        cap(Tree::MAX_CHUNKS, self.stragglers.iter_mut().map(|(chunk, _)| chunk));
+        cap(
+            LONGEST,
+            self.stragglers.iter_mut().flat_map(|it| it.left.iter_mut().chain([&mut it.age])),
+        );
+        cap(
+            LONGEST,
+            self.pace
+                .iter_mut()
+                .chain(&mut self.early_pace)
+                .flat_map(|pace| [&mut pace.mean, &mut pace.slow]),
+        );
+        cap(Tree::MAX_CHUNKS, self.stragglers.iter_mut().map(|it| &mut it.chunk));
         cap_chunks([
             &mut self.cached,
             &mut self.share,

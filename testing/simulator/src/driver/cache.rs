@@ -84,7 +84,7 @@ impl View {
 
 pub(super) fn dataset(job: &SimulatedJob) -> Dataset {
     let (id, user) =
-        (DatasetId::of(job.work.survey.manifest.blob.digest), "user".parse().expect("a word"));
+        (DatasetId::of(job.work.survey.manifest.blob.digest), "user@site".parse().expect("a user"));
     Dataset {
         id,
         kind: Kind::Survey,

@@ -13,7 +13,7 @@ use gridspan_model::{
 use gridspan_nemesis::Fault;
 use gridspan_scheduler::{
     replica::{Effect, Event, Replica, Start, Write, WriteNumber, scrubber},
-    scheduler::TICK,
+    scheduler::{Questions, TICK},
 };
 use rand::Rng;
 
@@ -28,6 +28,8 @@ use crate::{
 
 /// A supervisor starts a daemon again this long after it has stopped.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// The seconds that one core takes for a unit of the planner's effort.
+const PLANNING_S: f64 = 1e-7;
 /// The wall clock when the world begins.
 const EPOCH_S: f64 = 1.8e9;
 
@@ -150,9 +152,20 @@ impl World {
                 }
                 Effect::Collect(jobs) => self.collect(incarnation, jobs),
                 Effect::Reducer(effect) => self.serve_reducer(incarnation, effect),
+                Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }
         }
+    }
+
+    /// The answers come after the time that they would take, so that chunks start meanwhile.
+    fn plan(&mut self, incarnation: Incarnation, questions: Questions) {
+        let answers = questions.answer();
+        let extra = self.processes[incarnation.pid].machine.extra_planning_time;
+        let time = Duration::from_secs_f64(answers.effort() * PLANNING_S) + extra;
+        self.later(incarnation, time, move |world| {
+            world.tell_replica(incarnation, Event::Planned(answers))
+        });
     }
 
     pub(super) fn sync_time(&mut self, incarnation: Incarnation) -> Duration {

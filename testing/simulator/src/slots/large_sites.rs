@@ -47,3 +47,18 @@ fn four_times_the_nodes_make_no_event_half_as_costly_again() {
     let is_bounded = small.iter().zip(&large).all(|(small, large)| 2 * large.1 < 3 * small.1);
     assert!(is_bounded, "{small:#?}\n{large:#?}");
 }
+
+#[test]
+fn plans_that_take_seconds_cost_no_election_and_no_chunk_runs_twice() {
+    let mut world = consortium(&[4, 8, 2], 1);
+    for replica in world.with_role(Role::Replica) {
+        world.processes[replica].machine.extra_planning_time = seconds(3.0);
+    }
+    let scheduler =
+        |world: &mut World| world.victims(gridspan_model::workload::Victim::Scheduler, None, None);
+    let first = scheduler(&mut world);
+    job("job", 700, 0.5).follow(&mut world);
+    world.saves_within("job", 45.0);
+    assert_eq!(scheduler(&mut world), first);
+    assert!(world.kernels("job").count() <= 700 + 14, "only the last round may be copied");
+}

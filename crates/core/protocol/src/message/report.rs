@@ -37,8 +37,8 @@ pub struct JobReport {
     pub buffered: ChunkSet,
     /// In the site's cache, started or not. To fetch one costs a round trip, and no link's bytes.
     pub cached: ChunkSet,
-    /// The chunks that may hold up the job's end, and about how long they will take yet.
-    pub stragglers: Vec<(Chunk, Duration)>,
+    /// The chunks that may hold up the job's end.
+    pub stragglers: Vec<Straggler>,
     /// How many of the job's chunks the site can run at once, or can when its files have arrived.
     pub slots: u64,
     /// How many chunks are kept for nodes or dispatched to them.
@@ -60,6 +60,10 @@ pub struct JobReport {
     pub computed: ChunkSet,
     pub since_computed: Option<Duration>,
     pub pace: Option<Pace>,
+    /// Until enough chunks have ended for a `pace`: what those that have suggest.
+    pub early_pace: Option<Pace>,
+    /// How long each chunk took that has ended since the last report, in a job of few chunks.
+    pub times: Vec<(Chunk, Duration)>,
     /// Half of the slots have been running their present chunks for at least this long.
     pub running_for: Duration,
     /// The compressed size of recently fetched chunks, as a part of their full size.
@@ -90,6 +94,16 @@ pub struct JobReport {
     pub is_released: bool,
     #[serde(default)]
     pub answer: Option<Answer>,
+}
+
+/// A running chunk that may hold up its job's end.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Straggler {
+    pub chunk: Chunk,
+    /// Of its oldest attempt.
+    pub age: Duration,
+    /// Until its soonest attempt ends. `None` if the site has finished no chunk to judge by.
+    pub left: Option<Duration>,
 }
 
 /// A chunk that has failed again and again at one site.

@@ -6,7 +6,11 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, NodeId, Time, cost::Pace, planted::Bug};
+use gridspan_model::{
+    Chunk, NodeId, Time,
+    cost::{Costs, Pace, scaled},
+    planted::Bug,
+};
 
 use gridspan_protocol::estimate::{Estimate, Timing};
 
@@ -21,6 +25,9 @@ const SHORTEST: Duration = Duration::from_micros(10);
 const GROUPS: usize = 32;
 /// A report may be lost, so one in this many repeats the samples' timings.
 const REPEAT_EVERY: u64 = 8;
+
+/// Each review improves the first round's pace by this many steps.
+const STEPS: usize = 4;
 
 /// Times one job's chunks at one site. Unless a chunk is named, a time is an ordinary chunk's.
 #[derive(Default)]
@@ -42,7 +49,14 @@ pub struct PaceMeter {
     /// Each node's own recent mean, half of it its last chunk.
     of_node: BTreeMap<NodeId, Duration>,
     median: Option<Duration>,
+    /// Of the finished chunks alone.
     pace: Option<Pace>,
+    /// In the first round the quick chunks end first, so this also counts those that have not.
+    first_round_pace: Option<Pace>,
+    /// How long the first round's attempts had run that were stopped.
+    stopped: Vec<Duration>,
+    /// `None` if the job has too many chunks to remember each one's time.
+    times: Option<Vec<(Chunk, Duration)>>,
     /// Half of the slots have been at their present chunks for longer than this.
     median_running: Duration,
     settled_at: Time,
@@ -96,7 +110,11 @@ impl Finished {
 
 impl PaceMeter {
     pub fn new(chunks: u64) -> Self {
-        Self { spacing: Timing::spacing(chunks), ..Self::default() }
+        Self {
+            spacing: Timing::spacing(chunks),
+            times: (chunks <= Costs::MAX_STEPS as u64).then(Vec::new),
+            ..Self::default()
+        }
     }
 
     pub fn estimate(&self) -> &Estimate {
@@ -107,7 +125,7 @@ impl PaceMeter {
         (self.version, self.estimate) = (version, estimate);
     }
 
-    pub fn record(&mut self, node: NodeId, chunk: Chunk, took: Duration) {
+    pub fn record(&mut self, node: NodeId, chunk: Chunk, took: Duration, is_backup: bool) {
         let is_sample = self.is_sample(chunk);
         let finished = Finished {
             slow_node: self.slow_node(node),
@@ -117,6 +135,11 @@ impl PaceMeter {
         };
         let unit = self.per_unit(chunk, finished.took);
         self.finished += 1;
+        self.times.iter_mut().for_each(|times| times.push((chunk, finished.took)));
+        // A chunk is backed up because it is long, so it would make the site seem slow.
+        if is_backup && self.is_known && !self.estimate.has_each_cost {
+            return;
+        }
         if chunk.is_multiple_of(self.spacing) {
             self.unjudged.push(finished);
         }
@@ -134,6 +157,13 @@ impl PaceMeter {
         if (self.finished - u64::from(!self.is_known)).is_multiple_of(thinning.max(1)) {
             self.window.push_back((unit, is_sample, node));
             self.ordinary_times.push_back((chunk, finished.took));
+        }
+    }
+
+    /// An attempt was stopped at this `age`, so its chunk takes longer here.
+    pub fn record_stop(&mut self, chunk: Chunk, age: Duration) {
+        if self.finished < self.slots && self.stopped.len() < SLICE {
+            self.stopped.push(self.per_unit(chunk, age));
         }
     }
 
@@ -158,16 +188,18 @@ impl PaceMeter {
         if !self.is_known {
             let ended = self.window.iter().map(|&(unit, ..)| (unit, true));
             let running = running.iter().map(|&(_, chunk, age)| (self.per_unit(chunk, age), false));
-            self.is_known = surviving(ended.chain(running).collect()) < UNSEEN;
+            self.is_known = surviving(ended.chain(running).collect()) < UNSEEN
+                || self.estimate.has_each_cost && self.finished > 0;
         }
         let is_known = self.is_known;
         let timing_slots = running.iter().filter(|it| !(is_known && self.estimate.is_sample(it.1)));
         let mut ages: Vec<_> =
             timing_slots.map(|&(_, chunk, age)| self.per_unit(chunk, age)).collect();
+        self.measure_pace();
+        self.measure_first_round(&ages);
         // Idle slots count as zero, so that a few stragglers do not set the median.
         ages.resize(ages.len().max((slots as usize / stride).min(2 * SLICE)), Duration::ZERO);
         self.median_running = quantile(&mut ages, 0.5).unwrap_or_default();
-        self.measure_pace();
 
         self.began_at_cost =
             samples.iter().map(|&(_, chunk, _)| (chunk, self.cost(chunk))).collect();
@@ -198,6 +230,29 @@ impl PaceMeter {
         let slow = quantile(&mut units, 0.9).unwrap_or(mean).max(mean);
         self.pace = Some(Pace { mean, slow });
         self.median = Some(median);
+    }
+
+    /// Fills in the time of each unfinished attempt from the pace, and the pace from those times,
+    /// in turn: expectation and maximisation. `ages` are those of the running attempts.
+    fn measure_first_round(&mut self, ages: &[Duration]) {
+        let is_first_round = self.finished <= self.slots && !self.estimate.has_each_cost;
+        let earlier = self.first_round_pace.take();
+        let Some(finished) = self.pace.filter(|_| is_first_round) else { return };
+        let spread = finished.slow.div_duration_f64(finished.mean);
+        let spread = if self.is_known { spread } else { spread.max(Pace::USUAL_SLOW) };
+        let with_mean = |mean| Pace { mean, slow: scaled(mean, spread) };
+        // An attempt that hangs says nothing of the others.
+        let oldest = scaled(finished.mean * OUTLIER, SLOW);
+        let ages = ages.iter().chain(&self.stopped).copied().filter(|&age| age < oldest);
+        let count = (self.window.len() + ages.clone().count()) as u32;
+        let step = |pace: Pace, _| {
+            let unfinished = ages.clone().map(|age| age + pace.time_left(age.min(pace.slow)));
+            with_mean(
+                (finished.mean * self.window.len() as u32 + unfinished.sum::<Duration>()) / count,
+            )
+        };
+        self.first_round_pace =
+            Some((0..STEPS).fold(with_mean(earlier.unwrap_or(finished).mean), step));
     }
 
     /// Turns times into costs, by the pace of the slots that took them.
@@ -261,13 +316,8 @@ impl PaceMeter {
     }
 
     fn note_free_slots(&mut self, running: &[(NodeId, Chunk, Duration)], count: usize) {
-        let pace = self.pace().filter(|_| self.is_known);
         let left = |&(node, chunk, age): &(NodeId, Chunk, Duration)| {
-            let Some(Pace { mean, slow }) = pace else { return age };
-            let scale = self.slow_node(node).map_or(1.0, |unit| unit.div_duration_f64(mean));
-            let [mean, slow] =
-                [mean, slow].map(|it| scaled(it, scale * self.estimate.costs.of(chunk)));
-            mean.saturating_sub(age).max(slow.abs_diff(age) / 2)
+            self.time_left(node, chunk, age).filter(|_| self.is_known).unwrap_or(age)
         };
         let mut times: Vec<Duration> = running.iter().map(left).collect();
         times.sort_unstable();
@@ -295,6 +345,8 @@ impl PaceMeter {
         }
         (report.pace, report.running_for) =
             (self.pace().filter(|_| self.is_known), self.median_running);
+        report.early_pace = self.pace().filter(|_| !self.is_known);
+        report.times = self.times.as_mut().map(std::mem::take).unwrap_or_default();
         if Bug::UntimedNeverLate.is_planted() && report.pace.is_none() {
             report.running_for = Duration::ZERO;
         }
@@ -306,8 +358,7 @@ impl PaceMeter {
 
     /// A site that slows down sharply finishes nothing for a while, so running chunks count too.
     pub fn pace(&self) -> Option<Pace> {
-        let least = self.median_running;
-        self.pace.map(|pace| Pace { mean: pace.mean.max(least), slow: pace.slow.max(least) })
+        Some(self.first_round_pace.or(self.pace)?.at_least(self.median_running))
     }
 
     /// The pace of the finished chunks alone, which kernels that hang do not change.
@@ -329,7 +380,7 @@ impl PaceMeter {
     }
 
     /// The node's own time, if it is far above the site's.
-    fn slow_node(&self, node: NodeId) -> Option<Duration> {
+    pub fn slow_node(&self, node: NodeId) -> Option<Duration> {
         let limit = self.median? * OUTLIER;
         self.of_node.get(&node).copied().filter(|&unit| unit > limit)
     }
@@ -344,14 +395,11 @@ impl PaceMeter {
         Some(scaled(self.of_node.get(&node).copied().or(self.median)?, self.cost(chunk)))
     }
 
-    /// How much longer a chunk that the node has been at for `age` may well take.
+    /// How much longer a chunk that the node has been at for `age` will take, if any has ended.
     pub fn time_left(&self, node: NodeId, chunk: Chunk, age: Duration) -> Option<Duration> {
-        // With nothing to go by, as long again: a site's nodes may all hang in their first chunks.
-        let Some(expected) = self.expected(node, chunk) else {
-            return Some(age).filter(|_| !Bug::UntimedNeverLate.is_planted());
-        };
-        let overrun = age.saturating_sub(expected.max(self.typical(chunk)?));
-        Some(expected.saturating_sub(age).max(overrun.saturating_mul(OUTLIER)))
+        let pace = self.first_round_pace.or(self.pace)?;
+        let slowness = self.slow_node(node).map_or(1.0, |unit| unit.div_duration_f64(pace.mean));
+        Some(pace.scaled(slowness * self.cost(chunk)).time_left(age))
     }
 }
 
@@ -365,12 +413,6 @@ fn surviving(mut times: Vec<(Duration, bool)>) -> f64 {
 
 fn is_outlier(time: Duration, median: Duration) -> bool {
     time.div_duration_f64(median) > f64::from(OUTLIER)
-}
-
-fn scaled(time: Duration, factor: f64) -> Duration {
-    /// Far beyond any chunk, and far from overflow.
-    const LONGEST_S: f64 = 1e10;
-    Duration::from_secs_f64((time.as_secs_f64() * factor).min(LONGEST_S))
 }
 
 fn quantile(times: &mut [Duration], part: f64) -> Option<Duration> {

@@ -15,7 +15,8 @@ use gridspan_protocol::estimate::Estimate;
 
 use super::{Effect, context::Context};
 use crate::tuning::{
-    BUSY_LINKS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, RETRY_DELAY, SPARE_WINDOW_BYTES, TOLERANCE,
+    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, OVERHEAD, RETRY_DELAY,
+    SPARE_WINDOW_BYTES, TOLERANCE,
 };
 
 /// Each fetch is a stream with state at both ends; tiny chunks must not open thousands.
@@ -176,7 +177,10 @@ impl Prefetcher {
     ) {
         self.assigned.update(coming);
         let rounds = estimate.costs.total(waiting.ranges()) / slots.max(1) as f64;
-        let step = (rounds / f64::from(LAST_ROUNDS)).clamp(1e-3, 2.0);
+        // With few rounds and known costs, the order is strictly the longest first.
+        let is_strict = estimate.has_each_cost && rounds < FEW_ROUNDS as f64;
+        let step = rounds * if is_strict { OVERHEAD } else { 1.0 / f64::from(LAST_ROUNDS) };
+        let step = step.clamp(1e-3, 2.0);
         for queue in &mut self.queues {
             let mut chunks = waiting.shared_with(&queue.chunks);
             queue.weight = chunks.count();

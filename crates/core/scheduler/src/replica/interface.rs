@@ -10,7 +10,12 @@ use gridspan_consensus::{Write, WriteNumber};
 use gridspan_model::{JobId, Network, Peer, job::Divisible, membership::Membership};
 
 use super::scrubber;
-use crate::{catalog::Catalog, message::Message, reducer};
+use crate::{
+    catalog::Catalog,
+    message::Message,
+    reducer,
+    scheduler::{Answers, Questions},
+};
 use gridspan_protocol::{
     recovery::Inheritance,
     request::{Request, Response},
@@ -48,6 +53,8 @@ pub enum Event {
     /// Ends one of the reducer's effects, or brings a partial.
     Reducer(reducer::Event),
     BlobStore(scrubber::Event),
+    /// Ends a `Plan`.
+    Planned(Answers),
 }
 
 /// What a replica asks its driver to do.
@@ -66,6 +73,8 @@ pub enum Effect {
     Collect(Collection),
     Reducer(reducer::Effect),
     BlobStore(scrubber::Effect),
+    /// Answer these on another thread, since that may take longer than an election.
+    Plan(Questions),
 }
 
 /// The jobs whose partials a replica holds.

@@ -134,6 +134,12 @@ impl Replica {
                 }
                 self.tell_reducer(now, event);
             }
+            Event::Planned(answers) => {
+                if let Some((lead, view)) = self.lead.as_mut().zip(self.environment.view(&self.log))
+                {
+                    lead.scheduler.handle_answers(now, view, answers);
+                }
+            }
             Event::BlobStore(event) => self.scrubber.handle(now, event),
         }
         self.settle(now);
@@ -286,6 +292,9 @@ impl Replica {
             match effect {
                 scheduler::Effect::Send(to, message) => {
                     self.effects.push_back(Effect::Send(to, message))
+                }
+                scheduler::Effect::Plan(questions) => {
+                    self.effects.push_back(Effect::Plan(questions))
                 }
                 scheduler::Effect::Propose(command) => lead.unproposed.push_back(command),
             }

@@ -1,111 +1,152 @@
 //! Speculative attempts across sites. A site's leader makes those within the site.
+//!
+//! There is one rule: a running chunk is copied to the slot that would end it soonest, if that would
+//! probably beat the attempts that it has. The chunks with the most time left choose first. One that
+//! chooses a busy slot is copied once that slot is free, so that idle slow slots do not take chunks
+//! that a fast one is about to end sooner.
 
-use std::time::Duration;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    time::Duration,
+};
 
-use gridspan_model::{Chunk, Network, Site, Time, planted::Bug};
+use gridspan_model::{Chunk, Network, Site, Time, cost::scaled, planted::Bug};
 use gridspan_planner::max_flow;
 
 use super::{job::ScheduledJob, share::Share};
-use crate::tuning::{JITTER, LONG_WAIT, OUTLIER, SLICE};
+use crate::tuning::{FAR_SOONER, JITTER, LONG_WAIT, SLICE};
+
+/// While nothing has been timed, a chunk is copied to no more sites than this, its own included.
+const MOST_BLIND_SITES: usize = 3;
+
+/// The slots that a site could give to copies.
+struct Openings {
+    /// When each comes free, with the chunks that wait there placed first.
+    free: BinaryHeap<Reverse<Duration>>,
+    /// How long a chunk takes to get here from each source.
+    transfer: BTreeMap<Site, Duration>,
+    /// The chunks that the links must bring here first.
+    queued: u64,
+    /// From the decision until the site could start a chunk, and from its end until it is saved.
+    overhead: Duration,
+}
 
 impl ScheduledJob {
-    /// At the very end, a chunk also goes to a site with idle slots that could save it sooner. So
-    /// does one that would long outlast the plan, since the last chunks may be waiting for its slot.
     pub(super) fn back_up_lagging(&mut self, now: Time, network: &Network) {
-        let mut lagging = Vec::new();
-        let is_ending = !self.has_work_left();
-        let too_late = Duration::from_secs_f64(self.plan.finish_s) + LONG_WAIT;
+        let lagging = self.lagging();
+        if lagging.is_empty() || self.present().all(|(_, share)| share.report.idle_slots == 0) {
+            return;
+        }
+        let sites = self.present().map(|(site, share)| (site, self.openings(network, site, share)));
+        let mut sites: BTreeMap<Site, Openings> = sites.collect();
+        let is_blind = !self.shares.keys().any(|&site| self.is_timed(site));
+        for (left, chunk) in lagging {
+            let ends = sites
+                .iter()
+                .filter_map(|(&site, it)| Some((self.copy_time(chunk, site, it)?, site)));
+            let Some((time, site)) = ends.min() else { continue };
+            let openings = sites.get_mut(&site).expect("it was just chosen");
+            let is_free = openings.free.peek() == Some(&Reverse(Duration::ZERO));
+            let wins =
+                if is_blind { is_free && self.needs_timing(now, chunk) } else { time < left };
+            if wins {
+                openings.free.pop();
+                openings.free.push(Reverse(time));
+                if is_free {
+                    openings.queued += 1;
+                    self.ledger.add(chunk, site);
+                }
+            }
+        }
+    }
+
+    /// The chunks that may hold up the job's end, each with the time until its soonest attempt
+    /// ends, the longest first.
+    fn lagging(&self) -> Vec<(Duration, Chunk)> {
+        let mut attempts: BTreeMap<Chunk, Vec<(Duration, Duration)>> = BTreeMap::new();
         for (site, share) in self.present() {
-            // A site that has not timed a chunk says how old its chunks are.
-            let slow = self.pace(site).slow;
-            let left = |time: Duration| match share.report.pace {
-                Some(_) => time,
-                None => slow.saturating_sub(time).max(time / 4),
-            };
-            let is_due = |time| is_ending || share.report.pace.is_some() && time > too_late;
-            let due = share.report.stragglers.iter().copied().filter(|&(_, time)| is_due(time));
-            let due = due.chain(self.blocking(share));
-            lagging.extend(due.map(|(chunk, it)| (left(it), site, chunk)));
-        }
-        lagging.sort();
-        self.first_lagging_at = self.first_lagging_at.or(lagging.first().map(|_| now));
-        let mut needs_timing = self.needs_timing(now);
-        for (left, slow, chunk) in lagging.into_iter().rev() {
-            let owners = self.present().filter(|(_, share)| share.chunks.contains(chunk));
-            if owners.map(|(site, _)| site).eq([slow])
-                && let Some((time_s, site)) = self.quickest_backup(network, chunk, slow)
-                && (time_s < left.as_secs_f64() || std::mem::take(&mut needs_timing))
-            {
-                self.shares.entry(site).or_default().chunks.insert(chunk..chunk + 1);
+            for it in &share.report.stragglers {
+                attempts.entry(it.chunk).or_default().push((self.time_left(site, it), it.age));
             }
         }
+        let paces = self.shares.values().filter_map(|share| share.report.pace);
+        let fastest = paces.map(|pace| pace.mean).min().unwrap_or_default();
+        let plan_time = Duration::from_secs_f64(self.plan.finish_s);
+        let lagging = attempts.into_iter().filter_map(|(chunk, times)| {
+            let &(left, age) = times.iter().min()?;
+            // The plan may be waiting for the slot of a chunk that hangs, so its time bounds nothing.
+            let longest = scaled(fastest * FAR_SOONER, self.learner.estimate().costs.of(chunk));
+            let may_hang = age > LONG_WAIT.max(longest) && !Bug::UntimedAwaitsEnd.is_planted();
+            // A site that has it and does not list it is about to start it, is on time, or is done.
+            let is_open = self.sites_with(chunk) == times.len();
+            (is_open && (left >= plan_time || may_hang)).then_some((left, chunk))
+        });
+        let mut lagging: Vec<_> = lagging.collect();
+        lagging.sort_by(|a, b| b.cmp(a));
+        lagging
     }
 
-    /// The old chunks, with their age, of a site that has timed none and has others waiting. It
-    /// cannot tell that they are late, and those that wait keep the job from ever nearing its end.
-    fn blocking(&self, share: &Share) -> Vec<(Chunk, Duration)> {
+    fn sites_with(&self, chunk: Chunk) -> usize {
+        self.present().filter(|&(site, _)| self.ledger.is_in_share(chunk, site)).count()
+    }
+
+    fn openings(&self, network: &Network, site: Site, share: &Share) -> Openings {
         let report = &share.report;
-        let is_blocked = report.pace.is_none()
-            && report.running_for > LONG_WAIT
-            // By its own account, since a plan may just have moved a trial that will be put back.
-            && !report.share.clone().without(&report.started).is_empty()
-            && !Bug::UntimedAwaitsEnd.is_planted();
-        if !is_blocked {
-            return Vec::new();
+        let idle = [(report.idle_slots as usize, Duration::ZERO)];
+        let busy = self.busy_slots(site).map(|(count, left)| (count as usize, left.max(JITTER)));
+        // Nothing is known of a site that is still at its first chunks, except that they are not done.
+        let is_candidate = report.slots > 0 && (self.is_timed(site) || report.dispatched == 0);
+        let slots = idle.into_iter().chain(busy).take_while(|_| is_candidate);
+        let slots = slots.flat_map(|(count, left)| std::iter::repeat_n(Reverse(left), count));
+        let mut free: BinaryHeap<_> = slots.take(SLICE).collect();
+        // A plan may have brought back a chunk that the site has given up, which takes no slot.
+        let given_up = report.given_up.keys().map(|&it| it..it + 1).collect();
+        let waiting = self.ledger.waiting(site).without(&given_up);
+        let (pace, costs) = (self.pace(site), &self.learner.estimate().costs);
+        for chunk in waiting.ranges().flatten().take(2 * free.len()) {
+            let Reverse(start) = free.pop().expect("it has slots");
+            free.push(Reverse(start + pace.scaled(costs.of(chunk)).mean.max(JITTER)));
         }
-        let running = report.started.clone().without(&report.computed).without(&self.kept);
-        running.ranges().flatten().take(SLICE).map(|chunk| (chunk, report.running_for)).collect()
-    }
-
-    /// Until some chunk has ended, every site's pace is guessed from the age of those that run, so no
-    /// backup ever looks quicker, even if their nodes have hung. One chunk at a time is then backed
-    /// up regardless, which gives a timing to go by.
-    fn needs_timing(&self, now: Time) -> bool {
-        let reports = || self.present().map(|(_, share)| &share.report);
-        let stragglers = || {
-            let blocking = self.present().flat_map(|(_, share)| self.blocking(share));
-            reports().flat_map(|report| &report.stragglers).copied().chain(blocking)
-        };
-        let owners = |chunk| self.present().filter(|(_, it)| it.chunks.contains(chunk)).count();
-        // Attempts never grow old on nodes that come and go. One that stays has time to do so first.
-        let has_waited = self.first_lagging_at.is_some_and(|at| now - at > LONG_WAIT * OUTLIER);
-        reports().all(|it| it.pace.is_none())
-            && stragglers().any(|(_, age)| has_waited || age > LONG_WAIT)
-            && stragglers().all(|(chunk, _)| owners(chunk) <= 1)
-            && !Bug::UntimedNeverBackedUp.is_planted()
-    }
-
-    /// The other site that could have the chunk saved soonest, and when.
-    fn quickest_backup(&self, network: &Network, chunk: Chunk, slow: Site) -> Option<(f64, Site)> {
-        let idle = self.present().filter(|&(site, share)| {
-            // A plan may have brought back a chunk that the site has given up, which takes no slot.
-            let given_up = share.report.given_up.keys().map(|&it| it..it + 1).collect();
-            site != slow
-                && share.report.idle_slots > share.waiting().without(&given_up).count()
-                && !share.report.given_up.contains_key(&chunk)
+        let transfer = self.sources.iter().map(|source| {
+            let time = max_flow(network, source.site, site).time_for(self.chunk_bytes);
+            (source.site, if site == source.site { Duration::ZERO } else { time })
         });
-        // The chunk leaves its source behind all the others that are wanted from there.
+        Openings {
+            free,
+            transfer: transfer.collect(),
+            queued: waiting.without(&report.buffered).count(),
+            overhead: (JITTER + self.readiness(network, site, share))
+                .saturating_add(share.saving_time.saturating_mul(2)),
+        }
+    }
+
+    /// How long a copy at the site would take until it is saved. `None` if it cannot run there.
+    fn copy_time(&self, chunk: Chunk, site: Site, openings: &Openings) -> Option<Duration> {
+        let report = &self.shares[&site].report;
+        let is_tried = self.ledger.is_in_share(chunk, site) || report.given_up.contains_key(&chunk);
+        let &Reverse(free) = openings.free.peek().filter(|_| !is_tried)?;
         let source = self.sources.iter().find(|source| source.chunks.contains(chunk))?;
-        let wanted = self.present().filter(|&(site, _)| site != source.site);
-        let wanted: u64 =
-            wanted.map(|(_, it)| it.waiting().shared_with(&source.chunks).count()).sum();
-        let outward_s = |site| {
-            let bytes = self.chunk_bytes.saturating_mul(1 + wanted);
-            match self.shares[&site].report.cached.contains(chunk) {
-                true => 0.0,
-                false => max_flow(network, source.site, site).time_for(bytes).as_secs_f64(),
-            }
+        let fetching = match report.cached.contains(chunk) {
+            true => Duration::ZERO,
+            false => scaled(openings.transfer[&source.site], 1.0 + openings.queued as f64),
         };
-        let times = idle.map(|(site, share)| {
-            let bytes = self.chunk_bytes.saturating_mul(1 + share.waiting().count());
-            let inward_s = network.inbound(site).time_for(bytes).as_secs_f64();
-            let fetching_s = inward_s.max(outward_s(site));
-            let start_s =
-                JITTER.as_secs_f64() + self.readiness_s(network, site, share) + fetching_s;
-            let cost = self.learner.estimate().costs.of(chunk);
-            let computing_s = self.pace(site).slow.as_secs_f64() * cost;
-            (start_s + computing_s + 2.0 * share.saving_time.as_secs_f64(), site)
-        });
-        times.min_by(|a, b| a.0.total_cmp(&b.0))
+        let pace = self.pace(site).scaled(self.learner.estimate().costs.of(chunk));
+        Some((free + fetching + pace.mean).saturating_add(openings.overhead))
+    }
+
+    /// Until some chunk has ended, nothing says whether a copy would be quicker, or whether the
+    /// nodes have hung. One chunk is then copied regardless, at intervals that double, which gives a
+    /// timing to go by.
+    fn needs_timing(&mut self, now: Time, chunk: Chunk) -> bool {
+        let first = self.shares.values().filter_map(|share| share.first_chunks_at).min();
+        let waited = now - first.unwrap_or(now);
+        let is_due = waited > LONG_WAIT.max(2 * self.waited_for_timing)
+            && self.sites_with(chunk) < MOST_BLIND_SITES
+            && !Bug::UntimedNeverBackedUp.is_planted();
+        if is_due {
+            self.waited_for_timing = waited;
+        }
+        is_due
     }
 }

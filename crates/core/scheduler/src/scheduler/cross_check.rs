@@ -50,7 +50,7 @@ pub fn is_far_sooner(one: Duration, other: Duration) -> bool {
 impl Share {
     /// For how long it has had chunks to compute, if it has yet to give an output.
     fn awaited_for(&self, now: Time) -> Option<Duration> {
-        let has_chunks = self.report.dispatched > 0 || self.can_try() && !self.chunks.is_empty();
+        let has_chunks = self.report.dispatched > 0 || self.can_try() && self.has_waiting;
         let is_awaited = self.present && self.outputs.is_none() && has_chunks;
         is_awaited.then(|| now - self.first_chunks_at.unwrap_or(now))
     }
@@ -92,6 +92,9 @@ impl ScheduledJob {
             self.inquiry = None;
         } else {
             self.compare(now, view, &doubted);
+        }
+        for (&site, share) in self.shares.iter_mut().filter(|(_, it)| it.outputs.is_none()) {
+            share.has_waiting = !self.ledger.waiting(site).is_empty();
         }
         let sites: Vec<Site> = self.shares.keys().copied().collect();
         let doubted: BTreeSet<Site> = self.doubted_sites().collect();
@@ -186,6 +189,7 @@ impl ScheduledJob {
             _ => return,
         };
         share.drop_work();
+        self.ledger.lose(site);
         self.plan_is_stale = true;
         self.note_fault(view, Some(site), note);
     }

@@ -33,7 +33,9 @@ impl ScheduledJob {
         counted < self.tree.chunks()
             && now - since < ABSENCE
             && (self.learning
-                || self.present().any(|(_, share)| is_due(share) || !share.waiting().is_empty()))
+                || self
+                    .present()
+                    .any(|(site, share)| is_due(share) || !self.ledger.waiting(site).is_empty()))
     }
 
     /// What a result was computed from.
@@ -73,7 +75,7 @@ impl ScheduledJob {
         view: View,
         inventories: &[(Peer, &Inventory)],
     ) -> Option<Command> {
-        match self.skips.judge(now, view, self.job(), &self.kept) {
+        match self.skips.judge(now, view, self.job(), &self.ledger.kept()) {
             Ok(None) => {}
             Ok(skip) => return skip,
             Err(why) => _ = self.failure.get_or_insert(why),

@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use gridspan_model::{
-    ChunkSet, Network, Rate, Site, Time,
-    cost::{Measurements, Pace},
-};
-use gridspan_planner::{Move, Problem, Slots, max_flow, open_links};
+use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
+use gridspan_planner::{Move, Plan, Problem, Slots, max_flow, open_links};
 
-use super::{job::ScheduledJob, reducers::ReducerSelection, share::Share};
+use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
 use crate::View;
 use crate::tuning::{
     INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
@@ -31,11 +28,16 @@ impl ScheduledJob {
     }
 
     /// `fraction` is the job's part of the slots and links.
-    pub(super) fn replan(&mut self, now: Time, view: View, fraction: f64) {
+    pub(super) fn ask_for_plan(
+        &mut self,
+        now: Time,
+        view: View,
+        fraction: f64,
+    ) -> Option<Question> {
         let lifetime = Duration::from_secs_f64(self.plan.finish_s * OVERHEAD).min(SLOW_ROUND);
         let age = now - self.planned_at;
         if !std::mem::take(&mut self.plan_is_stale) && age < lifetime {
-            return;
+            return None;
         }
         let is_informed = self.is_informed();
         // An untimed chunk is guessed to be so long that the plan uses every slot which the links
@@ -45,13 +47,13 @@ impl ScheduledJob {
             .time_for(self.chunk_bytes.saturating_mul(self.slots().min(self.tree.chunks())));
         self.least_guess = LONG_WAIT.max(sending.min(200 * LONG_WAIT) * 3);
         self.learner.note_output_ratio(self.costly_output_bytes() as f64 / self.chunk_bytes as f64);
-        let unstarted = self.unstarted();
+        let unstarted = self.ledger.unstarted();
         self.learner.note_round(unstarted.count() <= self.slots());
         if self.learner.revise(self.slots(), self.spread()) {
             self.publish_estimate();
         }
-        for share in self.shares.values_mut() {
-            share.queue.update(&share.chunks);
+        for (&site, share) in &mut self.shares {
+            share.queue.update(&self.ledger.share(site));
             share.paces.extend(share.report.pace);
             if share.paces.len() > MOST_PACES {
                 share.paces = share.paces.iter().copied().step_by(2).collect();
@@ -59,22 +61,44 @@ impl ScheduledJob {
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
         let slots = |(site, share)| (site, self.slots_at(now, &network, site, share, fraction));
+        let is_listed =
+            is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
         let problem = Problem {
-            network: &network,
+            is_listed,
+            network: network.clone().into_owned(),
             link_share: fraction,
             chunk_bytes: self.sent_bytes(),
             returned_bytes: self.returned_bytes(),
-            sources: &self.sources,
+            sources: self.sources.clone(),
             unstarted,
             is_informed,
-            costs: &self.learner.estimate().costs,
+            costs: self.learner.estimate().costs.clone(),
             sites: self.present().map(slots).collect(),
         };
         let guess_s = self.plan.finish_s - age.as_secs_f64();
-        (self.plan, self.planned_at) = (problem.solve(guess_s), now);
-        let moves = std::mem::take(&mut self.plan.moves);
-        let mut moves = self.ration_moves(moves);
+        Some(Question::Shares { problem, guess_s })
+    }
+
+    /// Takes up a plan that was asked for at `asked_at`. Returns whether any chunks move.
+    pub(super) fn follow_plan(
+        &mut self,
+        now: Time,
+        view: View,
+        asked_at: Time,
+        mut plan: Plan,
+        is_listed: bool,
+    ) -> bool {
+        let unstarted = self.ledger.unstarted();
+        let is_able =
+            |it: &Move| self.shares.get(&it.to).is_some_and(|it| it.present && it.report.slots > 0);
+        let moves = plan.moves.drain(..).filter(is_able).flat_map(|it| {
+            unstarted.within(it.chunks.clone()).map(move |chunks| Move { chunks, ..it })
+        });
+        let moves = moves.collect();
+        (self.plan, self.planned_at) = (plan, asked_at);
+        let mut moves = if is_listed { moves } else { self.ration_moves(moves) };
         self.back_off_moves(now, self.least_guess, &mut moves);
+        let any_move = !moves.is_empty();
         for Move { from, to, chunks } in moves {
             if let Some(from) = from {
                 self.job_history.note_move(
@@ -84,14 +108,10 @@ impl ScheduledJob {
                     chunks.end - chunks.start,
                 );
             }
-            // An absent site keeps its share as well, since it may come back with it done.
-            let present = self.shares.values_mut().filter(|share| share.present);
-            for share in present {
-                share.chunks.remove(chunks.clone());
-                share.report.buffered.remove(chunks.clone());
-            }
-            self.shares.entry(to).or_default().chunks.insert(chunks);
+            self.shares.values_mut().for_each(|it| it.report.buffered.remove(chunks.clone()));
+            self.ledger.assign(&chunks.into(), to);
         }
+        any_move
     }
 
     fn slots_at(
@@ -107,9 +127,7 @@ impl ScheduledJob {
         let slots = report.slots as f64 * fraction;
         let running: f64 = report.busy.iter().map(|&(count, _)| f64::from(count)).sum();
         let idle = if share.has_reported { report.idle_slots as f64 } else { slots.ceil() };
-        let busy = report.busy.iter().map(|&(count, time)| {
-            // A site that has not timed a chunk says how old its chunks are.
-            let left = if report.pace.is_some() { time } else { pace.mean.saturating_sub(time) };
+        let busy = self.busy_slots(site).map(|(count, left)| {
             (f64::from(count) * ((slots + idle) / running).min(1.0), left.as_secs_f64() - age_s)
         });
         let mut at = Slots {
@@ -126,9 +144,12 @@ impl ScheduledJob {
             assigned: share.queue.clone(),
         };
         let has_source = self.sources.iter().any(|source| source.site == site);
-        let ready_in_s = self.readiness_s(network, site, share) - age_s;
-        let at_hand = at.held.shared_with(&self.pool().with(&share.waiting()));
-        let in_hand = if has_source { u64::MAX } else { at_hand.count() };
+        let ready_in_s = self.readiness(network, site, share).as_secs_f64() - age_s;
+        let in_hand = if has_source {
+            u64::MAX
+        } else {
+            at.held.shared_with(&self.ledger.unassigned().with(&self.ledger.waiting(site))).count()
+        };
         let interval = network.inbound(site).time_for(self.sent_bytes());
         at.add_idle(idle, ready_in_s, in_hand, interval);
         // Other jobs are using the rest of its fair share, and will free it after an unknown part
@@ -152,48 +173,20 @@ impl ScheduledJob {
         let rate = || {
             self.work.files_at().map_or(network.inbound(site), |home| max_flow(network, home, site))
         };
+        // It must be told of the job, and ask for the files.
+        let home = self.work.files_at().or(self.sources.first().map(|source| source.site));
+        let delay =
+            || home.and_then(|home| network.round_trips(home).remove(&site)).unwrap_or_default();
         let time = (!share.report.has_files).then(|| rate().time_for(self.work.file_bytes()));
-        time.filter(|&time| time < Duration::MAX).unwrap_or_default()
+        time.and_then(|time| time.checked_add(delay().saturating_mul(2)))
+            .filter(|&time| time < Duration::MAX)
+            .unwrap_or_default()
     }
 
     /// The time that its files should still take. Whatever has held a site up beyond that is taken
     /// to hold it up for as long again.
-    pub(super) fn readiness_s(&self, network: &Network, site: Site, share: &Share) -> f64 {
-        share.report.stalled.abs_diff(self.files_time(network, site, share)).as_secs_f64()
-    }
-
-    /// A site that has not timed a chunk yet is taken to be as it was in the last such job, or else
-    /// as slow as the slowest that has; and as slow as its first chunks have already shown.
-    pub(super) fn pace(&self, site: Site) -> Pace {
-        let report = &self.shares[&site].report;
-        let earlier = || self.earlier.as_ref()?.paces.get(&site).copied();
-        let slowest = || self.shares.values().filter_map(|s| s.report.pace).max_by_key(|p| p.mean);
-        let running = self.shares.values().map(|share| share.report.running_for * 2);
-        let mean = running.fold(self.least_guess, Duration::max);
-        let unknown = Pace { mean, slow: mean * 2 };
-        let Pace { mean, slow } = report.pace.or_else(earlier).or_else(slowest).unwrap_or(unknown);
-        let least = report.running_for;
-        Pace { mean: mean.max(least), slow: slow.max(least) }
-    }
-
-    /// Whether the paces of most of the slots that are at work are known.
-    fn is_informed(&self) -> bool {
-        let reports = || self.present().map(|(_, share)| &share.report);
-        let timed: u64 = reports().filter(|it| it.pace.is_some()).map(|it| it.slots).sum();
-        let untimed: u64 = reports().filter(|it| it.pace.is_none()).map(|it| it.dispatched).sum();
-        timed > untimed || self.earlier.as_ref().is_some_and(|earlier| !earlier.paces.is_empty())
-    }
-
-    fn slots(&self) -> u64 {
-        self.present().map(|(_, share)| share.report.slots).sum()
-    }
-
-    /// How much chunks of one cost differ at the median site, as a part of their mean.
-    fn spread(&self) -> f64 {
-        let paces = self.shares.values().filter_map(|share| share.report.pace);
-        let mut spreads: Vec<f64> = paces.map(Pace::spread).collect();
-        spreads.sort_by(f64::total_cmp);
-        spreads.get(spreads.len() / 2).copied().unwrap_or(0.0)
+    pub(super) fn readiness(&self, network: &Network, site: Site, share: &Share) -> Duration {
+        share.report.stalled.abs_diff(self.files_time(network, site, share))
     }
 
     pub(super) fn output_bytes(&self) -> u64 {
@@ -225,25 +218,6 @@ impl ScheduledJob {
             let for_bytes_s = chunks_per_save * round_s / share.report.slots.max(1) as f64;
             let interval_s = interval_s.max(for_bytes_s.min(LONGEST_UNSAVED_S));
             share.saving_interval = Duration::from_secs_f64(interval_s.min(LONGEST_INTERVAL_S));
-        }
-    }
-
-    /// What the next job on this survey should know.
-    pub(super) fn measurements(&self) -> Measurements {
-        let sites = || self.shares.iter().map(|(&site, share)| (site, &share.report));
-        let usual_pace = |(&site, share): (&Site, &Share)| {
-            let mut paces = share.paces.clone();
-            paces.sort_by_key(|pace| pace.mean);
-            Some((site, paces.get(paces.len() / 2).copied().or(share.report.pace)?))
-        };
-        Measurements {
-            survey: self.work.survey.manifest.blob.digest,
-            program: self.work.program_digest(),
-            costs: self.learner.conclusion(self.slots(), self.spread()),
-            paces: self.shares.iter().filter_map(usual_pace).collect(),
-            cached: sites().map(|(site, report)| (site, report.cached.clone())).collect(),
-            output_bytes: self.output_bytes(),
-            overhead_s: self.job_history.overhead_s(),
         }
     }
 }

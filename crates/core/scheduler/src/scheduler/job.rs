@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
-    cost::Measurements,
+    cost::{Costs, Measurements},
     job::{Divisible, JobSpec, Source},
     status::JobRecord,
 };
@@ -17,6 +17,8 @@ use super::{
     fairness::{FairShare, OpenJob},
     inheritance::AwaitedChunks,
     job_history::JobHistory,
+    ledger::Ledger,
+    planning::{Answer, Question},
     reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
@@ -44,17 +46,16 @@ pub struct ScheduledJob {
     /// The learner's estimate as the sites get it, with its version.
     estimate: (u64, Arc<Estimate>),
     pub(super) shares: BTreeMap<Site, Share>,
-    /// On replicas at two sites, so the nodes may discard their partials.
-    pub(super) saved: ChunkSet,
-    /// On any replica: nobody need compute them.
-    pub(super) kept: ChunkSet,
+    pub(super) ledger: Ledger,
     pub(super) plan: Plan,
     pub(super) planned_at: Time,
+    /// When the question was asked that the planner has yet to answer.
+    asked_at: Option<Time>,
     /// How many subtrees of chunks have moved from one site to another.
     pub(super) moved_blocks: u64,
     pub(super) fruitless_moves: Option<FruitlessMoves>,
-    /// When a chunk was first considered for a backup.
-    pub(super) first_lagging_at: Option<Time>,
+    /// For how long the job had run without a timing when a chunk was last copied to get one.
+    pub(super) waited_for_timing: Duration,
     /// Something has happened that the plan did not foresee.
     pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
@@ -94,11 +95,18 @@ impl ScheduledJob {
     ) -> Self {
         let earlier = earlier.map(|earlier| earlier.for_job(work));
         let costs = work.costs.as_ref().or(earlier.as_ref().map(|earlier| &earlier.costs));
+        let has_each_cost =
+            work.costs.is_some() || earlier.as_ref().is_some_and(|it| it.has_each_cost);
         // Samples split the blocks that move, which is not worth a second look at known costs if
         // partials are large.
         let is_costly = |it: &Measurements| it.output_bytes > work.mean_chunk_bytes();
-        let is_sampling = work.costs.is_none() && !earlier.as_ref().is_some_and(is_costly);
-        let learner = Learner::new(work.chunks(), costs.cloned().unwrap_or_default(), is_sampling);
+        let is_sampling = !has_each_cost && !earlier.as_ref().is_some_and(is_costly);
+        let prior = Estimate {
+            costs: costs.cloned().unwrap_or_default(),
+            has_each_cost,
+            ..Estimate::default()
+        };
+        let learner = Learner::new(work.chunks(), prior, is_sampling);
         Self {
             work: work.clone(),
             earlier,
@@ -113,12 +121,12 @@ impl ScheduledJob {
             chunk_bytes: work.mean_chunk_bytes(),
 
             shares: BTreeMap::new(),
-            saved: ChunkSet::default(),
-            kept: ChunkSet::default(),
+            ledger: Ledger::new(work.chunks()),
             plan: Plan::default(),
             planned_at: now,
+            asked_at: None,
             moved_blocks: 0,
-            first_lagging_at: None,
+            waited_for_timing: Duration::ZERO,
             fruitless_moves: None,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
@@ -160,7 +168,16 @@ impl ScheduledJob {
     }
 
     pub fn has_work_left(&self) -> bool {
-        !self.unstarted().is_empty()
+        !self.ledger.unstarted().is_empty()
+    }
+
+    pub fn has_unsaved_chunks(&self, site: Site) -> bool {
+        let started = self.shares.get(&site).filter(|it| it.present).map(|it| &it.report.started);
+        !started
+            .into_iter()
+            .fold(self.ledger.share(site), ChunkSet::with)
+            .without(&self.ledger.saved())
+            .is_empty()
     }
 
     /// All the chunks that the site has computed, or is likely to.
@@ -177,7 +194,7 @@ impl ScheduledJob {
             user_weight: view.catalog.allowance(self.spec.owner).weight,
             priority: view.catalog.priority(&self.spec),
             needs: &self.work.needs,
-            cores: self.unkept().count() as f64 * f64::from(self.work.needs.on(mean_node).cores),
+            cores: self.unkept_count() as f64 * f64::from(self.work.needs.on(mean_node).cores),
             running: self.present().map(|(_, share)| share.report.charge as f64).sum(),
             chunk_time: self.present().filter_map(|(_, it)| Some(it.report.pace?.mean)).max(),
             file_bytes: self.work.file_bytes(),
@@ -192,18 +209,8 @@ impl ScheduledJob {
         self.shares.iter().filter(|(_, share)| share.present).map(|(&site, share)| (site, share))
     }
 
-    fn unkept(&self) -> ChunkSet {
-        ChunkSet::from(0..self.tree.chunks()).without(&self.kept)
-    }
-
-    /// What somebody must yet start. The work of absent sites counts as lost.
-    pub(super) fn unstarted(&self) -> ChunkSet {
-        self.present().fold(self.unkept(), |left, (_, share)| left.without(&share.report.started))
-    }
-
-    /// What is in nobody's share.
-    pub(super) fn pool(&self) -> ChunkSet {
-        self.shares.values().fold(self.unstarted(), |left, share| left.without(&share.chunks))
+    fn unkept_count(&self) -> u64 {
+        self.tree.chunks() - self.ledger.kept().count()
     }
 
     /// Returns whether some site waits for the next round: this one has just run out of chunks while
@@ -224,67 +231,59 @@ impl ScheduledJob {
         self.job_history.handle_report(self.elapsed_s(view), site, &mut report);
         self.failure = self.failure.take().or(report.failure.take());
 
-        let unclaimed = self.learning.then(|| self.pool());
         let mut share = self.shares.remove(&site).unwrap_or_default();
         let has_news = (share.report.outputs.is_some(), share.report.answer)
             != (report.outputs.is_some(), report.answer);
         share.note_outputs(&mut report);
-        if let Some(unclaimed) = unclaimed.filter(|_| !share.has_reported) {
-            share.chunks.extend(unclaimed.shared_with(&report.share).ranges());
+        share.times.extend(
+            report.times.drain(..).filter(|&(chunk, took)| all.contains(chunk) && !took.is_zero()),
+        );
+        let stragglers =
+            report.stragglers.iter().filter(|_| self.tree.chunks() <= Costs::MAX_STEPS as u64);
+        share.ages.extend(stragglers.map(|it| (it.chunk, it.age)));
+        if self.learning && !share.has_reported {
+            self.ledger.assign(&self.ledger.unassigned().shared_with(&report.share), site);
         }
         let news =
             |report: &JobReport| (report.pace.is_some(), report.has_files, report.slots == 0);
         self.plan_is_stale |=
             !(share.has_reported && share.present) || news(&share.report) != news(&report);
-        let (had_chunks, was_leaving) = (!share.waiting().is_empty(), !share.leaving().is_empty());
-        share.claimed = report.share.clone().with(&share.directed);
-        if !share.present {
-            // Others have been given its share meanwhile. The plan returns what it has copies of.
-            self.present().for_each(|(_, other)| share.remove(&other.chunks));
-        } else {
-            // It is about to drop what has moved away. Moving that back would only fetch it again.
-            report.buffered = report.buffered.shared_with(&share.chunks);
+        let had_chunks = !self.ledger.waiting(site).is_empty();
+        let has_given_up = self.ledger.note_report(site, &report.started, &report.share);
+        // It is about to drop what has moved away, and moving that back would only fetch it again.
+        // But a site that has been absent gets back what it has copies of.
+        if share.present {
+            report.buffered = report.buffered.shared_with(&self.ledger.share(site));
         }
-        // Whoever starts a chunk first keeps it, even if it was being moved or given up for lost.
-        let mut taken = report.started.clone().without(&self.saved).without(&share.chunks);
-        taken = self.present().fold(taken, |left, (_, other)| left.without(&other.report.started));
-        let firsts = self.present().map(|(_, it)| it.report.started.clone().without(&it.backups));
-        share.backups =
-            firsts.fold(ChunkSet::default(), |all, it| all.with(&it)).shared_with(&report.started);
         let newly_computed = report.computed.clone().without(&share.report.computed);
         for other in self.shares.values_mut() {
-            other.remove(&taken);
             other.computed = std::mem::take(&mut other.computed).without(&newly_computed);
         }
-        share.chunks.extend(taken.ranges());
         share.computed.extend(newly_computed.ranges());
         (share.report, share.reported_at, share.has_reported, share.present) =
             (report, now, true, true);
-        let has_run_dry = had_chunks && share.waiting().is_empty();
-        let has_given_up = was_leaving && share.leaving().is_empty();
+        let has_run_dry = had_chunks && self.ledger.waiting(site).is_empty();
         self.shares.insert(site, share);
         self.plan_is_stale |= has_run_dry;
-        has_news || has_given_up || has_run_dry && !self.pool().is_empty()
+        has_news || has_given_up || has_run_dry && !self.ledger.unassigned().is_empty()
     }
 
-    /// What is saved stays so for as long as one copy is in reach, and the reducers copy it again.
     pub fn note_saved(&mut self, now: Time, inventories: &[(Peer, &Inventory)]) {
         let (anywhere, at_two_sites) = reducers::coverage(inventories);
-        self.saved = at_two_sites.with(&self.saved).shared_with(&anywhere);
-        self.kept = anywhere;
-        self.saved.ranges().for_each(|range| self.preempted.forget(range));
+        self.ledger.note_replicas(&anywhere, &at_two_sites);
+        self.ledger.saved().ranges().for_each(|range| self.preempted.forget(range));
         let whole = inventories
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
         self.inputs = whole.map(|(_, inventory)| inventory.holding.inputs);
         self.first_nan =
             inventories.iter().filter_map(|(_, inventory)| inventory.holding.first_nan).min();
-        self.shares.values_mut().for_each(|share| share.remove(&self.saved));
         let copies = inventories.iter().map(|(_, inventory)| inventory.chunks.count()).sum();
         if copies != self.copies.0 {
             self.copies = (copies, now);
         }
-        self.all_kept_since = self.unkept().is_empty().then(|| self.all_kept_since.unwrap_or(now));
+        self.all_kept_since =
+            (self.unkept_count() == 0).then(|| self.all_kept_since.unwrap_or(now));
     }
 
     /// A save that is slow but advancing is not stuck: more reducers would only load its links.
@@ -294,8 +293,9 @@ impl ScheduledJob {
             .is_some_and(|since| now - since > ABSENCE + (since - self.began) / 20)
     }
 
-    /// `site_cores` has the number of cores at each site that is in touch.
-    pub fn revise(
+    /// `site_cores` has the number of cores at each site that is in touch. Returns what the job
+    /// wants to know of the planner.
+    pub(super) fn revise(
         &mut self,
         now: Time,
         view: View,
@@ -303,21 +303,49 @@ impl ScheduledJob {
         selection: &ReducerSelection,
         fair_share: FairShare,
         learnt: bool,
-    ) {
+    ) -> Option<Question> {
         self.entitlement = Some(fair_share.entitlement);
         self.update_presence(now, view, site_cores);
         self.note_saving_times(view, selection);
         self.learning &= !learnt && self.present().any(|(_, share)| !share.has_reported);
-        if !self.learning {
-            self.set_sites_aside(view);
-            self.replan(now, view, fair_share.fraction);
-            self.back_up_lagging(now, view.network);
-            self.cross_check(now, view);
-            self.plan_caches(view);
-            for (chunk, why) in self.judge_failures(now) {
-                self.note_fault(view, None, why.clone());
-                self.skips.condemn(chunk, why);
+        if self.learning {
+            return None;
+        }
+        self.set_sites_aside(view);
+        self.follow_up(now, view);
+        if self.asked_at.is_some() {
+            return None;
+        }
+        let question = self
+            .ask_for_caches(view)
+            .or_else(|| self.ask_for_plan(now, view, fair_share.fraction))?;
+        self.asked_at = Some(now);
+        Some(question)
+    }
+
+    /// Returns whether the sites should be told at once.
+    pub(super) fn handle_answer(&mut self, now: Time, view: View, answer: Answer) -> bool {
+        let asked_at = self.asked_at.take().expect("only questions are answered");
+        let has_news = match answer {
+            Answer::Shares { plan, is_listed } => {
+                self.follow_plan(now, view, asked_at, plan, is_listed)
             }
+            Answer::Caches(caches) => self.best_caches.replace(caches).is_none(),
+        };
+        if has_news {
+            self.follow_up(now, view);
+        }
+        has_news
+    }
+
+    /// Places the single chunks that no plan does: copies, trials and checks. It follows each plan,
+    /// which may have moved them.
+    fn follow_up(&mut self, now: Time, view: View) {
+        self.back_up_lagging(now, view.network);
+        self.cross_check(now, view);
+        for (chunk, why) in self.judge_failures(now) {
+            self.note_fault(view, None, why.clone());
+            self.skips.condemn(chunk, why);
         }
     }
 
@@ -335,10 +363,10 @@ impl ScheduledJob {
         let elapsed_s = self.elapsed_s(view);
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
-            self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
-            if view.draining.contains(&site) {
-                share.drain();
+            if share.present && !present {
+                self.ledger.lose(site);
             }
+            self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
             self.job_history.note_presence(elapsed_s, site, share.present);
         }
     }
@@ -357,14 +385,16 @@ impl ScheduledJob {
             check: self.check_for(site),
             condemned: self.failures.condemned.clone(),
             to_cache: self.to_cache(site),
-            backups: share.map(|share| share.backups.clone()).unwrap_or_default(),
-            share: share.filter(|_| !self.learning).map(|share| share.directed.clone()),
+            backups: self.ledger.backups(site),
+            share: share.filter(|_| !self.learning).map(|_| self.ledger.directed(site)),
             estimate: (version != Some(self.estimate.0)).then(|| self.estimate.clone()),
             saving_interval: share.map(|share| share.saving_interval).unwrap_or_default(),
             least_early_chunks: share.map_or(0, |share| share.least_early_chunks),
             finish_in: Duration::from_secs_f64(self.plan.finish_s),
-            saved: self.saved.clone(),
-            delivered: share.map(|it| it.chunks.shared_with(&self.kept)).unwrap_or_default(),
+            saved: self.ledger.saved(),
+            delivered: share
+                .map(|it| it.report.started.shared_with(&self.ledger.kept()))
+                .unwrap_or_default(),
             computed: share
                 .map(|it| it.computed.ranges().take(SLICE).collect())
                 .unwrap_or_default(),

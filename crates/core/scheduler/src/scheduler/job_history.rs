@@ -75,7 +75,7 @@ impl JobHistory {
         for (chunk, ago) in std::mem::take(&mut report.slowest) {
             chunk.rank(at_s - ago.as_secs_f64(), slowest);
         }
-        let lagging = report.stragglers.iter().map(|&(chunk, _)| chunk).take(SlowChunk::NAMED);
+        let lagging = report.stragglers.iter().map(|it| it.chunk).take(SlowChunk::NAMED);
         self.job_record.lagging.0.insert(site, lagging.collect());
         for (kind, text) in std::mem::take(&mut report.notes) {
             self.note(at_s, Some(site), kind, text);
@@ -168,7 +168,7 @@ impl ScheduledJob {
                 self.job_record().progress.forecast_s.filter(|_| self.plan.stranded.is_empty())
             }
         };
-        let computed = self.present().fold(self.kept.clone(), |all, (_, share)| {
+        let computed = self.present().fold(self.ledger.kept(), |all, (_, share)| {
             all.with(&share.computed.shared_with(&share.report.started))
         });
         let sites =
@@ -177,7 +177,7 @@ impl ScheduledJob {
             mpi: None,
             chunks: self.tree.chunks(),
             computed: computed.count(),
-            saved: self.saved.count(),
+            saved: self.ledger.saved().count(),
             elapsed_s,
             forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
             bottleneck: timed.then(|| self.plan.bottleneck.to_string()),
@@ -207,7 +207,11 @@ impl ScheduledJob {
             slots,
             busy_slots: share.dispatched().min(slots),
             chunks,
-            unsaved: share.computed.shared_with(&share.report.started).without(&self.saved).count(),
+            unsaved: share
+                .computed
+                .shared_with(&share.report.started)
+                .without(&self.ledger.saved())
+                .count(),
             planned,
             set_aside: match &share.standing {
                 Standing::Odd(why) => Some(why.clone()),

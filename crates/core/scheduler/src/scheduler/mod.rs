@@ -16,6 +16,9 @@ mod forecast;
 mod inheritance;
 mod job;
 mod job_history;
+mod ledger;
+mod paces;
+mod planning;
 mod reducers;
 mod salvage;
 mod share;
@@ -38,6 +41,7 @@ use gridspan_model::{
     status::JobRecord,
 };
 use job::ScheduledJob;
+pub use planning::{Answers, Questions};
 use sites::Sites;
 
 use crate::tuning::{REPORT_TIMEOUT, ROUND};
@@ -56,6 +60,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 pub(crate) enum Effect {
     Send(Peer, Message),
     Propose(Command),
+    Plan(Questions),
 }
 
 pub(crate) struct Scheduler {
@@ -146,7 +151,7 @@ impl Scheduler {
 
     /// Whether the site has chunks of any job that are not saved yet.
     pub fn has_share(&self, site: Site) -> bool {
-        self.jobs.values().any(|run| run.shares.get(&site).is_some_and(|it| !it.chunks.is_empty()))
+        self.jobs.values().any(|run| run.has_unsaved_chunks(site))
     }
 
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
@@ -245,18 +250,38 @@ impl Scheduler {
         let fair_shares = self.fairness.apportion(now, open_jobs.collect(), &ranks, cores);
         self.choose_reducers(now, view, reducer, &site_cores);
         let learnt = now - self.began >= REPORT_TIMEOUT;
+        let mut of_jobs = Vec::new();
         for (job, run) in &mut self.jobs {
             run.note_saved(now, &reducer.inventories(now, view, *job));
-            if run.awaited.is_over(now, &run.kept)
+            if run.awaited.is_over(now, &run.ledger.kept())
                 && let Some(&fair_share) = fair_shares.get(job)
             {
                 // A job from before this scheduler may have lost nodes that it never saw.
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
-                run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
+                let question =
+                    run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
+                of_jobs.extend(question.map(|question| (*job, question)));
             }
-            share::direct(&mut run.shares);
             run.update_history(now, view);
+        }
+        if !of_jobs.is_empty() {
+            self.effects.push_back(Effect::Plan(Questions { term: self.serial.term, of_jobs }));
+        }
+    }
+
+    pub fn handle_answers(&mut self, now: Time, view: View, answers: Answers) {
+        if answers.term != self.serial.term {
+            return;
+        }
+        let mut has_news = false;
+        for (job, answer) in answers.of_jobs {
+            if let Some(run) = self.jobs.get_mut(&job) {
+                has_news |= run.handle_answer(now, view, answer);
+            }
+        }
+        if has_news {
+            self.direct(now, view);
         }
     }
 

@@ -22,7 +22,8 @@ impl ScheduledJob {
     pub(super) fn note_stall(&mut self, now: Time, site_cores: &BTreeMap<Site, u64>) {
         self.move_tasks_to_a_live_site(site_cores);
         let mut lost = self.sources.iter().filter(|source| !site_cores.contains_key(&source.site));
-        let lost = lost.find(|source| !source.chunks.shared_with(&self.unstarted()).is_empty());
+        let lost =
+            lost.find(|source| !source.chunks.shared_with(&self.ledger.unstarted()).is_empty());
         let lost_source = lost.map(|source| source.site);
         let is_blocked = self.present().any(|(_, share)| share.report.waiting_for.is_some());
         let is_idle = self.present().all(|(_, share)| share.report.dispatched == 0);

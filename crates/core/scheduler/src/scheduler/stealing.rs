@@ -39,14 +39,14 @@ impl ScheduledJob {
         let for_bytes = chunks * self.chunk_bytes as f64
             / (INPUT_PER_PARTIAL * self.costly_output_bytes() as f64);
         let whole = for_bytes.max(MOVES_PER_SITE * self.shares.len() as f64);
-        whole * (1.0 - 0.5 * self.unstarted().count() as f64 / chunks)
+        whole * (1.0 - 0.5 * self.ledger.unstarted().count() as f64 / chunks)
     }
 
     /// The work that waits at the site and the work that the plan gives it, in ordinary chunks.
     fn waiting_and_planned(&self, site: Site) -> (f64, f64) {
-        let (costs, unstarted) = (&self.learner.estimate().costs, self.unstarted());
+        let (costs, unstarted) = (&self.learner.estimate().costs, self.ledger.unstarted());
         let mean = costs.total(unstarted.ranges()) / unstarted.count().max(1) as f64;
-        let waiting = self.shares[&site].chunks.shared_with(&unstarted);
+        let waiting = self.ledger.share(site).shared_with(&unstarted);
         (costs.total(waiting.ranges()), self.plan.share(site) as f64 * mean)
     }
 
@@ -64,11 +64,11 @@ impl ScheduledJob {
         let is_used = |site| self.plan.flows.iter().any(|it| (it.from, it.to) == (site, taker));
         let sources = self.sources.iter().filter(|source| is_used(source.site));
         let usable: ChunkSet = sources.flat_map(|source| source.chunks.ranges()).collect();
-        let (usable, lack) = (usable.shared_with(&self.unstarted()), -surplus(taker));
+        let (usable, lack) = (usable.shared_with(&self.ledger.unstarted()), -surplus(taker));
         let costs = &self.learner.estimate().costs;
-        let offers = self.present().flat_map(|(donor, share)| {
+        let offers = self.present().flat_map(|(donor, _)| {
             let wanted = surplus(donor).min(lack);
-            let blocks = self.tree.subtrees(&usable.shared_with(&share.chunks));
+            let blocks = self.tree.subtrees(&usable.shared_with(&self.ledger.share(donor)));
             blocks.into_iter().filter_map(move |mut block| {
                 while costs.total([self.tree.span(block)]) > wanted {
                     block = self.tree.children(block)?[1];

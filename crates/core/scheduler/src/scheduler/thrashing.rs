@@ -22,7 +22,7 @@ impl ScheduledJob {
     /// Drops such moves until as long has passed as all the earlier ones took. The pause doubles, so
     /// it soon outlasts a transfer. It stays within `longest`.
     pub(super) fn back_off_moves(&mut self, now: Time, longest: Duration, moves: &mut Vec<Move>) {
-        let unstarted = self.unstarted().count();
+        let unstarted = self.ledger.unstarted().count();
         self.fruitless_moves.take_if(|it| it.unstarted != unstarted);
         let is_fruitless = |it: &Move| {
             it.from.and_then(|site| self.shares.get(&site)).is_some_and(|share| {

@@ -3,30 +3,28 @@
 use gridspan_model::{ChunkSet, Site};
 use gridspan_planner::{InitialState, open_links};
 
-use super::job::ScheduledJob;
+use super::{job::ScheduledJob, planning::Question};
 use crate::View;
 
 /// A shorter job has too little to gain to be worth two more plans.
 const SHORTEST_JOB_S: f64 = 2.0;
 
 impl ScheduledJob {
-    /// Works it out once, when the last chunk has started and the shares can change no more.
-    pub(super) fn plan_caches(&mut self, view: View) {
+    /// Asks once, when the last chunk has started and the shares can change no more.
+    pub(super) fn ask_for_caches(&self, view: View) -> Option<Question> {
         if self.best_caches.is_some()
             || self.elapsed_s(view) < SHORTEST_JOB_S
             || self.has_work_left()
             || *self.work.survey.has_no_input
         {
-            return;
+            return None;
         }
         let able = || self.present().filter(|(_, share)| share.report.slots > 0);
         // A site's list of cached chunks lags behind its work.
         let cached = able().map(|(site, it)| {
             (site, it.report.cached.clone().with(&it.computed).with(&it.report.started))
         });
-        let Some(files_at) = self.work.files_at().or(self.sources.first().map(|it| it.site)) else {
-            return;
-        };
+        let files_at = self.work.files_at().or(self.sources.first().map(|it| it.site))?;
         let measured = self.measurements();
         let pace = |site| measured.paces.get(&site).copied().unwrap_or_else(|| self.pace(site));
         let next_job = InitialState {
@@ -42,7 +40,7 @@ impl ScheduledJob {
             overhead_s: 0.0,
             costs: measured.costs.clone(),
         };
-        self.best_caches = Some(next_job.best_caches());
+        Some(Question::Caches(next_job))
     }
 
     pub(super) fn to_cache(&self, site: Site) -> ChunkSet {

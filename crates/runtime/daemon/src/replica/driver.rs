@@ -20,7 +20,7 @@ use super::{
     messages::MessageSender,
     reducer_io::{self, ReducerCommand},
 };
-use crate::tasks::ticks;
+use crate::tasks::{blocking, ticks};
 
 /// A replica that has no leader for this long says why, and again whenever the reason changes.
 const QUIET_WAIT: Duration = Duration::from_secs(1);
@@ -112,6 +112,14 @@ impl Driver {
                 Effect::Collect(jobs) => drop(self.reducer_io.send(ReducerCommand::Collect(jobs))),
                 Effect::Reducer(effect) => {
                     drop(self.reducer_io.send(ReducerCommand::Reducer(effect)))
+                }
+                Effect::Plan(questions) => {
+                    let context = self.context.clone();
+                    tokio::spawn(async move {
+                        context
+                            .tell(Event::Planned(blocking(move || questions.answer()).await))
+                            .await
+                    });
                 }
                 Effect::BlobStore(effect) => {
                     drop(tokio::spawn(blobs::carry_out(self.context.clone(), effect)))

@@ -169,6 +169,10 @@ impl Attempts {
         self.chunks.contains_key(&chunk)
     }
 
+    pub fn is_backup(&self, chunk: Chunk) -> bool {
+        self.backups.contains(chunk)
+    }
+
     pub fn has_failed(&self, chunk: Chunk) -> bool {
         self.failed.contains(&chunk)
     }

@@ -48,7 +48,7 @@ use super::{
 };
 use crate::tuning::SLICE;
 use gridspan_protocol::message::{
-    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, ToNode,
+    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Straggler, ToNode,
 };
 
 /// All that a site leader knows of one job.
@@ -104,7 +104,7 @@ pub struct SiteJob {
     last_node: Option<NodeId>,
     last_success: Time,
     loading_time: Duration,
-    lagging: Vec<(Chunk, Duration)>,
+    lagging: Vec<Straggler>,
     /// The unsaved chunks that this site holds or will compute. It shows whether a partial's
     /// sibling is coming.
     coming: ChunkSet,
@@ -340,7 +340,7 @@ impl SiteJob {
         self.update_started();
         let mut buffered = self.prefetcher.ready().clone();
         buffered.extend(self.repeats.iter().map(|&chunk| chunk..chunk + 1));
-        self.lagging.retain(|&(chunk, _)| self.attempts.live_chunks().contains(chunk));
+        self.lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
         let mut report = JobReport {
             share: self.share.clone(),
             started: self.started.clone(),

@@ -39,7 +39,10 @@ impl SiteJob {
 
     /// Stops an attempt, which is nobody's fault. The chunk waits again unless it is not needed.
     pub fn recall(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        if self.end_attempt(cx, node, chunk).is_some() {
+        if let Some(attempt) = self.end_attempt(cx, node, chunk) {
+            if attempt.state == State::Running && !attempt.is_speculative {
+                self.pace.record_stop(chunk, cx.site.now - attempt.since);
+            }
             cx.tell(node, ToNode::Abandon { job: cx.job, chunk });
             self.is_stale = true;
         }
@@ -151,7 +154,7 @@ impl SiteJob {
                 ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
             );
         }
-        self.pace.record(hello.node, chunk, computed.took);
+        self.pace.record(hello.node, chunk, computed.took, self.attempts.is_backup(chunk));
         if self.health.was_at_fault() {
             // The site has been fixed, so its earlier failures say nothing of their chunks.
             self.attempts.forget_failures(0..Chunk::MAX);

@@ -4,6 +4,8 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::RangeBounds, time::Duration}
 
 use gridspan_model::{Chunk, HostId, NodeId, Time, planted::Bug, status::NoteKind};
 
+use gridspan_protocol::message::Straggler;
+
 use super::{
     SiteJob,
     attempts::{Attempt, Attempts, State, UsableNodes},
@@ -17,8 +19,8 @@ use crate::gateway::{
 };
 use crate::tuning::{DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLOW};
 
-/// Bounds a report.
-const MOST_LAGGING: usize = 64;
+/// Bounds a report, at about 15 kB.
+const MOST_LAGGING: usize = 1024;
 
 /// The site's slots for one job, as last counted.
 #[derive(Default)]
@@ -47,7 +49,7 @@ pub enum ReviewStage {
     Slots(Walk<HostId>, CountInProgress),
     Ages(Walk<Chunk>, Ages),
     Runs(Walk<NodeId>),
-    Lagging(Walk<Chunk>, Vec<(Chunk, Duration)>),
+    Lagging(Walk<Chunk>, Vec<Straggler>),
     Hosts,
     Partials(Walk<Chunk>),
 }
@@ -164,10 +166,10 @@ impl SiteJob {
         }
     }
 
-    fn conclude_review(&mut self, cx: &mut Context, mut lagging: Vec<(Chunk, Duration)>) {
-        lagging.retain(|&(chunk, _)| self.attempts.live_chunks().contains(chunk));
-        let late = lagging.iter().filter(|&&(chunk, left)| self.is_long(chunk, left));
-        let late: Vec<Chunk> = late.map(|&(chunk, _)| chunk).collect();
+    fn conclude_review(&mut self, cx: &mut Context, mut lagging: Vec<Straggler>) {
+        lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
+        let late = lagging.iter().filter(|it| self.is_long(it.chunk, it.left.unwrap_or(it.age)));
+        let late: Vec<Chunk> = late.map(|it| it.chunk).collect();
         self.attempts.set_stragglers(late.into_iter().filter(|_| self.counts.usable.nodes > 1));
         self.lagging = lagging;
 
@@ -326,24 +328,28 @@ impl SiteJob {
 
     /// The running chunks, those that should take longest yet first. Until little else waits, only
     /// those that are stuck and would outlast the job, since a costly one must be repeated early.
-    fn find_lagging(&self, now: Time, chunks: Slice<Chunk>, lagging: &mut Vec<(Chunk, Duration)>) {
+    fn find_lagging(&self, now: Time, chunks: Slice<Chunk>, lagging: &mut Vec<Straggler>) {
         let unstarted =
             self.counts.waiting.saturating_sub(self.attempts.stragglers().count() as u64);
         let is_ending = unstarted <= self.counts.slots / 4;
-        let limit = self.pace.pace().map_or(Duration::MAX, |pace| pace.slow * OUTLIER);
-        // A chunk that hangs on half of the slots or more raises the pace as it ages.
-        let finished = self.pace.finished_pace();
-        let limit = finished.map_or(limit, |pace| limit.min(pace.slow * OUTLIER + LONG_WAIT));
+        let limit = self.pace.finished_pace().map_or(LONG_WAIT, |pace| pace.slow * OUTLIER);
         let is_watched = |attempt: &Attempt| is_ending || now - attempt.since > limit;
         let watched =
             running(&self.attempts, chunks).filter(|(_, it)| !it.is_speculative && is_watched(it));
-        let found = watched.filter_map(|(chunk, _)| {
+        let found = watched.map(|(chunk, oldest)| {
             let left = |it: &Attempt| self.pace.time_left(it.node, chunk, now - it.since);
-            let left = self.attempts.live_at(chunk).filter_map(left).min()?.saturating_sub(JITTER);
-            (is_ending || left > self.finish_in).then_some((chunk, left))
+            let left = self.attempts.live_at(chunk).filter_map(left).min();
+            Straggler {
+                chunk,
+                age: now - oldest.since,
+                left: left.map(|it| it.saturating_sub(JITTER)),
+            }
         });
-        lagging.extend(found);
-        lagging.sort_unstable_by_key(|&(chunk, left)| (Reverse(left), chunk));
+        lagging.extend(found.filter(|it| match it.left {
+            Some(left) => is_ending || left > self.finish_in,
+            None => !Bug::UntimedNeverLate.is_planted(),
+        }));
+        lagging.sort_unstable_by_key(|it| (Reverse(it.left.unwrap_or(it.age)), it.chunk));
         lagging.truncate(MOST_LAGGING);
     }
 

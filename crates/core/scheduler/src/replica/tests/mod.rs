@@ -122,6 +122,9 @@ impl Cluster {
                                 .push_back((to, Event::Message { from: self.peers[at], message }));
                         }
                     }
+                    Effect::Plan(questions) => {
+                        events.push_back((at, Event::Planned(questions.answer())))
+                    }
                     Effect::Persist(number, _) => events.push_back((at, Event::Persisted(number))),
                     Effect::Respond { ticket, response, .. } => {
                         self.responses.push((ticket, response))

@@ -191,6 +191,7 @@ fn learnt_costs_follow_a_survey_to_any_program_but_tasks_only_to_their_own() {
         let (first, mut catalog) = (with(|_| {}), Catalog::default());
         let work = first.work.divisible().unwrap();
         let measurements = Some(Measurements {
+            has_each_cost: false,
             survey: work.survey.manifest.blob.digest,
             program: work.program_digest(),
             costs: Default::default(),

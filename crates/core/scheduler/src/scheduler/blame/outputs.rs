@@ -1,11 +1,11 @@
-//! The table of blame: from evidence to a verdict, with no clock and no state.
+//! Whether a site whose outputs are doubted is to blame.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{Fingerprint, Site};
 use gridspan_protocol::message::Specimen;
 
-use super::cross_check::is_far_sooner;
+use crate::scheduler::cross_check::is_far_sooner;
 
 /// The outputs that sites have given for one chunk.
 #[derive(Debug)]
@@ -94,16 +94,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-
-    fn site(place: usize) -> Site {
-        format!("s{place}").parse().unwrap()
-    }
-
-    /// Every way to choose one of `choices` for each of `places`.
-    fn all_rows<T: Copy>(choices: &[T], places: u32) -> impl Iterator<Item = Vec<T>> {
-        let pick = move |row: usize, place| choices[row / choices.len().pow(place) % choices.len()];
-        (0..choices.len().pow(places)).map(move |row| (0..places).map(|it| pick(row, it)).collect())
-    }
+    use crate::scheduler::blame::{all_rows, site};
 
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Kernel {

@@ -1,0 +1,53 @@
+# One ledger, one estimate of time left, one table of blame
+
+**The problem.** Real shots are few and unequal, and so are the slots. On `few-shots` the simulator took 2.99, 2.51 and 2.22 floors in three
+runs, where longest first with free links takes 1.38; on `few-rounds`, 1.74, 1.29 and 1.31 against 1.05. Behind that were three
+tangles. A chunk's state was spread over seven sets, which each event had to keep in step. Time left was estimated in four places, in four ways,
+and a report's field meant an age or a time left depending on another field. Blame was a function of 60 lines with two timers inside it.
+
+## What replaced them
+
+- **The ledger** is a partition of the chunks by state, beside the copies that sites are to make. A site that is lost no longer keeps its share:
+  if it comes back with work, it has simply started those chunks again.
+- **`Pace::time_left`** is the one estimate. In a site's first round the quick chunks end first, so their mean is too low. The unfinished attempts'
+  times are therefore filled in by the same estimate, and the mean is worked out again.
+- **The table of blame** has no clock. A job has one deadline for its trials. Every regression script passed unchanged.
+
+## Longest first, without scattering the survey
+
+Pure list scheduling gives each site a random sample of chunk numbers, so no two outputs can be combined before they cross, and on these workloads
+an output is as large as an input. So the linear program still deals out blocks, and a list schedule moves only the chunks that would end late, for the
+best of 18 deadlines and choices. On `few-rounds`' second run (two seeds each):
+
+| price of a moved chunk, in partials | over the floor | surveys on the links |
+| --- | --- | --- |
+| 0.05 | 1.24, 1.20 | 4.1, 3.2 |
+| **0.3** | 1.18, 1.13 | 2.8, 2.5 |
+| 1 | 1.17, 1.20 | 2.4, 2.4 |
+
+Before, that run put 0.9 surveys on the links. The time is bought with bytes.
+
+## Copies in a first run
+
+| rule | `few-shots` | `few-rounds` |
+| --- | --- | --- |
+| before: one copy, if a slow chunk on the new slot would win | 2.99 | 1.74 |
+| any idle slot that would win on average, and three sites at most | 2.34 | 1.68 |
+| the same, but eagerly (if it takes under twice the time left) | 3.04, 3.56 | 1.64, 1.68 |
+| the slot that would end it soonest, busy or not, and no limit | 2.34, 2.56 | 1.44, 1.50 |
+
+The first wrong guess was that idle slots are free. Slow ones took the chunks, used up their copies and filled the links, and the fast slots that came free a second later
+could have none. The second was that a site which has finished nothing is as fast as the slowest that has: the slowest site of all was sent a stream of copies.
+
+## What the timelines showed
+
+- A fast site stayed 87% busy while copies waited there. Nodes whose last chunk had been long passed for slow, and were given no more. A node is now slow only at twice the site's time.
+- Chunks are copied because they are long, so counting them made the copying site seem slow. They no longer count towards its pace while costs are unknown.
+- A site whose chunks were nearly all overtaken was remembered as 37 s a chunk and not 50, and the next run took 1.86 floors. But each overtaken attempt
+  gives a bound: its age over the cost that the faster site measured. The highest is remembered.
+- Copying any attempt older than 30 s took slots from real work on `long-shots` (1.04 became 1.20). While chunks are unstarted, only an attempt that would outlast the plan, or may hang, is copied.
+
+## Plans on another thread
+
+A job asks, carries on with its last plan, and applies the answer to what is then still unstarted. The simulator charges 0.1 µs for each unit of the
+programs' squared size: about a millisecond for six sites, and seconds for twenty with several classes of cost. Charging measured time would have made runs differ.
