@@ -245,14 +245,15 @@ fn a_blind_plan_uses_idle_slots_although_another_site_needs_two_rounds() {
 fn a_blind_plan_assigns_chunks_that_fill_no_block() {
     let job = job(&[("home", "far", 1e3)], &[("home", 64), ("far", 64)]);
     let problem = Problem {
-        network: &job.network,
+        is_listed: false,
+        network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
         returned_bytes: 0,
-        sources: &job.sources,
+        sources: job.sources.clone(),
         unstarted: vec![7..8, 900..903].into(),
         is_informed: false,
-        costs: &job.costs,
+        costs: job.costs.clone(),
         sites: job.sites.iter().map(|(&site, it)| (site, job.slots(site, it))).collect(),
     };
     let plan = problem.solve(1.0);
@@ -320,4 +321,39 @@ fn a_slow_node_marks_nothing_once_the_neighbours_have_run() {
     (1_020..1_029).for_each(|chunk| learner.hear(sample(chunk, 1.0, false)));
     learner.revise(10, 0.3);
     assert!(learner.estimate().costs.total(Some(0..4_096)) < 4_096.0 + 20.0);
+}
+
+/// Two slots that take a second for an ordinary chunk, and two that take four. The slow site has
+/// all the chunks in its share.
+fn listed(costs: &[f64]) -> Plan {
+    let mut job = job(&[("home", "far", 1e6)], &[("home", 2), ("far", 2)]);
+    job.sites.insert(site("far"), (2, pace(4.0)));
+    let all = ChunkSet::from(0..costs.len() as u64);
+    let sites = job.sites.iter().map(|(&name, it)| (name, job.slots(name, it)));
+    let mut sites: BTreeMap<_, _> = sites.collect();
+    sites.get_mut(&site("far")).unwrap().assigned.update(&all);
+    let problem = Problem {
+        network: job.network,
+        link_share: 1.0,
+        chunk_bytes: 1,
+        returned_bytes: 0,
+        sources: job.sources,
+        unstarted: all,
+        is_informed: true,
+        costs: Costs::from_steps((1..).zip(costs.iter().copied())),
+        is_listed: true,
+        sites,
+    };
+    problem.solve(1.0)
+}
+
+#[test]
+fn few_chunks_go_longest_first_and_slow_slots_get_only_what_they_end_in_time() {
+    let plan = listed(&[1.0, 4.0, 1.0, 4.0]);
+    assert_near(plan.finish_s, 4.0);
+    assert_eq!(assigned(&plan, "home"), vec![1..2, 3..4].into());
+
+    let plan = listed(&[1.0; 4]);
+    assert_near(plan.finish_s, 2.0);
+    assert_eq!(assigned(&plan, "home"), (0..4).into());
 }
