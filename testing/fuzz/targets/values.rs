@@ -3,10 +3,10 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../../crates/runtime/daemon/src/gang/folder_protocol.rs"]
+#[path = "../../../crates/mpi/gang/src/folder_protocol.rs"]
 mod folder_protocol;
 #[allow(dead_code)]
-#[path = "../../../crates/runtime/daemon/src/gang/protocol.rs"]
+#[path = "../../../crates/mpi/gang/src/protocol.rs"]
 mod gang;
 
 use std::fmt::Debug;

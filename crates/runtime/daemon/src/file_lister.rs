@@ -81,7 +81,7 @@ impl FileLister {
                 heartbeat::answer_in_bulk(stream, self.find(pattern, searched)).await
             }
             HostQuery::Sees(marks) => {
-                let looking = blocking(move || Ok::<_, ApiError>(crate::gang::are_here(&marks)));
+                let looking = blocking(move || Ok::<_, ApiError>(gridspan_gang::are_here(&marks)));
                 heartbeat::answer_in_bulk(stream, looking).await
             }
             HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,

@@ -6,7 +6,6 @@ mod cache;
 mod calls;
 mod download;
 mod file_lister;
-mod gang;
 pub mod gateway;
 mod get;
 pub mod health;
@@ -20,6 +19,6 @@ pub mod replica;
 mod schemas;
 mod scratch;
 mod session;
-mod tasks;
-mod transfer;
 mod vitals;
+
+use gridspan_io::{tasks, transfer};

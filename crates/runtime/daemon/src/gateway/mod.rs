@@ -34,6 +34,7 @@ use std::{
 };
 
 use gridspan_blob::Store;
+use gridspan_gang::site_proxy::SiteProxies;
 use gridspan_identity::EnrolmentService;
 use gridspan_model::{JobId, Peer, Priority, Role, Site};
 use gridspan_protocol::call::{Call, Machine};
@@ -46,8 +47,8 @@ use self::{
     job::GatewayJob, read_limit::ReadLimiter,
 };
 use crate::{
-    cache::Cache, calls, file_lister::FileLister, gang::site_proxy::SiteProxies, get::Connections,
-    metrics, scratch, vitals::Vitals,
+    cache::Cache, calls, file_lister::FileLister, get::Connections, metrics, scratch,
+    vitals::Vitals,
 };
 
 /// A site reads ahead by this part of its leader's memory and disk budget. The rest of the disk

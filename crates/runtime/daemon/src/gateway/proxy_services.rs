@@ -1,18 +1,20 @@
 //! What a gateway provides to the site proxies that it runs.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_blob::{Blob as StoredBlob, Store};
-use gridspan_model::{JobId, Peer, Site, User, job::Blob};
-use gridspan_protocol::gang::{GangId, GangStatus};
-use gridspan_transport::Fabric;
-
-use super::{Context, cache, client_api, notification::Notification};
-use crate::gang::{
+use gridspan_gang::{
     mux::Channel,
     site_proxy::{Cache, Services},
 };
+use gridspan_model::{JobId, Peer, Priority, Site, User, job::Blob};
+use gridspan_protocol::gang::{GangId, GangStatus};
+use gridspan_transport::Fabric;
+use tokio::io::AsyncRead;
+
+use super::{Context, cache, client_api, notification::Notification};
+use crate::blob_store;
 
 impl Services for Context {
     fn fabric(&self) -> &Fabric {
@@ -25,6 +27,22 @@ impl Services for Context {
 
     fn scratch(&self) -> &Path {
         &self.data
+    }
+
+    fn load(&self, blob: Blob, range: Range<u64>) -> Box<dyn AsyncRead + Send + Unpin> {
+        let replicas = Vec::from_iter(self.fabric.config().replicas());
+        Box::new(blob_store::load_range(&self.fabric, &replicas, blob, range, Priority::Urgent))
+    }
+
+    fn save<'a>(
+        &'a self,
+        blob: Blob,
+        path: &'a Path,
+        lease: Duration,
+    ) -> BoxFuture<'a, io::Result<()>> {
+        let replicas = Vec::from_iter(self.fabric.config().replicas());
+        async move { blob_store::save_for(&self.fabric, &replicas, blob, path, lease).await }
+            .boxed()
     }
 
     fn report(&self, gang: GangId, status: GangStatus) -> BoxFuture<'_, ()> {

@@ -6,6 +6,7 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use futures::FutureExt;
+use gridspan_gang::rank_launcher;
 use gridspan_model::{Chunk, JobId, PartialId, Peer, User, job::Divisible};
 use gridspan_protocol::message::FromNode;
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
@@ -14,10 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{
     Context, allocation, combine, compute, job::NodeJob, load, prepare, session::SessionEvent,
 };
-use crate::{
-    gang::rank_launcher,
-    tasks::{Tasks, ticks},
-};
+use crate::tasks::{Tasks, ticks};
 
 /// The task that owns the node's state machine.
 pub struct Driver {
@@ -146,7 +144,12 @@ impl Driver {
                 let (sender, drained) = oneshot::channel();
                 self.drained = Some(sender);
                 self.tasks.stop_all(|&(_, task)| task == Task::LaunchRanks);
-                let task = rank_launcher::take(context, gang, gateway, drained);
+                let task = rank_launcher::take(
+                    super::rank_services::describe(context),
+                    gang,
+                    gateway,
+                    drained,
+                );
                 self.tasks.start(
                     (gang.job, Task::LaunchRanks),
                     task.map(move |()| Event::RanksEnded(gang)),

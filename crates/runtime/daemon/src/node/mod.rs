@@ -18,6 +18,7 @@ mod node_set;
 mod parts;
 mod prepare;
 mod program;
+mod rank_services;
 mod serve;
 mod session;
 mod unpacked;
@@ -37,6 +38,7 @@ use gridspan_executor::{
     host::Hardware,
     sandbox::{Cgroups, Isolation},
 };
+use gridspan_gang::rank_launcher::Readers;
 use gridspan_launcher::Interconnect;
 pub use gridspan_launcher::PMIX_STORE;
 use gridspan_model::{JobId, NodeId, Peer, Priority, Resources, Role, User, config::NodeConfig};
@@ -58,8 +60,7 @@ pub use self::leave::withdraw_empty;
 use self::{driver::Driver, host::Host, job::NodeJob};
 pub use crate::file_lister::FileLister;
 use crate::{
-    cache::Cache, calls, gang::rank_launcher::Readers, get::Connections, health, scratch,
-    tasks::ControlThread, vitals::Vitals,
+    cache::Cache, calls, get::Connections, health, scratch, tasks::ControlThread, vitals::Vitals,
 };
 
 /// At least two, so that a small combine need not wait for a large one. One core keeps up with the

@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use gridspan_gang::site_proxy::{Cache, CachedBlock};
 use gridspan_model::{
     Digest, Site, User,
     base::{BLOCK_BYTES, block_range},
@@ -22,7 +23,6 @@ use gridspan_scheduler::{cache::Directory, gateway::SourceFault};
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::{Context, InUse, PATIENCE, ask, ask_each, chunks, get, hosts, keep_later};
-use crate::gang::site_proxy::{Cache, CachedBlock};
 
 /// One gang's view of the cache.
 pub struct BlockCache {

@@ -1,0 +1,312 @@
+//! `--no-shared-folder`, for hosts that cannot mount one: each rank works in a whole copy of the folder.
+//!
+//! At a rank's checkpoints and at its end, what differs in its copy is **returned** to the job's
+//! folder, which is then saved and delivered like any other. A changed file is returned as a new
+//! one, so a name that no longer has the inode that a rank copied shows that another has changed it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File, Permissions},
+    os::unix::fs::{FileExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use fuser::Errno;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridspan_executor::sandbox::Policy;
+use gridspan_folder::{Change, InodeId, Operation, Place};
+use gridspan_model::{
+    folder::{Kind, Original, RawPath},
+    mpi::Rank,
+};
+use gridspan_protocol::gang::{FileSet, Loss};
+use gridspan_storage::base::original;
+use rustix::fs::{SeekFrom, seek};
+use tokio::sync::Mutex;
+use walkdir::WalkDir;
+
+use super::{super::RankLauncher, Folder, Resolved, open_file::OpenFile, server::inode_in};
+use crate::{folder_protocol::BLOCK_BYTES, lock, tasks::blocking};
+
+/// Enough to hide the round trips when there are many small files.
+const FILES_AT_ONCE: usize = 32;
+
+/// A file that is written again within one tick of the file system's clock keeps its stamp.
+const TICK: Duration = Duration::from_millis(20);
+
+/// No more are named, since the list goes into the log.
+const MAX_LOST: usize = 32;
+
+/// One rank's copy of the working directory.
+pub struct RankCopy {
+    root: PathBuf,
+    /// By relative path: the inode that it was copied from or returned as, and its state here then.
+    known: std::sync::Mutex<BTreeMap<PathBuf, (InodeId, Option<Original>)>>,
+    conflicts: std::sync::Mutex<BTreeSet<PathBuf>>,
+    returning: Mutex<()>,
+}
+
+/// A path that differs in a copy, and what is there now.
+type Difference = (PathBuf, Option<Original>);
+
+impl RankCopy {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, known: <_>::default(), conflicts: <_>::default(), returning: <_>::default() }
+    }
+
+    /// A folder comes before what is in it. Named pipes and sockets hold no data, and are left out.
+    async fn differences(&self) -> Result<Vec<Difference>> {
+        let (root, mut known) = (self.root.clone(), lock(&self.known).clone());
+        known.remove(Path::new(""));
+        blocking(move || {
+            let mut found = BTreeMap::new();
+            let entries = WalkDir::new(&root).follow_root_links(false).min_depth(1).into_iter();
+            for entry in entries.filter_entry(|entry| entry.file_name() != "__pycache__") {
+                let path = match entry.map(|entry| entry.into_path()) {
+                    // It may go while it is looked at.
+                    Err(error) if error.path().is_some_and(|path| !path.exists()) => continue,
+                    path => path?,
+                };
+                let Ok(Some(now)) = original(&path) else { continue };
+                let name = path.strip_prefix(&root)?.to_owned();
+                let is_same = known.remove(&name).and_then(|(_, was)| was).is_some_and(|was| {
+                    was == now
+                        || (&was.kind, &now.kind, was.mode)
+                            == (&Kind::Directory, &was.kind, now.mode)
+                });
+                found.extend((!is_same).then_some((name, Some(now))));
+            }
+            found.extend(known.into_keys().map(|name| (name, None)));
+            Ok(found.into_iter().collect())
+        })
+        .await
+    }
+
+    fn place(&self, name: &Path) -> Option<Place> {
+        let folder = lock(&self.known).get(name.parent()?)?.0;
+        Some(Place { folder, name: RawPath::new(name.file_name()?) })
+    }
+
+    fn note(&self, name: &Path, inode: InodeId, state: Option<Original>) {
+        lock(&self.known).insert(name.into(), (inode, state));
+    }
+}
+
+impl Folder {
+    /// Makes every rank's copy.
+    pub async fn copy_for_ranks(launcher: &Arc<RankLauncher>, policy: &mut Policy) -> Result<()> {
+        let (folder, work) = (Self::start(launcher, policy)?, &launcher.spec.work);
+        let shared = work.folder.as_ref().context("the job has no folder")?;
+        if let Some((own, _)) = folder.roots.iter().find(|(root, _)| shared.software.contains(root))
+        {
+            bail!(
+                "your ranks may need {}, which they cannot see without a shared folder. Send it with \
+                 --software, or give `--software none` to run what the site has installed",
+                own.display()
+            );
+        }
+        policy.readable.push(launcher.scratch.pieces());
+        policy.counted.push(launcher.scratch.pieces());
+        let top = match folder.resolve(&work.directory).await {
+            Resolved::Shared { inode, .. } => inode,
+            _ => {
+                folder
+                    .roots
+                    .iter()
+                    .find(|it| it.0 == work.directory)
+                    .context("the job's folder is gone")?
+                    .1
+            }
+        };
+        let is_left_out = |name: &Path| {
+            let path = work.directory.join(name);
+            name.ends_with("__pycache__")
+                || shared.copied_without.iter().flatten().any(|it| *it == path)
+        };
+        for copy in folder.copies.values() {
+            folder.fill(copy, top, is_left_out).await?;
+        }
+        tokio::time::sleep(TICK).await;
+        Ok(())
+    }
+
+    /// What the user's site will not show, such as a key, is left out.
+    async fn fill(
+        &self,
+        copy: &RankCopy,
+        top: InodeId,
+        is_left_out: impl Fn(&Path) -> bool,
+    ) -> Result<()> {
+        let (mut folders, mut others) = (vec![(PathBuf::new(), top)], Vec::new());
+        while let Some((name, inode)) = folders.pop() {
+            let entries = match self.entries(inode).await {
+                Err(Errno::EACCES) if inode != top => continue,
+                entries => entries.map_err(failure)?,
+            };
+            fs::create_dir(copy.root.join(&name))?;
+            copy.note(&name, inode, original(&copy.root.join(&name))?);
+            for (entry, inode, kind) in entries.into_iter().skip(2) {
+                match (name.join(&*entry), kind) {
+                    (name, _) if is_left_out(&name) => {}
+                    (name, Kind::Directory) => folders.push((name, inode)),
+                    (name, kind) => others.push((name, inode, kind)),
+                }
+            }
+        }
+        let each = |(name, inode, kind): (PathBuf, InodeId, Kind)| async move {
+            let path = copy.root.join(&name);
+            if let Kind::Link(target) = kind {
+                symlink(&*target, &path)?;
+            } else {
+                let attributes = self.attributes(inode).await.map_err(failure)?;
+                let mut file = File::create_new(&path)?;
+                match self.copy(inode, &mut file).await {
+                    Err(error) if is_denied(&error) => return Ok(fs::remove_file(path)?),
+                    outcome => outcome?,
+                }
+                file.set_modified(
+                    UNIX_EPOCH + Duration::from_nanos(attributes.modified.max(0) as u64),
+                )?;
+                file.set_permissions(Permissions::from_mode(attributes.mode & 0o777))?;
+            }
+            copy.note(&name, inode, original(&path)?);
+            Ok(())
+        };
+        stream::iter(others).map(each).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    /// The ranks have ended. Does nothing for ranks that never started.
+    pub async fn return_copies(&self) -> Result<()> {
+        for &rank in self.copies.keys() {
+            self.return_copy(rank).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn return_copy(&self, rank: Rank) -> Result<()> {
+        let has_started = self.started.borrow().values().any(|&started| started == rank);
+        let Some(copy) = self.copies.get(&rank).filter(|_| has_started) else { return Ok(()) };
+        let _alone = copy.returning.lock().await;
+        let differences = copy.differences().await?;
+        for (name, now) in differences.iter().rev() {
+            self.take_away(copy, rank, name, now.as_ref()).await;
+        }
+        let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));
+        let (folders, others): (Vec<_>, Vec<_>) =
+            made.partition(|(_, now)| now.kind == Kind::Directory);
+        let each = |(name, now): (PathBuf, Original)| async move {
+            self.give_back(copy, rank, &name, now).await.with_context(|| name.display().to_string())
+        };
+        stream::iter(folders).then(each).try_collect::<()>().await?;
+        stream::iter(others).map(each).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        if !differences.is_empty() {
+            tokio::time::sleep(TICK).await;
+        }
+        Ok(())
+    }
+
+    /// Removes what the rank copied, but nothing that another rank has put in its place or in it.
+    async fn take_away(&self, copy: &RankCopy, rank: Rank, name: &Path, now: Option<&Original>) {
+        let known = lock(&copy.known).get(name).cloned();
+        let Some(((inode, was), at)) = known.zip(copy.place(name)) else { return };
+        if was.is_none_or(|was| was.kind != Kind::Directory) {
+            self.record(rank, Change::Remove { inode, at });
+        } else if now.is_some_and(|now| now.kind == Kind::Directory) {
+            return;
+        } else if self.operate(rank, Operation::Remove { at, is_folder: true }).await.err()
+            == Some(Errno::ENOTEMPTY)
+        {
+            lock(&copy.conflicts).insert(name.into());
+        }
+        lock(&copy.known).remove(name);
+    }
+
+    async fn give_back(
+        &self,
+        copy: &RankCopy,
+        rank: Rank,
+        name: &Path,
+        now: Original,
+    ) -> Result<()> {
+        let mut at = copy.place(name).context("its folder was not returned")?;
+        let inode = loop {
+            let make = Operation::Make {
+                at: at.clone(),
+                kind: now.kind.clone(),
+                mode: now.mode,
+                is_exclusive: true,
+            };
+            match self.operate(rank, make).await {
+                Err(Errno::EEXIST) => {}
+                made => break made.and_then(inode_in).map_err(failure)?.0.id,
+            }
+            match self.look_up(at.clone()).await {
+                // Ranks often all make one folder or link.
+                Ok(there) if there.kind == now.kind && now.kind != Kind::File => break there.id,
+                _ => lock(&copy.conflicts).insert(name.into()),
+            };
+            at.name = RawPath::new(format!("{}.from-rank-{rank}", at.name.display()));
+        };
+        let file = OpenFile::new(inode);
+        if now.kind == Kind::File {
+            // If this is cut short, the next attempt replaces it.
+            copy.note(name, inode, None);
+            self.write_file(&file, rank, &copy.root.join(name), now.bytes).await?;
+        }
+        let bytes = (now.kind == Kind::File).then_some(now.bytes);
+        file.set(self, rank, bytes, Some(now.mode), Some(now.modified)).await.map_err(failure)?;
+        copy.note(name, inode, Some(now));
+        Ok(())
+    }
+
+    /// Holes stay holes.
+    async fn write_file(&self, to: &OpenFile, rank: Rank, path: &Path, length: u64) -> Result<()> {
+        let launcher = self.launcher.upgrade().context("the ranks have ended")?;
+        let (view, path) = (launcher.view()?.clone(), path.to_owned());
+        let from = Arc::new(blocking(move || view.open(&path)).await?);
+        ensure!(from.metadata()?.is_file(), "it is no longer a file");
+        let mut offset = 0;
+        while offset < length {
+            let start = match seek(&*from, SeekFrom::Data(offset)) {
+                Err(rustix::io::Errno::NXIO) => break,
+                start => start?.min(length),
+            };
+            let (from, mut bytes) =
+                (from.clone(), vec![0; BLOCK_BYTES.min(length - start) as usize]);
+            let bytes =
+                blocking(move || from.read_exact_at(&mut bytes, start).map(|()| bytes)).await?;
+            to.write(self, rank, Some(start), &bytes).await?;
+            offset = start + bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// The conflicts so far. A checkpoint also lacks the changes of ranks that take none.
+    pub async fn losses_of_copies(&self, file_set: FileSet) -> Result<Vec<(Loss, PathBuf)>> {
+        let launcher = self.launcher.upgrade().context("the ranks have ended")?;
+        let mut lost = Vec::new();
+        for (&rank, copy) in &self.copies {
+            lost.extend(lock(&copy.conflicts).iter().map(|name| (Loss::Conflict, name.clone())));
+            if file_set != FileSet::Outputs
+                && launcher.spec.work.trigger.checkpointing_rank(rank) != rank
+            {
+                lost.extend(
+                    copy.differences().await?.into_iter().map(|(name, _)| (Loss::Restart, name)),
+                );
+            }
+        }
+        lost.truncate(MAX_LOST);
+        Ok(lost)
+    }
+}
+
+fn failure(errno: Errno) -> anyhow::Error {
+    anyhow!(std::io::Error::from_raw_os_error(errno.code()))
+}
+
+fn is_denied(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &std::io::Error| it.raw_os_error() == Some(libc::EACCES))
+}

@@ -1,0 +1,253 @@
+//! The files that ranks have open on this node, and their locks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use fuser::Errno;
+use gridspan_folder::{Freed, InodeId, Lock, LockOwner, Refusal, Stretch};
+use gridspan_model::mpi::Rank;
+use tokio_util::sync::CancellationToken;
+
+use super::{Folder, Outcome, open_file::OpenFile};
+use crate::{
+    folder_protocol::{Attributes, Request, Submission},
+    lock,
+};
+
+/// A node's open files.
+#[derive(Default)]
+pub struct Handles {
+    opened: u64,
+    handles: HashMap<u64, Handle>,
+    files: HashMap<InodeId, Shared>,
+}
+
+/// One `open` of a file.
+#[derive(Clone)]
+pub struct Handle {
+    pub file: Arc<OpenFile>,
+    pub rank: Rank,
+    pub flags: i32,
+    /// The file's version when it was opened, until Linux has surely dropped any older pages.
+    version: Option<u64>,
+    /// What has been read without a jump.
+    run: (u64, u64),
+}
+
+struct Shared {
+    file: Arc<OpenFile>,
+    handles: BTreeSet<u64>,
+    /// Who may hold a lock, and through which handle.
+    lockers: BTreeMap<LockOwner, u64>,
+    held_back: Vec<Freed>,
+}
+
+impl Handle {
+    /// Every read and write is then as if it had a sync of its own, which is what MPI-IO needs.
+    pub fn is_uncached(&self) -> bool {
+        self.flags & libc::O_DSYNC != 0
+    }
+}
+
+impl Handles {
+    pub fn files(&self) -> Vec<Arc<OpenFile>> {
+        self.files.values().map(|it| it.file.clone()).collect()
+    }
+
+    pub fn file(&self, id: InodeId) -> Option<Arc<OpenFile>> {
+        Some(self.files.get(&id)?.file.clone())
+    }
+
+    /// The file, if it is open more than once.
+    pub fn shared_file(&self, id: InodeId) -> Option<Arc<OpenFile>> {
+        Some(self.files.get(&id).filter(|it| it.handles.len() > 1)?.file.clone())
+    }
+
+    /// The ranks that may write to a file through a mapping.
+    pub fn mappers(&self, id: InodeId) -> impl Iterator<Item = Rank> {
+        let handles = self.files.get(&id).into_iter().flat_map(|it| &it.handles);
+        let handles = handles.map(|number| &self.handles[number]);
+        handles.filter(|it| it.flags & libc::O_ACCMODE == libc::O_RDWR).map(|it| it.rank)
+    }
+
+    /// Takes out what belongs to a removed file that is open here, until that is closed.
+    pub fn hold_back(&mut self, freed: &mut Vec<Freed>) {
+        freed.retain(|it| {
+            let open = it.removed.and_then(|id| self.files.get_mut(&id));
+            open.map(|file| file.held_back.push(it.clone())).is_none()
+        });
+    }
+
+    /// Notes a read, and returns the offset from which the handle has read without a jump. Linux
+    /// may make a few reads at once, so a step back is no jump.
+    pub fn note_read(&mut self, number: u64, start: u64, end: u64) -> u64 {
+        let Some(Handle { run, .. }) = self.handles.get_mut(&number) else { return start };
+        let is_near = (run.0..=run.1 + 4 * (end - start)).contains(&start);
+        *run = if is_near { (run.0, run.1.max(end)) } else { (start, end) };
+        run.0
+    }
+}
+
+impl Folder {
+    /// Returns the handle's number, the attributes, and whether Linux may keep its pages.
+    pub(super) async fn open(
+        self: &Arc<Self>,
+        id: InodeId,
+        rank: Rank,
+        flags: i32,
+        made: Option<(Attributes, Vec<Stretch>)>,
+    ) -> Outcome<(u64, Attributes, bool)> {
+        let (number, file) = {
+            let Handles { opened, handles, files } = &mut *lock(&self.handles);
+            let (handles_of_file, lockers, held_back) = Default::default();
+            let new = || Shared {
+                file: OpenFile::new(id).into(),
+                handles: handles_of_file,
+                lockers,
+                held_back,
+            };
+            let shared = files.entry(id).or_insert_with(new);
+            *opened += 1;
+            shared.handles.insert(*opened);
+            handles.insert(
+                *opened,
+                Handle { file: shared.file.clone(), rank, flags, version: None, run: (0, 0) },
+            );
+            (*opened, shared.file.clone())
+        };
+        let is_new = made.as_ref().is_some_and(|it| it.0.bytes == 0);
+        let found = match made.and_then(|(it, stretches)| file.begin_with(it, stretches)) {
+            Some(attributes) => Ok(attributes),
+            None => file.refresh(self).await,
+        };
+        match found.and_then(|it| self.admit(&it, flags, is_new).map(|()| it)) {
+            Ok(attributes) => {
+                let version = attributes.version;
+                lock(&self.handles)
+                    .handles
+                    .entry(number)
+                    .and_modify(|it| it.version = Some(version));
+                Ok((number, attributes, self.is_cached(id, version)))
+            }
+            Err(errno) => {
+                self.release(number).await;
+                Err(errno)
+            }
+        }
+    }
+
+    /// A call through a handle shows that its `open` is over, and has dropped any stale pages.
+    pub(super) fn handle(&self, number: u64) -> Outcome<Handle> {
+        let mut handles = lock(&self.handles);
+        let handle = handles.handles.get_mut(&number).ok_or(Errno::EBADF)?;
+        if let Some(version @ 1..) = handle.version.take() {
+            lock(&self.cached).insert(handle.file.id, version);
+        }
+        Ok(handle.clone())
+    }
+
+    /// Makes what other nodes have published visible through descriptors that are open already.
+    pub(super) async fn revalidate(&self, file: &OpenFile) -> Outcome<()> {
+        let version = file.refresh(self).await?.version;
+        if !self.is_cached(file.id, version) {
+            file.drop_pages().await;
+            lock(&self.cached).insert(file.id, version);
+        }
+        file.push_length(self).await
+    }
+
+    /// A process has closed a descriptor, which ends its `fcntl` locks on the file.
+    pub(super) async fn close(&self, number: u64, process: u64) -> Outcome<()> {
+        let Handle { file, rank, .. } = self.handle(number)?;
+        file.publish(self, Some(rank)).await;
+        self.unlock_where(file.id, |owner, _| owner.id == process && !owner.is_flock).await;
+        Ok(())
+    }
+
+    /// The last descriptor and the last mapping of a handle are gone.
+    pub(super) async fn release(self: &Arc<Self>, number: u64) {
+        let Ok(Handle { file, rank, .. }) = self.handle(number) else { return };
+        file.publish(self, Some(rank)).await;
+        self.unlock_where(file.id, |_, through| through == number).await;
+        let mut handles = lock(&self.handles);
+        handles.handles.remove(&number);
+        handles.files.entry(file.id).and_modify(|it| _ = it.handles.remove(&number));
+        if handles.files.get(&file.id).is_some_and(|it| it.handles.is_empty()) {
+            let held_back = handles.files.remove(&file.id).map(|it| it.held_back);
+            drop(handles);
+            held_back.into_iter().filter(|it| !it.is_empty()).for_each(|it| self.free(it));
+        }
+    }
+
+    /// As on NFS, an unlock publishes what was written, and a lock takes in what others have.
+    pub(super) async fn lock(
+        &self,
+        number: u64,
+        lock: Lock,
+        waiting: Option<CancellationToken>,
+    ) -> Outcome<()> {
+        let Handle { file, rank, .. } = self.handle(number)?;
+        let is_taken = lock.kind.is_some();
+        if is_taken {
+            let mut handles = super::lock(&self.handles);
+            handles.files.entry(file.id).and_modify(|it| _ = it.lockers.insert(lock.owner, number));
+        }
+        self.publish_with_mappings(&file, rank).await;
+        // Linux reports the end of an `flock` only some time after the holder's `close` returns.
+        let waits = waiting.is_some() || lock.owner.is_flock;
+        loop {
+            match self
+                .proxy
+                .ask(Request::Submit(rank, Submission::Lock { lock: lock.clone(), waits }))
+                .await
+            {
+                Ok(_) if is_taken => return self.revalidate(&file).await,
+                Ok(_) => return Ok(()),
+                Err(Refusal::Locked) if waiting.as_ref().is_some_and(|it| it.is_cancelled()) => {
+                    return Err(Errno::EINTR);
+                }
+                Err(Refusal::Locked) if waiting.is_some() => {}
+                Err(refusal) => return Err(self.errno(refusal)),
+            }
+        }
+    }
+
+    pub(super) async fn publish_with_mappings(&self, file: &OpenFile, rank: Rank) {
+        if lock(&self.handles).mappers(file.id).any(|it| it == rank) {
+            file.drop_pages().await;
+        }
+        file.publish(self, Some(rank)).await;
+    }
+
+    async fn unlock_where(&self, inode: InodeId, is_ended: impl Fn(&LockOwner, u64) -> bool) {
+        let ended = lock(&self.handles).files.get_mut(&inode).map(|file| {
+            Vec::from_iter(file.lockers.extract_if(.., |owner, through| is_ended(owner, *through)))
+        });
+        for (owner, _) in ended.into_iter().flatten() {
+            let lock = Lock { inode, owner, range: 0..u64::MAX, kind: None };
+            let _ =
+                self.proxy.ask(Request::Submit(0, Submission::Lock { lock, waits: false })).await;
+        }
+    }
+
+    fn is_cached(&self, id: InodeId, version: u64) -> bool {
+        self.is_alone || lock(&self.cached).get(&id).copied().unwrap_or(0) == version
+    }
+
+    /// Whoever makes a file may write it, whatever mode they give it.
+    pub(super) fn admit(&self, file: &Attributes, flags: i32, is_new: bool) -> Outcome<()> {
+        match flags & libc::O_ACCMODE {
+            libc::O_RDONLY => Ok(()),
+            _ if !file.is_writable => Err(self.errno(Refusal::ReadOnly)),
+            _ if file.was_linked => Err(self.refuse(
+                Errno::EACCES,
+                "a file that had several hard links when the job began cannot be changed, since its \
+                 other names would not follow: make them copies or symbolic links",
+            )),
+            _ if file.mode & 0o200 == 0 && !is_new => Err(Errno::EACCES),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! The shared folder as one node's ranks see it: a FUSE mount, served by their rank launcher.
+//!
+//! Names and attributes come from the site proxy's mirror each time, so they are never stale. What
+//! a rank writes goes to this node's disk, and is **published** to the mirror when the rank closes
+//! or syncs the file, unlocks it or takes a checkpoint, and otherwise once a second.
+
+mod copies;
+mod fuse;
+mod handles;
+mod names;
+mod open_file;
+mod pieces;
+mod proxy;
+mod server;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use fuser::Errno;
+use gridspan_executor::sandbox::{Policy, Programs, Sandbox};
+use gridspan_folder::{Change, Freed, InodeId, Refusal, mount_points};
+use gridspan_model::mpi::Rank;
+use tokio::{
+    sync::{SetOnce, watch},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+pub use self::names::Resolved;
+use self::{handles::Handles, names::Stubs, open_file::OpenFile, pieces::Pieces, proxy::Proxy};
+use super::{
+    RankLauncher,
+    base::{self, Base},
+};
+use crate::{
+    folder_protocol::{Reply, Request, Submission},
+    lock,
+    protocol::{FromRankLauncher, Stream},
+};
+
+/// How soon a user who follows a log sees a line of it.
+const PUBLISH_EVERY: Duration = Duration::from_secs(1);
+
+/// A rank may write before its start is reported. A process that is no rank's waits this long.
+const START_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Ranks are killed before their waiting calls fail, or they would print errors and act on them.
+const KILLING_TIME: Duration = Duration::from_secs(1);
+
+/// A program that keeps trying must not flood the log.
+const MAX_NOTES: usize = 10;
+
+/// What a call on the folder gives a rank.
+type Outcome<T> = Result<T, Errno>;
+
+/// One rank launcher's part in a shared folder.
+pub struct Folder {
+    launcher: Weak<RankLauncher>,
+    roots: Vec<(PathBuf, InodeId)>,
+    /// The node's own folders within those.
+    kept: Vec<PathBuf>,
+    /// No other node can change the folder, so Linux may keep all that it learns.
+    is_alone: bool,
+    proxy: Proxy,
+    base: Arc<Base>,
+    pub pieces: Pieces,
+    handles: Mutex<Handles>,
+    /// The version of each changed file that Linux may have pages of.
+    cached: Mutex<HashMap<InodeId, u64>>,
+    /// The user's files of which the log knows that they have been read.
+    read: Mutex<BTreeSet<InodeId>>,
+    stubs: Mutex<Stubs>,
+    programs: SetOnce<Programs>,
+    /// By the ids that they have in their sandbox.
+    started: watch::Sender<BTreeMap<i32, Rank>>,
+    /// How many checkpoints each rank has taken.
+    points: Mutex<BTreeMap<Rank, u64>>,
+    /// The points that may hold a rank's later writes to a mapping, counted as in `points`.
+    blurred: Mutex<BTreeSet<u64>>,
+    notes: Mutex<BTreeSet<String>>,
+    /// Each rank's own copy, if the folder is not mounted.
+    copies: BTreeMap<Rank, copies::RankCopy>,
+}
+
+impl Folder {
+    /// Connects to the site proxy.
+    fn start(launcher: &Arc<RankLauncher>, policy: &Policy) -> Result<Arc<Self>> {
+        let (spec, directory) = (&launcher.spec, &launcher.spec.work.directory);
+        let shared = spec.work.folder.as_ref().context("the job shares no folder")?;
+        let mut roots = mount_points(directory, &shared.others());
+        // Folders on the node's own path are its operator's, and the site's build is used.
+        let lists = ["PATH", "LD_LIBRARY_PATH"].into_iter().flat_map(std::env::var_os);
+        let installed =
+            Vec::from_iter(lists.flat_map(|list| Vec::from_iter(std::env::split_paths(&list))));
+        roots.retain(|(root, _)| {
+            directory.starts_with(root)
+                || !shared.software.contains(root)
+                || !installed.iter().any(|bin| bin.starts_with(root))
+        });
+        ensure!(
+            roots[0].0.parent().is_some(),
+            "ranks cannot share `/`: work in a folder of your own"
+        );
+        // A user may work in a home folder that holds Gridspan's data, or has the same path as one.
+        let node = &launcher.node;
+        let program = std::env::current_exe()?;
+        let libraries = ["", "../lib"].map(|folder| program.with_file_name(folder));
+        // A shared file's folder shows nothing else, and would hide the libraries that ranks load.
+        let libraries =
+            libraries.iter().filter(|_| shared.shares.iter().any(|share| share.is_file));
+        let own = policy
+            .writable
+            .iter()
+            .chain([&node.data, &node.host_data, &policy.scratch])
+            .chain(libraries);
+        let mut kept = Vec::from_iter(own.flat_map(std::fs::canonicalize));
+        kept.sort();
+        kept.dedup_by(|inner, outer| inner.starts_with(outer));
+        kept.retain(|it| roots.iter().any(|root| it.starts_with(&root.0) && *it != root.0));
+        kept.retain(|it| !directory.starts_with(it));
+        let ranks: u32 = spec.parts.iter().map(|part| part.ranks).sum();
+        let folder = Arc::new(Self {
+            launcher: Arc::downgrade(launcher),
+            is_alone: spec.ranks.len() == ranks as usize,
+            proxy: Proxy::new(launcher.mux.clone()),
+            base: base::start(launcher),
+            pieces: Pieces::new(launcher.scratch.pieces())?,
+            points: Mutex::new(spec.ranks.keys().map(|&rank| (rank, 0)).collect()),
+            roots,
+            kept,
+            handles: Mutex::default(),
+            cached: Mutex::default(),
+            read: Mutex::default(),
+            stubs: Mutex::default(),
+            programs: SetOnce::new(),
+            started: watch::Sender::default(),
+            blurred: Mutex::default(),
+            notes: Mutex::default(),
+            copies: (spec.ranks.keys().filter(|_| shared.is_copied()))
+                .map(|&rank| (rank, copies::RankCopy::new(launcher.scratch.directory(rank))))
+                .collect(),
+        });
+        let _ = launcher.folder.set(folder.clone());
+        launcher.spawn(proxy::carry(folder.clone()));
+        Ok(folder)
+    }
+
+    pub fn is_mounted(&self) -> bool {
+        self.copies.is_empty()
+    }
+
+    /// Starts the sandbox with the folder mounted in it.
+    pub async fn mount(launcher: &Arc<RankLauncher>, policy: &mut Policy) -> Result<Sandbox> {
+        let folder = Self::start(launcher, policy)?;
+        launcher.spawn(folder.clone().publish_regularly());
+        for path in &folder.kept {
+            folder.make_room_for(path).await;
+        }
+        // The sandbox can count only what it sees.
+        policy.readable.push(launcher.scratch.pieces());
+        policy.counted.push(launcher.scratch.pieces());
+        policy.served = folder.roots.iter().map(|(path, _)| path.clone()).collect();
+        policy.kept = folder.kept.clone();
+        let (runtime, ended) = (tokio::runtime::Handle::current(), launcher.over.child_token());
+        let (stop, ending) = (launcher.stop.clone(), ended.clone());
+        launcher.spawn(async move {
+            stop.cancelled().await;
+            sleep(KILLING_TIME).await;
+            ending.cancel();
+        });
+        let serve = move |devices: Vec<_>, programs| {
+            let _ = folder.programs.set(programs);
+            let mut roots = folder.roots.iter().zip(devices);
+            roots.try_for_each(|(root, device)| {
+                fuse::serve(&folder, root.1, device, &runtime, &ended)
+            })
+        };
+        Ok(Sandbox::start_served(policy, serve).await?)
+    }
+
+    /// A rank has been started as the sandbox's process of this id.
+    pub fn note_start(&self, rank: Rank, id: i32) {
+        self.started.send_modify(|started| _ = started.insert(id, rank));
+    }
+
+    /// Puts the rank's checkpoint in the log, after all that it has written.
+    pub async fn mark_point(&self, rank: Rank) {
+        for file in self.open_files() {
+            #[cfg(feature = "planted")]
+            if self.launcher.upgrade().is_some_and(|it| super::planted::forgets_open_files(&it)) {
+                continue;
+            }
+            self.publish_with_mappings(&file, rank).await;
+        }
+        lock(&self.points).entry(rank).and_modify(|points| *points += 1);
+        self.record(rank, Change::Point);
+        self.proxy.all_recorded().await;
+    }
+
+    /// Linux does not say whose mapping a page was written through. The bytes count as those of the
+    /// rank that has taken the fewest checkpoints, so that none misses them. The checkpoints that only
+    /// the other ranks have taken may then hold too much.
+    fn attribute_mapped_write(&self, file: InodeId) -> Option<Rank> {
+        let mappers = Vec::from_iter(lock(&self.handles).mappers(file));
+        let points = lock(&self.points);
+        let taken = || mappers.iter().map(|rank| (points[rank], *rank));
+        let ((fewest, rank), (most, _)) = (taken().min()?, taken().max()?);
+        lock(&self.blurred).extend(fewest + 1..=most);
+        Some(rank)
+    }
+
+    /// Whether this incarnation's checkpoint may hold what a rank wrote after taking it.
+    pub fn is_blurred(&self, point: u64) -> bool {
+        lock(&self.blurred).contains(&point)
+    }
+
+    /// Returns once the site proxy has all that the ranks have written.
+    pub async fn publish_all(&self) {
+        for file in self.open_files() {
+            file.publish(self, None).await;
+        }
+        self.proxy.all_recorded().await;
+    }
+
+    async fn publish_regularly(self: Arc<Self>) {
+        loop {
+            sleep(PUBLISH_EVERY).await;
+            for file in self.open_files() {
+                file.publish_if_named(&self).await;
+            }
+        }
+    }
+
+    fn open_files(&self) -> Vec<Arc<OpenFile>> {
+        lock(&self.handles).files()
+    }
+
+    fn first_rank(&self) -> Rank {
+        *lock(&self.points).keys().next().expect("a rank launcher has ranks")
+    }
+
+    /// The rank to which the thread of this id belongs.
+    async fn rank_of(&self, thread: u32) -> Rank {
+        let (first, ranks) = (self.first_rank(), lock(&self.points).len());
+        let Some(programs) = self.programs.get().filter(|_| ranks > 1) else { return first };
+        let known = self.started.borrow().get(&(thread as i32)).copied();
+        let Some(id) = known.is_none().then(|| programs.ancestor_of(thread as i32)).flatten()
+        else {
+            return known.unwrap_or(first);
+        };
+        let mut started = self.started.subscribe();
+        let _ = timeout(
+            START_PATIENCE,
+            started.wait_for(|it| it.contains_key(&id) || it.len() == ranks),
+        )
+        .await;
+        started.borrow().get(&id).copied().unwrap_or(first)
+    }
+
+    /// Asks the site proxy. If the answer lies in a folder of the user's that has not been listed,
+    /// it has that listed and asks again.
+    async fn ask(&self, request: impl Fn() -> Request) -> Result<Reply, Refusal> {
+        loop {
+            match self.proxy.ask(request()).await {
+                Err(Refusal::Unlisted(id)) => {
+                    self.proxy.ask(Request::Submit(0, Submission::List(id))).await?
+                }
+                answer => return answer,
+            };
+        }
+    }
+
+    /// Sends a change without waiting for its answer. It reaches the site before any later request.
+    fn record(&self, rank: Rank, change: Change) {
+        drop(self.proxy.ask(Request::Submit(rank, Submission::Record(change))));
+    }
+
+    /// The bytes of a file that has been removed stay for as long as it is open here.
+    fn free(self: &Arc<Self>, mut freed: Vec<Freed>) {
+        lock(&self.handles).hold_back(&mut freed);
+        let folder = self.clone();
+        spawn_blocking(move || {
+            freed.iter().for_each(|it| folder.pieces.free(it.piece, it.range.clone()))
+        });
+    }
+
+    /// Says in the job's log why a call has failed.
+    fn refuse(&self, errno: Errno, why: &str) -> Errno {
+        let mut notes = lock(&self.notes);
+        if let Some(launcher) = self.launcher.upgrade()
+            && notes.len() < MAX_NOTES
+            && notes.insert(why.into())
+        {
+            let bytes = format!("gridspan: {}: {why}\n", launcher.name(self.first_rank())).into();
+            let note = FromRankLauncher::Printed { stream: Stream::Error, bytes };
+            launcher.clone().spawn(async move { launcher.say(note).await });
+        }
+        errno
+    }
+
+    fn errno(&self, refusal: Refusal) -> Errno {
+        match refusal {
+            Refusal::Missing => Errno::ENOENT,
+            Refusal::Exists => Errno::EEXIST,
+            Refusal::NotFolder => Errno::ENOTDIR,
+            Refusal::IsFolder => Errno::EISDIR,
+            Refusal::NotEmpty => Errno::ENOTEMPTY,
+            Refusal::Loop => Errno::EINVAL,
+            Refusal::Locked => Errno::EAGAIN,
+            Refusal::Denied(_) => Errno::EACCES,
+            Refusal::Stale | Refusal::Unlisted(_) => Errno::ESTALE,
+            Refusal::ReadOnly => self.refuse(
+                Errno::EROFS,
+                "ranks can write only in the folder from which mpirun was given: add others \
+                 with --share",
+            ),
+        }
+    }
+
+    /// Trouble with this node's disk or links ends the incarnation. The rank only waits for that,
+    /// since a program may pass over an error and carry on without its file.
+    pub async fn halt<T>(&self, error: io::Error, is_disks: bool) -> T {
+        if let Some(launcher) = self.launcher.upgrade() {
+            let why =
+                format!("{} lost its shared folder: {error}", launcher.name(self.first_rank()));
+            match is_disks {
+                true => launcher.cordon(why).await,
+                false => launcher.say(FromRankLauncher::Lost(why)).await,
+            }
+        }
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,503 @@
+//! A file that ranks on this node have open: what they know of it, and what they have written to it.
+
+use std::{collections::BTreeMap, fs::File, io, ops::Range, sync::OnceLock};
+
+use fuser::{Errno, INodeNo, Notifier};
+use futures::future::try_join_all;
+use gridspan_folder::{
+    Change, Found, InodeId, Lock, LockKind, LockOwner, PieceId, Refusal, Source, Store, Stretch,
+};
+use gridspan_model::{base, folder::Modified, mpi::Rank};
+use rangemap::RangeMap;
+use tokio::sync::{Mutex, RwLock};
+
+use super::{Folder, Outcome};
+use crate::{
+    folder_protocol::{Attributes, PAGE, Reply, Request, Submission, blocks_of},
+    lock,
+};
+
+/// Nearly every file is in fewer stretches. The rest of a file's are asked for when it is read.
+const FIRST_STRETCHES: usize = 256;
+
+const REMOVED: &str = "a file that is open here was removed on another node, and as on NFS it can \
+                       no longer be read: close it on all ranks before one removes it";
+
+type Layout = RangeMap<u64, Option<Source>>;
+
+/// What all the descriptors of one file on one node share.
+pub struct OpenFile {
+    pub id: InodeId,
+    state: Mutex<State>,
+    /// Held by each read for Linux, which keeps a page locked meanwhile.
+    pub reading: RwLock<()>,
+    pub kernel: OnceLock<Notifier>,
+}
+
+#[derive(Default)]
+struct State {
+    /// As the site last gave them. `links` is 0 once the file is known to have no name.
+    attributes: Option<Attributes>,
+    /// These two include the drafts. The layout has gaps where the site has not been asked.
+    bytes: u64,
+    layout: Layout,
+    /// The sources of the pages that Linux has been given, for a file that may be mapped.
+    served: Layout,
+    drafts: BTreeMap<Rank, Draft>,
+    /// Linux surely knows that the file is at least this long.
+    known_bytes: u64,
+}
+
+/// A piece that is still being written.
+struct Draft {
+    piece: PieceId,
+    file: File,
+    bytes: u64,
+    extents: RangeMap<u64, Source>,
+    /// Its place in the file is then only a guess until the sequencer has given it one.
+    is_append: bool,
+}
+
+impl OpenFile {
+    pub fn new(id: InodeId) -> Self {
+        Self { id, state: Mutex::default(), reading: RwLock::default(), kernel: OnceLock::new() }
+    }
+
+    /// Takes in what other nodes have published.
+    pub async fn refresh(&self, folder: &Folder) -> Outcome<Attributes> {
+        let mut state = self.state.lock().await;
+        state.refresh(folder, self.id).await?;
+        state.attributes()
+    }
+
+    /// Saves asking the site again about a file that has just been made.
+    pub fn begin_with(
+        &self,
+        attributes: Attributes,
+        stretches: Vec<Stretch>,
+    ) -> Option<Attributes> {
+        let mut state = self.state.try_lock().ok().filter(|it| it.attributes.is_none())?;
+        state.adopt(attributes, stretches);
+        state.attributes().ok()
+    }
+
+    /// Short at the file's end. The rank has read from `run_start` on without a jump.
+    pub async fn read(
+        &self,
+        folder: &Folder,
+        range: Range<u64>,
+        run_start: u64,
+        fills_pages: bool,
+    ) -> Outcome<Vec<u8>> {
+        loop {
+            let mut state = self.state.lock().await;
+            let (pages, range) =
+                (range.clone(), range.start..range.end.min(state.bytes).max(range.start));
+            let stretches = state.stretches(folder, self.id, range.clone()).await?;
+            let may_be_mapped = || lock(&folder.handles).mappers(self.id).next().is_some();
+            if fills_pages && !folder.is_alone && !pages.is_empty() && may_be_mapped() {
+                state.served.insert(pages, None);
+                state.served.extend(stretches.iter().cloned());
+            }
+            let Attributes { found, version, .. } = state.attributes()?;
+            drop(state);
+            if let Some(bytes) =
+                self.load(folder, found.as_deref(), &stretches, run_start..range.end).await?
+            {
+                return Ok(bytes);
+            }
+            // Those bytes have been overwritten, or the file is gone.
+            if self.refresh(folder).await?.version != version {
+                continue;
+            }
+            // The site that freed them may be further on in the log than this one.
+            self.catch_up(folder).await;
+            if self.refresh(folder).await?.version == version {
+                return Err(folder.refuse(Errno::ESTALE, REMOVED));
+            }
+        }
+    }
+
+    /// Returns once this site has all that is in the log now. The sequencer's answers follow the
+    /// log, so any question will do.
+    async fn catch_up(&self, folder: &Folder) {
+        let owner = LockOwner { node: folder.first_rank(), id: 0, is_flock: false };
+        let lock = Lock { inode: self.id, owner, range: 0..1, kind: Some(LockKind::Shared) };
+        let _ = folder.proxy.ask(Request::Submit(0, Submission::TestLock(lock))).await;
+    }
+
+    /// With no offset, it appends. `None` if it would have to wait, and nothing was written.
+    pub fn write_now(
+        &self,
+        folder: &Folder,
+        rank: Rank,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> Option<io::Result<()>> {
+        Some(self.state.try_lock().ok()?.write(folder, self.id, rank, offset, bytes))
+    }
+
+    pub async fn write(
+        &self,
+        folder: &Folder,
+        rank: Rank,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        self.state.lock().await.write(folder, self.id, rank, offset, bytes)
+    }
+
+    /// Writes back whole pages of a mapping. Ranks elsewhere may have written other bytes of them,
+    /// so only the bytes count that differ from what Linux was given.
+    pub async fn write_pages(
+        &self,
+        folder: &Folder,
+        rank: Rank,
+        offset: u64,
+        pages: &[u8],
+    ) -> Outcome<io::Result<()>> {
+        let (mut state, range) = (self.state.lock().await, offset..offset + pages.len() as u64);
+        let mut changed = vec![range.clone()];
+        if !folder.is_alone {
+            let mut given =
+                Layout::from_iter(state.stretches(folder, self.id, range.clone()).await?);
+            given.extend(clipped(&state.served, range));
+            let found = state.attributes()?.found;
+            changed.clear();
+            for (range, source) in given {
+                let (stretch, run) = ([(range.clone(), source)], range.end..range.end);
+                // What has been freed was overwritten by another rank, and so not by this one.
+                let Some(old) = self.load(folder, found.as_deref(), &stretch, run).await? else {
+                    continue;
+                };
+                changed.extend(differences(
+                    range.start,
+                    &old,
+                    &pages[(range.start - offset) as usize..],
+                ));
+            }
+        }
+        Ok(changed.into_iter().try_for_each(|run| {
+            let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
+            state.write(folder, self.id, rank, Some(run.start), bytes)
+        }))
+    }
+
+    /// Changes the length, the mode or the time, after all that has been written.
+    pub async fn set(
+        &self,
+        folder: &Folder,
+        rank: Rank,
+        bytes: Option<u64>,
+        mode: Option<u32>,
+        modified: Option<Modified>,
+    ) -> Outcome<Attributes> {
+        let mut state = self.state.lock().await;
+        state.publish(folder, self.id, None);
+        if let Some(bytes) = bytes {
+            state.put(bytes..u64::MAX, None);
+            state.bytes = bytes;
+        }
+        folder.record(rank, Change::Set { inode: self.id, bytes, mode, modified });
+        state.refresh(folder, self.id).await?;
+        state.attributes()
+    }
+
+    /// Makes a hole, to whose end the file grows.
+    pub async fn punch(&self, folder: &Folder, rank: Rank, hole: Range<u64>) {
+        let mut state = self.state.lock().await;
+        state.publish(folder, self.id, None);
+        state.put(hole.clone(), None);
+        state.bytes = state.bytes.max(hole.end);
+        folder.record(rank, Change::Write { inode: self.id, stretches: vec![(hole, None)] });
+        folder.proxy.all_recorded().await;
+    }
+
+    /// The first offset from this one on that is in a hole, or that is not.
+    pub async fn seek(&self, folder: &Folder, offset: u64, to_hole: bool) -> Outcome<u64> {
+        let mut state = self.state.lock().await;
+        let rest = Some(offset..state.bytes).filter(|it| !it.is_empty()).ok_or(Errno::ENXIO)?;
+        let stretches = state.stretches(folder, self.id, rest.clone()).await?;
+        let found = stretches.iter().find(|(_, source)| source.is_none() == to_hole);
+        found.map(|(range, _)| range.start).or(to_hole.then_some(rest.end)).ok_or(Errno::ENXIO)
+    }
+
+    /// Returns once the site has what this rank has written, or with `None` what every rank here has.
+    pub async fn publish(&self, folder: &Folder, rank: Option<Rank>) {
+        self.state.lock().await.publish(folder, self.id, rank);
+        folder.proxy.all_recorded().await;
+    }
+
+    /// Nobody else can read a file that has no name, so its draft is written over in place.
+    pub async fn publish_if_named(&self, folder: &Folder) {
+        let mut state = self.state.lock().await;
+        if state.attributes.as_ref().is_some_and(|it| it.links > 0) {
+            state.publish(folder, self.id, None);
+        }
+    }
+
+    /// Makes Linux learn that the file has grown. Linux asks for the length before a read, but
+    /// ignores the answer if pages are dropped meanwhile, and then ends the read early. Storing the
+    /// last byte in its cache always sets the length.
+    pub async fn push_length(&self, folder: &Folder) -> Outcome<()> {
+        let state = self.state.lock().await;
+        let (bytes, has_grown) = (state.bytes, state.bytes > state.known_bytes);
+        let is_due = has_grown && !folder.is_alone && state.attributes()?.version > 0;
+        drop(state);
+        let Some(kernel) = self.kernel.get().cloned().filter(|_| is_due) else { return Ok(()) };
+        let (last, id) = (self.read(folder, bytes - 1..bytes, bytes, false).await?, self.id.0);
+        self.drop_pages().await;
+        let store = move || kernel.store(INodeNo(id), bytes - 1, &last);
+        let _ = tokio::task::spawn_blocking(store).await;
+        self.drop_pages().await;
+        let mut state = self.state.lock().await;
+        state.known_bytes = bytes.min(state.bytes);
+        Ok(())
+    }
+
+    /// Has Linux write back the pages of mappings, and forget all that it has cached.
+    pub async fn drop_pages(&self) {
+        // Linux waits for locked pages, and a thread that waits so cannot be killed.
+        drop(self.reading.write().await);
+        let (Some(kernel), id) = (self.kernel.get().cloned(), INodeNo(self.id.0)) else { return };
+        let _ = tokio::task::spawn_blocking(move || kernel.inval_inode(id, 0, 0)).await;
+    }
+
+    /// `None` if some of the bytes have been freed.
+    async fn load(
+        &self,
+        folder: &Folder,
+        found: Option<&Found>,
+        stretches: &[Stretch],
+        run: Range<u64>,
+    ) -> Outcome<Option<Vec<u8>>> {
+        let length = |range: &Range<u64>| (range.end - range.start) as usize;
+        let mut bytes = vec![0; stretches.iter().map(|(range, _)| length(range)).sum()];
+        let (mut rest, mut loads) = (&mut bytes[..], Vec::new());
+        for (range, source) in stretches {
+            let part = rest.split_off_mut(..length(range)).expect("there is room for all");
+            if let Some(it) = source {
+                loads.push(self.load_part(
+                    folder,
+                    found,
+                    it.store,
+                    it.locate(range),
+                    part,
+                    run.clone(),
+                ));
+            }
+        }
+        let is_whole = try_join_all(loads).await?.into_iter().all(|is_kept| is_kept);
+        Ok(is_whole.then_some(bytes))
+    }
+
+    async fn load_part(
+        &self,
+        folder: &Folder,
+        found: Option<&Found>,
+        store: Store,
+        range: Range<u64>,
+        mut to: &mut [u8],
+        run: Range<u64>,
+    ) -> Outcome<bool> {
+        match store {
+            Store::Original(id) => {
+                let Found { path, original } = found.ok_or(Errno::EIO)?;
+                if lock(&folder.read).insert(id) {
+                    folder.record(0, Change::Read(path.clone()));
+                }
+                match folder.base.read(path, original, range).await {
+                    Ok(bytes) if bytes.len() == to.len() => to.copy_from_slice(&bytes),
+                    Err(base::Refusal::Denied(_)) => return Err(Errno::EACCES),
+                    _ => return Err(Errno::EIO),
+                }
+            }
+            Store::Piece(piece) if lock(&folder.points).contains_key(&piece.rank) => {
+                return match folder.pieces.read(piece, range) {
+                    Ok(bytes) => Ok(bytes.map(|it| to.copy_from_slice(&it)).is_some()),
+                    Err(error) => folder.halt(error, true).await,
+                };
+            }
+            Store::Piece(_) | Store::Pack(_) => {
+                for (block, part) in blocks_of(range) {
+                    let bytes = match folder.proxy.block(store, block, self.id, run.clone()).await {
+                        Ok(Some(bytes)) => bytes,
+                        Ok(None) => return Ok(false),
+                        Err(error) => folder.halt(error, false).await,
+                    };
+                    let next =
+                        to.split_off_mut(..part.len()).expect("the parts add up to the range");
+                    match bytes.get(part) {
+                        Some(bytes) => next.copy_from_slice(bytes),
+                        None => folder.halt(io::ErrorKind::UnexpectedEof.into(), false).await,
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl State {
+    fn attributes(&self) -> Outcome<Attributes> {
+        let known = self.attributes.clone().ok_or(Errno::ESTALE)?;
+        let stored_bytes =
+            known.stored_bytes + self.drafts.values().map(|it| it.bytes).sum::<u64>();
+        Ok(Attributes { bytes: self.bytes, stored_bytes: stored_bytes.min(self.bytes), ..known })
+    }
+
+    async fn refresh(&mut self, folder: &Folder, inode: InodeId) -> Outcome<()> {
+        match folder
+            .proxy
+            .ask(Request::Describe { inode, from: 0, stretches: FIRST_STRETCHES })
+            .await
+        {
+            Ok(Reply::Inode(attributes, stretches)) => self.adopt(attributes, stretches),
+            _ => self.attributes.as_mut().ok_or(Errno::ESTALE)?.links = 0,
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, attributes: Attributes, stretches: Vec<Stretch>) {
+        if self.attributes.as_ref().is_none_or(|it| it.version != attributes.version) {
+            (self.bytes, self.layout) = (attributes.bytes, Layout::from_iter(stretches));
+            for draft in self.drafts.values_mut() {
+                if draft.is_append {
+                    let source = Source::new(Store::Piece(draft.piece), self.bytes, 0);
+                    draft.extents =
+                        RangeMap::from_iter([(self.bytes..self.bytes + draft.bytes, source)]);
+                }
+                for (range, &source) in draft.extents.iter() {
+                    self.layout.insert(range.clone(), Some(source));
+                    self.bytes = self.bytes.max(range.end);
+                }
+            }
+        }
+        self.known_bytes = self.known_bytes.min(self.bytes);
+        self.attributes = Some(attributes);
+    }
+
+    /// The stretches that cover a range, in order.
+    async fn stretches(
+        &mut self,
+        folder: &Folder,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> Outcome<Vec<Stretch>> {
+        while let Some(gap) = self.layout.gaps(&range).next().filter(|it| !it.is_empty()) {
+            match folder
+                .proxy
+                .ask(Request::Describe { inode, from: gap.start, stretches: PAGE })
+                .await
+            {
+                Ok(Reply::Inode(_, stretches)) => {
+                    let mut layout = Layout::from_iter(stretches);
+                    let asked = gap.start..layout.last_range_value().map_or(gap.end, |it| it.0.end);
+                    layout.extend(clipped(&self.layout, asked));
+                    self.layout.extend(layout);
+                }
+                Ok(_) | Err(Refusal::Stale) => return Err(folder.refuse(Errno::ESTALE, REMOVED)),
+                Err(refusal) => return Err(folder.errno(refusal)),
+            }
+        }
+        Ok(clipped(&self.layout, range).collect())
+    }
+
+    fn write(
+        &mut self,
+        folder: &Folder,
+        inode: InodeId,
+        rank: Rank,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let (start, is_append) = (offset.unwrap_or(self.bytes), offset.is_none());
+        let range = start..start + bytes.len() as u64;
+        if range.is_empty() {
+            return Ok(());
+        }
+        // Drafts are published in any order, so none may depend on another.
+        let must_precede = |(&writer, draft): (&Rank, &Draft)| match writer == rank {
+            true => (draft.is_append != is_append).then_some(writer),
+            false => {
+                (is_append || draft.is_append || draft.extents.overlaps(&range)).then_some(writer)
+            }
+        };
+        for writer in Vec::from_iter(self.drafts.iter().filter_map(must_precede)) {
+            self.publish(folder, inode, Some(writer));
+        }
+        let mut draft = match self.drafts.remove(&rank) {
+            Some(draft) => draft,
+            None => {
+                let (piece, file) = folder.pieces.create(rank)?;
+                Draft { piece, file, bytes: 0, extents: RangeMap::new(), is_append }
+            }
+        };
+        for gap in Vec::from_iter(draft.extents.gaps(&range)) {
+            let source = Source::new(Store::Piece(draft.piece), gap.start, draft.bytes);
+            draft.bytes += gap.end - gap.start;
+            draft.extents.insert(gap, source);
+        }
+        for (part, source) in clipped(&draft.extents, range.clone()) {
+            let bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
+            folder.pieces.write(draft.piece, &draft.file, source.locate(&part).start, bytes)?;
+            self.put(part, Some(source));
+        }
+        self.bytes = self.bytes.max(range.end);
+        self.known_bytes = self.known_bytes.max(if is_append { 0 } else { range.end });
+        self.drafts.insert(rank, draft);
+        Ok(())
+    }
+
+    /// Linux has made the same change to its pages.
+    fn put(&mut self, range: Range<u64>, source: Option<Source>) {
+        if !range.is_empty() {
+            self.layout.insert(range.clone(), source);
+            if !self.served.is_empty() {
+                self.served.insert(range, source);
+            }
+        }
+    }
+
+    fn publish(&mut self, folder: &Folder, inode: InodeId, rank: Option<Rank>) {
+        for (rank, draft) in self.drafts.extract_if(.., |&it, _| rank.is_none_or(|rank| rank == it))
+        {
+            let Draft { piece, bytes, extents, is_append, .. } = draft;
+            if is_append {
+                folder.record(rank, Change::Append { inode, piece, bytes });
+                continue;
+            }
+            let stretches =
+                Vec::from_iter(extents.into_iter().map(|(range, it)| (range, Some(it))));
+            for page in stretches.chunks(PAGE) {
+                folder.record(rank, Change::Write { inode, stretches: page.to_vec() });
+            }
+        }
+    }
+}
+
+/// The parts of a map's entries that are in a range.
+fn clipped<T: Copy + Eq>(
+    map: &RangeMap<u64, T>,
+    range: Range<u64>,
+) -> impl Iterator<Item = (Range<u64>, T)> {
+    let Range { start, end } = range;
+    let parts = map
+        .overlapping(range)
+        .map(move |(it, &value)| (it.start.max(start)..it.end.min(end), value));
+    parts.filter(|(part, _)| !part.is_empty())
+}
+
+/// Where the bytes that begin at this offset differ.
+fn differences(mut offset: u64, old: &[u8], new: &[u8]) -> Vec<Range<u64>> {
+    let mut runs = Vec::<Range<u64>>::new();
+    for (old, new) in old.iter().zip(new) {
+        match runs.last_mut() {
+            _ if old == new => {}
+            Some(run) if run.end == offset => run.end += 1,
+            _ => runs.push(offset..offset + 1),
+        }
+        offset += 1;
+    }
+    runs
+}

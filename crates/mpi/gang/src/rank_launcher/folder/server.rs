@@ -1,0 +1,208 @@
+//! What the requests of one mount point share, and the folder's values as Linux wants them.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::*;
+use gridspan_folder::{InodeId, Lock, LockKind, Operation, Stretch};
+use gridspan_model::folder::{Kind, RawPath};
+use tokio::runtime;
+use tokio_util::sync::CancellationToken;
+
+use super::{Folder, Outcome, handles::Handle};
+use crate::{
+    folder_protocol::{Attributes, Reply},
+    lock,
+};
+
+/// Programs size their buffers by this, and each write costs a switch to the rank launcher.
+pub const PREFERRED_BYTES: u32 = 128 << 10;
+
+const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
+
+type Entries = Arc<Vec<(RawPath, InodeId, Kind)>>;
+
+/// The state of one mount point.
+pub struct Server {
+    pub folder: Arc<Folder>,
+    pub root: InodeId,
+    pub runtime: runtime::Handle,
+    /// The gang has ended. Requests that still wait are given up, since a rank cannot die while it
+    /// has one open.
+    pub ended: CancellationToken,
+    pub kernel: OnceLock<Notifier>,
+    /// Whether a write that bypasses Linux's cache drops the pages that it makes stale.
+    pub drops_stale_pages: AtomicBool,
+    /// The folders that are being read, each as it was at the first read.
+    pub listings: Mutex<(u64, HashMap<u64, Entries>)>,
+    /// The requests that wait for a lock, which a signal ends.
+    pub waits: Mutex<HashMap<RequestId, CancellationToken>>,
+}
+
+impl Server {
+    pub fn id(&self, inode: INodeNo) -> InodeId {
+        if inode == INodeNo::ROOT { self.root } else { InodeId(inode.0) }
+    }
+
+    /// For how long Linux may keep an inode's name and attributes. Nothing else would tell it of
+    /// another node's change in time, since messages within a site do not pass the gateway.
+    pub fn lease(&self, inode: &Attributes) -> Duration {
+        if self.folder.is_alone || !inode.is_writable { FOREVER } else { Duration::ZERO }
+    }
+
+    pub fn entry(&self, reply: ReplyEntry, attributes: &Attributes) {
+        reply.entry(&self.lease(attributes), &file_attributes(attributes), Generation(0));
+    }
+
+    pub async fn operate(&self, thread: u32, operation: Operation) -> Outcome<Reply> {
+        self.folder.operate(self.folder.rank_of(thread).await, operation).await
+    }
+
+    pub async fn open(
+        &self,
+        thread: u32,
+        id: InodeId,
+        flags: i32,
+        made: Option<(Attributes, Vec<Stretch>)>,
+    ) -> Outcome<(FileHandle, Attributes, FopenFlags)> {
+        let (folder, access) = (&self.folder, flags & libc::O_ACCMODE);
+        // Only writes need a rank, and a rank's program is opened before its start is known.
+        let rank = if access == libc::O_RDONLY {
+            folder.first_rank()
+        } else {
+            folder.rank_of(thread).await
+        };
+        let (number, attributes, is_cached) = folder.open(id, rank, flags, made).await?;
+        if let Some((file, kernel)) = lock(&folder.handles).file(id).zip(self.kernel.get()) {
+            file.kernel.get_or_init(|| kernel.clone());
+        }
+        let mut how = FopenFlags::empty();
+        // Pages that may be written back must have been read since that became possible.
+        how.set(
+            FopenFlags::FOPEN_KEEP_CACHE,
+            is_cached && (folder.is_alone || access != libc::O_RDWR),
+        );
+        let is_direct =
+            bypasses_cache(flags, folder.is_alone, self.drops_stale_pages.load(Relaxed));
+        how.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
+        let shared = lock(&folder.handles).shared_file(id).filter(|_| !is_direct);
+        if let Some(file) = shared {
+            // The first read meets the same error, and the handle must reach Linux to be released.
+            let _ = file.push_length(folder).await;
+        }
+        Ok((FileHandle(number), attributes, how))
+    }
+
+    /// With no offset, it appends.
+    pub async fn write(
+        &self,
+        handle: Handle,
+        offset: Option<u64>,
+        bytes: &[u8],
+        is_mapped: bool,
+    ) -> Outcome<()> {
+        let (folder, file, mut rank) = (&*self.folder, &handle.file, handle.rank);
+        let written = match offset.filter(|_| is_mapped) {
+            Some(offset) => {
+                rank = folder.attribute_mapped_write(file.id).unwrap_or(rank);
+                file.write_pages(folder, rank, offset, bytes).await?
+            }
+            None => file.write(folder, rank, offset, bytes).await,
+        };
+        if let Err(error) = written {
+            return folder.halt(error, true).await;
+        }
+        // No `close` need follow the end of a mapping.
+        if is_mapped || handle.is_uncached() {
+            file.publish(folder, Some(rank)).await;
+        }
+        Ok(())
+    }
+
+    pub fn lock_on(
+        &self,
+        inode: INodeNo,
+        owner: LockOwner,
+        is_flock: bool,
+        (start, last): (u64, u64),
+        kind: LockType,
+    ) -> Lock {
+        let owner =
+            gridspan_folder::LockOwner { node: self.folder.first_rank(), id: owner.0, is_flock };
+        let kind = match kind {
+            LockType::Read => Some(LockKind::Shared),
+            LockType::Write => Some(LockKind::Exclusive),
+            LockType::Unlock => None,
+        };
+        Lock { inode: self.id(inode), owner, range: start..last.saturating_add(1), kind }
+    }
+}
+
+/// Whether a file that is opened with these flags is read and written past Linux's cache.
+fn bypasses_cache(flags: i32, is_alone: bool, drops_stale_pages: bool) -> bool {
+    // Linux cannot know where an append will land, nor what another node has just synced.
+    let is_needed = flags & (libc::O_APPEND | libc::O_DSYNC) != 0 && !is_alone;
+    // It saves a copy, but a later reader on this node must not find the old pages.
+    let is_faster = flags & libc::O_ACCMODE == libc::O_WRONLY && drops_stale_pages;
+    is_needed || is_faster
+}
+
+/// The file may have been removed as soon as it was made.
+pub fn inode_in(reply: Reply) -> Outcome<(Attributes, Vec<Stretch>)> {
+    let Reply::Inode(attributes, stretches) = reply else { return Err(Errno::ESTALE) };
+    Ok((attributes, stretches))
+}
+
+pub fn file_type(kind: &Kind) -> FileType {
+    match kind {
+        Kind::File => FileType::RegularFile,
+        Kind::Directory => FileType::Directory,
+        Kind::Link(_) => FileType::Symlink,
+    }
+}
+
+pub fn file_attributes(it: &Attributes) -> FileAttr {
+    let since = Duration::from_nanos(it.modified.unsigned_abs());
+    let time = if it.modified < 0 { UNIX_EPOCH - since } else { UNIX_EPOCH + since };
+    static OWNER: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
+        (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw())
+    });
+    FileAttr {
+        ino: INodeNo(it.id.0),
+        size: it.bytes,
+        blocks: it.stored_bytes.div_ceil(512),
+        atime: time,
+        mtime: time,
+        ctime: time,
+        crtime: time,
+        kind: file_type(&it.kind),
+        perm: it.mode as u16 & 0o7777,
+        nlink: it.links,
+        uid: OWNER.0,
+        gid: OWNER.1,
+        rdev: 0,
+        blksize: PREFERRED_BYTES,
+        flags: 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A job on one node never tells Linux to drop a page, so it would read the old bytes for ever.
+    #[test]
+    fn no_write_of_a_job_on_one_node_bypasses_a_cache_that_would_stay_stale() {
+        for access in [libc::O_WRONLY, libc::O_RDWR] {
+            for more in [0, libc::O_APPEND, libc::O_DSYNC] {
+                assert!(!bypasses_cache(access | more, true, false));
+            }
+        }
+    }
+}

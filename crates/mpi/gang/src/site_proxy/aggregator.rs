@@ -1,0 +1,230 @@
+//! Passes commands down to the rank launchers, and sums up what they say as the site's status.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridspan_model::{NodeId, mpi::Rank};
+use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, Waiting};
+use gridspan_transport::wire;
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender},
+    time::{Instant, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{SiteProxy, event::Event, fences::Fences, files, folder::Folder};
+use crate::protocol::{FromRankLauncher, ToRankLauncher};
+
+/// A node that was told to start its rank launcher and has not done so by now is dead or frozen.
+const JOINING_TIME: Duration = Duration::from_secs(15);
+
+/// At the end the rank launchers are given this long to kill their ranks and send their last
+/// output.
+const SHUTDOWN_TIME: Duration = Duration::from_secs(2);
+
+struct Aggregator<'a> {
+    proxy: &'a Arc<SiteProxy>,
+    status: GangStatus,
+    fences: Fences,
+    launchers: BTreeMap<NodeId, UnboundedSender<Bytes>>,
+    /// Only for the rank launchers that take checkpoints.
+    taken: BTreeMap<NodeId, u64>,
+    finished: BTreeMap<NodeId, Waiting>,
+    /// The rank launchers that have stopped. `Some` once all are to stop, or one is lost.
+    stopped: Option<BTreeSet<NodeId>>,
+    /// The latest file set that the scheduler has asked to have listed.
+    asked: Option<FileSet>,
+    /// Ends the listing of that file set, when another is asked for.
+    superseded: CancellationToken,
+    /// The file set being listed, the rank launchers that have yet to answer, and the answers so
+    /// far.
+    listing: Option<(FileSet, BTreeSet<NodeId>, Contents)>,
+}
+
+/// Returns when the gang is over.
+pub async fn run(proxy: &Arc<SiteProxy>, mut events: UnboundedReceiver<Event>) {
+    let mut aggregator = Aggregator::new(proxy);
+    let mut reported = GangStatus::default();
+    let joining_ends = Instant::now() + JOINING_TIME;
+    loop {
+        let is_awaited =
+            aggregator.launchers.len() < proxy.launchers.len() && aggregator.status.loss.is_none();
+        let late = || {
+            Event::Lost(format!("a node at {} did not start its rank launcher", proxy.me().site))
+        };
+        let event = match is_awaited {
+            true => timeout_at(joining_ends, events.recv()).await.unwrap_or_else(|_| Some(late())),
+            false => events.recv().await,
+        };
+        match event {
+            None | Some(Event::End) => break,
+            Some(event) => aggregator.handle(event),
+        }
+        if aggregator.status != reported {
+            reported = aggregator.status.clone();
+            proxy.services.report(proxy.gang, reported.clone()).await;
+        }
+    }
+    aggregator.stop();
+    let shutdown_ends = Instant::now() + SHUTDOWN_TIME;
+    while !aggregator.status.stopped
+        && let Ok(Some(event)) = timeout_at(shutdown_ends, events.recv()).await
+    {
+        aggregator.handle(event);
+    }
+}
+
+impl<'a> Aggregator<'a> {
+    fn new(proxy: &'a Arc<SiteProxy>) -> Self {
+        let takes =
+            |ranks: &[Rank]| proxy.launch.work.trigger.checkpointing_rank(ranks[0]) == ranks[0];
+        let takers = proxy.launchers.iter().filter(|(_, launcher)| takes(&launcher.ranks));
+        let taken: BTreeMap<_, _> = takers.map(|(&node, _)| (node, 0)).collect();
+        Self {
+            proxy,
+            status: GangStatus { taken: taken.values().copied().min(), ..GangStatus::default() },
+            fences: Fences::open(proxy),
+            launchers: BTreeMap::new(),
+            taken,
+            finished: BTreeMap::new(),
+            stopped: None,
+            asked: None,
+            superseded: CancellationToken::new(),
+            listing: None,
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Joined(node, launcher) => {
+                self.launchers.insert(node, launcher);
+                if self.stopped.is_some() {
+                    self.tell(&ToRankLauncher::Stop, [&node]);
+                }
+            }
+            Event::Said(node, message) => self.hear(node, message),
+            Event::Shared(gateway, contribution) => self.fences.add_site(gateway, contribution),
+            Event::Command(GangCommand::List(file_set)) => self.list(file_set),
+            Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
+            Event::Command(GangCommand::Stop) | Event::End => self.stop(),
+            Event::Stored(file_set) if self.has_listed(file_set) => {
+                self.status.stored = Some(file_set)
+            }
+            Event::NotStored(file_set, why) if self.has_listed(file_set) => {
+                self.handle(Event::Lost(why))
+            }
+            Event::Listed(file_set, listing) if self.asked == Some(file_set) => {
+                self.status.listed = Some((file_set, Arc::new(listing)));
+            }
+            Event::Listed(..) | Event::Stored(_) | Event::NotStored(..) => {}
+            Event::Lost(why) => drop(self.status.loss.get_or_insert(why)),
+        }
+        while let Some(combined) = self.fences.complete() {
+            self.status.started = true;
+            self.tell(&ToRankLauncher::Fence(combined), self.launchers.keys());
+        }
+    }
+
+    fn hear(&mut self, node: NodeId, message: FromRankLauncher) {
+        match message {
+            FromRankLauncher::Heartbeat | FromRankLauncher::Printed { .. } => {}
+            FromRankLauncher::Fence(contribution) => self.fences.add_launcher(node, contribution),
+            FromRankLauncher::Taken(number) => {
+                self.taken.entry(node).and_modify(|taken| *taken = number.max(*taken));
+                self.status.taken = self.taken.values().copied().min();
+            }
+            FromRankLauncher::Listed(file_set, folders) => {
+                if let Some((_, awaited, all)) =
+                    self.listing.as_mut().filter(|(c, ..)| *c == file_set)
+                {
+                    awaited.remove(&node);
+                    all.extend(folders);
+                }
+                self.finish_listing();
+            }
+            FromRankLauncher::Finished(waiting) => {
+                self.finished.insert(node, waiting);
+                self.status.waiting = self.finished.values().copied().sum();
+                self.status.finished = self.finished.len() == self.proxy.launchers.len();
+                if self.status.finished {
+                    self.end_output();
+                }
+            }
+            FromRankLauncher::Failed(failure) => {
+                self.status.failure = self.status.failure.take().into_iter().chain([failure]).min();
+            }
+            FromRankLauncher::Lost(why) => drop(self.status.loss.get_or_insert(why)),
+            FromRankLauncher::Stopped => {
+                let stopped = self.stopped.get_or_insert_default();
+                stopped.insert(node);
+                self.status.stopped = stopped.len() == self.proxy.launchers.len();
+                if self.status.stopped {
+                    self.end_output();
+                }
+            }
+        }
+    }
+
+    /// The ranks will print and write nothing more.
+    fn end_output(&self) {
+        self.proxy.terminal.close();
+        self.proxy.folder.iter().for_each(Folder::end);
+    }
+
+    fn has_listed(&self, file_set: FileSet) -> bool {
+        self.status.listed.as_ref().is_some_and(|(listed, _)| *listed == file_set)
+    }
+
+    fn list(&mut self, file_set: FileSet) {
+        if self.asked.replace(file_set) == Some(file_set) {
+            return;
+        }
+        std::mem::take(&mut self.superseded).cancel();
+        let asked = match file_set {
+            FileSet::Checkpoint(_) | FileSet::Outputs => {
+                self.proxy.launchers.keys().copied().collect()
+            }
+            // Every rank launcher has stopped, and has sent its last output.
+            FileSet::Printed => BTreeSet::new(),
+        };
+        self.tell(&ToRankLauncher::List(file_set), &asked);
+        (self.status.listed, self.listing) = (None, Some((file_set, asked, Contents::default())));
+        self.finish_listing();
+    }
+
+    fn finish_listing(&mut self) {
+        if let Some((file_set, _, all)) = self.listing.take_if(|(_, awaited, _)| awaited.is_empty())
+        {
+            let listing = files::list(self.proxy.clone(), file_set, all);
+            self.proxy.spawn(self.superseded.clone().run_until_cancelled_owned(listing));
+        }
+    }
+
+    fn store(&mut self, file_set: FileSet) {
+        match self.status.listed.clone().filter(|(listed, _)| *listed == file_set) {
+            Some((_, folders)) => {
+                self.proxy.spawn(files::store(self.proxy.clone(), file_set, folders))
+            }
+            None => {
+                self.handle(Event::Lost(format!("{} no longer has {file_set:?}", self.proxy.me())))
+            }
+        }
+    }
+
+    fn stop(&mut self) {
+        self.stopped.get_or_insert_default();
+        self.tell(&ToRankLauncher::Stop, self.launchers.keys());
+    }
+
+    /// Encoded once, since a fence is large and rank launchers are many.
+    fn tell<'n>(&self, message: &ToRankLauncher, nodes: impl IntoIterator<Item = &'n NodeId>) {
+        let encoded = wire::encode(message);
+        for launcher in nodes.into_iter().filter_map(|node| self.launchers.get(node)) {
+            let _ = launcher.send(encoded.clone());
+        }
+    }
+}

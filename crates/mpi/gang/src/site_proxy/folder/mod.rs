@@ -1,0 +1,234 @@
+//! A site's mirror of the job's folder, from which it answers its rank launchers.
+//!
+//! A rank's `close` returns once its site has the change, and no link is crossed. Instead, every
+//! message to another site carries a vector clock, and that site answers no request about the
+//! folder until its mirror has caught up with the clock.
+
+mod blocks;
+mod mounts;
+mod saving;
+mod sequencer;
+pub mod written;
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+    time::SystemTime,
+};
+
+use gridspan_folder::{Change, Clock, Freed, InodeId, Logged, Mirror, Tree};
+use gridspan_model::{
+    NodeId, Peer, Priority, Route,
+    mpi::{Rank, Trigger},
+    version::Requires,
+};
+use gridspan_protocol::{
+    call::Call,
+    gang::{GangCall, Launch},
+};
+use gridspan_transport::{Stream, wire};
+use tokio::sync::{
+    SetOnce,
+    mpsc::{self, UnboundedReceiver, UnboundedSender},
+    oneshot, watch,
+};
+
+use self::{blocks::Blocks, saving::Saving, sequencer::Sequencer};
+pub use self::{
+    blocks::supply,
+    mounts::serve_mount,
+    saving::{list, store},
+};
+use super::{SiteProxy, event::Event};
+use crate::{
+    folder_protocol::{
+        Answer, FolderCall, FromSequencer, PAGE, Reply, Submission, Ticket, ToMount, exchange,
+        nanoseconds,
+    },
+    lock,
+};
+
+/// One site's part in a shared folder.
+pub struct Folder {
+    /// The index of this site's part. The first is the sequencer.
+    site: u16,
+    state: Mutex<State>,
+    /// Set once the mirror holds the checkpoint that the incarnation starts from.
+    is_restored: SetOnce<()>,
+    /// The tickets that are in the mirror.
+    applied: watch::Sender<Clock>,
+    /// The tickets that this site's ranks may know of, by their own calls or from a message.
+    pub known: watch::Sender<Clock>,
+    sequencer: Option<Sequencer>,
+    blocks: Blocks,
+    saving: Saving,
+}
+
+struct State {
+    mirror: Mirror,
+    tickets: u64,
+    /// Unbounded, since a rank waits for each request, and the link is never left idle.
+    outbox: UnboundedSender<Ticket>,
+    to_send: Option<UnboundedReceiver<Ticket>>,
+    waiting: HashMap<u64, oneshot::Sender<Answer>>,
+    /// This site's changes to each file, with their tickets, until the mirror shows them.
+    pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
+    mounts: BTreeMap<NodeId, UnboundedSender<ToMount>>,
+}
+
+impl Folder {
+    /// `None` if the job shares no folder.
+    pub fn new(launch: &Launch, me: Peer) -> Option<Self> {
+        let shared = launch.work.folder.as_ref()?;
+        let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
+        let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
+        let (outbox, to_send) = mpsc::unbounded_channel();
+        let (waiting, pending, mounts) = Default::default();
+        let (mirror, to_send) = (mirror_of(launch, tree), Some(to_send));
+        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts };
+        Some(Self {
+            site,
+            state: Mutex::new(state),
+            is_restored: SetOnce::new(),
+            applied: watch::Sender::default(),
+            known: watch::Sender::default(),
+            sequencer: (site == 0).then(|| Sequencer::new(launch.parts.len())),
+            blocks: Blocks::new(launch.parts.len()),
+            saving: Saving::default(),
+        })
+    }
+
+    /// All of this site's ranks have ended, and their rank launchers have published what they wrote.
+    pub fn end(&self) {
+        self.submit(0, Submission::Record(Change::Ended(self.site)));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+
+    /// Submissions reach the sequencer in the order of these calls.
+    fn submit(&self, rank: Rank, submission: Submission) -> oneshot::Receiver<Answer> {
+        let ((answering, answer), mut state) = (oneshot::channel(), self.state());
+        state.tickets += 1;
+        let (number, time) = (state.tickets, nanoseconds(SystemTime::now()));
+        if let Submission::Record(change) = &submission
+            && let (Some(inode), ..) = change.touches()
+        {
+            let logged = Logged { rank, time, change: change.clone() };
+            state.pending.entry(inode).or_default().push_back((number, logged));
+        }
+        if submission.is_certain() {
+            self.known.send_modify(|known| known.raise(self.site, number));
+            let _ = answering.send(Ok(Reply::Done));
+        } else {
+            state.waiting.insert(number, answering);
+        }
+        let _ = state.outbox.send(Ticket { number, rank, time, submission });
+        answer
+    }
+
+    fn hear(&self, proxy: &SiteProxy, message: FromSequencer) {
+        let mut state = self.state();
+        match message {
+            FromSequencer::Answer(ticket, answer) => {
+                state.waiting.remove(&ticket).map(|waiter| waiter.send(answer));
+            }
+            FromSequencer::Applied { site, ticket, logged } => {
+                let inode = logged.as_ref().and_then(|it| it.change.touches().0);
+                if let Some(inode) = inode.filter(|_| site == self.site)
+                    && let Some(pending) = state.pending.get_mut(&inode)
+                    && pending.pop_front_if(|it| it.0 == ticket).is_some()
+                    && pending.is_empty()
+                {
+                    state.pending.remove(&inode);
+                }
+                let freed = logged.map(|it| state.mirror.apply(it)).unwrap_or_default();
+                state.free(proxy, freed);
+                self.known.send_modify(|known| known.raise(site, ticket));
+                drop(state);
+                self.applied.send_modify(|applied| applied.raise(site, ticket));
+            }
+        }
+    }
+}
+
+impl State {
+    /// Tells the nodes of this site which of their bytes they may drop.
+    fn free(&self, proxy: &SiteProxy, freed: Vec<Freed>) {
+        let mut by_node = BTreeMap::<NodeId, Vec<Freed>>::new();
+        for it in freed {
+            if let Some(&node) = proxy.node_of.get(&it.piece.rank) {
+                by_node.entry(node).or_default().push(it);
+            }
+        }
+        for (mount, freed) in
+            by_node.iter().filter_map(|(node, it)| Some((self.mounts.get(node)?, it)))
+        {
+            freed.chunks(PAGE).for_each(|page| drop(mount.send(ToMount::Freed(page.to_vec()))));
+        }
+    }
+}
+
+fn mirror_of(launch: &Launch, tree: Tree) -> Mirror {
+    let takers = if matches!(launch.work.trigger, Trigger::On(_)) { 1 } else { launch.work.ranks };
+    Mirror::new(tree, launch.checkpoint.number, takers)
+}
+
+impl SiteProxy {
+    fn shared_folder(&self) -> io::Result<&Folder> {
+        self.folder.as_ref().ok_or(io::ErrorKind::PermissionDenied.into())
+    }
+
+    async fn call_about_folder(
+        &self,
+        to: Peer,
+        priority: Priority,
+        call: FolderCall,
+    ) -> io::Result<Stream> {
+        let mut stream = self.services.fabric().open(to, priority, Route::Any)?;
+        wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder(Requires))).await?;
+        wire::write(&mut stream, &call).await.map(|()| stream)
+    }
+}
+
+/// Restores the checkpoint, and then joins this site to the sequencer for as long as the gang lasts.
+pub async fn run(proxy: Arc<SiteProxy>) {
+    let Some(folder) = &proxy.folder else { return };
+    match saving::restore(&proxy).await {
+        Ok(None) => {}
+        Ok(Some(tree)) => folder.state().mirror = mirror_of(&proxy.launch, tree),
+        Err(error) => {
+            let why = format!("{} could not load the job's folder: {error}", proxy.me());
+            return proxy.note(Event::Lost(why));
+        }
+    }
+    let _ = folder.is_restored.set(());
+    let mut tickets = folder.state().to_send.take().expect("a folder is run once");
+    if folder.sequencer.is_some() {
+        while let Some(ticket) = tickets.recv().await {
+            sequencer::take(&proxy, 0, ticket);
+        }
+        return;
+    }
+    let sequencer = proxy.launch.parts[0].gateway;
+    let follow = async {
+        let log =
+            proxy.call_about_folder(sequencer, Priority::Interactive, FolderCall::Log).await?;
+        exchange(log, tickets, |message| async { folder.hear(&proxy, message) }).await
+    };
+    proxy.lose_path(sequencer, follow.await);
+}
+
+/// Serves a stream from another site proxy of the gang.
+pub async fn serve_site(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) -> io::Result<()> {
+    let site = proxy.launch.parts.iter().position(|part| part.gateway == from);
+    let site = site.ok_or(io::ErrorKind::PermissionDenied)? as u16;
+    proxy.shared_folder()?.is_restored.wait().await;
+    match wire::read(&mut stream).await? {
+        FolderCall::Log => proxy.lose_path(from, sequencer::serve(proxy, site, stream).await),
+        FolderCall::Block(piece, block) => blocks::pass_on(proxy, piece, block, stream).await?,
+    }
+    Ok(())
+}

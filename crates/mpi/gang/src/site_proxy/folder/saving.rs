@@ -1,0 +1,339 @@
+//! Saves the folder, as part of a checkpoint or of the result.
+//!
+//! Each site puts what its own ranks wrote into packs, and stores them on the replicas. What an
+//! earlier checkpoint has stored is not sent again. The sequencer learns where everything went, and
+//! writes the manifest.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Write},
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridspan_folder::{Packed, Span, Store, Tree};
+use gridspan_model::{
+    Digest, codec,
+    folder::{Change, ChangeSet, Content, Entry, SavedChanges},
+    job::Blob,
+};
+use gridspan_protocol::gang::{FileSet, Loss};
+use tempfile::{NamedTempFile, TempPath};
+use tokio::{io::AsyncReadExt, sync::watch, task::spawn_blocking};
+
+use super::{Folder, blocks, sequencer};
+use crate::{
+    folder_protocol::{BLOCK_BYTES, PAGE, Submission, blocks_of},
+    identify_bytes, lock,
+    site_proxy::{SiteProxy, files},
+};
+
+/// Small enough for a few to be on their way at once, and for a failed one to cost little.
+const PACK_BYTES: u64 = 32 << 20;
+
+/// Bounds what a gateway's disk holds of its site's files while they are saved.
+const PACKS_AT_ONCE: usize = 8;
+
+const BLOCKS_AT_ONCE: usize = 8;
+
+/// No more are named, since the list goes into the log.
+const MAX_UNCHECKED: usize = 32;
+
+/// What a site has packed, and at the sequencer what the sites have said of their packs.
+#[derive(Default)]
+pub struct Saving {
+    packed: Mutex<Packed>,
+    /// How to make each blob that has been listed and is not yet stored.
+    unstored: Mutex<BTreeMap<Blob, Recipe>>,
+    collected: watch::Sender<Vec<Collected>>,
+}
+
+#[derive(Clone)]
+enum Recipe {
+    Pack(Vec<Span>),
+    Manifest(Arc<TempPath>),
+}
+
+struct Collected {
+    file_set: FileSet,
+    packed: Packed,
+    sites: BTreeSet<u16>,
+}
+
+impl Saving {
+    pub fn collect(&self, site: u16, file_set: FileSet, packed: Packed, is_last: bool) {
+        self.collected.send_modify(|all| {
+            let place = all.iter().position(|it| it.file_set == file_set).unwrap_or_else(|| {
+                all.push(Collected { file_set, packed: Packed::default(), sites: BTreeSet::new() });
+                all.len() - 1
+            });
+            all[place].packed.extend(packed);
+            all[place].sites.extend(is_last.then_some(site));
+        });
+    }
+
+    /// Forgets the earlier file sets too, which the scheduler has passed over.
+    async fn of_all_sites(&self, file_set: FileSet, sites: usize) -> Packed {
+        let is_whole = |it: &Collected| it.file_set == file_set && it.sites.len() == sites;
+        let _ = self.collected.subscribe().wait_for(|all| all.iter().any(is_whole)).await;
+        let mut packed = Packed::default();
+        self.collected.send_modify(|all| {
+            let place = all.iter().position(is_whole).expect("one file set is listed at a time");
+            packed = all.drain(..=place).next_back().expect("it is there").packed;
+        });
+        packed
+    }
+}
+
+/// The tree of the checkpoint that the incarnation starts from.
+pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
+    let Some(manifest) = proxy.launch.checkpoint.contents.changes.tree else { return Ok(None) };
+    let load = || async {
+        let mut bytes = Vec::new();
+        proxy.services.load(manifest, 0..manifest.bytes).read_to_end(&mut bytes).await?;
+        Ok(bytes)
+    };
+    Ok(Some(codec::decode(&files::retry(proxy, load).await?)?))
+}
+
+/// Names the blobs that this site answers for in a file set, and adds to what it has `lost`.
+pub async fn list(
+    proxy: &Arc<SiteProxy>,
+    file_set: FileSet,
+    lost: &mut BTreeSet<(Loss, PathBuf)>,
+) -> io::Result<SavedChanges> {
+    let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
+    let mut tree = tree_of(proxy, folder, file_set).await;
+    let mut own = tree.written();
+    own.retain(
+        |(store, _)| matches!(store, Store::Piece(it) if proxy.node_of.contains_key(&it.rank)),
+    );
+    let mut packed = lock(&folder.saving.packed).of(&own);
+    packed.compact(PACK_BYTES / 8);
+    let lacking = own.iter().flat_map(|span| packed.lacking(span)).collect();
+    pack(proxy, lacking, &mut packed).await?;
+    for page in own.chunks(PAGE) {
+        folder.submit(0, Submission::Packed { file_set, packed: packed.of(page), is_last: false });
+    }
+    folder.submit(0, Submission::Packed { file_set, packed: Packed::default(), is_last: true });
+    let packs = packed.packs();
+    *lock(&folder.saving.packed) = packed;
+    if folder.sequencer.is_none() {
+        return Ok(SavedChanges { packs, ..SavedChanges::default() });
+    }
+    // A copy is of every file, and nobody knows which of them ranks have read.
+    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
+    if file_set != FileSet::Printed && !is_copied {
+        let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
+        let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
+        let replaced = tree.replaced().collect();
+        let Ok(unchecked) = proxy.base.verify(&Vec::from_iter(read), &replaced, last).await else {
+            // That has failed the job.
+            return std::future::pending().await;
+        };
+        // A checkpoint's inputs are checked again at the end.
+        let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_UNCHECKED);
+        lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
+    }
+    let mut packed = folder.saving.of_all_sites(file_set, proxy.launch.parts.len()).await;
+    if !matches!(file_set, FileSet::Checkpoint(_)) {
+        tree = make_whole(proxy, folder, file_set, &mut packed).await?;
+    }
+    let proxy = proxy.clone();
+    spawn_blocking(move || {
+        tree.relocate(&packed);
+        write_manifests(&proxy, file_set, &tree)
+    })
+    .await?
+}
+
+fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Result<SavedChanges> {
+    let keep = |bytes: Vec<u8>| {
+        let blob = identify_bytes(&bytes[..])?;
+        let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
+        spool.write_all(&bytes)?;
+        let recipe = Recipe::Manifest(Arc::new(spool.into_temp_path()));
+        lock(&proxy.shared_folder()?.saving.unstored).insert(blob, recipe);
+        io::Result::Ok(blob)
+    };
+    let (changes, mut left_out) = tree.change_set();
+    if let FileSet::Checkpoint(_) = file_set {
+        // It is the result of a job that cannot restart.
+        let manifest = left_out.is_empty().then(|| keep(codec::encode(&changes))).transpose()?;
+        return Ok(SavedChanges {
+            manifest,
+            tree: Some(keep(codec::encode(tree))?),
+            packs: tree.packs(),
+        });
+    }
+    // What the job wrote to a file whose original is lost is delivered beside that file.
+    let is_patch =
+        |change: &&Change| matches!(change.now, Some(Entry { content: Content::Patch { .. }, .. }));
+    let patches = BTreeSet::from_iter(changes.changes.iter().filter(is_patch).map(|it| &it.path));
+    left_out.retain(|path| !patches.contains(path));
+    if let [first, others @ ..] = &left_out[..] {
+        let more = others.len();
+        let why =
+            format!("{first:?} and {more} more cannot be saved: their originals cannot be read");
+        proxy.print_note(&why);
+        proxy.fail(why);
+    }
+    Ok(SavedChanges {
+        manifest: Some(keep(codec::encode(&changes))?),
+        tree: None,
+        packs: packs_of(&changes),
+    })
+}
+
+/// Puts those of the listed blobs on the replicas that this site has made and not yet stored.
+pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) -> io::Result<()> {
+    let Some(folder) = &proxy.folder else { return Ok(()) };
+    let save = |blob| async move {
+        let Some(recipe) = lock(&folder.saving.unstored).get(&blob).cloned() else { return Ok(()) };
+        let _room = files::room_to_save(proxy, blob).await?;
+        let path = match recipe {
+            Recipe::Manifest(path) => path,
+            Recipe::Pack(spans) => {
+                let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
+                read(proxy, &spans, &mut spool).await?;
+                Arc::new(spool.into_temp_path())
+            }
+        };
+        files::save_file(proxy, blob, &path).await?;
+        lock(&folder.saving.unstored).remove(&blob);
+        Ok(())
+    };
+    let saves = stream::iter(Vec::from_iter(listed.blobs()))
+        .map(|blob| files::retry(proxy, move || save(blob)));
+    saves.buffer_unordered(PACKS_AT_ONCE).try_collect::<()>().await?;
+    if let FileSet::Checkpoint(number) = file_set {
+        let mut state = folder.state();
+        let freed = state.mirror.release(number);
+        state.free(proxy, freed);
+    }
+    Ok(())
+}
+
+/// Waits until the log has every change that belongs to the file set.
+async fn tree_of(proxy: &SiteProxy, folder: &Folder, file_set: FileSet) -> Tree {
+    let mut applied = folder.applied.subscribe();
+    loop {
+        let tree = match file_set {
+            FileSet::Checkpoint(number) => folder.state().mirror.checkpoint(number),
+            _ => folder.state().mirror.last(proxy.launch.parts.len()),
+        };
+        match tree {
+            Some(tree) => return tree,
+            None => _ = applied.changed().await,
+        }
+    }
+}
+
+/// Adds what a result needs of the user's own files: those that the job has changed or moved.
+async fn make_whole(
+    proxy: &Arc<SiteProxy>,
+    folder: &Folder,
+    file_set: FileSet,
+    packed: &mut Packed,
+) -> io::Result<Tree> {
+    let mut tried = BTreeSet::new();
+    let tree = loop {
+        let tree = tree_of(proxy, folder, file_set).await;
+        let mut moved = tree.moved_unlisted();
+        moved.retain(|&id| tried.insert(id));
+        if moved.is_empty() {
+            break tree;
+        }
+        for id in moved {
+            // A folder that cannot be listed is left out of the result, which fails the job.
+            let _ = sequencer::list(proxy, id).await;
+        }
+    };
+    let inherited = tree.inherited();
+    let is_denied = |error: &io::Error| error.kind() == io::ErrorKind::PermissionDenied;
+    match pack(proxy, inherited, packed).await {
+        Err(error) if is_denied(&error) => {}
+        outcome => return outcome.map(|()| tree),
+    }
+    // One file that has changed must not cost the others.
+    for spans in tree.inherited().chunk_by(|one, other| one.0 == other.0) {
+        let lacking = spans.iter().flat_map(|span| packed.lacking(span)).collect();
+        pack(proxy, lacking, packed)
+            .await
+            .or_else(|it| if is_denied(&it) { Ok(()) } else { Err(it) })?;
+    }
+    Ok(tree)
+}
+
+/// Only hashes the packs. Their bytes are read again when they are stored.
+async fn pack(proxy: &SiteProxy, spans: Vec<Span>, packed: &mut Packed) -> io::Result<()> {
+    let (mut packs, mut room) = (Vec::<Vec<Span>>::new(), 0);
+    for (store, mut range) in spans {
+        while !range.is_empty() {
+            if room == 0 {
+                packs.push(Vec::new());
+                room = PACK_BYTES;
+            }
+            let bytes = room.min(range.end - range.start);
+            packs.last_mut().expect("one has room").push((store, range.start..range.start + bytes));
+            (range.start, room) = (range.start + bytes, room - bytes);
+        }
+    }
+    let hash = |spans: Vec<Span>| async {
+        let mut hasher = blake3::Hasher::new();
+        read(proxy, &spans, &mut hasher).await?;
+        io::Result::Ok((
+            Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() },
+            spans,
+        ))
+    };
+    let mut hashed = stream::iter(packs).map(hash).buffer_unordered(PACKS_AT_ONCE);
+    while let Some((blob, spans)) = hashed.try_next().await? {
+        packed.add(blob, &spans);
+        lock(&proxy.shared_folder()?.saving.unstored).insert(blob, Recipe::Pack(spans));
+    }
+    Ok(())
+}
+
+/// `PermissionDenied` if one of the user's files cannot be had as it was.
+async fn read(proxy: &SiteProxy, spans: &[Span], sink: &mut (impl Write + Send)) -> io::Result<()> {
+    let mut blocks = Vec::<(_, Vec<_>)>::new();
+    for (store, range) in spans {
+        for (block, part) in blocks_of(range.clone()) {
+            match blocks.last_mut().filter(|(key, _)| *key == (*store, block)) {
+                Some((_, parts)) => parts.push(part),
+                None => blocks.push(((*store, block), vec![part])),
+            }
+        }
+    }
+    let load = |((store, block), parts)| async move {
+        io::Result::Ok((block_of(proxy, store, block).await?, parts))
+    };
+    let mut loaded = stream::iter(blocks).map(load).buffered(BLOCKS_AT_ONCE);
+    while let Some((bytes, parts)) = loaded.try_next().await? {
+        for part in parts {
+            sink.write_all(bytes.get(part).ok_or(io::ErrorKind::UnexpectedEof)?)?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn block_of(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Bytes> {
+    let Store::Original(id) = store else {
+        return blocks::get(proxy, store, block).await?.ok_or(io::ErrorKind::NotFound.into());
+    };
+    let found = proxy.shared_folder()?.state().mirror.head().found(id).cloned();
+    let (found, start) = (found.ok_or(io::ErrorKind::NotFound)?, block * BLOCK_BYTES);
+    let bytes = proxy.base.read(&found.path, &found.original, start..start + BLOCK_BYTES).await;
+    bytes.map_err(|_| io::ErrorKind::PermissionDenied.into())
+}
+
+fn packs_of(changes: &ChangeSet) -> BTreeSet<Blob> {
+    let extents = changes.changes.iter().filter_map(|change| match &change.now.as_ref()?.content {
+        Content::File { extents, .. } | Content::Patch { extents, .. } => Some(extents),
+        _ => None,
+    });
+    extents.flatten().map(|extent| extent.pack).collect()
+}

@@ -1,0 +1,202 @@
+//! The one place where an incarnation's changes get their order, and its locks are granted. It is
+//! the site proxy of rank 0, which in most programs handles the most files. It need survive
+//! nothing: to lose any site proxy restarts the job.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use gridspan_folder::{Change, InodeId, Lock, Locks, Logged, Refusal};
+use gridspan_model::base;
+use gridspan_transport::Stream;
+use tokio::{
+    sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
+    time::sleep,
+};
+
+use super::{Folder, mounts::description};
+use crate::{
+    folder_protocol::{Answer, FromSequencer, Reply, Submission, Ticket, exchange},
+    lock,
+    site_proxy::SiteProxy,
+};
+
+/// A request that waits for a lock is refused after this long, so that a signal can end the wait.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Each site's gateway holds every extent, twice: this many take it about a gigabyte.
+const MAX_EXTENTS: usize = 1 << 22;
+
+/// The log's streams to the sites, and the job's locks.
+pub struct Sequencer {
+    order: Mutex<Order>,
+    unopened: Mutex<Vec<Option<UnboundedReceiver<FromSequencer>>>>,
+}
+
+struct Order {
+    /// By site. Unbounded, since a site that stays out of reach halts the job.
+    streams: Vec<UnboundedSender<FromSequencer>>,
+    locks: Locks,
+    /// The requests that wait for a lock, oldest first, each with its site and its ticket.
+    queue: Vec<(u16, u64, Lock)>,
+    /// How many stretches have been written since the extents were last counted.
+    uncounted: usize,
+}
+
+/// The sequencer, held for one step.
+struct Turn<'a> {
+    proxy: &'a Arc<SiteProxy>,
+    folder: &'a Folder,
+    order: std::sync::MutexGuard<'a, Order>,
+}
+
+impl Sequencer {
+    pub fn new(sites: usize) -> Self {
+        let (streams, unopened): (_, Vec<_>) =
+            (0..sites).map(|_| mpsc::unbounded_channel()).unzip();
+        let order = Order { streams, locks: Locks::default(), queue: Vec::new(), uncounted: 0 };
+        Self {
+            order: Mutex::new(order),
+            unopened: Mutex::new(unopened.into_iter().map(Some).collect()),
+        }
+    }
+}
+
+/// Carries another site's tickets in, and the log out.
+pub async fn serve(proxy: &Arc<SiteProxy>, site: u16, stream: Stream) -> io::Result<()> {
+    let sequencer = proxy.shared_folder()?.sequencer.as_ref();
+    let log = sequencer.and_then(|it| lock(&it.unopened)[usize::from(site)].take());
+    let log = log.ok_or(io::ErrorKind::PermissionDenied)?;
+    exchange(stream, log, |ticket| async move { take(proxy, site, ticket) }).await
+}
+
+/// Deals with a site's next ticket.
+pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, submission }: Ticket) {
+    let mut turn = Turn::take(proxy);
+    let logged = |change| Some(Logged { rank, time, change });
+    let answer = match submission {
+        Submission::Record(change) => return turn.append(site, number, logged(change)),
+        Submission::Lock { lock, .. } if lock.kind.is_none() => {
+            turn.set_lock(&lock);
+            return turn.append(site, number, None);
+        }
+        Submission::Lock { lock, waits } => match turn.set_lock(&lock) {
+            true => Ok(Reply::Done),
+            false if waits => {
+                turn.order.queue.push((site, number, lock));
+                return proxy.spawn(end_wait(proxy.clone(), site, number));
+            }
+            false => Err(Refusal::Locked),
+        },
+        Submission::TestLock(lock) => {
+            Ok(turn.order.locks.conflict(&lock).map_or(Reply::Done, Reply::Conflict))
+        }
+        Submission::List(folder) => {
+            let proxy_of_task = proxy.clone();
+            return proxy.spawn(async move {
+                let answer = list(&proxy_of_task, folder).await;
+                Turn::take(&proxy_of_task).answer(site, number, answer);
+            });
+        }
+        Submission::Operate(operation) => {
+            let decision = turn.folder.state().mirror.head().decide(operation);
+            decision.map(|(inode, change)| {
+                change.into_iter().for_each(|it| turn.append(site, number, logged(it)));
+                let state = turn.folder.state();
+                let tree = state.mirror.head();
+                tree.inode(inode).map_or(Reply::Done, |it| description(tree, inode, it, 0, 2))
+            })
+        }
+        Submission::Packed { file_set, packed, is_last } => {
+            turn.folder.saving.collect(site, file_set, packed, is_last);
+            Ok(Reply::Done)
+        }
+    };
+    turn.answer(site, number, answer);
+}
+
+/// Puts the entries of one of the user's folders in the log, unless they are there.
+pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId) -> Answer {
+    let unlisted = {
+        let state = Turn::take(proxy).folder.state();
+        let tree = state.mirror.head();
+        tree.found(id).filter(|_| tree.entries(id) == Err(Refusal::Unlisted(id))).cloned()
+    };
+    let Some(found) = unlisted else { return Ok(Reply::Done) };
+    let entries = proxy.base.list(&found.path).await.map_err(|refusal| match refusal {
+        base::Refusal::Denied(why) => Refusal::Denied(why),
+        _ => Refusal::Missing,
+    })?;
+    let mut turn = Turn::take(proxy);
+    let changes = turn.folder.state().mirror.head().listing(id, &entries);
+    changes
+        .into_iter()
+        .for_each(|change| turn.append(0, 0, Some(Logged { rank: 0, time: 0, change })));
+    Ok(Reply::Done)
+}
+
+async fn end_wait(proxy: Arc<SiteProxy>, site: u16, ticket: u64) {
+    sleep(LOCK_PATIENCE).await;
+    let mut turn = Turn::take(&proxy);
+    if turn.order.queue.extract_if(.., |it| (it.0, it.1) == (site, ticket)).count() > 0 {
+        turn.answer(site, ticket, Err(Refusal::Locked));
+    }
+}
+
+impl<'a> Turn<'a> {
+    fn take(proxy: &'a Arc<SiteProxy>) -> Self {
+        let folder = proxy.folder.as_ref().expect("only a shared folder has tickets");
+        let sequencer = folder.sequencer.as_ref().expect("tickets go to the sequencer");
+        Self { proxy, folder, order: lock(&sequencer.order) }
+    }
+
+    fn send(&self, site: u16, message: FromSequencer) {
+        match site {
+            0 => self.folder.hear(self.proxy, message),
+            _ => _ = self.order.streams[usize::from(site)].send(message),
+        }
+    }
+
+    fn answer(&self, site: u16, ticket: u64, answer: Answer) {
+        self.send(site, FromSequencer::Answer(ticket, answer));
+    }
+
+    fn append(&mut self, site: u16, ticket: u64, logged: Option<Logged>) {
+        self.order.uncounted += match logged.as_ref().map(|it| &it.change) {
+            Some(Change::Write { stretches, .. }) => stretches.len(),
+            Some(Change::Listed { entries, .. }) => entries.len(),
+            _ => 1,
+        };
+        // This site's ranks may speak of it as soon as their mirror has it, so that comes last.
+        for to in (0..self.order.streams.len() as u16).rev() {
+            self.send(to, FromSequencer::Applied { site, ticket, logged: logged.clone() });
+        }
+        if self.order.uncounted > MAX_EXTENTS / 16 {
+            self.order.uncounted = 0;
+            self.bound_extents();
+        }
+    }
+
+    fn bound_extents(&self) {
+        if self.folder.state().mirror.head().size() > MAX_EXTENTS {
+            let message = format!(
+                "the ranks' folder has over {MAX_EXTENTS} files and separate stretches of files: write \
+                 fewer and larger ones, and use write() rather than a mapping for large files"
+            );
+            self.proxy.fail(message);
+        }
+    }
+
+    /// Also serves the queue, since even a lock that is taken or refused may free something.
+    fn set_lock(&mut self, lock: &Lock) -> bool {
+        let Order { locks, queue, .. } = &mut *self.order;
+        let is_set = locks.set(lock);
+        let granted = queue.extract_if(.., |(.., it)| it.inode == lock.inode && locks.set(it));
+        for (site, ticket, _) in Vec::from_iter(granted) {
+            self.answer(site, ticket, Ok(Reply::Done));
+        }
+        is_set
+    }
+}

@@ -1,0 +1,4 @@
+//! What the daemons and the MPI gangs both need of the runtime.
+
+pub mod tasks;
+pub mod transfer;
