@@ -11,6 +11,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [Shares are not in the log, and reducers make the result themselves](shares-outside-the-log.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)
+- [One store, one request, one fetcher](one-store-one-request-one-fetcher.md)
 - [Compressing shots for full links](compressing-shots.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
 - [Real nights against simulated ones](real-against-simulated.md)
