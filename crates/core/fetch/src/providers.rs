@@ -63,7 +63,7 @@ impl Expectation {
     pub const NEARBY: Self = Self {
         rate: Rate { bytes_per_second: 250e6 },
         round_trip: Duration::ZERO,
-        most_requests: 3,
+        most_requests: 8,
         rails: 1,
         is_last_resort: false,
     };
