@@ -1,6 +1,6 @@
 //! How a gateway's memory bound is divided.
 //!
-//! The parts here come to at most thirteen sixteenths.
+//! The parts here come to at most seven sixteenths.
 
 /// What no part counts, and a small bound does not shrink: the program, its connections, the bytes in
 /// flight on a few Gb/s of links, and the little that each stream keeps when its part is used up.
@@ -14,9 +14,10 @@ pub struct Memory {
 
 impl Memory {
     /// Chunks that wait for this site's nodes. Those beyond it wait on disk.
+    /// Reading ahead fills whatever it is given, and what the nodes are about to load needs little.
     pub fn chunks_bytes(self) -> u64 {
         let others = self.sending_bytes() + self.receiving_bytes() + self.relaying_bytes();
-        (self.bytes / 2).min(self.bytes.saturating_sub(others + FIXED_BYTES))
+        (self.bytes / 8).min(self.bytes.saturating_sub(others + FIXED_BYTES))
     }
 
     /// Written to streams, and not yet acknowledged.

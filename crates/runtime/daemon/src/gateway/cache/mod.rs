@@ -75,7 +75,7 @@ struct InUse {
 
 impl SiteCache {
     pub fn new(here: Cache, memory: Memory) -> Self {
-        let backlog_bytes = (memory.chunks_bytes() / 2).clamp(1, u32::MAX.into()) as u32;
+        let backlog_bytes = (memory.bytes / 4).clamp(1, u32::MAX.into()) as u32;
         let backlog = Arc::new(Semaphore::new(backlog_bytes as usize));
         let (nodes, in_use, directories) = Default::default();
         Self { here, nodes, in_use, directories, backlog, backlog_bytes }
