@@ -121,6 +121,9 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 
 - [A manifest for the inputs](a-manifest-for-the-inputs.md)
 - [Keeping finished work](keeping-finished-work.md)
+- [Seismic files that were wrong with exit 0](wrong-seismic-files.md)
+- [A box of the model for each shot](a-box-for-each-shot.md)
+- [Computing only what has changed](computing-only-what-changed.md)
 
 ## Running a consortium
 

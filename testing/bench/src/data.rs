@@ -14,7 +14,10 @@ use gridspan_paced::blocks;
 use multiversion::multiversion;
 use rayon::prelude::*;
 
-use crate::{Night, Part, night::MODEL_FILE};
+use crate::{
+    Night, Part,
+    night::{BOXES_FILE, MODEL_FILE},
+};
 
 /// Real surveys come in many files, and one file takes only one writer at a time.
 const FILES_A_PART: u64 = 16;
@@ -30,16 +33,27 @@ const EXPONENT_BITS: u64 = 0x3e00_0000_3e00_0000;
 pub(crate) struct Noise {
     state: u64,
     is_compressible: bool,
+    /// The start and the end of a stretch that has another state, and that state.
+    edit: (u64, u64, u64),
 }
 
 impl Noise {
     pub(crate) fn survey(night: &Night) -> Self {
-        Self { state: mix(night.seed), is_compressible: night.workload.survey.compressible }
+        Self {
+            state: mix(night.seed),
+            is_compressible: night.workload.survey.compressible,
+            edit: (0, 0, 0),
+        }
     }
 
     pub(crate) fn model(night: &Night) -> Self {
         let state = (0..=night.run).fold(Self::survey(night).state, |state, _| mix(state));
-        Self { state, is_compressible: false }
+        let Range { start, end } = night.workload.model.changing();
+        Self {
+            state: mix(Self::survey(night).state),
+            is_compressible: false,
+            edit: (start, end, state),
+        }
     }
 
     /// Gives `take` each block of the stretch in turn, with its offset in the stream.
@@ -49,9 +63,13 @@ impl Noise {
         mut take: impl FnMut(u64, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut words = Vec::new();
-        for block in blocks(stretch, BLOCK_BYTES) {
+        let (from, to, edited) = self.edit;
+        let [from, to] = [from, to].map(|edge| edge.clamp(stretch.start, stretch.end));
+        let parts = [stretch.start..from, from..to, to..stretch.end];
+        for block in parts.into_iter().flat_map(|part| blocks(part, BLOCK_BYTES)) {
+            let state = if (from..to).contains(&block.start) { edited } else { self.state };
             words.resize((block.end.div_ceil(8) - block.start / 8) as usize, 0);
-            fill(self.state.wrapping_add(block.start / 8), &mut words);
+            fill(state.wrapping_add(block.start / 8), &mut words);
             if self.is_compressible {
                 words.iter_mut().for_each(|word| *word = *word & RANDOM_BITS | EXPONENT_BITS);
             }
@@ -94,6 +112,10 @@ pub fn generate(night: &Night, site: Site, part: Part, folder: &Path) -> Result<
     if site == night.workload.model.at && part.index == 0 {
         let whole = 0..night.workload.model.bytes();
         files.push((Noise::model(night), whole, folder.join(MODEL_FILE)));
+        if night.workload.model.is_cropped() {
+            let boxes = night.workload.model.boxes(night.workload.survey.chunks());
+            fs::write(folder.join(BOXES_FILE), boxes).context("cannot write the boxes")?;
+        }
     }
     for (share, (holder, chunks)) in night.workload.holdings().into_iter().enumerate() {
         let pieces = (0..FILES_A_PART).map(|index| Part { index, count: FILES_A_PART });

@@ -12,10 +12,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_model::Site;
-use gridspan_paced::SITE_PLACEHOLDER;
+use gridspan_paced::{CHUNKS_VARIABLE, SITE_PLACEHOLDER};
 use serde::{Deserialize, Serialize};
 
-use crate::{Night, night::MODEL_FILE};
+use crate::{
+    Night,
+    night::{BOXES_FILE, MODEL_FILE},
+};
 
 const KERNEL: &str = "gridspan-paced";
 /// The client's exit codes for "refused" and "outcome unknown", after which it may be asked again.
@@ -68,6 +71,14 @@ impl Client<'_> {
             format!("--reduce=sum:{}", workload.image.dtype.as_str()),
             format!("--cells={}", workload.image.cells()),
         ]);
+        let model = workload.model;
+        if model.is_cropped() {
+            words.push(format!("--crop=model=u8:{}:{}/{BOXES_FILE}", model.bytes(), at(model.at)));
+        }
+        if model.edit.is_some() {
+            words.push(format!("--incremental=bench-{}", night.seed));
+            words.push(format!("--env={CHUNKS_VARIABLE}={}", workload.survey.chunks()));
+        }
         words.extend(arguments.writes_windows().then(|| "--windows".to_owned()));
         words.extend(["--".to_owned(), kernel()?.display().to_string()]);
         words.extend(arguments.to_words());

@@ -16,6 +16,7 @@ pub struct Night {
 }
 
 pub(crate) const MODEL_FILE: &str = "model.bin";
+pub(crate) const BOXES_FILE: &str = "boxes.txt";
 
 /// `name` is a workload file, or `random:SEED`.
 pub fn load(name: &str) -> Result<Workload> {

@@ -5,7 +5,7 @@ use std::{convert::Infallible, fmt, fs::File, ops::Range, os::unix::fs::FileExt,
 
 use anyhow::{Context, Result, ensure};
 use gridspan_model::workload::Dtype;
-use gridspan_paced::{Cell, Key, blocks, fill, model_stretch};
+use gridspan_paced::{Cell, Key, blocks, fill, model_stretches};
 use multiversion::multiversion;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::Xxh3;
@@ -168,14 +168,18 @@ impl Reference {
 }
 
 fn key(night: &Night, chunk: u64) -> Key {
-    let (chunks, model_bytes) = (night.workload.survey.chunks(), night.workload.model.bytes());
+    let (chunks, model) = (night.workload.survey.chunks(), night.workload.model);
+    let window = model.window(chunk, chunks);
     let mut hash = Xxh3::new();
     let mut take = |_, bytes: &[u8]| {
         hash.update(bytes);
         Ok::<_, Infallible>(())
     };
     let Ok(()) = Noise::survey(night).read(night.bytes_of(chunk..chunk + 1), &mut take);
-    let Ok(()) = Noise::model(night).read(model_stretch(chunk, chunks, model_bytes), &mut take);
+    for stretch in model_stretches(chunk, chunks, window.end - window.start, model.is_cropped()) {
+        let stretch = window.start + stretch.start..window.start + stretch.end;
+        let Ok(()) = Noise::model(night).read(stretch, &mut take);
+    }
     Key::new(hash.digest(), chunk)
 }
 

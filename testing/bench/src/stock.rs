@@ -33,6 +33,7 @@ pub(crate) fn can_run(workload: &Workload) -> Result<()> {
         workload.topology.links.len() == sites * (sites - 1) / 2,
         "the stock MPI needs a link between every two sites"
     );
+    ensure!(!workload.model.is_cropped(), "the stock MPI's program reads the whole model");
     let of_links =
         |action: &Action| matches!(action, Action::Link { .. } | Action::Partition { .. });
     ensure!(

@@ -24,6 +24,9 @@ pub struct TestJob {
 pub struct Survey {
     pub name: String,
     pub rewrites: usize,
+    /// The jobs are one `--incremental` series. Their odd chunks are in the cropped model instead.
+    #[serde(default)]
+    pub is_series: bool,
 }
 
 impl TestJob {
@@ -34,7 +37,7 @@ impl TestJob {
 
     pub fn job(&self) -> CheckedJob {
         match (self.fragile, &self.survey) {
-            (Some(cells), Some(Survey { name, rewrites })) => {
+            (Some(cells), Some(Survey { name, rewrites, .. })) => {
                 let window = |chunk: usize| {
                     let version = format!("{name}-{chunk}-{}", (rewrites + chunk) / 4);
                     CheckedJob::fragile(&version, 1, cells).outputs.remove(0)
@@ -59,10 +62,17 @@ impl TestJob {
         let bytes = 8 * cells;
         let cell = if cell == Cell::F64 { "f64" } else { "i64" };
         let model = self.model.iter().map(|file| format!("--broadcast model={file} "));
+        let series =
+            self.survey.iter().filter(|survey| survey.is_series).map(|Survey { name, .. }| {
+                format!(
+                    "--incremental {name} --crop model=f64:{}x{cells}:{name}.boxes ",
+                    self.chunks
+                )
+            });
         let options = format!(
             "submit --json --id {id} --input {input} --split bytes:{bytes} --reduce sum:{cell} \
              --cells {cells} {}-- sh -c",
-            model.collect::<String>()
+            model.chain(series).collect::<String>()
         );
         options.split(' ').map(String::from).chain([self.kernel.clone()]).collect()
     }

@@ -55,7 +55,13 @@ impl Trial {
         let record = Arc::new(Record::append_to(&lab.folder().logs().join(RECORD), 0.0)?);
         let user = |site: Site| {
             let (lab, folder, record) = (lab.clone(), lab.dir(site), record.clone());
-            let gridspan = Box::new(move || lab.gridspan(site));
+            let gridspan = Box::new(move || {
+                let mut command = lab.gridspan(site);
+                // A planted bug may be in the client.
+                let variables = lab.options().environment.iter().cloned();
+                command.envs(variables.filter(|(name, _)| name == "GRIDSPAN_PLANT"));
+                command
+            });
             (site.to_string(), User { site: site.to_string(), gridspan, folder, record })
         };
         let users = lab.options().sites().map(user).collect();
@@ -238,9 +244,13 @@ impl Trial {
         Ok(())
     }
 
-    /// The replicas keep the partials of a job that has failed or was cancelled, and nothing else.
+    /// The replicas keep the partials of a job that has failed or was cancelled, and those of the
+    /// latest job of the trial's series, and nothing else.
     fn leftover(&self) -> Result<Option<PathBuf>> {
-        let kept = self.records()?.calls.into_iter().filter_map(|call| match call.answer {
+        let Records { specs, calls, .. } = self.records()?;
+        let latest = specs.iter().rfind(|spec| spec.survey.as_ref().is_some_and(|it| it.is_series));
+        let kept = calls.into_iter().filter_map(|call| match call.answer {
+            Answer::Job { number, .. } if latest.is_some_and(|spec| spec.id == call.job) => number,
             Answer::Job { number, state: Some(State::Failed(_) | State::Cancelled) } => number,
             _ => None,
         });

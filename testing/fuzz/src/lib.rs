@@ -100,6 +100,8 @@ pub fn work() -> Arc<Divisible> {
     let runs = vec![Run { bytes: 1000, repeat: CHUNKS }];
     Arc::new(Divisible {
         costs: None,
+        crops: Vec::new(),
+        series: None,
         needs: Default::default(),
         survey: Survey::of(&[Input { file, header_bytes: 0, runs }]),
         files: Vec::new(),

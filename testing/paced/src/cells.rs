@@ -31,11 +31,21 @@ impl Key {
     }
 }
 
-/// The chunks share the model out between them, so that every byte of it counts in the result.
-pub fn model_stretch(chunk: u64, chunks: u64, model_bytes: u64) -> Range<u64> {
-    let exact = |chunk| u128::from(model_bytes) * u128::from(chunk);
+/// What a chunk reads of its model file. The chunks share a whole model out between them, so that
+/// every byte of it counts in the result. A chunk that has only a box also samples all of that.
+pub fn model_stretches(
+    chunk: u64,
+    chunks: u64,
+    file_bytes: u64,
+    is_cropped: bool,
+) -> impl Iterator<Item = Range<u64>> {
+    const SAMPLES: u64 = 256;
+    let exact = |chunk| u128::from(file_bytes) * u128::from(chunk);
     let chunks = u128::from(chunks);
-    (exact(chunk) / chunks) as u64..exact(chunk + 1).div_ceil(chunks) as u64
+    let own = (exact(chunk) / chunks) as u64..exact(chunk + 1).div_ceil(chunks) as u64;
+    let places =
+        (0..=SAMPLES).filter(move |_| is_cropped).map(move |it| (file_bytes - 1) * it / SAMPLES);
+    [own].into_iter().chain(places.map(|place| place..place + 1))
 }
 
 /// A numeric type of which an image can be made.

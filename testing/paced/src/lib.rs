@@ -17,7 +17,7 @@ use std::{
 };
 
 pub use arguments::Arguments;
-pub use cells::{Cell, Key, fill, model_stretch};
+pub use cells::{Cell, Key, fill, model_stretches};
 use gridspan_model::workload::Dtype;
 use pace::Pace;
 pub use record::{Record, SITE_PLACEHOLDER, now_s};
@@ -26,10 +26,14 @@ use xxhash_rust::xxh3::Xxh3;
 /// Stays in the cache between the system call and the arithmetic.
 const BLOCK_BYTES: usize = 128 << 10;
 
+/// Stands in for `GRIDSPAN_CHUNKS`, which an `--incremental` job lacks.
+pub const CHUNKS_VARIABLE: &str = "PACED_CHUNKS";
+
 pub fn run() -> Result<(), Box<dyn Error>> {
     let (pace, started_s) = (Pace::start()?, now_s());
     let arguments = Arguments::parse(env::args().skip(1))?;
-    let (chunk, chunks) = (variable("GRIDSPAN_CHUNK")?, variable("GRIDSPAN_CHUNKS")?);
+    let chunk = variable("GRIDSPAN_CHUNK")?;
+    let chunks = variable("GRIDSPAN_CHUNKS").or_else(|_| variable(CHUNKS_VARIABLE))?;
     let (key, draw, bytes) = read_inputs(&arguments.model, chunk, chunks)?;
 
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
@@ -70,7 +74,9 @@ fn read_inputs(model: &str, chunk: u64, chunks: u64) -> io::Result<(Key, f64, u6
         bytes += count as u64;
     }
     let (draw, model) = (Key::new(hash.digest(), chunk).draw(), File::open(model)?);
-    for part in blocks(model_stretch(chunk, chunks, model.metadata()?.len()), BLOCK_BYTES) {
+    let is_cropped = env::var_os("GRIDSPAN_CROP_model").is_some();
+    let stretches = model_stretches(chunk, chunks, model.metadata()?.len(), is_cropped);
+    for part in stretches.flat_map(|stretch| blocks(stretch, BLOCK_BYTES)) {
         let block = &mut block[..(part.end - part.start) as usize];
         model.read_exact_at(block, part.start)?;
         hash.update(block);

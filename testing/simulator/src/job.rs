@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 use gridspan_model::{
     Chunk, ChunkSet, Digest, Extent, InputDigest, PartialId, Site, Tree,
     job::*,
-    workload::{Compute, Image},
+    workload::{Compute, Image, Model},
 };
 use gridspan_protocol::message::CombineFault;
 
@@ -63,6 +63,8 @@ pub fn describe(
     let model = model.map(|(site, bytes)| Origin::Exported(file(site, bytes)));
     Arc::new(Divisible {
         costs: None,
+        crops: Vec::new(),
+        series: None,
         needs: Default::default(),
         survey: Survey::of(&Vec::from_iter(inputs)),
         files: Vec::from_iter(model.map(|origin| NamedFile { name: "model".into(), origin })),
@@ -70,6 +72,22 @@ pub fn describe(
         output: Output::Concat,
         skip_failed: 0,
     })
+}
+
+/// Lets each chunk read only its window of the job's model, of which `model` gives the aperture.
+pub fn crop(work: &mut Divisible, model: Model) {
+    let (chunks, array) = (work.chunks(), work.files[0].clone());
+    let tiling = Tiling::new(1, vec![array.origin.bytes()]);
+    let model = Model { gb: tiling.bytes() as f64 / 1e9, ..model };
+    let boxes = Boxes::parse(model.boxes(chunks).as_bytes(), &tiling.shape, chunks);
+    let crop = Crop::new(array.name, tiling, &boxes.expect("they fit"), &(0..chunks).into());
+    // The list of boxes is too small to matter. Its stamp is the windows' length, which says it all.
+    let Origin::Exported(file) = array.origin else { panic!("simulated jobs upload nothing") };
+    let window = model.window(0, chunks);
+    let list = SiteFile { bytes: 1, stamp: window.end, ..file };
+    work.files
+        .push(NamedFile { name: Crop::boxes_file(&crop.name), origin: Origin::Exported(list) });
+    work.crops.push(crop);
 }
 
 impl World {
@@ -97,6 +115,21 @@ impl SimulatedJob {
             blake3::Hasher::new().update(survey.as_bytes()).update(&chunk.to_le_bytes()).finalize();
         let draw = f64::from(u32::from_le_bytes(hash.as_bytes().as_chunks().0[0])) / 2f64.powi(32);
         self.compute.seconds(chunk, self.work.chunks(), self.work.mean_chunk_bytes(), draw)
+    }
+
+    /// The bytes of a cropped model that the chunk reads.
+    pub fn window(&self, chunk: Chunk) -> Option<Range<u64>> {
+        let [array, NamedFile { origin: Origin::Exported(list), .. }] = &self.work.files[..] else {
+            return None;
+        };
+        let bytes = array.origin.bytes() as f64;
+        let model = Model {
+            gb: bytes / 1e9,
+            at: list.site,
+            aperture: list.stamp as f64 / bytes,
+            edit: None,
+        };
+        Some(model.window(chunk, self.work.chunks()))
     }
 
     /// `run` differs each time that a chunk is computed.
@@ -177,7 +210,11 @@ impl SimulatedJob {
     fn add(&self, left: &Partial, right: &Partial) -> Partial {
         let cells = left.cells.start.min(right.cells.start)..left.cells.end.max(right.cells.end);
         let Outputs::Exact { job, .. } = &self.outputs else {
-            return Partial { cells, ..left.clone() };
+            return Partial {
+                cells,
+                inputs: [left.inputs, right.inputs].into_iter().sum(),
+                ..left.clone()
+            };
         };
         let cell = if job.cell == gridspan_checkers::Cell::F64 { Cell::F64 } else { Cell::I64 };
         let mut values = vec![0; 8 * (cells.end - cells.start) as usize];

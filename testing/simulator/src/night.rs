@@ -14,7 +14,7 @@ use std::{
 use anyhow::{bail, ensure};
 use gridspan_model::{
     ChunkSet, Network, Priority, Role, Site,
-    job::{self, Operator, Output},
+    job::{self, Operator, Origin, Output},
     status::{Note, Outcome},
     workload::{self, Event, Workload},
 };
@@ -23,7 +23,7 @@ use gridspan_planner::InitialState;
 use gridspan_protocol::request::{Request, Response};
 
 use crate::{
-    job::{Outputs, SimulatedJob, describe},
+    job::{Outputs, SimulatedJob, crop, describe},
     timeline::Timeline,
     totals::{CpuTime, SiteTotals, Totals, Transfers},
     world::{Shape, Trace, World},
@@ -117,6 +117,7 @@ impl Night {
         let topology = workload.topology.clone();
         let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
         let mut world = World::new(seed, shape, trace);
+        world.edited = workload.model.changing();
         world.run_for(WARM_UP);
         world.faults.backups.push(world.disks.clone());
         caching.give_caches(&mut world, workload)?;
@@ -343,10 +344,18 @@ fn forecast_s(world: &World, workload: &Workload, job: &SimulatedJob) -> Option<
 fn job(workload: &Workload, seed: u64, run: u32) -> SimulatedJob {
     let holdings =
         workload.holdings().into_iter().map(|(site, span)| (site, span.end - span.start));
-    let model = Some((workload.model.at, workload.model.bytes() + u64::from(run)));
+    let model = Some((workload.model.at, workload.model.bytes()));
     let mut work = describe(0, holdings, workload.survey.chunk_bytes(), model, None);
+    let own = Arc::make_mut(&mut work);
+    if let Origin::Exported(model) = &mut own.files[0].origin {
+        model.stamp = run.into();
+    }
+    if workload.model.is_cropped() {
+        crop(own, workload.model);
+    }
+    own.series = workload.model.edit.map(|_| format!("night-{seed}"));
     let cell = if workload.image.dtype.bytes() == 4 { job::Cell::F32 } else { job::Cell::F64 };
-    Arc::make_mut(&mut work).output = Output::Cells {
+    own.output = Output::Cells {
         operator: Operator::Sum,
         cell,
         cells: workload.image.cells(),

@@ -51,6 +51,8 @@ pub struct World {
     pub faults: Faults,
     /// Most jobs have chunks that always fail, and users resume those that stop.
     pub has_bad_shots: bool,
+    /// The bytes of a night's model that differ from one run to the next.
+    pub edited: std::ops::Range<u64>,
     /// Some jobs' chunks span two nodes.
     pub has_node_sets: bool,
     pub has_large_results: bool,
@@ -104,6 +106,7 @@ impl World {
             mpi_users: MpiUsers::default(),
             faults: Faults::default(),
             has_bad_shots: false,
+            edited: 0..0,
             has_node_sets: false,
             has_large_results: false,
             upgrade: Upgrade::default(),

@@ -67,6 +67,12 @@ fn a_resumed_job_keeping_the_work_of_a_repaired_shot() {
 }
 
 #[test]
+fn a_series_reusing_a_block_whose_model_was_edited() {
+    let first = Verdict::FIRST_WITH_SERIES;
+    is_caught_from(first, Bug::StaleBlockReused, Promise::ExactlyOnce, "cells are wrong");
+}
+
+#[test]
 fn a_skipped_chunk_going_unreported() {
     is_caught_from(
         FIRST_SEED_WITH_BAD_SHOTS,

@@ -32,6 +32,14 @@ fn so_do_seeds_with_both_slots_and_bad_shots() {
 }
 
 #[test]
+fn so_do_incremental_jobs_on_cropped_models() {
+    let first = Verdict::FIRST_WITH_SERIES;
+    let campaign = Campaign::run(first..first + 60, |failure| println!("{failure}"));
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.faults.noted("a job reused an earlier one's work") > 30, "{campaign}");
+}
+
+#[test]
 fn so_do_seeds_with_sick_parts() {
     let first = Verdict::FIRST_WITH_SICK_PARTS;
     let campaign = Campaign::run(first..first + 150, |failure| println!("{failure}"));

@@ -21,6 +21,7 @@ scenarios![
     old_disks_return_in_mid_job,
     nothing_is_done_while_a_majority_s_syncs_fail,
     caches_rot_vanish_and_come_back_old,
+    a_series_reuses_only_what_is_unchanged_whatever_is_lost,
 ];
 
 #[test]
@@ -34,6 +35,16 @@ fn a_planted_cache_that_trusts_stamps_is_caught() {
     let bug = gridspan_model::planted::Bug::StaleCache;
     let (_, outcome) =
         scenarios::run_with(BINARY.as_ref(), "caches_rot_vanish_and_come_back_old", bug);
+    let breaches = format!("{:#}", outcome.unwrap_err());
+    assert!(breaches.contains("cells are wrong"), "{breaches}");
+}
+
+#[cfg(feature = "planted")]
+#[test]
+fn a_planted_reuse_of_stale_blocks_is_caught() {
+    let bug = gridspan_model::planted::Bug::StaleBlockReused;
+    let scenario = "a_series_reuses_only_what_is_unchanged_whatever_is_lost";
+    let (_, outcome) = scenarios::run_with(BINARY.as_ref(), scenario, bug);
     let breaches = format!("{:#}", outcome.unwrap_err());
     assert!(breaches.contains("cells are wrong"), "{breaches}");
 }

@@ -76,11 +76,13 @@ int gridspan_checkpoint(void);
  *
  * With --long-lived one process is given chunk after chunk; without it, only one. To fail a chunk,
  * say why on standard error and exit with a code other than 0. Call these from one thread at a time.
+ * gridspan_next_chunk sets the chunk's own variables, such as GRIDSPAN_CROP_model, so no other thread
+ * may use the environment meanwhile. A cropped file keeps its path: open it again for each chunk.
  */
 
 typedef struct {
     uint64_t number;   /* from 0; the same with --chunks as without */
-    uint64_t chunks;   /* how many the whole input has */
+    uint64_t chunks;   /* how many the whole input has; 0 with --incremental */
     const void *input; /* aligned for any type, and valid until the next chunk is asked for */
     size_t input_bytes;
 } gridspan_chunk;

@@ -51,6 +51,10 @@ fn take(chunk: &mut Chunk) -> io::Result<bool> {
     let Some(given) = or_fail_chunk(chunks.take()) else { return Ok(false) };
     // SAFETY: the node leaves the file alone until the chunk is declared complete.
     let input = or_fail_chunk(unsafe { Mmap::map(&given.input) });
+    for (name, value) in &given.variables {
+        // SAFETY: the header says that no other thread may use the environment during this call.
+        unsafe { std::env::set_var(name, value) };
+    }
     let (number, chunks) = (given.number, given.chunks);
     *chunk = Chunk { number, chunks, input: input.as_ptr(), input_bytes: input.len() };
     *current = Some((input, given.output));

@@ -256,7 +256,7 @@ pub(crate) fn job_in(response: Response, id: &str) -> Result<JobStatus, Error> {
     }
 }
 
-fn unexpected(response: Response) -> Error {
+pub(crate) fn unexpected(response: Response) -> Error {
     Error::Unknown(format!("the scheduler gave an unexpected answer: {response:?}"))
 }
 

@@ -7,8 +7,8 @@ use gridspan_model::{
     Site,
     export::Rules,
     job::{
-        Blob, Divisible, Listing, ListingWriter, NamedFile, Origin, Selection, SiteFile, Split,
-        Survey, Work,
+        Blob, Crop, Divisible, Listing, ListingWriter, NamedFile, Origin, Selection, SiteFile,
+        Split, Survey, Work,
     },
 };
 use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
@@ -21,40 +21,50 @@ use crate::{
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
 const INSPECTIONS_AT_ONCE: usize = 32;
 
+/// A job's description, and what was learnt in making it.
+pub(crate) struct Described {
+    pub work: Divisible,
+    /// The whole input. It is empty if the files are gone, and the job can only attach.
+    pub listing: Listing,
+    /// What the exports of its input and its files allow.
+    pub rules: Rules,
+}
+
 impl Client {
     /// What the scheduler would be told. Files that the site cannot see are uploaded.
     pub async fn describe(&self, job: &ValidJob) -> Result<Divisible, Error> {
-        self.describe_with(job, &job.wanted_input(self.site)).await
+        Ok(self.describe_with(job, &job.wanted_input(self.site)).await?.work)
     }
 
     pub(crate) async fn describe_with(
         &self,
         job: &ValidJob,
         wanted: &WantedInput,
-    ) -> Result<Divisible, Error> {
+    ) -> Result<Described, Error> {
         job.spare_own_files(self.site)?;
         let job = job.clone();
         let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
         let (job, _archives) = &packing.await.expect("packing does not panic")?;
         let files = job.files.iter().map(|(name, location)| async move {
-            let (origin, rules) = match job.is_archive(name) || job.temporary_files.contains(name) {
-                true => {
-                    (Origin::Uploaded(self.upload_path(&location.path).await?), Rules::default())
+            let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
+            let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
+            let (origin, rules) = match listed {
+                // The nodes get the very boxes that were checked here.
+                Some(crop) => uploaded(self.upload_all(&crop.text).await?),
+                None if job.is_archive(name) || job.temporary_files.contains(name) => {
+                    uploaded(self.upload_path(&location.path).await?)
                 }
-                false => self.place(location).await?,
+                None => self.place(location).await?,
             };
             Ok((NamedFile { name: name.clone(), origin }, rules))
         });
-        let ((survey, rules), files) =
+        let ((survey, Inspected { listing, rules, .. }), files) =
             tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         let mut work = job.divisible(survey, files)?;
-        of_files
-            .into_iter()
-            .fold(rules, Rules::and)
-            .confine(&mut work.needs)
-            .map_err(Error::Forbidden)?;
-        Ok(work)
+        let rules = of_files.into_iter().fold(rules, Rules::and);
+        rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
+        Ok(Described { work, listing, rules })
     }
 
     /// Lists the input files and their chunks. A long list is saved on the replicas.
@@ -62,13 +72,13 @@ impl Client {
         &self,
         wanted: &WantedInput,
         id: Option<&str>,
-    ) -> Result<(Survey, Rules), Error> {
-        let Inspected { listing, rules, .. } = match (self.list(wanted, false).await?, id) {
+    ) -> Result<(Survey, Inspected), Error> {
+        let inspected = match (self.list(wanted, false).await?, id) {
             (Ok(inspected), _) => inspected,
             (Err(gone), Some(id)) => return self.earlier_survey(id, wanted).await?.ok_or(gone),
             (Err(gone), None) => return Err(gone),
         };
-        Ok((self.save_survey(&listing, wanted).await?, rules))
+        Ok((self.save_survey(&inspected.listing, wanted).await?, inspected))
     }
 
     pub(crate) async fn save_survey(
@@ -77,8 +87,8 @@ impl Client {
         wanted: &WantedInput,
     ) -> Result<Survey, Error> {
         let (survey, manifest) = wanted.summarise(listing)?;
-        if let Some(blob) = survey.manifest.stored() {
-            self.retry_from_start(|| self.upload_bytes(&manifest, blob)).await?;
+        if survey.manifest.stored().is_some() {
+            self.upload_all(&manifest).await?;
         }
         Ok(survey)
     }
@@ -89,14 +99,14 @@ impl Client {
         &self,
         id: &str,
         asked: &WantedInput,
-    ) -> Result<Option<(Survey, Rules)>, Error> {
+    ) -> Result<Option<(Survey, Inspected)>, Error> {
         let Some(earlier) = self.find(id).await? else { return Ok(None) };
         let Work::Divisible(work) = &earlier.spec.work else { return Ok(None) };
         let sites = Some(work.needs.sites.clone()).filter(|sites| !sites.is_empty());
         let rules = Rules { sites, relay: work.needs.may_relay, ..Rules::default() };
         let is_same = work.survey.manifest.selection == asked.selection.digest()
             && work.survey.subset.as_ref().map(|it| &it.chosen) == asked.chosen.as_ref();
-        Ok(is_same.then(|| (work.survey.clone(), rules)))
+        Ok(is_same.then(|| (work.survey.clone(), Inspected { rules, ..Inspected::default() })))
     }
 
     /// The whole input, and the digests of the job's own chunks. Every pattern must match. The inner
@@ -115,6 +125,7 @@ impl Client {
                 split,
                 skips_silent_hosts: false,
                 hashes_chunks,
+                hashes_tiles: None,
             })
         });
         let mut listings = stream::iter(Vec::from_iter(each)).buffered(INSPECTIONS_AT_ONCE);
@@ -225,6 +236,7 @@ impl Client {
             split,
             skips_silent_hosts: is_optional,
             hashes_chunks: false,
+            hashes_tiles: None,
         };
         let Inspected { listing, rules, .. } = self.inspect(what).await?;
         if listing.is_empty() {

@@ -29,6 +29,7 @@ mod output;
 mod results;
 mod resume;
 mod retry;
+mod series;
 mod staging;
 mod submit;
 mod survey;

@@ -6,11 +6,12 @@
 use std::{
     borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
     net::Ipv4Addr,
     num::NonZeroU32,
     ops::Range,
+    os::unix::fs::FileExt,
     path::Path,
     sync::{
         Arc, Mutex,
@@ -20,7 +21,7 @@ use std::{
 
 use futures::future::try_join_all;
 use gridspan_executor::{
-    Runner, Setup, Slots,
+    Runner, Setup, Slots, Task,
     host::Hardware,
     sandbox::{Isolation, Limits, Policy},
 };
@@ -29,8 +30,8 @@ use gridspan_model::{
     Capacity, Chunk, ChunkSet, Digest, JobId, PartialId,
     config::NodeConfig,
     job::{
-        Blob, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output, Page,
-        PageTable, SiteFile,
+        Blob, Boxes, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output,
+        Page, PageTable, SiteFile,
     },
     software::Software,
     status::too_many_failures,
@@ -57,6 +58,8 @@ const MOST_CORES: u32 = 1 << 16;
 /// A local job is never resumed, so nothing asks what its partials were made from.
 const UNHASHED: Digest = Digest([0; 32]);
 
+const BOX_FOLDER: &str = "boxes";
+
 /// The command that runs a program inside an image file on the user's own machine.
 const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}", "{image}"];
 
@@ -68,6 +71,8 @@ pub struct LocalJob {
     /// The files whose stamps may miss a write, and what they held before anything was read of them.
     unwatched: Vec<(SiteFile, Digest)>,
     contents: Contents,
+    /// For each crop: the array's file, and each chunk's box of it.
+    crops: Vec<(SiteFile, Boxes)>,
     table: PageTable,
     manifest: Vec<u8>,
     /// The page that was last read, by its first chunk.
@@ -142,7 +147,15 @@ impl LocalJob {
         let named = |(name, file)| NamedFile { name, origin: Origin::Exported(file) };
         let work = Arc::new(job.divisible(survey, files.iter().cloned().map(named).collect())?);
         let scratch = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
-        let paths = files.iter().map(|(name, file)| (name.clone(), file.path.clone()));
+        let mut crops = Vec::new();
+        for crop in &job.crops {
+            let (_, file) =
+                files.iter().find(|(name, _)| *name == crop.name).expect("it was checked");
+            crops.push((file.clone(), crop.boxes(&work.survey)?));
+        }
+        fs::create_dir(scratch.path().join(BOX_FOLDER)).map_err(scratch_failed)?;
+        let whole = files.iter().filter(|(name, _)| work.is_given_whole(name));
+        let paths = whole.map(|(name, file)| (name.clone(), file.path.clone()));
         let contents =
             Contents::unpack(&work.kernel, paths, scratch.path(), None, &WRAPPER.map(String::from));
         let contents = contents.map_err(scratch_failed)?;
@@ -171,6 +184,7 @@ impl LocalJob {
             files,
             unwatched,
             contents,
+            crops,
             scratch,
         }))
     }
@@ -279,7 +293,8 @@ impl LocalJob {
             kernel: self.work.kernel.clone(),
             files: self.contents.files.clone(),
             software: self.contents.software.clone(),
-            chunks: self.work.survey.input_chunks(),
+            box_folder: (!self.crops.is_empty()).then(|| self.scratch.path().join(BOX_FOLDER)),
+            chunks: self.work.told_chunks(),
             site: self.file_source.site,
             policy: Policy {
                 isolation,
@@ -332,10 +347,11 @@ impl LocalJob {
         let number = self.work.survey.number_of(chunk);
         while failures < ATTEMPTS {
             let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
+            let task = self.blocking(move |job| job.task(number)).await?;
             let (size, address) = (self.work.needs.nodes.get(), Ipv4Addr::LOCALHOST);
             let node_set = Member {
                 runner,
-                chunk: number,
+                task: &task,
                 attempt: rand::random(),
                 size,
                 address,
@@ -343,7 +359,7 @@ impl LocalJob {
                 ports: <_>::default(),
             };
             let ran = match size {
-                1 => runner.run(number, &input, output.file()).await,
+                1 => runner.run(&task, &input, output.file()).await,
                 _ => node_set.run_alone(&input, output.file()).await,
             };
             let is_whole = self.outputs.measure(&output).map_err(scratch_failed)?.is_some();
@@ -382,6 +398,20 @@ impl LocalJob {
             (place.chunks.start, page.expect("it was written here"))
         });
         page.locate(chunk - *first).expect("the table agrees with the pages")
+    }
+
+    fn task(&self, number: u64) -> Result<Task, Error> {
+        let mut task = Task::from(number);
+        for (crop, (file, boxes)) in self.work.crops.iter().zip(&self.crops) {
+            let array = self.file_source.open(file).map_err(Error::Failed)?;
+            let tile = |tile| crop.tiling.gather(tile, |bytes, at| array.read_exact_at(bytes, at));
+            let cut =
+                task.add_box(crop, boxes.of(number), &self.scratch.path().join(BOX_FOLDER), tile);
+            // This fails if the file has changed meanwhile.
+            self.file_source.open(file).map_err(Error::Failed)?;
+            cut.map_err(scratch_failed)?;
+        }
+        Ok(task)
     }
 
     /// The kernel's standard input and output.

@@ -66,9 +66,7 @@ impl Client {
             }
         }
         let (files, rules) = self.same_files(&status, earlier).await?;
-        let request = ApiRequest::Kept { job: id.into() };
-        let mut kept: KeptWork =
-            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
+        let mut kept = self.kept_work(id).await?;
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
         }
@@ -80,11 +78,17 @@ impl Client {
                 Comparison::Changed(what) => return Err(changed(what.as_ref(), &status)),
             }
         }
-        let (listing, selection) = earlier.survey.manifest.parse(&kept.manifest)?;
+        let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
         let wanted = WantedInput::of(&earlier.survey, selection);
         let now = self.list(&wanted, !kept.partials.is_empty()).await??;
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let survey = self.save_survey(&now.listing, &wanted).await?;
+        if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
+            return Err(Error::Invalid(format!(
+                "the input of job {id} now has another number of chunks, so its --crop no longer \
+                 fits: run the job again under another id"
+            )));
+        }
         let mut work = Divisible { survey, files, skip_failed, ..Divisible::clone(earlier) };
         rules.and(now.rules).confine(&mut work.needs).map_err(Error::Forbidden)?;
         // Kernels are told how many chunks there are, so with another count all may differ.
@@ -132,6 +136,11 @@ impl Client {
         if is_same { Ok(()) } else { Err(stale(&"its input has changed since")) }
     }
 
+    pub(crate) async fn kept_work(&self, id: &str) -> Result<KeptWork, Error> {
+        let request = ApiRequest::Kept { job: id.into() };
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+    }
+
     /// The replicas keep a long manifest only for a while after its job is done.
     pub(crate) async fn manifest(
         &self,
@@ -141,10 +150,7 @@ impl Client {
         let manifest = &work.survey.manifest;
         let bytes = match manifest.inline.clone() {
             Some(bytes) => bytes,
-            None => {
-                let request = ApiRequest::Kept { job: id.into() };
-                self.gateways.call_in_bulk::<KeptWork>(&request).await?.manifest
-            }
+            None => self.gateways.call_in_bulk(&ApiRequest::Manifest { job: id.into() }).await?,
         };
         Ok(manifest.parse(&bytes)?)
     }
@@ -198,8 +204,14 @@ impl Client {
         file: &SiteFile,
     ) -> Result<(SiteFile, Digest, Rules), Error> {
         let (site, pattern, split) = (file.site, file.path.clone(), Split::File);
-        let what =
-            Inspection { site, pattern, split, skips_silent_hosts: false, hashes_chunks: true };
+        let what = Inspection {
+            site,
+            pattern,
+            split,
+            skips_silent_hosts: false,
+            hashes_chunks: true,
+            hashes_tiles: None,
+        };
         let Inspected { listing, digests, rules } = self.inspect(what).await?;
         let now = listing
             .segments()

@@ -29,9 +29,9 @@ impl Client {
         let selection = selection(inputs, split, self.site);
         let wanted = WantedInput::whole(selection);
         let attempt = || async {
-            let (survey, rules) = self.survey(&wanted, None).await?;
+            let (survey, listed) = self.survey(&wanted, None).await?;
             let mut needs = Needs { sites: sites.clone(), ..Needs::default() };
-            rules.confine(&mut needs).map_err(Error::Forbidden)?;
+            listed.rules.confine(&mut needs).map_err(Error::Forbidden)?;
             let mut connection = self.gateways.open(&ApiRequest::Stage { survey, needs }).await?;
             loop {
                 let staging: Staging = connection.answer().await?;

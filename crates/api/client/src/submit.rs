@@ -11,7 +11,10 @@ use gridspan_model::{
     job::{JobSpec, NamedFile, Origin, Work},
     status::Outcome,
 };
-use gridspan_protocol::request::{JobStatus, Request, Response, different_job};
+use gridspan_protocol::{
+    request::{JobStatus, Request, Response, different_job},
+    series::Reuse,
+};
 use gridspan_transport::wire;
 use tokio::time::Instant;
 
@@ -45,9 +48,19 @@ impl Client {
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let wanted = job.wanted_input(self.site);
-        let work = async { Ok(Work::Divisible(Arc::new(self.describe_with(job, &wanted).await?))) };
-        let prepared = self.prepare(work).await?;
-        let mut submitted = self.propose(&job.id, job.priority, job.own_files(), prepared).await?;
+        let described = async {
+            let described = self.describe_with(job, &wanted).await?;
+            Ok((self.reuse(job, &described).await?, described.work))
+        };
+        let ((reuse, work), confirmed) = self.prepare(described).await?;
+        let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
+        let prepared = (Work::Divisible(Arc::new(work)), confirmed);
+        let mut submitted =
+            self.propose(&job.id, job.priority, job.own_files(), reuse, prepared).await?;
+        if keeps_nothing {
+            let why = "--incremental has no effect, since an export's rules let nothing of this job be kept";
+            submitted.warnings.push(why.into());
+        }
         if submitted.attached {
             self.require_same_bytes(job, &submitted.status).await?;
         } else if let Some(home) = &self.home {
@@ -93,7 +106,7 @@ impl Client {
         priority: i8,
         work: impl Future<Output = Result<Work, Error>>,
     ) -> Result<Submitted, Error> {
-        self.propose(id, priority, Vec::new(), self.prepare(work).await?).await
+        self.propose(id, priority, Vec::new(), None, self.prepare(work).await?).await
     }
 
     pub(crate) async fn find(&self, id: &str) -> Result<Option<JobStatus>, Error> {
@@ -104,10 +117,10 @@ impl Client {
     }
 
     /// The work, and when the majority was confirmed.
-    async fn prepare(
+    async fn prepare<T>(
         &self,
-        work: impl Future<Output = Result<Work, Error>>,
-    ) -> Result<(Work, Instant), Error> {
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<(T, Instant), Error> {
         tokio::try_join!(work, async { self.confirm().await.map(|()| Instant::now()) })
     }
 
@@ -116,6 +129,7 @@ impl Client {
         id: &str,
         priority: i8,
         uploaded_from: Vec<(String, PathBuf)>,
+        reuse: Option<Reuse>,
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
         // The gateway puts in the owner that the certificate names.
@@ -137,7 +151,11 @@ impl Client {
         if confirmed.elapsed() > CONFIRMATION_LIFETIME {
             self.confirm().await?;
         }
-        let response = self.change(Request::Submit(Arc::new(spec))).await;
+        let request = match reuse {
+            Some(reuse) => Request::SubmitToSeries(Arc::new(spec), reuse),
+            None => Request::Submit(Arc::new(spec)),
+        };
+        let response = self.change(request).await;
         let response = response.map_err(|error| match error {
             Error::Unknown(why) => Error::Unknown(format!("{why}; retry with --id {id}")),
             other => other,

@@ -13,7 +13,12 @@ use tokio::io::AsyncReadExt;
 use crate::{Client, Error, gateways::STEP_BYTES};
 
 impl Client {
-    pub(crate) async fn upload_bytes(&self, bytes: &[u8], blob: Blob) -> Result<(), Error> {
+    pub(crate) async fn upload_all(&self, bytes: &[u8]) -> Result<Blob, Error> {
+        let blob = Blob { digest: Digest(blake3::hash(bytes).into()), bytes: bytes.len() as u64 };
+        self.retry_from_start(|| self.upload_bytes(bytes, blob)).await.map(|()| blob)
+    }
+
+    async fn upload_bytes(&self, bytes: &[u8], blob: Blob) -> Result<(), Error> {
         let mut connection = self.gateways.open(&ApiRequest::Upload(blob)).await?;
         connection.answer::<()>().await?;
         for step in bytes.chunks(STEP_BYTES) {

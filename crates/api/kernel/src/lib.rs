@@ -26,8 +26,11 @@ use channel::Message;
 pub struct Chunk {
     /// From 0, and the same in a job on a subset as in one on all the chunks.
     pub number: u64,
-    /// How many the whole input has.
+    /// How many the whole input has, or 0 in an `--incremental` job.
     pub chunks: u64,
+    /// Those of the environment's variables that differ from chunk to chunk, such as
+    /// `GRIDSPAN_CROP_model`. A cropped file is at the same path for every chunk: open it again.
+    pub variables: Vec<(String, String)>,
     pub input: File,
     pub output: File,
 }
@@ -44,7 +47,7 @@ pub struct Chunks {
 
 impl Chunks {
     pub fn open() -> io::Result<Self> {
-        let chunks = number_in("GRIDSPAN_CHUNKS")?;
+        let chunks = number_in("GRIDSPAN_CHUNKS").unwrap_or(0);
         let channel =
             env::var_os(channel::VARIABLE).map(|_| io::stdin().as_fd().try_clone_to_owned());
         let channel = channel.transpose()?.map(UnixStream::from);
@@ -61,7 +64,7 @@ impl Chunks {
                     channel.write_all(&[channel::DONE])?;
                 }
                 match channel::receive(channel)? {
-                    Message::Chunk(number, files) => Some((number, files)),
+                    Message::Chunk(number, files, variables) => Some((number, files, variables)),
                     Message::NextJob { chunks } => {
                         (self.chunks, self.has_next_job) = (chunks, true);
                         None
@@ -70,10 +73,26 @@ impl Chunks {
                 }
             }
             None if has_taken => None,
-            None => Some((number_in("GRIDSPAN_CHUNK")?, [copy(io::stdin())?, copy(io::stdout())?])),
+            None => {
+                let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+                let own = names.filter(|name| name.starts_with("GRIDSPAN_"));
+                let variables =
+                    own.filter_map(|name| Some((name.clone(), env::var(name).ok()?))).collect();
+                Some((
+                    number_in("GRIDSPAN_CHUNK")?,
+                    [copy(io::stdin())?, copy(io::stdout())?],
+                    variables,
+                ))
+            }
         };
         let chunks = self.chunks;
-        Ok(given.map(|(number, [input, output])| Chunk { number, chunks, input, output }))
+        Ok(given.map(|(number, [input, output], variables)| Chunk {
+            number,
+            chunks,
+            variables,
+            input,
+            output,
+        }))
     }
 
     /// After [`take`](Self::take) has given `None`: whether the kernel was run with `--warm`, and its
@@ -87,8 +106,11 @@ fn copy(stream: impl AsFd) -> io::Result<File> {
     stream.as_fd().try_clone_to_owned().map(File::from)
 }
 
-fn number_in(variable: &str) -> io::Result<u64> {
-    env::var(variable).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-        io::Error::other(format!("{variable} is not set: a kernel is started by `gridspan run`"))
-    })
+fn number_in(name: &str) -> io::Result<u64> {
+    variable(name)?.parse().map_err(io::Error::other)
+}
+
+fn variable(name: &str) -> io::Result<String> {
+    let unset = || format!("{name} is not set: a kernel is started by `gridspan run`");
+    env::var(name).map_err(|_| io::Error::other(unset()))
 }

@@ -6,6 +6,7 @@
 >>> counts = future.result()
 """
 
+from ._crop import Crop
 from ._errors import (
     GridspanError,
     IncompleteResult,
@@ -24,6 +25,7 @@ from ._results import Result
 
 __all__ = [
     "Chunk",
+    "Crop",
     "Future",
     "GridspanError",
     "IncompleteResult",

@@ -12,7 +12,7 @@ from typing import Any, Literal
 import numpy
 from numpy.typing import DTypeLike, NDArray
 
-from . import _changes, _future, _native, _pickling
+from . import _changes, _crop, _future, _native, _pickling
 from ._errors import InvalidJob, argument
 from ._future import Future
 from ._kernel import CHANGES, MODULES, TASK, Chunk, Task
@@ -37,6 +37,8 @@ def submit(
     reduce: Literal["sum", "min", "max", "concat", "concat:su", "concat:segy"] = "sum",
     windows: bool = False,
     broadcast: Mapping[str, PathName | NDArray[Any]] | None = None,
+    crop: Mapping[str, _crop.Crop | Iterable[_crop.Box] | PathName] | None = None,
+    incremental: str | None = None,
     modules: str | Iterable[str] = (),
     output: PathName | None = None,
     id: str | None = None,
@@ -74,6 +76,10 @@ def submit(
     mapped from a file: a temporary one, or `output`. `progress_bar` is on in terminals and notebooks by default.
     The other arguments are the options of `gridspan run`.
 
+    `crop` gives a broadcast array a box for each chunk, such as `numpy.s_[10:90, :]`, or a broadcast file a
+    `Crop`. The function then finds only its own box in `chunk.arrays`, and its place in `chunk.box(name)`.
+    With `incremental`, the name of a series, only the chunks that differ from that series' last job are computed.
+
     With `warm`, the kernels then wait for your next job that has the same modules, software, `env` and
     broadcast names. They keep what their modules hold, and get that job's function and values afresh.
 
@@ -87,7 +93,7 @@ def submit(
     layout = Layout.of(dtype, shape, output)
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
-    optional.update(output=output, tasks=tasks, chunks=_chunk_list(chunks))
+    optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
@@ -109,8 +115,10 @@ def submit(
 
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
-        files, arrays = _broadcast_files(broadcast or {}, folder)
-        task = Task(function, arrays_out, windows, tuple(arrays))
+        crop_options, cropped = _crop.describe(crop or {}, broadcast or {}, folder)
+        options += crop_options
+        files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
+        task = Task(function, arrays_out, windows, tuple(name for name in arrays if name not in cropped), cropped)
         temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder)}
         files.update(temporary)
         if costs is not None:
@@ -217,7 +225,7 @@ def _software(software: PathName | bool | None) -> str | None:
 
 
 def _broadcast_files(
-    broadcast: Mapping[str, PathName | NDArray[Any]], folder: Path
+    broadcast: Mapping[str, PathName | NDArray[Any]], cropped: Mapping[str, str], folder: Path
 ) -> tuple[dict[str, str], dict[str, str]]:
     """The paths of the user's files, and those of the arrays, which are written to `folder`."""
     files, arrays = {}, {}
@@ -229,6 +237,9 @@ def _broadcast_files(
                 files[name] = os.fspath(value)
             elif isinstance(value, numpy.ma.MaskedArray):
                 raise TypeError(f"`{name}` would lose its mask")
+            elif name in cropped:
+                arrays[name] = str(folder / f"{number}.cells")
+                numpy.asarray(value).tofile(arrays[name])
             else:
                 arrays[name] = str(folder / f"{number}.npy")
                 numpy.save(arrays[name], value, allow_pickle=False)

@@ -6,14 +6,14 @@ import mmap
 import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _native
+from . import _crop, _native
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -28,14 +28,15 @@ class Chunk:
     number: int
     """From 0, and the same in a job on a subset as in one on all the chunks."""
     chunks: int
-    """How many the whole input has."""
+    """How many the whole input has, or 0 in an incremental job."""
     site: str
     data: memoryview
     """Its bytes, read-only. Copy whatever must outlast this chunk."""
     files: Mapping[str, Path]
     """Where the job's broadcast files are on this node, by name."""
     arrays: Mapping[str, NDArray[Any]] = field(repr=False)
-    """The job's broadcast arrays, by name. They are read-only, and a host's kernels share them."""
+    """The job's broadcast arrays, by name. They are read-only, and a host's kernels share them.
+    Of one that is cropped, this is only the chunk's box."""
     _input: int = field(repr=False)
     _output: BinaryIO = field(repr=False)
 
@@ -43,6 +44,10 @@ class Chunk:
     def path(self) -> str:
         """A file with its bytes, for libraries and programs that want one. Only read it."""
         return f"/proc/{os.readlink('/proc/self')}/fd/{self._input}"
+
+    def box(self, name: str) -> tuple[slice, ...]:
+        """Where this chunk's part of a cropped array lies in the whole: a slice for each axis."""
+        return _crop.box_of(name)
 
     def array(self, dtype: DTypeLike) -> NDArray[Any]:
         """The bytes as an array, without a copy."""
@@ -84,8 +89,10 @@ def chunks(
     """For a script that is a kernel of `gridspan run --long-lived`: each chunk that it is given."""
     source, site = _source(), os.environ["GRIDSPAN_SITE"]
     while taken := source.take():
-        number, count, input, output = taken
-        os.environ["GRIDSPAN_CHUNKS"] = str(count)
+        number, count, input, output, variables = taken
+        os.environ.update(variables, GRIDSPAN_CHUNKS=str(count))
+        if not count:
+            del os.environ["GRIDSPAN_CHUNKS"]
         has_data = os.fstat(input).st_size > 0
         data = memoryview(mmap.mmap(input, 0, access=mmap.ACCESS_READ) if has_data else b"")
         with open(output, "wb", closefd=False) as sink:
@@ -102,13 +109,16 @@ class Task:
     windows: bool
     arrays: tuple[str, ...]
     """The names of the broadcast files that hold arrays."""
+    cropped: Mapping[str, str]
+    """The names and the dtypes of those that are cropped."""
 
     def serve(self, files: Mapping[str, Path]) -> None:
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}
         for chunk in chunks(files, arrays):
             # The chunk has its own descriptor for its output, which a `print` must not reach.
             os.dup2(2, 1)
-            output = self.function(chunk)
+            boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
+            output = self.function(replace(chunk, arrays={**arrays, **boxes}))
             if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
                 continue
             if output is None:

@@ -14,6 +14,8 @@ pub fn checkpoint(py: Python) -> PyResult<()> {
     Ok(py.detach(|| node.map_or(Ok(()), |node| node.checkpoint()))?)
 }
 
+type Taken = (u64, u64, RawFd, RawFd, Vec<(String, String)>);
+
 /// The source of a kernel's chunks.
 #[pyclass]
 pub struct Chunks {
@@ -28,12 +30,19 @@ impl Chunks {
         Ok(Self { source: gridspan_kernel::Chunks::open()?, files: None })
     }
 
-    /// The chunk's number, the job's count, and two descriptors that last until the next call.
-    fn take(&mut self, py: Python) -> PyResult<Option<(u64, u64, RawFd, RawFd)>> {
+    /// The chunk's number, the job's count, two descriptors that last until the next call, and the
+    /// chunk's own variables.
+    fn take(&mut self, py: Python) -> PyResult<Option<Taken>> {
         self.files = None;
         let Some(chunk) = py.detach(|| self.source.take())? else { return Ok(None) };
         let [input, output] = self.files.insert([chunk.input, chunk.output]);
-        Ok(Some((chunk.number, chunk.chunks, input.as_raw_fd(), output.as_raw_fd())))
+        Ok(Some((
+            chunk.number,
+            chunk.chunks,
+            input.as_raw_fd(),
+            output.as_raw_fd(),
+            chunk.variables,
+        )))
     }
 
     fn next_job(&mut self) -> bool {

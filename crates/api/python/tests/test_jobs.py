@@ -194,3 +194,25 @@ def test_costly_chunks_start_first_and_the_result_is_the_same():
     for wrong, why in [([1, 2, 3], "3 numbers"), ([1.0] * 63 + [-2.0], "-2")]:
         with pytest.raises(gridspan.InvalidJob, match=why):
             gridspan.submit(start, costs=wrong, **job)
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_each_chunk_gets_its_box_and_an_edit_is_computed_alone(local):
+    model = numpy.arange(40 * 30, dtype="f4").reshape(40, 30)
+    boxes = [numpy.s_[4 * shot : 4 * shot + 4, 5:] for shot in range(10)]
+
+    def image(chunk):
+        cells = numpy.zeros((40, 30), "f4")
+        cells[chunk.box("model")] = chunk.arrays["model"]
+        return {"image": cells, "started": numpy.where(numpy.arange(10) == chunk.number, time.time(), 0)}
+
+    def run():
+        results = {"image": ("f4", model.shape), "started": ("f8", 10)}
+        options = {"broadcast": {"model": model}, "crop": {"model": boxes}, "incremental": "boxes", "local": local}
+        result = gridspan.submit(image, tasks=10, results=results, **options).result()
+        assert (result["image"][:, 5:] == model[:, 5:]).all() and not result["image"][:, :5].any()
+        return result["started"]
+
+    first = run()
+    model[13, 20] = -1
+    assert list(numpy.flatnonzero(run() != first)) == (list(range(10)) if local else [3])

@@ -1,6 +1,6 @@
 //! What a partial was computed from.
 
-use std::iter::Sum;
+use std::{iter::Sum, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,11 @@ impl InputDigest {
     pub fn of(chunk: Chunk, content: Digest) -> Self {
         let hash = blake3::keyed_hash(&content.0, &chunk.to_le_bytes());
         Self(hash.as_bytes().as_chunks().0[0])
+    }
+
+    /// Of these chunks, if the hash of each is known.
+    pub fn of_span(span: Range<Chunk>, content: impl Fn(Chunk) -> Option<Digest>) -> Option<Self> {
+        span.map(|chunk| Some(Self::of(chunk, content(chunk)?))).sum()
     }
 
     /// Of a whole job, given the hash of each chunk.

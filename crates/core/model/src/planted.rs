@@ -23,6 +23,8 @@ pub enum Bug {
     StaleCache,
     /// A resumed job keeps the partials of chunks whose input has changed.
     StalePartialInherited,
+    /// A job of a series reuses blocks whose kernels would now see something else.
+    StaleBlockReused,
     /// A result that lacks skipped chunks is reported as whole.
     SkipUnreported,
     /// A checkpoint is drafted from the lists of those sites that have answered so far.

@@ -67,6 +67,9 @@ pub struct Progress {
     pub differing_builds: Vec<Vec<Site>>,
     pub sites: Vec<SiteProgress>,
     pub mpi: Option<MpiProgress>,
+    /// Of those that are computed: the chunks whose partials were taken over from an earlier job.
+    #[serde(default)]
+    pub reused: u64,
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.

@@ -11,7 +11,7 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{Blob, Listing, Segment, SiteFile, Split, Survey},
+    job::{Blob, Listing, Segment, SiteFile, Split, Survey, Tiling},
     mpi::Printer,
     version::Requires,
 };
@@ -38,11 +38,13 @@ pub enum ApiRequest {
     Upload(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
     Download { job: String, offset: u64 },
-    /// Answered in bulk with the [`KeptWork`] of a job. One that has a result has no partials.
+    /// Answered in bulk with the [`KeptWork`] of a job that has ended.
     Kept { job: String },
     /// What the sites have installed for this kernel now. Answered in bulk with
     /// [`Installations`](crate::recovery::Installations).
     Installations(gridspan_model::job::Kernel),
+    /// Answered in bulk with the bytes of a manifest that is not in its job's description.
+    Manifest { job: String },
     /// Answered with a [`Preview`] of a job that has no result, and then its bytes.
     Preview { job: String },
     /// Answered with the `Folder` that an MPI job left. Its files' bytes follow in order, but for
@@ -80,6 +82,8 @@ pub struct Inspection {
     pub skips_silent_hosts: bool,
     /// Whether to read every chunk, for its digest.
     pub hashes_chunks: bool,
+    /// For one file, whose digests are then those of these tiles and not of its chunks.
+    pub hashes_tiles: Option<Tiling>,
 }
 
 /// Links that a user has made, each of which leads to their name. One proves that they may write in
@@ -101,13 +105,10 @@ pub struct Inspected {
     pub rules: Rules,
 }
 
-/// What a client needs to resume a job.
+/// The partials that the replicas keep of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeptWork {
     pub job: JobId,
-    /// The bytes of its manifest.
-    #[serde(with = "serde_bytes")]
-    pub manifest: Vec<u8>,
     /// All that the replicas in reach have.
     pub partials: BTreeSet<(PartialId, InputDigest)>,
 }
@@ -134,6 +135,8 @@ pub enum HostQuery {
     Hash(SiteFile),
     /// Answered in bulk with the `Digest` of each chunk.
     HashChunks(Segment),
+    /// The same of each tile.
+    HashTiles(SiteFile, Tiling),
     /// The same, from a thread of the lowest priority.
     HashChunksInBackground(Segment),
     /// Answered in bulk with a [`Reply`](gridspan_model::base::Reply), by a host that sees this volume.

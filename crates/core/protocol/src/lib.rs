@@ -15,4 +15,5 @@ pub mod health;
 pub mod message;
 pub mod recovery;
 pub mod request;
+pub mod series;
 pub mod thumbnail;

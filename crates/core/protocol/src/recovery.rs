@@ -18,6 +18,8 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::series::Keys;
+
 /// The digests of the builds of an installed kernel, at each site.
 pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;
 
@@ -91,6 +93,9 @@ pub struct Record {
     /// An input has been touched, so the job verifies its input although it did not set out to.
     #[serde(default)]
     pub is_input_touched: bool,
+    /// For a job in a series, for as long as the replicas keep its partials for later ones.
+    #[serde(default)]
+    pub keys: Option<Arc<Keys>>,
 }
 
 impl Record {
@@ -162,7 +167,8 @@ impl Record {
     }
 }
 
-/// The partials that a resumed job takes over. Any that no replica has are computed again.
+/// The partials that a job takes over from the one that it resumes, or from an earlier one in its
+/// series. Any that no replica has are computed again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inheritance {
     pub from: JobId,
@@ -180,7 +186,7 @@ pub struct Resumption {
 
 impl Inheritance {
     /// Keeps the log's entry under 2 MB. A job that leaves more loses its smallest partials.
-    const MAX_PARTIALS: usize = 1 << 16;
+    pub const MAX_PARTIALS: usize = 1 << 16;
 
     /// Those of the `kept` partials that were computed from exactly the bytes that their chunks have
     /// now. `digests` has the hash of each chunk.
@@ -190,13 +196,20 @@ impl Inheritance {
         tree: Tree,
         digests: &[Digest],
     ) -> Self {
-        let now = |chunk| Some(InputDigest::of(chunk, *digests.get(chunk as usize)?));
+        let now = |chunk| digests.get(chunk as usize).copied();
         let is_valid = |&(id, inputs): &(PartialId, InputDigest)| {
-            tree.has(id) && tree.span(id).map(now).sum::<Option<_>>() == Some(inputs)
+            tree.has(id) && InputDigest::of_span(tree.span(id), now) == Some(inputs)
                 || Bug::StalePartialInherited.is_planted()
         };
-        let largest_first = kept.into_iter().rev();
-        Self { from, partials: largest_first.filter(is_valid).take(Self::MAX_PARTIALS).collect() }
+        Self::of(from, kept.into_iter().filter(is_valid))
+    }
+
+    /// `partials` ascend, so that the largest come last.
+    pub(crate) fn of(
+        from: JobId,
+        partials: impl DoubleEndedIterator<Item = (PartialId, InputDigest)>,
+    ) -> Self {
+        Self { from, partials: partials.rev().take(Self::MAX_PARTIALS).collect() }
     }
 
     pub fn chunks(&self, tree: Tree) -> ChunkSet {
@@ -210,8 +223,8 @@ impl Inheritance {
             Vec::from_iter(work.files.iter().map(|it| (it.name.clone(), it.origin.bytes())))
         };
         let numbering = |work: &Divisible| (work.chunks(), work.survey.subset.clone());
-        (&work.kernel, &work.output, files(work))
-            == (&earlier.kernel, &earlier.output, files(earlier))
+        (&work.kernel, &work.output, &work.crops, files(work))
+            == (&earlier.kernel, &earlier.output, &earlier.crops, files(earlier))
             && self.partials.len() <= Self::MAX_PARTIALS
             && (self.partials.is_empty() || numbering(earlier) == numbering(work))
     }

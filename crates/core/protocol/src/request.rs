@@ -16,6 +16,7 @@ use crate::{
     allowance::{AllowanceChange, Allowances},
     exports::{Changes, Exports},
     recovery::{Resumption, Verified},
+    series::{Reuse, Series},
 };
 
 /// A request to the scheduler. Every request may be repeated, at any replica. A job is named as its
@@ -28,6 +29,10 @@ pub enum Request {
     Submit(Arc<JobSpec>),
     /// Answered like `Submit`, with the job that has the name afterwards.
     Resume(Resumption),
+    /// As `Submit`, for an `--incremental` job.
+    SubmitToSeries(Arc<JobSpec>, Reuse),
+    /// The jobs in the user's series of this name whose work can be reused.
+    Series(String),
     Cluster,
     /// The job, with its progress alone.
     Status(String),
@@ -102,6 +107,7 @@ pub enum Response {
     /// The request is wrong, and changed nothing.
     Rejected(String),
     Exports(Exports),
+    Series(Series),
     Queue(Box<Queue>),
     Changes(gridspan_model::folder::SavedChanges),
 }

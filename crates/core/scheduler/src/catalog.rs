@@ -4,6 +4,8 @@
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
 
+mod series;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -25,6 +27,7 @@ use gridspan_protocol::{
     exports::{Changes, ExportTable},
     gang::{self, GangId},
     recovery::{self, Resumption},
+    series::Reuse,
 };
 
 /// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
@@ -92,6 +95,8 @@ pub enum Command {
     AllowUser(Option<User>, AllowanceChange),
     /// From now on the job verifies its input.
     InputTouched(JobId),
+    /// As `Submit`, for an `--incremental` job.
+    SubmitToSeries(Arc<JobSpec>, Reuse),
 }
 
 /// The chunks of one job that each site has computed.
@@ -229,6 +234,7 @@ impl Catalog {
                     .and_modify(|it| _ = it.kept.verified.entry(site).or_insert(verdict));
             }
             Command::Salvaged { job, chunks } => self.close_salvage(job, chunks),
+            Command::SubmitToSeries(spec, reuse) => self.submit_to_series(spec, reuse),
             Command::Resume(resumption) => self.resume(resumption),
             Command::End { job, ending } => self.end(job, ending),
             Command::Cancel { jobs, why } => {
@@ -301,9 +307,10 @@ impl Catalog {
             return;
         }
         let earlier = self.jobs.remove(&inheritance.from);
+        let keys = earlier.as_ref().and_then(|earlier| earlier.keys_for_resumption(&spec));
         let earlier = earlier.filter(|_| !inheritance.partials.is_empty());
         let kept = earlier.map(|it| it.kept.for_successor()).unwrap_or_default();
-        self.admit(spec, recovery::Record { inheritance: Some(inheritance), ..kept });
+        self.admit(spec, recovery::Record { inheritance: Some(inheritance), keys, ..kept });
     }
 
     fn skip(&mut self, job: JobId, chunks: &ChunkSet) {
@@ -341,6 +348,7 @@ impl Catalog {
             Arc::make_mut(work).inherited.0.clear();
         }
         entry.credits.clear();
+        self.drop_superseded_blocks(job);
         let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
         for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_JOB_RECORDS) {
             if !(old.job_record.samples.is_empty() && old.job_record.notes.is_empty()) {

@@ -16,10 +16,10 @@ use std::{
 use bytes::Bytes;
 use futures::{TryFutureExt, future::try_join_all};
 use gridspan_executor::{
-    Error, Prepared, Runner,
+    Error, Prepared, Runner, Task,
     sandbox::{Command, Firewall},
 };
-use gridspan_model::{Chunk, mpi::Rank};
+use gridspan_model::mpi::Rank;
 use gridspan_transport::wire;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -38,7 +38,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Link for T {}
 #[derive(Clone, Copy)]
 pub struct Member<'a> {
     pub runner: &'a Runner,
-    pub chunk: Chunk,
+    pub task: &'a Task,
     /// Tells this attempt from every other in the site.
     pub attempt: u64,
     pub size: u32,
@@ -114,7 +114,7 @@ impl Member<'_> {
         ranks: &[(Rank, &File, &File)],
         link: Option<&mut dyn Link>,
     ) -> Result<String, Error> {
-        let kernels = try_join_all(ranks.iter().map(|_| self.runner.prepare(self.chunk))).await?;
+        let kernels = try_join_all(ranks.iter().map(|_| self.runner.prepare(self.task))).await?;
         let layout = NodeLayout {
             name: format!("gridspan-chunk-{:x}", self.attempt),
             world_size: self.size,

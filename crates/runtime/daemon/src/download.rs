@@ -115,6 +115,16 @@ impl Download {
         }
     }
 
+    /// As [`read`](Self::read), ahead of all that is wanted already.
+    pub async fn read_first(&self, block: Block) -> Bytes {
+        if let Ok(bytes) = self.blob.read(block).await {
+            return bytes;
+        }
+        self.want([block]);
+        self.tell(|fetcher, now| fetcher.want_first(now, block));
+        self.read(block).await
+    }
+
     /// The request for one block. A gateway that is given `from` fetches it there.
     pub fn request(&self, block: Block, from: Option<Peer>) -> Get {
         let name = BlobName::File { job: self.job, file: self.file, from };

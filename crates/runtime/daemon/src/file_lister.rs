@@ -7,7 +7,7 @@ use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
     export::Rules,
-    job::{Input, Segment, SiteFile, Split},
+    job::{Input, Segment, SiteFile, Split, Tiling},
 };
 use gridspan_protocol::{
     client_api::{ApiError, HostListing, HostQuery, Searched},
@@ -90,6 +90,9 @@ impl FileLister {
             }
             HostQuery::HashChunks(segment) => {
                 heartbeat::answer_in_bulk(stream, self.hash_chunks(segment)).await
+            }
+            HostQuery::HashTiles(file, tiling) => {
+                heartbeat::answer_in_bulk(stream, self.hash_tiles(file, tiling)).await
             }
             HostQuery::HashChunksInBackground(segment) => {
                 heartbeat::answer_in_bulk(stream, self.hash_chunks_in_background(segment)).await
@@ -174,6 +177,15 @@ impl FileLister {
     pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
         blocking(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
+    }
+
+    pub async fn hash_tiles(
+        &self,
+        file: SiteFile,
+        tiling: Tiling,
+    ) -> Result<Vec<Digest>, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(ApiError::Invalid)
     }
 
     pub async fn hash_chunks_in_background(

@@ -47,7 +47,7 @@ impl Setup {
         }
         self.require_expected(&command)?;
         command.envs(self.kernel.environment.iter().cloned());
-        command.env("GRIDSPAN_CHUNKS", self.chunks.to_string());
+        command.envs(self.chunks.map(|chunks| ("GRIDSPAN_CHUNKS", chunks.to_string())));
         command.env("GRIDSPAN_SITE", self.site.to_string());
         slot.apply(&mut command);
         if let Some(software) = &self.software {

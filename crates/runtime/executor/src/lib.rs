@@ -8,6 +8,7 @@ mod long_lived;
 mod process;
 pub mod sandbox;
 mod slots;
+mod task;
 
 use std::{
     fs::File,
@@ -20,7 +21,7 @@ use std::{
     },
 };
 
-use gridspan_model::{Capacity, Chunk, Site, job::Kernel, software::Software};
+use gridspan_model::{Capacity, Site, job::Kernel, software::Software};
 use gridspan_software::Installed;
 use tokio::net::unix::pipe;
 
@@ -29,6 +30,7 @@ pub use self::{
     disk::is_disk_full,
     long_lived::IdleKernels,
     slots::{Slot, Slots},
+    task::Task,
 };
 use self::{
     compiled::Lease,
@@ -42,7 +44,10 @@ pub struct Setup {
     /// The job's files on this machine, by name. Like every path here, they are absolute.
     pub files: Vec<(String, PathBuf)>,
     pub software: Option<Installed>,
-    pub chunks: u64,
+    /// If the job crops files: where the chunks' boxes are made. Those files are not among `files`.
+    pub box_folder: Option<PathBuf>,
+    /// How many chunks kernels are told that there are.
+    pub chunks: Option<u64>,
     pub site: Site,
     /// For the kernels' sandboxes. They may also read `files` and `software`.
     pub policy: Policy,
@@ -102,21 +107,17 @@ impl Runner {
             other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
         }
         policy.readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
+        policy.readable.extend(setup.box_folder.clone());
         Self { setup, clean: Mutex::default(), compiled, idle, id: RUNNERS.fetch_add(1, Relaxed) }
     }
 
     /// Returns the end of the kernel's standard error. Dropping the future kills the kernel.
-    pub async fn run(
-        &self,
-        chunk: Chunk,
-        mut input: &File,
-        output: &File,
-    ) -> Result<String, Error> {
+    pub async fn run(&self, task: &Task, mut input: &File, output: &File) -> Result<String, Error> {
         if self.setup.kernel.long_lived {
             input.rewind()?;
-            return self.hand_over(chunk, [input, output]).await;
+            return self.hand_over(task, [input, output]).await;
         }
-        self.run_prepared(self.prepare(chunk).await?, input, output, None).await
+        self.run_prepared(self.prepare(task).await?, input, output, None).await
     }
 
     pub fn may_bring_mpi(&self) -> bool {
@@ -124,7 +125,7 @@ impl Runner {
     }
 
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
-    pub async fn prepare(&self, chunk: Chunk) -> Result<Prepared, Error> {
+    pub async fn prepare(&self, task: &Task) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(self.setup.demand).await;
         let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| it.is_alive());
         let (mut sandbox, mut compiled) = match clean {
@@ -138,8 +139,10 @@ impl Runner {
         compiled.open().await?;
         sandbox.firewall().reset();
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
-        let mut command = self.setup.command(&sandbox, &slot, &self.setup.files, None)?;
-        command.env("GRIDSPAN_CHUNK", chunk.to_string());
+        let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
+        let mut command = self.setup.command(&sandbox, &slot, &files, None)?;
+        command.env("GRIDSPAN_CHUNK", task.number.to_string());
+        command.envs(task.variables.iter().cloned());
         // An image's wrapper shows the kernel only its own folder and the job's files.
         if self.setup.kernel.software != Some(Software::Image) {
             compiled.announce(&mut command);

@@ -9,12 +9,11 @@ use std::{
 };
 
 use gridspan_kernel::channel;
-use gridspan_model::Chunk;
 use tempfile::TempDir;
 use tokio::{net::UnixStream, runtime::Handle};
 
 use crate::{
-    Error, Runner, Setup, Slot, process::Process, sandbox::Sandbox, slots::Devices, start,
+    Error, Runner, Setup, Slot, Task, process::Process, sandbox::Sandbox, slots::Devices, start,
 };
 
 /// A warm kernel that has not asked for the next job by then is replaced with a new one.
@@ -40,6 +39,7 @@ struct LongLived {
     /// The runner whose files it has.
     serves: u64,
     sandbox: Sandbox,
+    /// Where it finds the files that change while it lives: each job's, and each chunk's boxes.
     links: Option<TempDir>,
 }
 
@@ -85,11 +85,15 @@ impl Drop for Busy {
 }
 
 impl Runner {
-    pub(crate) async fn hand_over(&self, chunk: Chunk, files: [&File; 2]) -> Result<String, Error> {
-        let mut busy = Busy { running: Some(self.ready_kernel().await?), idle: self.idle.clone() };
+    pub(crate) async fn hand_over(&self, task: &Task, files: [&File; 2]) -> Result<String, Error> {
+        let mut busy =
+            Busy { running: Some(self.ready_kernel(task).await?), idle: self.idle.clone() };
         let (_, kernel) = busy.running.as_mut().expect("it was just set");
+        if let Some(links) = &kernel.links {
+            link_boxes(task, links.path())?;
+        }
         // If it has died, the wait below says how.
-        let _ = channel::send(&kernel.channel, chunk, files);
+        let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
         let done =
             kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout).await;
         let (_slot, kernel) = busy.running.take().expect("it was just set");
@@ -99,14 +103,14 @@ impl Runner {
         Ok(stderr)
     }
 
-    async fn ready_kernel(&self) -> Result<(Slot, LongLived), Error> {
+    async fn ready_kernel(&self, task: &Task) -> Result<(Slot, LongLived), Error> {
         loop {
             if self.idle.links.is_some() {
                 // The slot may be that of a kernel which is finishing an abandoned chunk.
                 drop(self.setup.slots.take(self.setup.demand).await);
             }
             let Some((slot, mut kernel)) = self.wake_idle() else {
-                return self.start_long_lived().await;
+                return self.start_long_lived(task).await;
             };
             if kernel.serves == self.id || self.take_over(&mut kernel).await.is_ok() {
                 return Ok((slot, kernel));
@@ -129,25 +133,29 @@ impl Runner {
     async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
         self.setup
             .link_files(kernel.links.as_ref().expect("only warm kernels are shared").path())?;
-        channel::send_next_job(&kernel.channel, self.setup.chunks)?;
+        channel::send_next_job(&kernel.channel, self.setup.chunks.unwrap_or(0))?;
         kernel.process.run_until_done(&mut kernel.channel, Some(NEXT_JOB_TIMEOUT)).await?;
         kernel.serves = self.id;
         Ok(())
     }
 
-    async fn start_long_lived(&self) -> Result<(Slot, LongLived), Error> {
+    async fn start_long_lived(&self, task: &Task) -> Result<(Slot, LongLived), Error> {
         let slot = self.setup.slots.take(self.setup.demand).await;
         // Any idle kernel's cores are now another job's. Stop one, so that a job has no more
         // kernels than slots.
         drop(self.idle.kernels.lock().unwrap().pop());
         let (mut policy, mut files) = (self.setup.policy.clone(), self.setup.files.clone());
-        let links = self.idle.links.as_ref().map(TempDir::new_in).transpose()?;
-        if let Some(links) = &links {
+        let parent = self.idle.links.as_ref().or(self.setup.box_folder.as_ref());
+        let links = parent.map(TempDir::new_in).transpose()?;
+        if let Some(links) = links.as_ref().filter(|_| self.idle.links.is_some()) {
             let own = self.setup.link_files(links.path())?;
             // A mount of the first job's copy would keep it for as long as the kernel lives.
             policy.readable.retain(|path| files.iter().all(|it| it.1 != *path || own.contains(it)));
             policy.readable.push(links.path().into());
             files = own;
+        }
+        if let Some(links) = &links {
+            files.extend(link_boxes(task, links.path())?);
         }
         let mut sandbox = Sandbox::start(&policy).await?;
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
@@ -162,6 +170,16 @@ impl Runner {
         let serves = self.id;
         Ok((slot, LongLived { process, channel, devices, serves, sandbox, links }))
     }
+}
+
+/// Links the chunk's boxes into `folder`, in place of the last chunk's, and returns their paths.
+fn link_boxes(task: &Task, folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    let link = |(name, path): (String, PathBuf)| {
+        let link = folder.join(format!("box-{name}"));
+        let _ = fs::remove_file(&link);
+        fs::hard_link(path, &link).map(|()| (name, link))
+    };
+    task.files().map(link).collect()
 }
 
 impl Setup {

@@ -53,7 +53,8 @@ fn setup(folder: &Path, script: &str) -> Setup {
             ..Kernel::installed("sh")
         },
         files: vec![("model".into(), folder.join("data/own/model"))],
-        chunks: 9,
+        box_folder: None,
+        chunks: Some(9),
         site: "north".parse().unwrap(),
         policy: Policy {
             isolation: isolations()[0],
@@ -85,7 +86,7 @@ fn is_running(argument: &str) -> bool {
 async fn output(runner: &Runner, chunk: u64) -> Result<String, Error> {
     let (mut input, mut output) = (tempfile::tempfile()?, tempfile::tempfile()?);
     input.write_all(b"traces")?;
-    runner.run(chunk, &input, &output).await?;
+    runner.run(&chunk.into(), &input, &output).await?;
     let mut text = String::new();
     output.rewind()?;
     output.read_to_string(&mut text)?;
@@ -440,12 +441,13 @@ async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_f
     let idle = IdleKernels::warm(folder.path().join("data/other"));
     let runner = Runner::sharing(setup, idle.into(), CompiledCode::new(folder.path().into()));
     let file = tempfile::tempfile().unwrap();
+    let task = 0.into();
     tokio::select! {
-        _ = runner.run(0, &file, &file) => panic!("it did not wait"),
+        _ = runner.run(&task, &file, &file) => panic!("it did not wait"),
         () = until(|| folder.path().join("open/begun").exists()) => {}
     }
     fs::write(folder.path().join("open/go"), "").unwrap();
-    assert_eq!(runner.run(1, &file, &file).await.unwrap(), "chunk 2\n");
+    assert_eq!(runner.run(&1.into(), &file, &file).await.unwrap(), "chunk 2\n");
 }
 
 /// A lock stands for the GPU's memory, which a kernel has for as long as it lives.
@@ -468,7 +470,7 @@ async fn an_idle_kernel_has_left_its_gpu_before_another_users_kernel_starts_on_i
     });
     let file = tempfile::tempfile().unwrap();
     for (runner, taken) in [(&first, "1\n"), (&first, "2\n"), (&second, "1\n"), (&first, "1\n")] {
-        assert_eq!(runner.run(0, &file, &file).await.unwrap(), taken);
+        assert_eq!(runner.run(&0.into(), &file, &file).await.unwrap(), taken);
     }
 }
 

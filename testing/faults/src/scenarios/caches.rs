@@ -32,7 +32,7 @@ struct Series<'a> {
 
 impl<'a> Series<'a> {
     fn new(trial: &'a Trial) -> Result<Self> {
-        let survey = Survey { name: trial.new_id("survey"), rewrites: 0 };
+        let survey = Survey { name: trial.new_id("survey"), rewrites: 0, is_series: false };
         let file = File::create_new(trial.user(HOME).folder.join(&survey.name))?;
         file.set_len((CHUNKS * CELLS * 8) as u64)?;
         // SAFETY: nobody else writes to the file, or changes its length.

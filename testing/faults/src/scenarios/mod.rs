@@ -4,6 +4,7 @@ mod caches;
 mod disks;
 mod links;
 mod processes;
+mod series;
 
 use std::path::Path;
 
@@ -39,6 +40,7 @@ const SCENARIOS: &[(&str, Script)] = named![
     links::an_unknown_outcome_is_retried_and_gives_one_job,
     links::a_site_with_one_link_left_is_not_partitioned,
     links::a_job_whose_survey_is_out_of_reach_waits_and_says_why,
+    series::a_series_reuses_only_what_is_unchanged_whatever_is_lost,
     disks::empty_disks_return_in_mid_job,
     disks::old_disks_return_in_mid_job,
     disks::corrupt_disks_return_in_mid_job,

@@ -12,6 +12,7 @@ mod regressions;
 mod remigration;
 mod repairs;
 mod scenario;
+mod series;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -71,6 +72,9 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// These seeds, up to the first with slots, end with an `--incremental` series of cropped jobs.
+    pub const FIRST_WITH_SERIES: u64 = 900_000_000;
+
     /// From this seed on, nodes have several slots, and jobs have several shapes and owners.
     /// The same holds from this far into the seeds with bad shots.
     pub const FIRST_WITH_SLOTS: u64 = 1_000_000_000;
@@ -214,6 +218,9 @@ fn play(world: &mut World, seed: u64) -> Result<(), String> {
     if course.is_ok() && !world.has_bad_shots && world.chance(0.25) {
         course = remigration::play(world, generator);
     }
+    if course.is_ok() && (Verdict::FIRST_WITH_SERIES..Verdict::FIRST_WITH_SLOTS).contains(&seed) {
+        course = series::play(world, generator);
+    }
     course.and(audit(world))
 }
 
@@ -283,7 +290,8 @@ fn is_tidy(world: &World) -> bool {
         Program::Replica(_) => {
             let mut owners =
                 world.disks[&process.incarnation.pid].partials.keys().map(|&(job, _)| job);
-            owners.all(|owner| world.clients.stopped.values().any(|&job| job == owner))
+            let is_stopped = |owner| world.clients.stopped.values().any(|&job| job == owner);
+            owners.all(|owner| is_stopped(owner) || world.clients.latest_in_series == Some(owner))
         }
         Program::Dead => false,
     })

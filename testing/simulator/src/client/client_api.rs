@@ -80,10 +80,11 @@ impl World {
         let (ticket, replica) =
             (Ticket(self.fresh_number()), self.processes[self.members[&replica]].incarnation);
         let job = match &pending.request {
-            Request::Submit(spec) => spec.name.as_str(),
+            Request::Submit(spec) | Request::SubmitToSeries(spec, _) => spec.name.as_str(),
             Request::Resume(resumption) => resumption.spec.name.as_str(),
             Request::Status(job)
             | Request::Wait(job)
+            | Request::Series(job)
             | Request::Cancel(job)
             | Request::CancelJob(job, _)
             | Request::JobRecord(job) => job,
@@ -157,6 +158,7 @@ impl World {
                 pending.may_have_left |= matches!(
                     pending.request,
                     Request::Submit(_)
+                        | Request::SubmitToSeries(..)
                         | Request::Resume(_)
                         | Request::Cancel(_)
                         | Request::CancelJob(..)

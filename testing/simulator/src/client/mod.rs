@@ -2,6 +2,7 @@
 
 mod client_api;
 mod resume;
+mod series;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,6 +45,8 @@ pub struct Clients {
     pub job_record: JobRecord,
     /// The numbers of the jobs that were last seen to have failed or been cancelled, by their ids.
     pub stopped: BTreeMap<String, JobId>,
+    /// The latest job of a series that has a result, and whose partials therefore stay.
+    pub latest_in_series: Option<JobId>,
     /// These are not in the history yet.
     pub open_cancellations: usize,
     exchanges: BTreeMap<Ticket, Exchange>,
@@ -52,6 +55,10 @@ pub struct Clients {
 
 impl Clients {
     fn note_stop(&mut self, status: &JobStatus) {
+        let is_in_series = status.spec.work.divisible().is_some_and(|work| work.series.is_some());
+        if is_in_series && status.outcome.as_ref().and_then(Outcome::result).is_some() {
+            self.latest_in_series = self.latest_in_series.max(Some(status.job));
+        }
         let id = &status.spec.name;
         if self.stopped.get(id).is_some_and(|&earlier| earlier < status.job) {
             self.stopped.remove(id);
@@ -116,7 +123,8 @@ impl World {
                     work,
                 };
                 let asked_at = world.now;
-                world.ask(site, Request::Submit(Arc::new(spec)), move |world, response| {
+                let both = (Arc::new(spec), job.clone());
+                let hear = move |world: &mut Self, response: Response| {
                     match &response {
                         // The checkers know of no refusal but for want of a majority.
                         Response::Rejected(why) if *job.work.kernel.warm => {
@@ -127,6 +135,10 @@ impl World {
                         _ => {}
                     }
                     record(world, response);
+                };
+                world.prepare_submission(site, both, move |world, prepared| match prepared {
+                    Ok(request) => world.ask(site, request, hear),
+                    Err(response) => hear(world, response),
                 });
             }
             response => record(world, response),

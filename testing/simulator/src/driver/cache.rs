@@ -267,7 +267,7 @@ impl World {
                     return world.fetch(leader, id, chunk, ends, priority);
                 }
             };
-            world.tell_gateway(leader, Event::Fetched { job: id, chunk, outcome });
+            world.end_fetch(leader, id, chunk, outcome);
         }))
     }
 

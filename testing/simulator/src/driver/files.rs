@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -11,12 +12,15 @@ use gridspan_fetch::{
     providers::{STARVED, Swarm, announcement_delay},
 };
 use gridspan_model::{
-    HostId, JobId, Priority, Site,
+    Chunk, HostId, JobId, Priority, Site,
     blocks::{Block, Blocks},
     job::Origin,
 };
 use gridspan_nemesis::Phase;
-use gridspan_scheduler::worker::{Event, Upstreams};
+use gridspan_scheduler::{
+    gateway::{Event::Fetched, SourceFault},
+    worker::{Event, Upstreams},
+};
 
 use super::intra_site::incarnation_at;
 use crate::{
@@ -56,6 +60,8 @@ pub struct Broadcasting {
     /// The copy whose announcements each other site's holdings are.
     followed: BTreeMap<Site, u64>,
     advance_is_due: bool,
+    /// The chunks that have been fetched but for some of these tiles.
+    pub(super) awaiting: BTreeMap<Chunk, Range<Block>>,
 }
 
 /// One `Prepare`, which a later one replaces.
@@ -98,12 +104,13 @@ impl Hosts {
 
 impl World {
     fn swarm(&mut self, gateway: Incarnation, job: JobId) -> Option<Swarm> {
-        let origin = &self.gateway(gateway).jobs.get(&job)?.job.work.files.first()?.origin;
+        let work = &self.gateway(gateway).jobs.get(&job)?.job.work;
+        let (origin, is_wanted_whole) = (&work.files.first()?.origin, work.crops.is_empty());
         let Origin::Exported(file) = origin else { panic!("simulated jobs upload nothing") };
         let (origin, bytes) = (file.site, file.bytes);
         let sites = self.topology.sites.iter().map(|site| site.name).collect();
         let me = self.processes[gateway.pid].peer.site;
-        Some(Swarm { me, origin, sites, bytes, is_wanted_whole: true })
+        Some(Swarm { me, origin, sites, bytes, is_wanted_whole })
     }
 
     fn broadcasting(&mut self, gateway: Incarnation, job: JobId) -> Option<&mut Broadcasting> {
@@ -125,13 +132,14 @@ impl World {
             && let Some(swarm) = self.swarm(gateway, job)
         {
             let (now, number) = (self.clock(gateway), self.fresh_number());
-            let blocks = Blocks::of(swarm.bytes);
+            let crop = self.open_job(gateway, job).job.work.crops.first();
+            let blocks = crop.map_or(Blocks::of(swarm.bytes), |crop| crop.tiling.blocks());
             let mut fetcher = Fetcher::new(blocks, number);
             fetcher.announced(Holder::Site(swarm.origin), blocks.all());
             if swarm.me == swarm.origin {
                 blocks.all().for_each(|block| fetcher.arrived(now, None, block));
             }
-            fetcher.want(now, blocks.all());
+            fetcher.want(now, blocks.all().filter(|_| swarm.is_wanted_whole));
             self.open_job(gateway, job).broadcasting = Some(Broadcasting {
                 number,
                 swarm,
@@ -142,10 +150,57 @@ impl World {
                 told: BTreeMap::new(),
                 followed: BTreeMap::new(),
                 advance_is_due: false,
+                awaiting: BTreeMap::new(),
             });
         }
         self.advance_broadcast_soon(gateway, job);
         self.pass_files_on(gateway, job);
+    }
+
+    /// Has the tiles that a chunk reads fetched, and returns them.
+    pub(super) fn want_tiles(
+        &mut self,
+        gateway: Incarnation,
+        job: JobId,
+        chunk: Chunk,
+    ) -> Range<Block> {
+        let Some(window) = self.open_job(gateway, job).job.window(chunk) else { return 0..0 };
+        self.broadcast_files(gateway, job);
+        let now = self.clock(gateway);
+        let Broadcasting { blocks, fetcher, .. } =
+            self.broadcasting(gateway, job).expect("it has begun");
+        let tiles = blocks.covering(&window).expect("a window is in its model");
+        fetcher.want(now, tiles.clone());
+        tiles
+    }
+
+    /// A chunk that has come is reported once its tiles are here too.
+    pub(super) fn end_fetch(
+        &mut self,
+        gateway: Incarnation,
+        job: JobId,
+        chunk: Chunk,
+        outcome: Result<(), SourceFault>,
+    ) {
+        let tiles = self.want_tiles(gateway, job, chunk);
+        match self.broadcasting(gateway, job).filter(|_| outcome.is_ok() && !tiles.is_empty()) {
+            Some(broadcasting) => _ = broadcasting.awaiting.insert(chunk, tiles),
+            None => return self.tell_gateway(gateway, Fetched { job, chunk, outcome }),
+        }
+        self.advance_broadcast_soon(gateway, job);
+    }
+
+    fn report_tiled_chunks(&mut self, gateway: Incarnation, job: JobId) {
+        let Some(Broadcasting { awaiting, fetcher, .. }) = self.broadcasting(gateway, job) else {
+            return;
+        };
+        let has_all = |_: &Chunk, tiles: &mut Range<Block>| {
+            tiles.start = tiles.clone().find(|&tile| !fetcher.has(tile)).unwrap_or(tiles.end);
+            tiles.start == tiles.end
+        };
+        for (chunk, _) in Vec::from_iter(awaiting.extract_if(.., has_all)) {
+            self.tell_gateway(gateway, Fetched { job, chunk, outcome: Ok(()) });
+        }
     }
 
     fn pass_files_on(&mut self, gateway: Incarnation, job: JobId) {
@@ -194,6 +249,7 @@ impl World {
             }
         }
         self.announce_blocks(gateway, job);
+        self.report_tiled_chunks(gateway, job);
     }
 
     fn leader_at(&mut self, gateway: Incarnation, site: Site) -> Option<Incarnation> {
@@ -247,6 +303,7 @@ impl World {
         let stream = self.open_stream();
         let broadcasting = self.broadcasting(to, job).expect("it is open");
         let range = broadcasting.blocks.range(block);
+        let direct = broadcasting.swarm.is_wanted_whole;
         assert!(broadcasting.requests.insert((provider, block), stream).is_none(), "asked twice");
         let end = move |world: &mut Self, has_arrived: bool| {
             world.within(to, move |world| {
@@ -262,7 +319,7 @@ impl World {
             let has_it =
                 |from: &_| world.broadcasting(*from, job).is_some_and(|it| it.fetcher.has(block));
             let Some(from) = from.filter(has_it) else { return end(world, false) };
-            let transfer = Transfer { priority: Priority::Urgent, from, to, direct: true };
+            let transfer = Transfer { priority: Priority::Urgent, from, to, direct };
             world.send_on_stream(stream, transfer, range.end - range.start, end);
             world.reach(Phase::Broadcast);
         });
@@ -292,6 +349,7 @@ impl World {
         match &self.processes[pid].program {
             Program::Gateway(gateway) => gateway.jobs.get(&job).is_some_and(|open| {
                 open.job.work.files.is_empty()
+                    || !open.job.work.crops.is_empty()
                     || open.broadcasting.as_ref().is_some_and(|copy| copy.fetcher.is_whole())
             }),
             Program::Node(node) => node.has_prepared(job) && self.hosts.has_files(pid, job),

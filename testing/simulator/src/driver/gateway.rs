@@ -167,6 +167,7 @@ impl World {
             Effect::Release { job, chunk } => {
                 let open = self.open_job(incarnation, job);
                 open.chunks.remove(&chunk);
+                open.broadcasting.as_mut().map(|copy| copy.awaiting.remove(&chunk));
                 open.fetches.remove(&chunk).map(|stream| self.close_stream(stream));
             }
             Effect::Upload { job, partial, via, from, to } => {
@@ -215,13 +216,14 @@ impl World {
         let read = move |world: &mut Self, source| {
             world.exports_can_be_read(source).then_some((bytes, ()))
         };
+        self.want_tiles(incarnation, job, chunk);
         let done = move |world: &mut Self, found: Option<()>| {
             world.open_job(incarnation, job).fetches.remove(&chunk);
             found
                 .into_iter()
                 .for_each(|()| world.keep(incarnation, job, chunk, (!is_own).then_some(via)));
             let outcome = found.ok_or_else(|| SourceFault::OutOfReach(format!("a file at {from}")));
-            world.tell_gateway(incarnation, Event::Fetched { job, chunk, outcome });
+            world.end_fetch(incarnation, job, chunk, outcome);
         };
         let stream = self.fetch_cached(incarnation, job, chunk, ends, priority);
         let stream = stream.unwrap_or_else(|| {

@@ -2,7 +2,9 @@
 
 mod bad_input;
 mod c_library;
+mod crop;
 mod faults;
+mod incremental;
 mod installations;
 mod kept_work;
 mod lifecycle;

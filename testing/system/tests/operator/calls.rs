@@ -48,6 +48,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         split,
         skips_silent_hosts: true,
         hashes_chunks: false,
+        hashes_tiles: None,
     };
     let unfinished = UnfinishedJob { job, chunks: 1, output: gridspan_model::job::Output::Concat };
     let host = HostPlace { address: hello.address, place: 0 };

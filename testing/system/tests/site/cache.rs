@@ -93,12 +93,12 @@ impl Consortium {
     }
 
     fn refetched(&self) -> usize {
-        self.world.metric("east", "gridspan_refetched_bytes_total ") / CHUNK_BYTES
+        self.world.lab.metric("east", "gridspan_refetched_bytes_total ") / CHUNK_BYTES
     }
 
     /// As the site's gateways count it, since the links also carry probes.
     fn entered(&self, at: &str) -> usize {
-        self.world.metric(at, "gridspan_imported_bytes_total ")
+        self.world.lab.metric(at, "gridspan_imported_bytes_total ")
     }
 
     fn cache(&self, at: &str) -> Value {
@@ -426,7 +426,7 @@ fn software_enters_a_site_once_and_not_again_for_a_later_job() {
 #[test]
 fn a_file_is_found_by_its_bytes_whether_it_was_renamed_uploaded_or_sent_to_ranks() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
-    let hits = || it.world.metric("east", "gridspan_cache_hit_bytes_total ") / CHUNK_BYTES;
+    let hits = || it.world.lab.metric("east", "gridspan_cache_hit_bytes_total ") / CHUNK_BYTES;
     let run = |script: &str| it.world.lab.run("north", script);
     let job = "gridspan run -i letters --split file --reduce concat -o out";
     let kernel = "-- sh -c 'cksum < {m}' >/dev/null && cat out";

@@ -158,7 +158,7 @@ fn a_chunk_that_the_slots_catch_up_with_crosses_a_thin_link_once() {
     let thin = ONE_BUSY_SITE.replace("200", "8");
     let world = World::new(&thin);
     let sent = || ["east", "west"].map(|from| world.lab.bytes_between(from, "north")).iter().sum();
-    let padding = || world.metric("north", "gridspan_link_padding_received_bytes_total") as u64;
+    let padding = || world.lab.metric("north", "gridspan_link_padding_received_bytes_total") as u64;
     fs::write(world.lab.dir(site("east")).join("input"), noise(BYTES as usize)).unwrap();
     let sums = world.lab.run("east", "split -b 2000000 --filter sha256sum input");
     // In this order, no padding is subtracted that the links have not counted.

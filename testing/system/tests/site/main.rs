@@ -19,7 +19,6 @@ use gridspan_lab::{
     Host,
     testing::{TestLab, site, wait_until},
 };
-use gridspan_model::Role;
 use rand::RngCore;
 
 /// Only `north` computes, on two hosts.
@@ -110,22 +109,6 @@ impl World {
         let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
         assert_eq!(output.status.code(), Some(1), "{stderr}");
         stderr
-    }
-
-    /// The sum over a site's gateways, and over the metric's labels.
-    fn metric(&self, at: &str, name: &str) -> usize {
-        let hosts = self.lab.options().hosts_at(site(at));
-        let gateways = hosts.iter().filter(|host| host.role == Role::Gateway);
-        let counts = gateways.map(|host| {
-            let mut curl = self.lab.exec_on(host.site, host.name, "curl");
-            curl.args(["-s", "--noproxy", "*", "127.0.0.1:7490/metrics"]);
-            let page = String::from_utf8(curl.output().unwrap().stdout).unwrap();
-            let lines = page.lines().filter(|line| line.starts_with(name));
-            let values =
-                lines.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap());
-            values.reduce(|sum, value| sum + value).expect("the gateway is up")
-        });
-        counts.sum()
     }
 
     fn wait_for_word(&self, name: &str) {

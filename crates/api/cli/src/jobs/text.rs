@@ -64,7 +64,17 @@ pub fn done(progress: &Progress, result: Blob) -> String {
     match progress.mpi {
         // Its result is its files, which that size and digest do not describe.
         Some(_) => format!("Done in {elapsed}"),
-        None => format!("{}Done in {elapsed}: {size}, BLAKE3 {}", warning(progress), result.digest),
+        None => {
+            let reused = match progress.reused {
+                0 => String::new(),
+                count => format!(", reusing {count} of {} chunks", progress.chunks),
+            };
+            format!(
+                "{}Done in {elapsed}{reused}: {size}, BLAKE3 {}",
+                warning(progress),
+                result.digest
+            )
+        }
     }
 }
 

@@ -19,6 +19,8 @@ struct JobFile {
     tasks: Option<u64>,
     chunks: Option<Chunks>,
     broadcast: BTreeMap<String, String>,
+    crop: BTreeMap<String, String>,
+    incremental: Option<String>,
     software: Option<PathBuf>,
     nodes: Option<NonZeroU32>,
     reduce: Option<String>,
@@ -116,7 +118,15 @@ impl JobFile {
         let input = Words::list(self.input);
         let broadcast =
             self.broadcast.into_iter().map(|(name, it)| format!("{name}={}", beside(it)));
+        let crop = self.crop.into_iter().map(|(name, text)| match text.match_indices(':').nth(1) {
+            Some((at, _)) => {
+                format!("{name}={}:{}", &text[..at], folder.join(&text[at + 1..]).display())
+            }
+            None => format!("{name}={text}"),
+        });
         JobOptions {
+            crop: crop.collect(),
+            incremental: self.incremental,
             file: None,
             input: input.into_iter().map(beside).collect(),
             split: self.split,

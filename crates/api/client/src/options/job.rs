@@ -16,7 +16,7 @@ use gridspan_model::{
 
 use gridspan_storage::input::FileSource;
 
-use super::{JobOptions, Location, values};
+use super::{JobOptions, Location, crop::WantedCrop, values};
 use crate::{Error, environment::NO_SOFTWARE, results::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
@@ -40,6 +40,8 @@ pub struct ValidJob {
     /// folder that the site exports.
     pub temporary_files: Vec<String>,
     pub software: Option<PathBuf>,
+    pub crops: Vec<WantedCrop>,
+    pub series: Option<String>,
     pub kernel: Kernel,
     pub needs: Needs,
     pub output: Output,
@@ -77,6 +79,9 @@ impl ValidJob {
             ));
         }
         let mut files = broadcasts(&options.broadcast)?;
+        let crops = options.crop.iter().map(|option| WantedCrop::new(option, &mut files));
+        let crops = crops.collect::<Result<_, _>>()?;
+        let series = options.incremental.as_deref();
         let id = options.id.as_deref().map(Self::checked_id).transpose()?;
         Ok(Self {
             id: id.unwrap_or_else(Self::new_id),
@@ -89,6 +94,8 @@ impl ValidJob {
             output,
             kernel: kernel(&options, &mut files)?,
             files,
+            crops,
+            series: series.map(|name| one("--incremental", name, values::word)).transpose()?,
             temporary_files: Vec::new(),
             software: options.software,
             needs,
@@ -142,7 +149,10 @@ impl ValidJob {
         }
         let is_chosen = |&(number, _): &_| self.chosen.iter().all(|it| it.contains(number));
         let chosen = |all| Vec::from_iter((0..).zip(all).filter(is_chosen).map(|(_, it)| it));
+        let crops = self.crops.iter().map(|crop| crop.describe(&survey, &files));
         let work = Divisible {
+            crops: crops.collect::<Result<_, _>>()?,
+            series: self.series.clone(),
             costs: self.costs.clone().map(|all| Costs::from_figures(&chosen(all))),
             survey,
             files,

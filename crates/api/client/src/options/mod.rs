@@ -1,5 +1,6 @@
 //! A job as its user writes it: on the command line, in a TOML file, or from C or Python.
 
+mod crop;
 mod file;
 mod job;
 mod needs;
@@ -41,6 +42,13 @@ pub struct JobOptions {
     /// {NAME} in the kernel's arguments becomes its path there
     #[arg(short, long, value_name = "NAME=[SITE:]PATH")]
     pub broadcast: Vec<String>,
+    /// Give each chunk only a box of the row-major array in the broadcast file NAME, such as
+    /// model=f32:800x800x400:boxes.txt. FILE has a line for each chunk, such as 0:80,120:200,0:400
+    #[arg(long, value_name = "NAME=TYPE:SHAPE:FILE")]
+    pub crop: Vec<String>,
+    /// Reuse the work of your earlier jobs in this series, and compute only the chunks that differ
+    #[arg(long, value_name = "SERIES")]
+    pub incremental: Option<String>,
     /// A folder, an archive or an image file with the kernel's software; its `bin` leads the PATH.
     /// By default, your active environment if the kernel uses it; `none` for what each site has
     #[arg(long, value_name = "PATH")]
@@ -134,6 +142,8 @@ impl JobOptions {
             tasks: other.tasks.or(self.tasks),
             chunks: other.chunks.or(self.chunks),
             broadcast: merged(self.broadcast, other.broadcast),
+            crop: merged(self.crop, other.crop),
+            incremental: other.incremental.or(self.incremental),
             software: other.software.or(self.software),
             nodes: other.nodes.or(self.nodes),
             reduce: other.reduce.or(self.reduce),

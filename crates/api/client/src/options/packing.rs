@@ -74,6 +74,13 @@ impl ValidJob {
         let mut archives = Vec::new();
         for (name, location) in &mut self.files {
             let is_kernel = self.kernel.program == Program::Sent(name.clone());
+            if self.crops.iter().any(|crop| crop.name == *name)
+                && (is_kernel || location.path.is_dir())
+            {
+                return Err(Error::Invalid(format!(
+                    "--crop {name}: only a file of data can be cropped"
+                )));
+            }
             if location.site.is_none() && location.path.is_dir() && !is_kernel {
                 let archive = gridspan_software::pack_folder(&location.path)
                     .map_err(|error| Error::Invalid(format!("--broadcast {name}: {error:#}")))?;

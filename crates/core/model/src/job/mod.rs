@@ -1,11 +1,15 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
+mod crop;
+mod growth;
 mod listing;
 mod results;
 mod survey;
 
 use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
+pub use crop::*;
+pub use growth::Growth;
 pub use listing::*;
 pub use results::*;
 use serde::{Deserialize, Serialize};
@@ -57,6 +61,12 @@ pub struct Divisible {
     pub needs: Needs,
     /// What the user expects each chunk to cost. It steers the schedule, and never the result.
     pub costs: Option<Costs>,
+    /// Those of its files of which each chunk reads only a box.
+    #[serde(default)]
+    pub crops: Vec<Crop>,
+    /// The user's name for the `--incremental` series that it is in.
+    #[serde(default)]
+    pub series: Option<String>,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.
@@ -317,8 +327,44 @@ impl Divisible {
         &self.files[id.0]
     }
 
+    pub fn file_named(&self, name: &str) -> Option<FileId> {
+        self.files.iter().position(|file| file.name == name).map(FileId)
+    }
+
+    pub fn crop_of(&self, name: &str) -> Option<&Crop> {
+        self.crops.iter().find(|crop| crop.name == name)
+    }
+
+    /// Whether kernels get this file whole: it is neither cropped, nor a list of boxes.
+    pub fn is_given_whole(&self, name: &str) -> bool {
+        self.crops.iter().all(|crop| crop.name != name && Crop::boxes_file(&crop.name) != name)
+    }
+
+    /// How many chunks kernels are told that the input has. Those of a series are told nothing, so
+    /// that their work can be reused once the input has grown.
+    pub fn told_chunks(&self) -> Option<u64> {
+        self.series.is_none().then(|| self.survey.input_chunks())
+    }
+
+    /// The length of a file in a host's copy of the job's files. A cropped one is empty there.
+    pub fn copied_bytes(&self, file: &NamedFile) -> u64 {
+        if self.crop_of(&file.name).is_some() { 0 } else { file.origin.bytes() }
+    }
+
+    /// What a host needs of the job's files before its first chunk.
     pub fn file_bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.origin.bytes()).fold(0, u64::saturating_add)
+        let whole = self.files.iter().map(|file| self.copied_bytes(file));
+        whole.chain([self.box_bytes()]).fold(0, u64::saturating_add)
+    }
+
+    /// What a site must fetch of the cropped files to begin a new stretch of chunks.
+    pub fn box_bytes(&self) -> u64 {
+        self.crops.iter().map(|crop| crop.box_bytes).fold(0, u64::saturating_add)
+    }
+
+    /// And for each further chunk of the stretch.
+    pub fn step_bytes(&self) -> u64 {
+        self.crops.iter().map(|crop| crop.step_bytes).fold(0, u64::saturating_add)
     }
 
     /// What the replicas must keep for the job to run.

@@ -95,6 +95,28 @@ impl Model {
         ((self.gb * GB).round() as u64).max(1)
     }
 
+    pub fn is_cropped(&self) -> bool {
+        self.aperture < 1.0
+    }
+
+    /// The bytes that `chunk` reads.
+    pub fn window(&self, chunk: u64, chunks: u64) -> Range<u64> {
+        sliding_window(self.bytes(), self.aperture, chunk, chunks)
+    }
+
+    /// The windows, as the file of `--crop`.
+    pub fn boxes(&self, chunks: u64) -> String {
+        let windows = (0..chunks).map(|chunk| self.window(chunk, chunks));
+        windows.map(|window| format!("{}:{}\n", window.start, window.end)).collect()
+    }
+
+    /// The bytes that differ from one run to the next.
+    pub fn changing(&self) -> Range<u64> {
+        let Edit { from, to } = self.edit.unwrap_or(Edit { from: 0.0, to: 1.0 });
+        let at = |share: f64| (share * self.bytes() as f64).round() as u64;
+        at(from)..at(to)
+    }
+
     pub(super) fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
         positive("gb", self.gb)?;
         positive("aperture", self.aperture)?;
@@ -155,11 +177,7 @@ impl Image {
 
     /// The cells that `chunk` adds to: a window that slides from the image's start to its end.
     pub fn window(&self, chunk: u64, chunks: u64) -> Range<u64> {
-        let cells = self.cells();
-        let count = ((cells as f64 * self.aperture).round() as u64).clamp(1, cells);
-        let travel = u128::from(cells - count) * u128::from(chunk);
-        let first = (travel / u128::from(chunks.max(2) - 1)) as u64;
-        first..first + count
+        sliding_window(self.cells(), self.aperture, chunk, chunks)
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
@@ -167,6 +185,13 @@ impl Image {
         positive("aperture", self.aperture)?;
         within("aperture", self.aperture, 1.0)
     }
+}
+
+fn sliding_window(length: u64, aperture: f64, chunk: u64, chunks: u64) -> Range<u64> {
+    let count = ((length as f64 * aperture).round() as u64).clamp(1, length);
+    let travel = u128::from(length - count) * u128::from(chunk);
+    let first = (travel / u128::from(chunks.max(2) - 1)) as u64;
+    first..first + count
 }
 
 /// What the chunks cost to compute.

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, planted::Bug};
+use gridspan_model::{
+    Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, job::Growth, planted::Bug,
+};
 
 use super::{
     UploadFault,
@@ -28,6 +30,7 @@ pub struct Partials {
     result_bytes: Option<u64>,
     /// The size of the smallest partial so far, which is about that of a chunk's output.
     least_bytes: u64,
+    growth: Growth,
     /// By first chunk.
     held: BTreeMap<Chunk, Held>,
     /// The size of all the entries.
@@ -76,13 +79,14 @@ enum State {
 }
 
 impl Partials {
-    pub fn new(tree: Tree, result_bytes: Option<u64>) -> Self {
+    pub fn new(tree: Tree, result_bytes: Option<u64>, growth: Growth) -> Self {
         let (held, covered, by_node, leaving, changed) = Default::default();
         Self {
             handover_time: LEAST_HANDOVER,
             tree,
             result_bytes,
             least_bytes: u64::MAX,
+            growth,
             held,
             bytes: 0,
             covered,
@@ -250,9 +254,10 @@ impl Partials {
                 || leaves_at.is_some_and(|end| end - cx.site.now <= self.handover_time)
                 || policy.shortens_end(span.clone(), held.bytes, self.least_bytes)
                 || policy.is_due(span, cx.site.now - held.since);
-            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, _)| {
+            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
                 let sibling = self.tree.span(sibling);
-                coming.covers(&sibling)
+                self.growth.allows(parent, held.bytes)
+                    && coming.covers(&sibling)
                     && !self.leaving.touches(&sibling)
                     && !self.delivered.touches(&sibling)
             });
@@ -269,6 +274,9 @@ impl Partials {
         while let Some((sibling, parent)) = self.tree.sibling_and_parent(target)
             && let Some(held) = self.held.get(&sibling.first_chunk())
             && (held.id, held.state, held.uploads) == (sibling, State::Idle, 0)
+            && self
+                .growth
+                .allows(parent, parts.iter().map(|part| part.bytes).fold(held.bytes, u64::max))
         {
             parts.push(held);
             target = parent;

@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gridspan_model::{ChunkSet, JobId, Network, Peer, Role, Time, Tree};
+use gridspan_model::{ChunkSet, JobId, Network, Peer, Role, Time, Tree, job::Growth};
 pub use interface::*;
 use partial_set::PartialSet;
 
@@ -140,7 +140,9 @@ impl Reducer {
         for (job, (entry, work)) in open {
             let result_bytes = || work.output.sections().map(|sections| sections.bytes());
             let new = || PartialSet::new(self.me, job, work.tree(), result_bytes());
-            self.partial_sets.entry(job).or_insert_with(new).follow(&entry.kept);
+            let partial_set = self.partial_sets.entry(job).or_insert_with(new);
+            partial_set.growth = Growth::of(work);
+            partial_set.follow(&entry.kept);
         }
     }
 

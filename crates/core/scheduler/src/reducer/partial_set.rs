@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Time, Tree, job::Blob,
+    Chunk, ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Time, Tree,
+    job::{Blob, Growth},
     planted::Bug,
 };
 
@@ -26,6 +27,7 @@ pub struct PartialSet {
     result_bytes: Option<u64>,
     /// The size of the smallest partial so far.
     least_bytes: Option<u64>,
+    pub(super) growth: Growth,
     /// By first chunk. No chunk is in two of them.
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
     /// Files to remove, once nothing can be reading them.
@@ -65,6 +67,7 @@ impl PartialSet {
             tree,
             result_bytes,
             least_bytes: None,
+            growth: Growth::UNLIMITED,
             partials: BTreeMap::new(),
             obsolete: Vec::new(),
             pulls: Pulls::new(me, job, tree),
@@ -304,7 +307,11 @@ impl PartialSet {
         while let Some(target) = candidates.pop() {
             let parts: Vec<_> =
                 self.partials.range(self.tree.span(target)).map(|(_, p)| p).collect();
-            if parts.len() > 1 && self.is_worth_combining(&parts, reducers) {
+            let largest_bytes = parts.iter().map(|(_, extent)| extent.bytes).max().unwrap_or(0);
+            if parts.len() > 1
+                && self.growth.allows(target, largest_bytes)
+                && self.is_worth_combining(&parts, reducers)
+            {
                 self.combining = true;
                 let parts = parts.iter().map(|(id, _)| *id).collect();
                 return Some(Effect::Combine { job: self.job, target, parts });

@@ -86,6 +86,9 @@ pub struct Collection {
     pub inheritances: BTreeMap<JobId, Arc<Inheritance>>,
     /// Those that may be resumed. `None` while the replica does not know, and so removes nothing.
     pub stopped: Option<BTreeSet<JobId>>,
+    /// Those that are done, and whose partials the next job of their series may reuse. They can be
+    /// computed again, so a replica that is short of room drops them.
+    pub reusable: BTreeSet<JobId>,
 }
 
 impl Collection {
@@ -95,15 +98,20 @@ impl Collection {
             collection.open.insert(job, work.clone());
             collection.inheritances.extend(entry.kept.inheritance.clone().map(|it| (job, it)));
         }
+        let reusable = catalog.jobs().filter(|(_, entry)| entry.blocks_kept_for().is_some());
+        collection.reusable = reusable.map(|(job, _)| job).collect();
         let stopped = catalog.jobs().filter(|(_, entry)| entry.resumable().is_some());
         Self { stopped: Some(stopped.map(|(job, _)| job).collect()), ..collection }
     }
 
     pub(super) fn has_the_jobs_of(&self, other: &Self) -> bool {
-        self.open.keys().eq(other.open.keys()) && self.stopped == other.stopped
+        self.open.keys().eq(other.open.keys())
+            && (&self.stopped, &self.reusable) == (&other.stopped, &other.reusable)
     }
 
     pub fn keeps(&self, job: JobId) -> bool {
-        self.open.contains_key(&job) || self.stopped.as_ref().is_none_or(|it| it.contains(&job))
+        self.open.contains_key(&job)
+            || self.reusable.contains(&job)
+            || self.stopped.as_ref().is_none_or(|it| it.contains(&job))
     }
 }

@@ -17,7 +17,7 @@ use super::{
     responses::LeaderView,
     retry::difference,
     room::{require_room, require_two_sites},
-    validate::validate,
+    validate::{validate, validate_reuse},
 };
 use crate::catalog::{Catalog, Command, Ending, Entry};
 use gridspan_protocol::{
@@ -25,6 +25,7 @@ use gridspan_protocol::{
     gang::{self, GangId},
     recovery::{Installation, Resumption, Verified},
     request::{Request, Response, different_job, objection_to_version},
+    series::Series,
 };
 
 /// A new job is proposed on the strength of a confirmation this recent. A client looks its name up
@@ -102,8 +103,10 @@ impl Replica {
         let Requests { open, confirmed_at } = &mut lead.requests;
         let (me, scheduler, network) = (self.me, &lead.scheduler, &self.environment.network);
         let authority = self.membership.as_ref().map(|membership| membership.authority);
+        let membership = self.membership.as_deref();
         let (watchdog, copies) = (&lead.watchdog, &self.environment.copies);
-        let known = LeaderView { now, me, scheduler, network, watchdog, authority, copies };
+        let known =
+            LeaderView { now, me, scheduler, network, watchdog, authority, membership, copies };
         let environment = &self.environment;
         let mut pass =
             Pass { now, log: &mut self.log, known, environment, confirmed_at, confirmation: None };
@@ -167,7 +170,7 @@ impl Pass<'_> {
         if let Some(why) = objection_to_version(&open.request, self.catalog().version()) {
             return Step::End(Response::Rejected(why));
         }
-        if let Request::Submit(spec) = &open.request {
+        if let Request::Submit(spec) | Request::SubmitToSeries(spec, _) = &open.request {
             if let Err(why) = validate(spec, open.user) {
                 return Step::End(Response::Rejected(why));
             }
@@ -191,7 +194,24 @@ impl Pass<'_> {
         let (name, whole_job_record) = match &open.request {
             Request::Confirm => return Step::End(Response::Confirmed),
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
-            Request::Submit(spec) => return self.submit(open, spec),
+            Request::Submit(spec) => return self.submit(open, spec, Command::Submit(spec.clone())),
+            Request::SubmitToSeries(spec, reuse) => {
+                return match validate_reuse(spec, reuse) {
+                    Ok(()) => self.submit(
+                        open,
+                        spec,
+                        Command::SubmitToSeries(spec.clone(), reuse.clone()),
+                    ),
+                    Err(why) => Step::End(Response::Rejected(why)),
+                };
+            }
+            Request::Series(name) => {
+                let jobs = self.catalog().series(open.user, name);
+                return Step::End(Response::Series(Series {
+                    jobs,
+                    revocations: self.known.revocations(),
+                }));
+            }
             Request::Resume(resumption) => return self.resume(open, resumption),
             Request::Operate(operation) => {
                 return match operations::advance(&self.known, self.catalog(), open.user, operation)
@@ -311,10 +331,10 @@ impl Pass<'_> {
         }
     }
 
-    fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>) -> Step {
+    fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>, command: Command) -> Step {
         let catalog = self.catalog();
         let Some(job) = catalog.named(spec.owner, &spec.name) else {
-            return self.admit(open, &spec.work, Command::Submit(spec.clone()));
+            return self.admit(open, &spec.work, command);
         };
         let earlier = &catalog.job(job).expect("it has the name").spec.work;
         Step::End(match difference(earlier, &spec.work) {

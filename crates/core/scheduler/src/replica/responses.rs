@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use gridspan_consensus::Consensus;
 use gridspan_model::{
-    ChunkSet, JobId, Network, Peer, Role, Site, Time,
+    ChunkSet, Digest, JobId, Network, Peer, Role, Site, Time,
     job::Survey,
+    membership::Membership,
     status::{JobRecord, Outcome, Progress},
 };
 
@@ -31,6 +32,7 @@ pub struct LeaderView<'a> {
     pub watchdog: &'a Watchdog,
     /// The gateway that holds the authority's key.
     pub authority: Option<Peer>,
+    pub membership: Option<&'a Membership>,
     pub(super) copies: &'a Copies,
 }
 
@@ -92,6 +94,13 @@ impl LeaderView<'_> {
             stalled: self.stalled(catalog, user),
             open_jobs: catalog.open_jobs().count() as u64,
         }))
+    }
+
+    /// Changes whenever a host that may have computed or carried partials is revoked.
+    pub fn revocations(&self) -> Digest {
+        let all = self.membership.iter().flat_map(|membership| &membership.revocations);
+        let of_hosts = Vec::from_iter(all.filter(|it| it.whom.role != Some(Role::User)));
+        Digest(blake3::hash(&gridspan_model::codec::encode(&of_hosts)).into())
     }
 
     fn summary(&self, job: JobId, entry: &Entry) -> JobSummary {

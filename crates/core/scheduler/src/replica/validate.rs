@@ -4,9 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gridspan_model::{
     Peer,
-    job::{Divisible, JobSpec, Malformed, NamedResult, Output, Program, Survey, Work},
+    job::{
+        Crop, Divisible, JobSpec, Malformed, NamedFile, NamedResult, Output, Program, Survey, Work,
+    },
     mpi::{AppContext, Mpi},
 };
+use gridspan_protocol::{recovery::Inheritance, series::Reuse};
 
 const MAX_NAME_BYTES: usize = 128;
 
@@ -41,6 +44,17 @@ pub fn validate(spec: &JobSpec, user: Peer) -> Result<(), String> {
         Work::Divisible(work) => validate_divisible(work),
         Work::Mpi(work) => validate_mpi(work),
     }
+}
+
+pub fn validate_reuse(spec: &JobSpec, reuse: &Reuse) -> Result<(), String> {
+    let work = spec.work.divisible().filter(|work| work.series.is_some());
+    let is_sound = work.is_some_and(|work| {
+        reuse.keys.iter().all(|keys| keys.are_for(work.chunks()))
+            && reuse.inheritance.iter().all(|it| it.partials.len() <= Inheritance::MAX_PARTIALS)
+            && reuse.file_digests.len() <= work.files.len()
+            && reuse.file_digests.iter().all(|(file, _)| file.0 < work.files.len())
+    });
+    require(is_sound, "what the job is to reuse does not fit it")
 }
 
 fn validate_mpi(work: &Mpi) -> Result<(), String> {
@@ -91,7 +105,7 @@ pub fn validate_survey(survey: &Survey) -> Result<(), String> {
 
 fn validate_files(work: &Divisible) -> Result<(), String> {
     require(work.files.len() <= MAX_FILES, &format!("a job may have at most {MAX_FILES} files"))?;
-    let bytes = work.file_bytes();
+    let bytes = work.files.iter().map(|file| file.origin.bytes()).fold(0, u64::saturating_add);
     require(bytes <= MAX_BYTES, "the broadcast files are too large")?;
     let mut names = BTreeSet::new();
     for name in work.files.iter().map(|file| file.name.as_str()) {
@@ -99,6 +113,14 @@ fn validate_files(work: &Divisible) -> Result<(), String> {
         let plain = !matches!(name, "" | "." | "..") && !name.contains(['/', '\0']);
         require(plain && name.len() <= MAX_NAME_BYTES, &format!("{name:?} cannot name a file"))?;
         require(names.insert(name), &format!("two files are named {name}"))?;
+    }
+    for crop in &work.crops {
+        let is_it =
+            |file: &NamedFile| file.name == crop.name && file.origin.bytes() == crop.tiling.bytes();
+        let has_boxes = names.contains(Crop::boxes_file(&crop.name).as_str());
+        let fits = crop.tiling.is_sound() && has_boxes && work.files.iter().any(is_it);
+        let is_plausible = crop.box_bytes.max(crop.step_bytes) <= 2 * MAX_BYTES;
+        require(fits && is_plausible, &format!("--crop {} does not fit its file", crop.name))?;
     }
     match &work.kernel.program {
         Program::Sent(name) => require(names.contains(name.as_str()), "the kernel was not sent"),

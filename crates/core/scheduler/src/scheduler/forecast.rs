@@ -24,7 +24,7 @@ impl ScheduledJob {
             self.present().filter_map(|(_, it)| it.report.compression_ratio).collect();
         let part =
             if parts.is_empty() { 1.0 } else { parts.iter().sum::<f64>() / parts.len() as f64 };
-        (self.chunk_bytes as f64 * part).ceil() as u64
+        (self.chunk_bytes as f64 * part).ceil() as u64 + self.work.step_bytes()
     }
 
     /// `fraction` is the job's part of the slots and links.

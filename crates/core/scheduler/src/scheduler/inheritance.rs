@@ -1,33 +1,34 @@
-//! Holds a resumed job back while the replicas check the partials that it inherits, so that those
-//! chunks are not computed again.
+//! Holds a job's inherited chunks back while the replicas check their partials, so that those are
+//! not computed again.
 
 use gridspan_model::{ChunkSet, Time};
 
 use crate::catalog::Entry;
 use crate::tuning::DEFAULT_WAIT;
 
-/// The inherited chunks that no replica has announced yet.
+/// The chunks whose partials a job takes over from an earlier one.
 #[derive(Default)]
-pub struct AwaitedChunks {
-    chunks: ChunkSet,
+pub struct Inherited {
+    pub all: ChunkSet,
+    /// Those that no replica has announced yet.
+    awaited: ChunkSet,
     last_arrival: Time,
 }
 
-impl AwaitedChunks {
+impl Inherited {
     pub fn new(now: Time, entry: &Entry) -> Self {
         let inherited = entry.kept.inheritance.as_ref().zip(entry.divisible());
-        let chunks = inherited.map(|(inheritance, work)| inheritance.chunks(work.tree()));
-        Self { chunks: chunks.unwrap_or_default(), last_arrival: now }
+        let all = inherited.map(|(inheritance, work)| inheritance.chunks(work.tree()));
+        let all = all.unwrap_or_default();
+        Self { awaited: all.clone(), all, last_arrival: now }
     }
 
-    /// Whether the job may be assigned to sites, now that the replicas hold `kept`.
-    pub fn is_over(&mut self, now: Time, kept: &ChunkSet) -> bool {
-        if !self.chunks.shared_with(kept).is_empty() {
-            (self.chunks, self.last_arrival) = (self.chunks.clone().without(kept), now);
+    /// Takes note that the replicas hold `kept`. Returns whether it has given up waiting for others.
+    pub fn gives_up(&mut self, now: Time, kept: &ChunkSet) -> bool {
+        if !self.awaited.shared_with(kept).is_empty() {
+            self.awaited = self.awaited.clone().without(kept);
+            self.last_arrival = now;
         }
-        if now - self.last_arrival > DEFAULT_WAIT {
-            self.chunks = ChunkSet::default();
-        }
-        self.chunks.is_empty()
+        now - self.last_arrival > DEFAULT_WAIT && !std::mem::take(&mut self.awaited).is_empty()
     }
 }

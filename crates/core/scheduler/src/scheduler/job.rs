@@ -8,14 +8,17 @@ use gridspan_model::{
     job::{Divisible, JobSpec, Source},
     status::JobRecord,
 };
-use gridspan_planner::{Learner, Plan};
+use gridspan_planner::{
+    Learner, Plan,
+    tuning::{INPUT_PER_SAMPLE, SAMPLES},
+};
 use gridspan_protocol::estimate::Estimate;
 
 use super::{
     cross_check::Inquiry,
     failures::Failures,
     fairness::{FairShare, OpenJob},
-    inheritance::AwaitedChunks,
+    inheritance::Inherited,
     job_history::JobHistory,
     ledger::Ledger,
     planning::{Answer, Question},
@@ -65,7 +68,7 @@ pub struct ScheduledJob {
 
     pub(super) stall: Stall,
     pub(super) skips: Skips,
-    pub(super) awaited: AwaitedChunks,
+    pub(super) inherited: Inherited,
     /// What each site should have cached for the next job, once that has been worked out.
     pub(super) best_caches: Option<BTreeMap<Site, ChunkSet>>,
     entitlement: Option<Entitlement>,
@@ -100,7 +103,8 @@ impl ScheduledJob {
         // Samples split the blocks that move, which is not worth a second look at known costs if
         // partials are large.
         let is_costly = |it: &Measurements| it.output_bytes > work.mean_chunk_bytes();
-        let is_sampling = !has_each_cost && !earlier.as_ref().is_some_and(is_costly);
+        let is_sampling =
+            !has_each_cost && !earlier.as_ref().is_some_and(is_costly) && !has_large_boxes(work);
         let prior = Estimate {
             costs: costs.cloned().unwrap_or_default(),
             has_each_cost,
@@ -135,7 +139,7 @@ impl ScheduledJob {
 
             stall: Stall::default(),
             skips: Skips::default(),
-            awaited: AwaitedChunks::default(),
+            inherited: Inherited::default(),
             best_caches: None,
             entitlement: None,
             learning: inherited,
@@ -178,6 +182,12 @@ impl ScheduledJob {
             .fold(self.ledger.share(site), ChunkSet::with)
             .without(&self.ledger.saved())
             .is_empty()
+    }
+
+    /// How many inherited chunks the replicas hold, and no site has had to compute.
+    pub(super) fn reused(&self) -> u64 {
+        let held = self.inherited.all.shared_with(&self.ledger.kept());
+        self.shares.values().fold(held, |left, share| left.without(&share.computed)).count()
     }
 
     /// All the chunks that the site has computed, or is likely to.
@@ -272,6 +282,8 @@ impl ScheduledJob {
         let (anywhere, at_two_sites) = reducers::coverage(inventories);
         self.ledger.note_replicas(&anywhere, &at_two_sites);
         self.ledger.saved().ranges().for_each(|range| self.preempted.forget(range));
+        self.plan_is_stale |=
+            self.inherited.gives_up(now, &anywhere) && self.ledger.stop_awaiting();
         let whole = inventories
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
@@ -400,6 +412,11 @@ impl ScheduledJob {
                 .unwrap_or_default(),
         }
     }
+}
+
+/// Each sample needs a box that its site may have no other use for.
+fn has_large_boxes(work: &Divisible) -> bool {
+    SAMPLES * work.box_bytes() as f64 > work.survey.bytes() as f64 / INPUT_PER_SAMPLE
 }
 
 /// The version stands for the contents, so that it outlives a change of scheduler.

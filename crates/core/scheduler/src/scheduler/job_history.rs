@@ -175,6 +175,7 @@ impl ScheduledJob {
             self.shares.iter().map(|(&site, share)| self.site_progress(site, share, forecast_s));
         let progress = Progress {
             mpi: None,
+            reused: self.reused(),
             chunks: self.tree.chunks(),
             computed: computed.count(),
             saved: self.ledger.saved().count(),

@@ -8,7 +8,8 @@
 //!
 //! A chunk goes back to `Assigned` if its site loses it, and to `Unassigned` if that site or the
 //! replicas that had it are lost. Plans move only chunks that nobody has started, and whoever starts
-//! a chunk first has it, wherever it was meant to go.
+//! a chunk first has it, wherever it was meant to go. An inherited chunk begins as `Awaited`, and
+//! becomes `Kept` or else `Unassigned`.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,8 @@ use gridspan_model::{Chunk, ChunkSet, Site};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum State {
+    /// Inherited from an earlier job, while the replicas check its partial.
+    Awaited,
     Unassigned,
     Assigned(Site),
     /// Its new site is told only once the old one has reported giving it up, or both might start it.
@@ -52,7 +55,7 @@ impl State {
             Self::Assigned(site) | Self::Moving { to: site, .. } | Self::Started(site) => {
                 Some(site)
             }
-            Self::Unassigned | Self::Kept | Self::Saved => None,
+            Self::Awaited | Self::Unassigned | Self::Kept | Self::Saved => None,
         }
     }
 }
@@ -144,6 +147,16 @@ impl Ledger {
         (0..self.chunks).into()
     }
 
+    /// Keeps these chunks out of all plans, until the replicas have them.
+    pub fn await_inherited(&mut self, chunks: &ChunkSet) {
+        self.change(chunks, |state| (state == State::Unassigned).then_some(State::Awaited));
+    }
+
+    /// Returns whether any chunk was still awaited.
+    pub fn stop_awaiting(&mut self) -> bool {
+        self.change(&self.all(), |state| (state == State::Awaited).then_some(State::Unassigned))
+    }
+
     /// Follows a plan. Chunks that have started since it was asked for stay where they are.
     pub fn assign(&mut self, chunks: &ChunkSet, to: Site) {
         self.change(chunks, |state| match state {
@@ -213,7 +226,8 @@ impl Ledger {
     /// Gives chunks to the sites that have started them, or that were to copy them.
     fn settle(&mut self) {
         for (site, started) in self.started.clone() {
-            self.change(&started, |state| state.is_unstarted().then_some(State::Started(site)));
+            let is_free = |state: State| state.is_unstarted() || state == State::Awaited;
+            self.change(&started, |state| is_free(state).then_some(State::Started(site)));
         }
         for (site, copies) in std::mem::take(&mut self.copies) {
             self.change(&copies, |state| {

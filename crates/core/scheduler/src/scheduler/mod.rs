@@ -221,7 +221,8 @@ impl Scheduler {
                     view.catalog.measurements(work),
                     job < first_own_job,
                 );
-                run.awaited = inheritance::AwaitedChunks::new(now, entry);
+                run.inherited = inheritance::Inherited::new(now, entry);
+                run.ledger.await_inherited(&run.inherited.all);
                 let earlier = entry.kept.inheritance.as_ref().map(|it| it.from);
                 run.failures.has_waited_in_vain = earlier
                     .is_some_and(|it| self.waited_in_vain.contains(&it))
@@ -253,9 +254,7 @@ impl Scheduler {
         let mut of_jobs = Vec::new();
         for (job, run) in &mut self.jobs {
             run.note_saved(now, &reducer.inventories(now, view, *job));
-            if run.awaited.is_over(now, &run.ledger.kept())
-                && let Some(&fair_share) = fair_shares.get(job)
-            {
+            if let Some(&fair_share) = fair_shares.get(job) {
                 // A job from before this scheduler may have lost nodes that it never saw.
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);

@@ -77,6 +77,8 @@ mod tests {
             skip_failed: 0,
             needs: Needs { verifies_input: true, ..Needs::default() },
             costs: None,
+            crops: Vec::new(),
+            series: None,
         };
         let of = |chunk, byte| InputDigest::of(chunk, Digest([byte; 32]));
         let [same, mixed] = [0, 1].map(|byte| Some([of(0, 0), of(1, byte)].into_iter().sum()));

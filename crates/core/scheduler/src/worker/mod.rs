@@ -125,6 +125,10 @@ impl Worker {
         self.queue.is_empty() && self.gang.is_none() && self.jobs.values().all(holds_nothing)
     }
 
+    pub fn leader(&self) -> Option<Peer> {
+        self.leader
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.effects.pop_front()
     }

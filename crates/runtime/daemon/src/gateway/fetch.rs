@@ -25,7 +25,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::sync::watch;
 
 use super::{
-    Context, buffer,
+    Context, broadcast, buffer,
     cache::{self, Found},
     exports,
     job::{ChunkPlace, GatewayJob, TrackedChunk},
@@ -73,7 +73,8 @@ pub fn fetch(
     };
     // Opened here, so that streams are in the order in which the leader wants the chunks.
     let stream = (!stays_in_file && !is_cached).then(|| open(&context));
-    async move {
+    let cropped = job.clone();
+    let placing = async move {
         let read = job.manifest.locate(&context.fabric, chunk).await?;
         if tracked.place.get().is_some() {
             return Ok(());
@@ -120,7 +121,8 @@ pub fn fetch(
         };
         tracked.place.get_or_init(|| place);
         Ok(())
-    }
+    };
+    async move { tokio::try_join!(placing, broadcast::fetch_tiles(&cropped, chunk)).map(drop) }
 }
 
 /// Raises the priority of the chunk's fetch, if one is under way.

@@ -7,13 +7,15 @@ use std::{
 };
 
 use gridspan_model::{
-    Chunk, ChunkSet, Digest, FileId, JobId, Peer, Priority, export::Access, job::Divisible,
+    Chunk, ChunkSet, Digest, FileId, JobId, Peer, Priority,
+    export::Access,
+    job::{Boxes, Divisible},
 };
 use gridspan_protocol::{
     cache::Terms,
     call::{HoldId, Location, Machine},
 };
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::{Context, broadcast::SharedFile, cache::SurveyCache, manifest::ManifestReader};
@@ -28,6 +30,8 @@ pub struct GatewayJob {
     pub owner: Peer,
     pub manifest: ManifestReader,
     pub cache: SurveyCache,
+    /// For each of its crops, once a chunk has needed them.
+    pub boxes: OnceCell<Vec<Boxes>>,
     /// The digests of the files that this site exports, once it has read them.
     pub digests: watch::Sender<HashMap<FileId, (Digest, Terms)>>,
     /// A chunk has its place from when its fetch begins, so a fetch that is stopped leaves nothing.
@@ -78,6 +82,7 @@ impl GatewayJob {
             owner,
             manifest,
             cache,
+            boxes: OnceCell::new(),
             digests,
             chunks,
             fetched,

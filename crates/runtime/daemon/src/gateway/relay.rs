@@ -38,7 +38,10 @@ pub async fn serve(
     mut request: Request,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    if let Request::Submit(spec) | Request::Resume(Resumption { spec, .. }) = &mut request {
+    if let Request::Submit(spec)
+    | Request::SubmitToSeries(spec, _)
+    | Request::Resume(Resumption { spec, .. }) = &mut request
+    {
         let spec = Arc::make_mut(spec);
         (spec.owner, spec.parent) = (user, parent);
     }

@@ -8,13 +8,13 @@ use std::{
     time::Instant,
 };
 
-use gridspan_executor::{Error, Runner, Setup, is_disk_full, with_stderr};
+use gridspan_executor::{Error, Runner, Setup, Task, is_disk_full, with_stderr};
 use gridspan_model::{Chunk, Digest, Extent, Fingerprint, PartialId};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
-use super::{Context, job::NodeJob, node_set, program::Finding, unpacked::Unpacked, warm};
+use super::{Context, job::NodeJob, node_set, program::Finding, tiles, unpacked::Unpacked, warm};
 use crate::tasks::{SMALL_BYTES, blocking};
 
 pub async fn compute(
@@ -29,21 +29,26 @@ pub async fn compute(
         // The slot is held until the site's leader ends the attempt.
         return std::future::pending().await;
     }
-    let input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
+    let mut input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
         tracing::error!(job = %job.id, chunk, "a chunk is damaged on the disk");
         return Err(ChunkFault::Input);
     }
+    let task = match input.task.take() {
+        Some(task) => task,
+        None => tiles::task(&context, &job, chunk).await?,
+    };
     let (files, runner, installation) = ready(&context, &job).await?;
     let output = new_output(&job).await?;
-    let (streams, number) = ([input.file(), output.file()], job.work.survey.number_of(chunk));
+    let streams = [input.file(), output.file()];
     let ran = match &node_set {
-        Some(node_set) => node_set::lead(&context, &runner, (number, node_set), streams)
+        Some(node_set) => node_set::lead(&context, &runner, (&task, node_set), streams)
             .await
             .ok_or(ChunkFault::Input)?,
-        None => runner.run(number, streams[0], streams[1]).await,
+        None => runner.run(&task, streams[0], streams[1]).await,
     };
     let (output, bytes) = measure(&job, output).await?;
+    require_intact_boxes(&job, task).await?;
     let stderr = judge(&context, &job, &files, &runner, &installation, ran).await?;
     let bytes = bytes.ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
@@ -120,13 +125,13 @@ async fn assist(
     chunk: Chunk,
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
+    let task = tiles::task(context, job, chunk).await?;
     let (files, runner, installation) = ready(context, job).await?;
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
-    let number = job.work.survey.number_of(chunk);
-    let ran =
-        node_set::assist(context, &runner, (number, node_set), output.file(), &mut link).await;
+    let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
     let (output, bytes) = measure(job, output).await?;
+    require_intact_boxes(job, task).await?;
     let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
     let written = output.file().try_clone().map_err(own_fault)?;
@@ -182,6 +187,14 @@ async fn judge(
     })
 }
 
+async fn require_intact_boxes(job: &NodeJob, task: Task) -> Result<(), ChunkFault> {
+    if job.tiles.has_stayed_intact(task).await {
+        return Ok(());
+    }
+    tracing::error!(job = %job.id, "a chunk's box is damaged on the disk");
+    Err(ChunkFault::Input)
+}
+
 pub fn own_fault(error: impl Display) -> ChunkFault {
     ChunkFault::Node(error.to_string())
 }
@@ -201,7 +214,9 @@ async fn runner(
 ) -> io::Result<Arc<Runner>> {
     let find_key = || {
         let (context, job, files) = (context.clone(), job.clone(), files.clone());
-        blocking(move || warm::key(&context, job.owner, &setup(&context, &job, &files), &files))
+        blocking(move || {
+            warm::key(&context, job.owner, &job.work.crops, &setup(&context, &job, &files), &files)
+        })
     };
     let key = match stays_warm(context, job) {
         true => Some(*files.warm_key.get_or_try_init(find_key).await?),
@@ -241,9 +256,16 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
     }
     Setup {
         kernel: job.work.kernel.clone(),
-        files: files.contents.files.clone(),
+        files: files
+            .contents
+            .files
+            .iter()
+            .filter(|(name, _)| job.work.is_given_whole(name))
+            .cloned()
+            .collect(),
+        box_folder: job.tiles.folder().map(Into::into),
         software: files.contents.software.clone(),
-        chunks: job.work.survey.input_chunks(),
+        chunks: job.work.told_chunks(),
         site: context.fabric.peer().site,
         policy,
         slots: context.slots.clone(),

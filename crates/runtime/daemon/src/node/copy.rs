@@ -73,7 +73,8 @@ impl JobFiles {
         let folder = self.on_host.new_copy(&self.work, memory_bytes)?;
         let paths: Vec<_> = self.paths_in(&folder).collect();
         let files = self.work.file_ids().zip(paths.clone()).map(|(id, path)| async move {
-            let blob = create(&context.store, path, self.work.file(id).origin.bytes()).await?;
+            let blob =
+                create(&context.store, path, self.work.copied_bytes(self.work.file(id))).await?;
             io::Result::Ok(Download::new(job, id, blob))
         });
         let files = try_join_all(Vec::from_iter(files)).await;

@@ -93,6 +93,7 @@ impl Driver {
             self.tasks.start((job, Task::Prepare), task);
         }
         self.worker.handle(event);
+        *self.context.leader.lock().unwrap() = self.worker.leader();
         while let Some(effect) = self.worker.poll() {
             self.carry_out(effect);
         }

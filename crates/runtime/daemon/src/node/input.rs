@@ -13,6 +13,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+use gridspan_executor::Task;
 use gridspan_model::{Chunk, Digest};
 use gridspan_storage::partial::{MemoryBudget, Reservation};
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
@@ -40,6 +41,8 @@ pub struct Input {
     checksum: crc32fast::Hasher,
     /// Set once the file is whole.
     stamp: Option<Stamp>,
+    /// If its boxes could be cut while it waited for a slot.
+    pub task: Option<Task>,
 }
 
 /// A file that holds one chunk after another, since new pages cost more than filling them does.
@@ -71,7 +74,14 @@ impl Inputs {
             None => Arc::new(tempfile::tempfile_in(&self.folder)?),
         };
         let (hasher, checksum, stamp) = Default::default();
-        Ok(Input { storage: Storage { file, memory }, bytes: 0, hasher, checksum, stamp })
+        Ok(Input {
+            storage: Storage { file, memory },
+            bytes: 0,
+            hasher,
+            checksum,
+            stamp,
+            task: None,
+        })
     }
 
     /// Keeps a whole chunk for its kernel. It cuts off what is left of the file's earlier chunk, and

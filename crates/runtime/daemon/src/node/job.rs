@@ -18,6 +18,7 @@ use super::{
     copy::JobFiles,
     input::Inputs,
     program,
+    tiles::Tiles,
     unpacked::{self, Unpacked},
 };
 use crate::tasks::{BackgroundDrop, blocking};
@@ -42,6 +43,7 @@ pub struct NodeJob {
     pub opened: Instant,
     pub installation: program::Watcher,
     pub inputs: Inputs,
+    pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
     /// With the files that its kernels are given.
     pub runner: Mutex<Option<(Arc<Unpacked>, Arc<Runner>)>>,
@@ -81,6 +83,7 @@ impl NodeJob {
             partials: BackgroundDrop::new(PartialSet::new(partials, memory)),
             inputs: Inputs::new(folder.path(), memory_for_inputs),
             files: JobFiles::new(work.clone(), context.host.join(id)?),
+            tiles: Tiles::default(),
             work,
             chunks,
             opened: Instant::now(),

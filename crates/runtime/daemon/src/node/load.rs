@@ -12,7 +12,7 @@ use gridspan_protocol::{
 };
 use gridspan_scheduler::gateway::SourceFault;
 
-use super::{Context, compute::own_fault, input::Input, job::NodeJob};
+use super::{Context, compute::own_fault, input::Input, job::NodeJob, tiles};
 use crate::{
     reading::OpenRange,
     tasks::blocking,
@@ -31,18 +31,21 @@ pub async fn load(
     leader: Peer,
 ) -> Result<(), ChunkFault> {
     let job = job.map_err(own_fault)?;
-    let _permit = context.loads.acquire().await;
+    let permit = context.loads.acquire().await;
     let loaded = match *job.work.survey.has_no_input {
         true => job.inputs.create(0).map_err(TransferError::Sink),
         false => follow(&context, leader, &job, chunk).await,
     };
-    let input = loaded.map_err(|broken| match broken {
+    let mut input = loaded.map_err(|broken| match broken {
         TransferError::Sink(error) => own_fault(error),
         TransferError::Source(error) => {
             tracing::info!(job = %job.id, chunk, %error, "cannot load a chunk");
             ChunkFault::Input
         }
     })?;
+    drop(permit);
+    // If this fails it is tried again when the chunk runs, and the fault is reported then.
+    input.task = tiles::task(&context, &job, chunk).await.ok();
     job.inputs.insert(chunk, input).map_err(own_fault)
 }
 

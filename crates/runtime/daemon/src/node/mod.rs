@@ -21,6 +21,7 @@ mod program;
 mod rank_services;
 mod serve;
 mod session;
+mod tiles;
 mod unpacked;
 mod warm;
 
@@ -120,6 +121,8 @@ pub struct Context {
     loads: Semaphore,
     /// A read of this host's exports that was given up. Until it ends, chunks come from a gateway.
     late_read: Mutex<Option<AbortHandle>>,
+    /// The gateway that leads the site, as far as this node knows.
+    leader: Mutex<Option<Peer>>,
     combines: Semaphore,
     node_sets: node_set::Expected,
     pool: Arc<Pool>,
@@ -203,6 +206,7 @@ pub async fn run(
         warm: warm::WarmKernels::default(),
         compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
+        leader: Mutex::default(),
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
         late_read: Mutex::default(),

@@ -14,9 +14,8 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use gridspan_executor::{Error, Runner};
+use gridspan_executor::{Error, Runner, Task};
 use gridspan_launcher::node_set::{Fault, Link, Member};
-use gridspan_model::Chunk;
 use gridspan_protocol::{call::Call, message::NodeSet};
 use gridspan_transport::{Stream, wire};
 use tokio::{
@@ -68,11 +67,11 @@ impl Expected {
 pub async fn lead(
     context: &Context,
     runner: &Runner,
-    (chunk, node_set): (Chunk, &NodeSet),
+    (task, node_set): (&Task, &NodeSet),
     [input, output]: [&File; 2],
 ) -> Option<Result<String, Error>> {
     let calls = node_set.nodes.iter().skip(1).map(|&node| call(context, node, node_set.attempt));
-    let outcome = match (try_join_all(calls).await, member(context, runner, chunk, node_set)) {
+    let outcome = match (try_join_all(calls).await, member(context, runner, task, node_set)) {
         (Ok(links), Ok(member)) => member.lead(input, output, links).await,
         (_, Err(error)) => Err(Fault::Failed(error)),
         (Err(_), _) => Err(Fault::Lost),
@@ -91,11 +90,11 @@ pub async fn lead(
 pub async fn assist(
     context: &Context,
     runner: &Runner,
-    (chunk, node_set): (Chunk, &NodeSet),
+    (task, node_set): (&Task, &NodeSet),
     output: &File,
     link: &mut Stream,
 ) -> Result<String, Error> {
-    let (member, nothing) = (member(context, runner, chunk, node_set)?, File::open("/dev/null")?);
+    let (member, nothing) = (member(context, runner, task, node_set)?, File::open("/dev/null")?);
     match member.run(node_set.rank, &nothing, output, link).await {
         Err(error) => held_back(error).await,
         success => success,
@@ -110,7 +109,7 @@ async fn held_back(error: Error) -> Result<String, Error> {
 fn member<'a>(
     context: &'a Context,
     runner: &'a Runner,
-    chunk: Chunk,
+    task: &'a Task,
     node_set: &NodeSet,
 ) -> Result<Member<'a>, Error> {
     let IpAddr::V4(address) = context.hello.address.ip() else {
@@ -118,7 +117,7 @@ fn member<'a>(
     };
     Ok(Member {
         runner,
-        chunk,
+        task,
         attempt: node_set.attempt,
         size: node_set.nodes.len() as u32,
         address: context.interconnect.address.unwrap_or(address),

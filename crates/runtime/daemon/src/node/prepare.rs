@@ -17,7 +17,7 @@ use gridspan_scheduler::{gateway::SourceFault, worker::Upstreams};
 use gridspan_transport::{Stream, wire};
 use tokio::{io::AsyncWriteExt, time::sleep};
 
-use super::{Context, job::NodeJob};
+use super::{Context, job::NodeJob, tiles};
 use crate::{
     calls,
     download::{Download, Providers, Stop},
@@ -31,10 +31,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const CONCURRENT_FILES: usize = 4;
 
 /// The leader, and the hosts that have said what they hold.
-struct HostProviders<'a> {
-    context: &'a Context,
-    leader: Peer,
-    download: &'a Download,
+pub struct HostProviders<'a> {
+    pub context: &'a Context,
+    pub download: &'a Download,
 }
 
 pub async fn prepare(
@@ -61,6 +60,9 @@ fn describe(error: io::Error) -> String {
 
 async fn fill(context: &Arc<Context>, job: &NodeJob, from: &Upstreams) -> io::Result<()> {
     let (copy, began) = (job.files.resume_copy(context, job.id).await?, Instant::now());
+    for tiles in tiles::downloads(context, job).await? {
+        trade_with_peers(context, from, tiles);
+    }
     let files = stream::iter(copy.files.clone().into_iter().map(Ok));
     let fetch = |download| fetch(context, from, download);
     tokio::select! {
@@ -78,14 +80,36 @@ async fn fetch(
     from: &Upstreams,
     download: Arc<Download>,
 ) -> io::Result<()> {
-    let blocks = download.blob.blocks();
     if download.blob.is_whole() {
         return Ok(());
     }
-    download.want(blocks.all());
+    download.want(download.blob.blocks().all());
+    let call = holdings_call(context, from, &download);
+    trade_with_peers(context, from, &download);
+    let following = async {
+        retry_while_lacking(&download, || follow_leader(context, from.leader, &call, &download))
+            .await;
+        download.blob.whole().await
+    };
+    let providers = HostProviders { context, download: &download };
+    tokio::select! {
+        () = download.blob.whole() => Ok(()),
+        () = following => Ok(()),
+        stop = download.run(&providers) => Err(match stop {
+            Stop::Disk(error) => error,
+            Stop::Fatal(why) => io::Error::other(why),
+        }),
+    }
+}
+
+fn holdings_call(context: &Context, from: &Upstreams, download: &Download) -> Call {
     let host = Some(HostPlace { address: context.hello.address, place: from.place });
-    let call = Call::Holdings { job: download.job, file: download.file, host };
-    for &peer in from.peers.iter().take(blocks.count()) {
+    Call::Holdings { job: download.job, file: download.file, host }
+}
+
+fn trade_with_peers(context: &Arc<Context>, from: &Upstreams, download: &Arc<Download>) {
+    let call = holdings_call(context, from, download);
+    for &peer in from.peers.iter().take(download.blob.blocks().count()) {
         let (context, download, call) = (context.clone(), download.clone(), call.clone());
         // It outlasts this task, since the peer may still want blocks when this host has all.
         tokio::spawn(async move {
@@ -94,20 +118,6 @@ async fn fetch(
             };
             retry_while_lacking(&download, attempt).await
         });
-    }
-    let following = async {
-        retry_while_lacking(&download, || follow_leader(context, from.leader, &call, &download))
-            .await;
-        download.blob.whole().await
-    };
-    let providers = HostProviders { context, leader: from.leader, download: &download };
-    tokio::select! {
-        () = download.blob.whole() => Ok(()),
-        () = following => Ok(()),
-        stop = download.run(&providers) => Err(match stop {
-            Stop::Disk(error) => error,
-            Stop::Fatal(why) => io::Error::other(why),
-        }),
     }
 }
 
@@ -166,7 +176,13 @@ impl Providers for HostProviders<'_> {
     async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {
         let machine = match provider.holder {
             Holder::Host(address) => Machine::Node(address),
-            _ => Machine::Gateway(self.leader),
+            _ => {
+                let leader = *self.context.leader.lock().unwrap();
+                Machine::Gateway(
+                    leader
+                        .ok_or_else(|| SourceFault::OutOfReach("the site has no leader".into()))?,
+                )
+            }
         };
         let get = self.download.request(block, None);
         self.context.connections.get_all(machine, Priority::Urgent, get).await

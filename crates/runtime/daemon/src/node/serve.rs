@@ -94,5 +94,9 @@ async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()
 }
 
 fn find_file(context: &Context, job: JobId, file: FileId) -> Option<Arc<Download>> {
-    context.job(job)?.files.own_copy()?.files.get(file.0).cloned()
+    let job = context.job(job)?;
+    match job.work.crop_of(&job.work.files.get(file.0)?.name) {
+        Some(_) => job.tiles.of_file(file),
+        None => job.files.own_copy()?.files.get(file.0).cloned(),
+    }
 }

@@ -13,7 +13,11 @@ use std::{
 };
 
 use gridspan_executor::{IdleKernels, Setup};
-use gridspan_model::{User, job::Program, software::Software};
+use gridspan_model::{
+    User,
+    job::{Crop, Program},
+    software::Software,
+};
 use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
@@ -82,6 +86,7 @@ pub async fn expire(context: Arc<Context>) {
 pub fn key(
     context: &Context,
     owner: User,
+    crops: &[Crop],
     setup: &Setup,
     files: &Unpacked,
 ) -> io::Result<blake3::Hash> {
@@ -100,7 +105,7 @@ pub fn key(
             program::snapshot(context, owner, kernel).hash(),
             Vec::from_iter(files.contents.seals().map(|it| it.id)),
         ),
-        (names, is_in_memory(&files.copy)),
+        (names, Vec::from_iter(crops.iter().map(|crop| &crop.name)), is_in_memory(&files.copy)),
         (&policy.hidden, &policy.readable, policy.output_memory_bytes),
     );
     Ok(blake3::hash(format!("{all:?}").as_bytes()))

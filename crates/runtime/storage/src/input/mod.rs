@@ -8,7 +8,7 @@ use std::{
     fs::{self, File, Metadata},
     io,
     ops::Range,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Mutex,
     thread::{self, ScopedJoinHandle},
@@ -17,7 +17,7 @@ use std::{
 use gridspan_model::{
     Digest, Site,
     export::Rules,
-    job::{Input, Listing, ListingWriter, Run, Segment, SiteFile, Split},
+    job::{Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
     volume::MARKER,
 };
 use gridspan_seismic::{By, Format};
@@ -187,6 +187,21 @@ impl FileSource {
         };
         let ranges: Vec<_> = segment.chunks().map(|chunk| chunk.range).collect();
         map_on_threads(&ranges, (segment.chunk_bytes() / BYTES_A_THREAD) as usize, hash)
+    }
+
+    /// The digest of each tile of the array that the file holds.
+    pub fn hash_tiles(&self, file: &SiteFile, tiling: &Tiling) -> Result<Vec<Digest>, String> {
+        let failed = |why: &dyn std::fmt::Display| format!("{}: {why}", file.path.display());
+        if !tiling.is_sound() || tiling.bytes() != file.bytes {
+            return Err(failed(&"it does not have the shape of its --crop"));
+        }
+        let opened = self.open(file)?;
+        let hash = |&tile: &u64| {
+            let bytes = tiling.gather(tile, |buffer, at| opened.read_exact_at(buffer, at));
+            Ok(Digest(blake3::hash(&bytes.map_err(|error| failed(&error))?).into()))
+        };
+        let digests = map_on_threads(&Vec::from_iter(0..tiling.tiles()), MAX_THREADS, hash);
+        self.open(file).and(digests)
     }
 
     /// As [`hash`](Self::hash), unless the file's stamp will show any write to it.

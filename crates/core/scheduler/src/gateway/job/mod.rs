@@ -23,6 +23,7 @@ pub use attempts::{Loss, Place, State};
 use cross_check::Evidence;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
+    job::Growth,
     job::{Divisible, JobSpec},
     planted::Bug,
     status::NoteKind,
@@ -179,7 +180,11 @@ impl SiteJob {
             evidence: Evidence::default(),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
-            partials: Partials::new(work.tree(), work.output.sections().map(|it| it.bytes())),
+            partials: Partials::new(
+                work.tree(),
+                work.output.sections().map(|it| it.bytes()),
+                Growth::of(work),
+            ),
             status: StatusLog::new(now),
         }
     }

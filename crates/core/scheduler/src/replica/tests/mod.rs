@@ -30,6 +30,8 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
     let file = SiteFile { site: user("ada").site, path: "/in".into(), bytes: 100, stamp: 0 };
     let mut work = Divisible {
         costs: None,
+        crops: Vec::new(),
+        series: None,
         needs: Default::default(),
         survey: Survey::of(&[Input {
             file,

@@ -26,6 +26,9 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// A file whose name or stamp is new is asked for at once, and may still turn out to be cached.
 pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -> SourceFault {
     let (context, job, named) = (&context, &job, job.work.file(file_id));
+    if job.work.crop_of(&named.name).is_some() {
+        return join(context, job, file_id, None).await;
+    }
     if origin(&job.work, file_id) != context.fabric.peer().site {
         job.wants_files.cancelled().await;
     }

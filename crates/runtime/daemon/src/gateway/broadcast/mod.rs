@@ -6,28 +6,31 @@ mod carrier;
 mod providers;
 mod serve;
 mod source;
+mod tiles;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_blob::{Blob, Medium};
+use gridspan_fetch::Holder;
 use gridspan_model::{
     FileId, Route, Site,
     blocks::Blocks,
-    job::{Divisible, Origin},
+    job::{Divisible, Origin, Tiling},
 };
 use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::sleep;
 
-use self::providers::LeaderProviders;
 pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
     serve::{give, serve_carrier, serve_holdings},
+    tiles::fetch_tiles,
 };
+use self::{providers::LeaderProviders, tiles::Array};
 use super::{Context, job::GatewayJob, notification::Notification};
 use crate::{
-    download::{Download, Stop},
+    download::{Download, Providers, Stop},
     tasks::SMALL_BYTES,
 };
 
@@ -64,50 +67,89 @@ async fn join(
     file_id: FileId,
     restored: Option<Arc<Blob>>,
 ) -> SourceFault {
+    let tiling = job.work.crop_of(&job.work.file(file_id).name).map(|crop| &crop.tiling);
+    let whole = Blocks::of(job.work.file(file_id).origin.bytes());
     let blob = match restored {
         Some(blob) => blob,
-        None => loop {
-            match empty_copy(context, job, file_id).await {
-                Ok(blob) => break blob,
-                Err(error) => wait_for_room(context, job, file_id, error).await,
-            }
-        },
+        None => {
+            create_when_possible(context, job, file_id, tiling.map_or(whole, Tiling::blocks)).await
+        }
     };
+    let mut array = None;
+    if let Some(tiling) = tiling {
+        let blob = create_when_possible(context, job, file_id, Array::blocks(tiling)).await;
+        let download = Download::new(job.id, file_id, blob);
+        download.assume_whole(Holder::Source);
+        array = Some(Array { context, job, tiling, download, terms: <_>::default() });
+    }
+    // Sites pass a whole file on to each other. Tiles go to one site each, by every route.
+    let route = if tiling.is_some() { Route::Any } else { Route::Direct };
     let carriage = Carriage {
         blocks: blob.blocks(),
         sites: sites(context, &job.work, file_id),
-        route: job.manifest.access.route(Route::Direct),
+        route: job.manifest.access.route(route),
     };
     let download = Download::new(job.id, file_id, blob);
     let _closer = download.closed.clone().drop_guard();
     let file = SharedFile { download, carriage: Arc::new(carriage) };
-    let providers = LeaderProviders::new(context, job, &file);
-    let fetching = async {
-        loop {
-            match file.download.run(&providers).await {
-                Stop::Fatal(why) => return SourceFault::Fatal(why),
-                // A block that was read again, after rot, is not what it was.
-                Stop::Disk(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    return changed_unseen(job, file_id);
-                }
-                Stop::Disk(error) => wait_for_room(context, job, file_id, error).await,
-            }
+    let providers = LeaderProviders::new(context, job, &file, array.as_ref());
+    let fetching_array = async {
+        match &array {
+            Some(array) => keep_fetching(context, job, &array.download, array).await,
+            None => std::future::pending().await,
         }
     };
     let publish = || job.files.send_modify(|files| drop(files.insert(file_id, file.clone())));
     let sharing = async {
         if origin(&job.work, file_id) == context.fabric.peer().site {
-            source::read(context, job, &file.download, &providers, publish).await?;
+            let (download, terms) = match &array {
+                Some(array) => (&array.download, &array.terms),
+                None => (&file.download, &providers.terms),
+            };
+            source::read(context, job, download, terms, publish).await?;
         } else {
-            file.download.want(file.download.blob.blocks().all());
+            file.download.want(file.download.blob.blocks().all().filter(|_| tiling.is_none()));
             publish();
             providers.follow_until_whole().await;
         }
         std::future::pending().await
     };
     tokio::select! {
-        fault = fetching => fault,
+        fault = keep_fetching(context, job, &file.download, &providers) => fault,
+        fault = fetching_array => fault,
         Err::<(), _>(fault) = sharing => fault,
+    }
+}
+
+async fn keep_fetching(
+    context: &Context,
+    job: &GatewayJob,
+    download: &Download,
+    providers: &impl Providers,
+) -> SourceFault {
+    loop {
+        match download.run(providers).await {
+            Stop::Fatal(why) => return SourceFault::Fatal(why),
+            // A block that was read again, after rot, is not what it was.
+            Stop::Disk(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return changed_unseen(job, download.file);
+            }
+            Stop::Disk(error) => wait_for_room(context, job, download.file, error).await,
+        }
+    }
+}
+
+async fn create_when_possible(
+    context: &Context,
+    job: &GatewayJob,
+    file: FileId,
+    blocks: Blocks,
+) -> Arc<Blob> {
+    loop {
+        match create(context, blocks).await {
+            Ok(blob) => return blob,
+            Err(error) => wait_for_room(context, job, file, error).await,
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use gridspan_protocol::{
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::{sleep, timeout};
 
-use super::{Context, GatewayJob, SharedFile, origin, report_obstacle, source};
+use super::{Array, Context, GatewayJob, SharedFile, origin, report_obstacle, source};
 use crate::{
     calls,
     download::Providers,
@@ -39,6 +39,8 @@ pub struct LeaderProviders<'a> {
     context: &'a Context,
     job: &'a GatewayJob,
     file: &'a SharedFile,
+    /// If the file is cropped: what its tiles are cut from.
+    array: Option<&'a Array<'a>>,
     swarm: Swarm,
     /// Those of the file's export, once this site has read from it.
     pub terms: OnceLock<Terms>,
@@ -46,17 +48,30 @@ pub struct LeaderProviders<'a> {
 }
 
 impl<'a> LeaderProviders<'a> {
-    pub fn new(context: &'a Context, job: &'a GatewayJob, file: &'a SharedFile) -> Self {
+    pub fn new(
+        context: &'a Context,
+        job: &'a GatewayJob,
+        file: &'a SharedFile,
+        array: Option<&'a Array<'a>>,
+    ) -> Self {
         let swarm = Swarm {
             me: context.fabric.peer().site,
             origin: origin(&job.work, file.download.file),
             sites: file.carriage.sites.clone(),
             bytes: file.carriage.blocks.bytes(),
-            is_wanted_whole: true,
+            is_wanted_whole: array.is_none(),
         };
         file.download.assume_whole(Holder::Source);
         file.download.assume_whole(Holder::Site(swarm.origin));
-        Self { context, job, file, swarm, terms: OnceLock::new(), bytes_from: Mutex::default() }
+        Self {
+            context,
+            job,
+            file,
+            array,
+            swarm,
+            terms: OnceLock::new(),
+            bytes_from: Mutex::default(),
+        }
     }
 
     /// Follows what the other sites hold for as long as this one lacks something.
@@ -139,9 +154,10 @@ impl Providers for LeaderProviders<'_> {
         let get = download.request(block, None);
         let length = get.range.end - get.range.start;
         let bytes = match provider.holder {
-            Holder::Source => {
-                source::get(context, job, download.file, get.range, &self.terms).await?
-            }
+            Holder::Source => match self.array {
+                Some(array) => array.tile(block).await,
+                None => source::get(context, job, download.file, get.range, &self.terms).await?,
+            },
             Holder::Host(address) => {
                 context.connections.get_all(Machine::Node(address), Priority::Urgent, get).await?
             }

@@ -15,7 +15,7 @@ use gridspan_protocol::{cache::Terms, call::Read, request::Request};
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::io::AsyncReadExt;
 
-use super::{Context, GatewayJob, LeaderProviders, changed_unseen, report_obstacle};
+use super::{Context, GatewayJob, changed_unseen, report_obstacle};
 use crate::{
     blob_store,
     download::Download,
@@ -30,7 +30,7 @@ pub async fn read(
     context: &Arc<Context>,
     job: &GatewayJob,
     download: &Download,
-    providers: &LeaderProviders<'_>,
+    terms: &OnceLock<Terms>,
     publish: impl Fn(),
 ) -> Result<(), SourceFault> {
     let (named, began) = (job.work.file(download.file), Instant::now());
@@ -50,7 +50,7 @@ pub async fn read(
         return Err(changed_unseen(job, download.file));
     }
     publish();
-    if let Some(terms) = providers.terms.get().cloned() {
+    if let Some(terms) = terms.get().cloned() {
         job.digests.send_modify(|all| drop(all.insert(download.file, (digest, terms))));
         tokio::spawn(record_digest(context.clone(), job.id, download.file, digest));
     }

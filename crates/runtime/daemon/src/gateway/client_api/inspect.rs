@@ -235,6 +235,11 @@ async fn examine(
     what: &Inspection,
 ) -> Result<(Input, Vec<Digest>), ApiError> {
     let input = divide(context, file, &hosts, &what.split).await?;
+    if let Some(tiling) = &what.hashes_tiles {
+        let question = HostQuery::HashTiles(input.file.clone(), tiling.clone());
+        let own = context.file_lister.hash_tiles(input.file.clone(), tiling.clone());
+        return Ok((input, Box::pin(ask_any(context, &hosts, question, own)).await?));
+    }
     if !what.hashes_chunks || input.chunks() > MAX_HASHED_CHUNKS {
         return Ok((input, Vec::new()));
     }

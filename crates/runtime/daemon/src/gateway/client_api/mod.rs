@@ -50,6 +50,9 @@ pub async fn serve(
         ApiRequest::Kept { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::kept_work(context, user, job)).await
         }
+        ApiRequest::Manifest { job } => {
+            heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job)).await
+        }
         ApiRequest::Installations(kernel) => {
             let found = super::programs::installed_everywhere(context, user, kernel);
             heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await

@@ -22,17 +22,19 @@ use crate::{blob_store, calls, transfer::STEP_BYTES};
 type Inventory = Vec<(PartialId, InputDigest)>;
 
 pub async fn kept_work(context: &Context, user: Peer, name: String) -> Result<KeptWork, ApiError> {
-    let (job, work, is_saved) = look_up(context, user, &name).await?;
-    let mut manifest = work.survey.manifest.inline.clone().unwrap_or_default();
-    if let Some(blob) = work.survey.manifest.stored() {
-        let replicas: Vec<_> = context.fabric.config().replicas().collect();
-        let mut source = blob_store::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
-        let loaded = source.read_to_end(&mut manifest).await;
-        loaded.map_err(|error| unavailable("the list of input files", error))?;
-    }
-    let inventories = if is_saved { Vec::new() } else { inventories(context, &job).await? };
-    let partials = inventories.into_iter().flat_map(|(_, partials)| partials);
-    Ok(KeptWork { job: job.job, manifest, partials: partials.collect() })
+    let (job, ..) = look_up(context, user, &name).await?;
+    let partials = inventories(context, &job).await?.into_iter().flat_map(|(_, partials)| partials);
+    Ok(KeptWork { job: job.job, partials: partials.collect() })
+}
+
+pub async fn manifest(context: &Context, user: Peer, name: String) -> Result<Vec<u8>, ApiError> {
+    let (_, work, _) = look_up(context, user, &name).await?;
+    let (blob, mut manifest) = (work.survey.manifest.blob, Vec::new());
+    let replicas: Vec<_> = context.fabric.config().replicas().collect();
+    let mut source = blob_store::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
+    let loaded = source.read_to_end(&mut manifest).await;
+    loaded.map_err(|error| unavailable("the list of input files", error))?;
+    Ok(manifest)
 }
 
 pub async fn preview(

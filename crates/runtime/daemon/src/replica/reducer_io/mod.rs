@@ -31,12 +31,16 @@ use super::{
     partials::{check, partials_of, pull, sync_later},
 };
 use crate::{
+    health,
     tasks::{BackgroundDrop, blocking},
     transfer::combine_fault,
 };
 
 /// A job's result so far, if any of it has been made. It is locked while tiles are being made.
 type SharedDraft = Arc<Mutex<Option<Draft>>>;
+
+/// With less room than this, a replica drops the partials that it keeps only for a series.
+const ROOM_BEFORE_REUSE_BYTES: u64 = 1 << 30;
 
 /// Work for the task that manages the partials on the disk.
 pub enum ReducerCommand {
@@ -99,8 +103,16 @@ impl ReducerIo {
     /// The folders are renamed at once, since a job may be opened again. They are deleted in the
     /// background.
     async fn sweep(&mut self) {
-        let (folder, Some(open)) = (self.folder.clone(), self.sweep_all_but.take()) else { return };
-        let ended = blocking(move || rename_ended(&folder, &open)).await;
+        let (folder, Some(mut open)) = (self.folder.clone(), self.sweep_all_but.take()) else {
+            return;
+        };
+        let sweep = move || {
+            if health::free_bytes(&folder).is_some_and(|free| free < ROOM_BEFORE_REUSE_BYTES) {
+                open.reusable.clear();
+            }
+            rename_ended(&folder, &open)
+        };
+        let ended = blocking(sweep).await;
         tokio::task::spawn_blocking(|| {
             ended.into_iter().for_each(|it| drop(fs::remove_dir_all(it)))
         });

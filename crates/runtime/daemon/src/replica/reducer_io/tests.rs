@@ -46,6 +46,8 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
     let kernel = Kernel::installed("cat");
     let work = Arc::new(Divisible {
         costs: None,
+        crops: Vec::new(),
+        series: None,
         survey,
         files: Vec::new(),
         kernel,

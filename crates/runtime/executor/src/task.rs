@@ -1,0 +1,84 @@
+//! What a kernel is given for one chunk besides its bytes: its number, variables and boxes.
+
+use std::{
+    fs::{File, Permissions},
+    io::{self, BufRead, BufReader, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gridspan_model::job::{Crop, Region};
+use tempfile::{NamedTempFile, TempPath};
+
+/// One chunk's part of a kernel's setup.
+#[derive(Clone, Default)]
+pub struct Task {
+    /// As kernels know it.
+    pub number: u64,
+    pub variables: Vec<(String, String)>,
+    boxes: Vec<Arc<BoxFile>>,
+}
+
+/// A file with one chunk's box of a cropped array.
+struct BoxFile {
+    name: String,
+    path: TempPath,
+    checksum: u32,
+}
+
+impl From<u64> for Task {
+    fn from(number: u64) -> Self {
+        Self { number, ..Self::default() }
+    }
+}
+
+impl Task {
+    /// Cuts a box out of the tiles that `tile` gives, into a file in the runner's
+    /// [`box_folder`](crate::Setup::box_folder). It blocks.
+    pub fn add_box<Tile: AsRef<[u8]>>(
+        &mut self,
+        crop: &Crop,
+        region: &Region,
+        folder: &Path,
+        mut tile: impl FnMut(u64) -> io::Result<Tile>,
+    ) -> io::Result<()> {
+        let mut file = NamedTempFile::with_suffix_in(format!("-{}", crop.name), folder)?;
+        let mut checksum = crc32fast::Hasher::new();
+        let mut bytes = Vec::new();
+        for slab in crop.tiling.slabs(region) {
+            bytes.resize(crop.tiling.bytes_of(&slab) as usize, 0);
+            for number in crop.tiling.tiles_of(&slab).flatten() {
+                crop.tiling.scatter(number, tile(number)?.as_ref(), &slab, &mut bytes);
+            }
+            checksum.update(&bytes);
+            file.write_all(&bytes)?;
+        }
+        file.as_file().set_permissions(Permissions::from_mode(0o444))?;
+        let (name, path) = (crop.name.clone(), file.into_temp_path());
+        self.boxes.push(Arc::new(BoxFile { name, path, checksum: checksum.finalize() }));
+        self.variables.extend(crop.variables(region));
+        Ok(())
+    }
+
+    /// Whether the boxes still read as they were written. It blocks.
+    pub fn is_intact(&self) -> bool {
+        self.boxes.iter().all(|file| checksum_of(&file.path).is_ok_and(|it| it == file.checksum))
+    }
+
+    /// Each box's name and path.
+    pub(crate) fn files(&self) -> impl Iterator<Item = (String, PathBuf)> {
+        self.boxes.iter().map(|file| (file.name.clone(), file.path.to_path_buf()))
+    }
+}
+
+fn checksum_of(path: &Path) -> io::Result<u32> {
+    let mut reader = BufReader::with_capacity(256 << 10, File::open(path)?);
+    let mut checksum = crc32fast::Hasher::new();
+    while let bytes @ [_, ..] = reader.fill_buf()? {
+        checksum.update(bytes);
+        let length = bytes.len();
+        reader.consume(length);
+    }
+    Ok(checksum.finalize())
+}
