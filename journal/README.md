@@ -149,3 +149,5 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [One seal for a host's files](one-seal.md)
 - [What a kernel uses from outside its job](what-a-kernel-uses-from-outside.md)
 - [Three ways to the user's files, and one way back](three-ways-to-the-users-files.md)
+- [Keeping what a kernel compiles](compiled-code.md)
+- [Sharing a GPU](sharing-a-gpu.md)

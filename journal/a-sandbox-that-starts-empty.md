@@ -17,6 +17,9 @@ the node's own reads for a rank are all made from that list. A root that a user 
   not its parent: `~/.cargo` holds a token beside its `bin`, and `~/gridspan/bin` lies beside the keys.
 - A user can never open a path of the host's. Their own software travels with the job.
 
+A new sandbox now costs more: some forty mounts, and a network namespace. That fell on every chunk of a kernel that leaves files, which got a new
+sandbox each time: 6 to 10 ms more on a loaded machine. So such files are now moved away, and the sandbox is used again.
+
 ## The network
 
 | option | for | against |

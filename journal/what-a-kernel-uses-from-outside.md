@@ -13,6 +13,8 @@ is the site's own, and the files that arguments name, which are everybody's. Aft
 
 - **The first output waits for the log.** Sending the digests with the site's reports would cost nothing, but a partial could then be saved while
   the evidence against it was lost with its site. The question is asked while the first chunk runs, and a gateway asks once for all its nodes.
+- **The log is asked only once a kernel has outlasted its start**, 200 ms. A site that lacks a program fails at once, and its operator must be
+  able to install it in mid-job.
 - **A misfit is refused, and not recorded.** So the kept work is never mixed, and `resume` works once the program is put back.
 - **Two builds at one site** may be two kinds of node, or an upgrade. Failing both would fail every site with two versions of the C library. The
   gateway asks its nodes: if the earlier build is still on any, both are admitted. A node that sees its own files change needs no such question.

@@ -127,7 +127,9 @@ impl Record {
 
     /// Admits the installation, or notes why it does not fit. A site's nodes may have several builds
     /// side by side, but one may not take another's place: `beside` are those that it still has.
-    pub fn admit(&mut self, site: Site, found: Installation, beside: &BTreeSet<Digest>) {
+    /// Without those, a further build is left undecided.
+    pub fn admit(&mut self, site: Site, found: Installation, beside: Option<&BTreeSet<Digest>>) {
+        let is_further = self.is_further_build(site, &found);
         let differing = found.files.iter().find_map(|(path, digest)| {
             Some((path.display(), self.named_files.get(path).filter(|it| it.0 != *digest)?.1))
         });
@@ -136,9 +138,8 @@ impl Record {
                 format!("{path} has changed at {site}, or differs between its nodes: {SEND_IT}")
             }
             Some((path, first)) => format!("{path} differs between {first} and {site}: {SEND_IT}"),
-            None if self.is_further_build(site, &found)
-                && !self.programs[&site].is_subset(beside) =>
-            {
+            None if is_further && beside.is_none() => return,
+            None if is_further && beside.is_some_and(|it| !self.programs[&site].is_subset(it)) => {
                 format!(
                     "the kernel or one of its libraries has changed at {site} since the job began: \
                      put it back and resume the job, or run the job again under another id"

@@ -90,7 +90,7 @@ pub enum Command {
     /// It lists the users that there are.
     TakeOver(Requires<4>, Vec<User>),
     /// A node of the site has found this for the job's kernel, while the site also has those builds.
-    Installed(JobId, Site, recovery::Installation, BTreeSet<Digest>),
+    Installed(JobId, Site, recovery::Installation, Option<BTreeSet<Digest>>),
     /// Changes a user's allowance, or the default.
     AllowUser(Option<User>, AllowanceChange),
     /// From now on the job verifies its input.
@@ -223,7 +223,7 @@ impl Catalog {
                     .and_modify(|it| _ = it.kept.programs.entry(site).or_default().insert(digest));
             }
             Command::Installed(job, site, found, beside) => {
-                self.jobs.entry(job).and_modify(|it| it.kept.admit(site, found, &beside));
+                self.jobs.entry(job).and_modify(|it| it.kept.admit(site, found, beside.as_ref()));
             }
             Command::InputTouched(job) => {
                 self.jobs.entry(job).and_modify(|it| it.kept.is_input_touched = true);

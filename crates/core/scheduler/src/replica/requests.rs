@@ -416,8 +416,7 @@ impl Pass<'_> {
         } else if beside.is_none() && entry.kept.is_further_build(site, found) {
             Step::End(Response::Rejected("the site has run another build".into()))
         } else {
-            let beside = beside.cloned().unwrap_or_default();
-            self.propose(Command::Installed(job, site, found.clone(), beside))
+            self.propose(Command::Installed(job, site, found.clone(), beside.cloned()))
         }
     }
 

@@ -104,14 +104,17 @@ mod tests {
             files: [("/mnt/velocity".into(), digest(model))].into(),
         };
         let mut kept = Record::default();
-        kept.admit(north, found(1, 9), &[].into());
-        kept.admit(east, found(2, 9), &[].into());
+        kept.admit(north, found(1, 9), None);
+        kept.admit(east, found(2, 9), None);
         assert_eq!(kept.differing_builds(), [[north], [east]]);
-        kept.admit(north, found(3, 9), &[digest(1)].into());
+        // Two kinds of node may report at once, before the log has either.
+        kept.admit(north, found(3, 9), None);
+        assert!(kept.misfit.is_none() && !kept.has_admitted(north, &found(3, 9)));
+        kept.admit(north, found(3, 9), Some(&[digest(1)].into()));
         assert!(kept.misfit.is_none() && kept.has_admitted(north, &found(3, 9)));
         for (misfit, words) in [(found(4, 9), "changed at east"), (found(2, 8), "north and east")] {
             kept = kept.for_successor();
-            kept.admit(east, misfit.clone(), &[].into());
+            kept.admit(east, misfit.clone(), Some(&[].into()));
             assert!(kept.misfit.as_ref().unwrap().contains(words), "{kept:?}");
             assert!(!kept.has_admitted(east, &misfit) && kept.has_admitted(east, &found(2, 9)));
         }

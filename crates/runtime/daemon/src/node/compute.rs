@@ -176,6 +176,7 @@ async fn judge(
             false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
         });
     }
+    installation.has_failed.fetch_or(ran.is_err(), std::sync::atomic::Ordering::Relaxed);
     if ran.is_ok() && !job.installation.after_chunk(context, job, installation).await {
         tracing::warn!(job = %job.id, "the kernel's installation has changed, or does not fit the job");
         runner.stop_idle_kernels();

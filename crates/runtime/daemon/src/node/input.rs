@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     fs::File,
     io::{self, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::UNIX_EPOCH,
@@ -39,8 +39,8 @@ pub struct Input {
     hasher: Box<blake3::Hasher>,
     /// Kept only for a file on a disk.
     checksum: crc32fast::Hasher,
-    /// Set once the file is whole.
-    stamp: Option<Stamp>,
+    /// Its length and its stamp, once it is whole.
+    stamp: Option<(u64, u64)>,
     /// If its boxes could be cut while it waited for a slot.
     pub task: Option<Task>,
 }
@@ -51,9 +51,6 @@ struct Storage {
     /// `None` on a disk.
     memory: Option<Reservation>,
 }
-
-/// A file's length, and the times of its last modification and change.
-type Stamp = (u64, [i64; 4]);
 
 impl Inputs {
     pub fn new(folder: &Path, memory: MemoryBudget) -> Self {
@@ -146,13 +143,12 @@ impl Write for Input {
     }
 }
 
-fn stamp_of(file: &File) -> io::Result<Stamp> {
-    let it = file.metadata()?;
-    Ok((it.len(), [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()]))
+fn stamp_of(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|about| (about.len(), gridspan_storage::exports::stamp(&about)))
 }
 
 /// The length and the checksum of a whole file. It blocks.
-pub fn checksum_of(file: &File) -> io::Result<(u64, u32)> {
+fn checksum_of(file: &File) -> io::Result<(u64, u32)> {
     let (bytes, mut buffer) = (file.metadata()?.len(), Vec::new());
     let mut checksum = crc32fast::Hasher::new();
     for step in steps(0..bytes) {

@@ -9,7 +9,10 @@ use std::{
     env, fs,
     os::unix::fs::MetadataExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -29,6 +32,10 @@ use crate::tasks::blocking;
 
 const RETRY: Duration = Duration::from_millis(200);
 
+/// A kernel that lacks a program or a library fails within this time. The log is not told of such an
+/// installation, or its repair would count as a change.
+const TIME_TO_START: Duration = Duration::from_millis(200);
+
 /// What one node has found for one job.
 #[derive(Default)]
 pub struct Watcher(Mutex<State>);
@@ -47,6 +54,8 @@ pub struct Finding {
     is_change: bool,
     installation: OnceCell<Option<Installation>>,
     is_admitted: OnceCell<bool>,
+    /// Whether a kernel has failed with it.
+    pub has_failed: AtomicBool,
 }
 
 impl Watcher {
@@ -69,7 +78,12 @@ impl Watcher {
         // Only a chunk can show whether a writable file is an input.
         if finding.snapshot.writable().is_empty() {
             let (context, finding, job) = (context.clone(), finding.clone(), job.id);
-            tokio::spawn(async move { finding.is_admitted(&context, job).await });
+            tokio::spawn(async move {
+                tokio::join!(finding.installation(), sleep(TIME_TO_START));
+                if !finding.has_failed.load(Relaxed) {
+                    finding.is_admitted(&context, job).await;
+                }
+            });
         }
         state.latest.insert(finding).clone()
     }
@@ -110,8 +124,8 @@ impl Watcher {
 
 impl Finding {
     fn new(snapshot: Snapshot, is_change: bool) -> Arc<Self> {
-        let (installation, is_admitted) = Default::default();
-        Arc::new(Self { snapshot, is_change, installation, is_admitted })
+        let (installation, is_admitted, has_failed) = Default::default();
+        Arc::new(Self { snapshot, is_change, installation, is_admitted, has_failed })
     }
 
     /// `None` if a file changed before it had been hashed.
