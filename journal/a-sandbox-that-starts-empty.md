@@ -37,6 +37,9 @@ How does a rank's node know its job's ports on other hosts? Asking the other nod
 them anyway. The broker keeps a published socket open until the sandbox ends. Otherwise a job could announce the ports that the next job
 will take (Open MPI takes the lowest free one), close them, and wait.
 
-Two surprises. Every MPI makes a UDP socket just to list interfaces, and a filter cannot see where `sendmsg` sends, so programs get a UDP socket
+The first version had a hole. A program could make a network namespace of its own, listen there on the port of a host's service, and so have the broker take
+that address for its own. The broker now asks which namespace a listener is in.
+
+Two more surprises. Every MPI makes a UDP socket just to list interfaces, and a filter cannot see where `sendmsg` sends, so programs get a UDP socket
 that has been shut down for writing. And a rank's claim to listen on a port was believed, which let a rank at another site tunnel to any
 service on that host; the claim is now checked against the broker's record.

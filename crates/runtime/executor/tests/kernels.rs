@@ -206,12 +206,21 @@ async fn where_users_are_isolated_a_kernel_has_no_hold_on_modes_dates_mounts_or_
 
 /// Prints the name of each attempt that succeeds.
 const REACH: &str = r#"python3 - <<'END'
-import os, socket as s
+import ctypes, os, socket as s
 port, folder = int(os.environ["PORT"]), os.environ["OUTSIDE"]
 service = ("127.0.0.1", port)
 def own(family, address):
     server = s.socket(family); server.bind(address); server.listen()
     s.socket(family).connect(server.getsockname())
+def nested():
+    outer = s.socket()
+    if os.fork(): return os.wait()
+    try:
+        ctypes.CDLL(None).unshare(0x50000000)  # A user namespace, and a network namespace.
+        decoy = s.create_server(("", port))
+        outer.connect(service); os.write(1, b"nested\n")
+    finally: os._exit(0)
+nested()
 def datagram():
     udp = s.socket(type=s.SOCK_DGRAM); udp.connect(service); udp.send(b"x")
 attempts = {
@@ -270,7 +279,11 @@ async fn a_program_reaches_only_its_own_sockets_and_what_the_site_lists() {
             );
         }
         let listed = reached(isolation, false, &[address.to_string()]).await;
-        assert_eq!(listed.replace("mapped ", ""), "own-tcp own-unix tcp beside ", "{isolation:?}");
+        assert_eq!(
+            listed.replace("mapped ", ""),
+            "nested own-tcp own-unix tcp beside ",
+            "{isolation:?}"
+        );
     }
     let unconfined = reached(Isolation::None, false, &[]).await;
     assert!(

@@ -49,7 +49,10 @@ pub async fn compute(
     };
     let (output, bytes) = measure(&job, output).await?;
     require_intact_boxes(&job, task).await?;
+    let judging = Instant::now();
     let stderr = judge(&context, &job, &files, &runner, &installation, ran).await?;
+    // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
+    let began = began + judging.elapsed();
     let bytes = bytes.ok_or(ChunkFault::Input)?;
     if !input.is_intact().await {
         return Err(ChunkFault::Kernel(with_stderr(

@@ -9,7 +9,10 @@ use std::{
     ffi::OsStr,
     fs, io, mem,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket},
-    os::{fd::OwnedFd, unix::ffi::OsStrExt},
+    os::{
+        fd::{AsRawFd, FromRawFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     thread,
@@ -184,6 +187,10 @@ impl Broker {
         let socket = descriptor.copy()?;
         net::listen(&socket, call.arguments[1] as i32)?;
         let Some(address) = address_of(&net::getsockname(&socket)?) else { return Ok(()) };
+        // In a network of its own a program can take any address, such as that of a host's service.
+        if is_in_programs_network(&socket)? {
+            return Ok(());
+        }
         let inode = fstat(&socket)?.st_ino;
         let listeners = &mut self.rules.lock().unwrap().listeners;
         if listeners.len() == MAX_LISTENERS {
@@ -215,7 +222,8 @@ impl Broker {
         // The only other sockets that a program can have send nothing to the network.
         let is_harmless =
             family != AddressFamily::UNIX && sockopt::socket_type(&socket)? != SocketType::STREAM;
-        if !is_harmless && !address_of(&to).is_some_and(|to| self.allows(&to)) {
+        let is_allowed = is_harmless || address_of(&to).is_some_and(|to| self.allows(&to));
+        if !is_allowed && !is_in_programs_network(&socket)? {
             return Err(Errno::NETUNREACH);
         }
         net::connect(&socket, &to)
@@ -244,6 +252,22 @@ impl Broker {
             Err(Errno::ACCESS)
         }
     }
+}
+
+/// Whether the socket is in a network namespace that a program has made for itself.
+fn is_in_programs_network(socket: &OwnedFd) -> Result<bool, Errno> {
+    // SAFETY: the request takes no pointer.
+    let namespace = unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCGSKNS as _) };
+    if namespace < 0 {
+        // The owner has every right over what its programs make, and may have none over the host's.
+        return match Errno::from_io_error(&io::Error::last_os_error()) {
+            Some(Errno::PERM) => Ok(false),
+            error => Err(error.unwrap_or(Errno::INVAL)),
+        };
+    }
+    // SAFETY: the descriptor is new, so nothing else owns it.
+    let namespace = unsafe { OwnedFd::from_raw_fd(namespace) };
+    Ok(fstat(namespace)?.st_ino != rustix::fs::stat("/proc/thread-self/ns/net")?.st_ino)
 }
 
 fn address_of(address: &SocketAddrAny) -> Option<Address> {
