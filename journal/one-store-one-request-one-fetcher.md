@@ -49,6 +49,39 @@ The trouble with "any peer" is the leader, which has every block first. If all h
 So a calm site that has the whole file at once is slower than with a chain, which took about 1.16. That concerns only the origin's own
 site, and about a second there. Elsewhere the links set the pace.
 
+On 105 separate hosts of one core each, with a 1 GB model, the last healthy host started after:
+
+| | calm | three hosts at 100 Mb/s |
+| --- | --- | --- |
+| the chain (93416b2c) | 26.4 s | not run |
+| pulling (fa3a928a) | 21.8 s | 20.3 and 19.9 s |
+
+There the chain is the slower one even when calm, since the slowest of 105 unequal machines sets its pace.
+
+## The model before the chunks
+
+Eighteen separate machines of four cores had `halvard`'s links, a 2 GB model and a 20 GB survey, both on hosts at bergen. These are single runs,
+each correct in every cell.
+
+| seconds until the first host has the model | read at bergen | oslo | aberdeen | delft | halifax | luanda | the job |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| what the links allow | | 7.8 | 6.8 | 7.6 | 18.8 | 53.3 | |
+| seeding (93416b2c) | 31.9 | 32.1 | 32.5 | 32.3 | 32.5 | 65.7 | 110.7 |
+| pulling (fa3a928a) | 16.2 | 27.1 | 18.1 | 26.7 | 19.9 | 54.8 | 101.8 |
+| with eight requests open to a provider in the site, and no reading ahead meanwhile | 14.1 | 14.3 | 14.8 | 17.3 | 21.3 | 55.4 | 96.2 |
+
+The last run also had that hour's changes to the partials. In the second, the leaders had the model 10 s before their hosts, which kept only three
+requests open while the leader's machine was busy with chunks. In the simulator, which has no such machine, holding back the chunks changes nothing: 22 seeds of `bad-night` average 1.142 with it and 1.141 without.
+
+The three near sites still wait for the read at bergen. Its leader takes the file in and sends it out about twice, which in 14 s is near the 4 Gb/s that such
+machines have moved before. I did not manage to measure that machine with plain TCP, so this is a guess. Next, the other gateways could read their stripes from the export themselves.
+
+## Reading ahead
+
+Without the cap of 8 GiB, `link-drop` at full size simulates at 1,580 s in place of 1,595, with 32 GiB of room. Ranking partials with the chunks made it 1,578.
+The target of 1,570 is missed. Bergen's links are full from the start until 1,530 s, so the rest can only come from sending less over them. About 2 GB of that
+is bergen's own early saves, and saving a quarter as often would gain about 5 s for four times the work at risk. That was not built.
+
 ## What went wrong
 
 - At first a request was never given up, only repeated elsewhere. When both of a site's providers had requests open at frozen
