@@ -26,7 +26,7 @@ nav:
           - docs/guide/programming.md
           - docs/guide/mpi.md
           - docs/guide/mpi-folder.md
-          - guide/mpi-sites.md
+          - docs/guide/mpi-sites.md
           - docs/guide/software.md
           - docs/guide/caches.md
           - docs/guide/sharing.md
