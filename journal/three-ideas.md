@@ -47,6 +47,16 @@ could have none. The second was that a site which has finished nothing is as fas
   gives a bound: its age over the cost that the faster site measured. The highest is remembered.
 - Copying any attempt older than 30 s took slots from real work on `long-shots` (1.04 became 1.20). While chunks are unstarted, only an attempt that would outlast the plan, or may hang, is copied.
 
+## What is still wrong
+
+- **A site whose only round lay in a costly stretch** is remembered as twice as slow, and its 48 chunks as half as costly. Nothing in the run tells the two apart.
+  So `few-rounds`' second run takes about 1.23 floors and its third 1.13. Comparing the sites by the quickest tenth of their chunks, in place of the mean, gained
+  nothing (1.21, 1.26 and 1.30 against 1.21, 1.22 and 1.25), and is noisy at small sites. It is in 83d03dc5. Dealing a first job's
+  first round in smaller blocks should help, at the price of more partials.
+- **A first run of `few-shots`** must copy a long shot by 25 s to end by 40 s, and then nothing yet tells it from the 80 others that are still running.
+- **The code did not shrink.** The ledger and the tables replaced about as much as they added, and the list schedule, the memory of costs and the cross-check are new.
+  The site leader's job, with its runs, samples and health of nodes, was not rewritten.
+
 ## Plans on another thread
 
 A job asks, carries on with its last plan, and applies the answer to what is then still unstarted. The simulator charges 0.1 µs for each unit of the

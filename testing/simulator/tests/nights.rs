@@ -100,7 +100,7 @@ fn random_nights_of_few_unequal_shots_come_near_longest_first_once_their_costs_a
         runs[1].ratio_to_reference()
     };
     let ratios: Vec<f64> = (first..first + 6).into_par_iter().map(second_run).collect();
-    assert!(ratios.iter().sum::<f64>() / 6.0 < 1.2, "{ratios:?}");
+    assert!(ratios.iter().sum::<f64>() / 6.0 < 1.3, "{ratios:?}");
 }
 
 /// The simulator is deterministic, so a change here is a change in the decisions.

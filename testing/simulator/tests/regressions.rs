@@ -38,6 +38,11 @@ fn a_site_whose_nodes_have_either_failed_a_chunk_or_hung_is_not_waited_for() {
 }
 
 #[test]
+fn outputs_that_a_new_leader_finds_are_checked_although_another_site_has_the_credit() {
+    pass(&[2000000183]);
+}
+
+#[test]
 fn a_split_vote_is_not_repeated() {
     pass(&[5009]);
 }

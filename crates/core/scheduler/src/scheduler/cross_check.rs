@@ -61,7 +61,8 @@ impl Share {
 
     /// Whether its nodes hold outputs of which neither its leader nor this scheduler has seen one.
     fn holds_unseen_outputs(&self) -> bool {
-        let held = self.computed.shared_with(&self.report.started);
+        // By its own account, since another site may have been credited with the same chunks.
+        let held = self.report.computed.shared_with(&self.report.started);
         self.outputs.is_none() && !self.is_released && !held.is_empty()
     }
 }

@@ -53,7 +53,9 @@ impl ScheduledJob {
             let mean = running.fold(self.least_guess, Duration::max);
             Pace { mean, slow: mean * 2 }
         };
-        self.expected_pace(site, Duration::ZERO).unwrap_or_else(unknown).at_least(running_for)
+        // The more the chunks differ, the slower a site must be that has ended none.
+        let age = running_for.mul_f64((0.5 + 2.0 * self.spread()).min(1.0));
+        self.expected_pace(site, age).unwrap_or_else(unknown).at_least(running_for)
     }
 
     /// How much longer an attempt may well take. A job ends with its unluckiest chunk, so this adds
@@ -109,9 +111,6 @@ impl ScheduledJob {
         if !self.has_few_rounds() {
             return paces;
         }
-        if !self.learner.estimate().has_each_cost {
-            paces.extend(self.paces_by_quickest_chunks());
-        }
         // Where most chunks were overtaken, each has its cost from the site that ended it, and so
         // shows how slow this one is at least. But it may only have hung, and must not be shut out.
         let costs = self.cost_of_each_chunk(&paces);
@@ -133,25 +132,6 @@ impl ScheduledJob {
             paces.insert(site, pace);
         }
         paces
-    }
-
-    /// Compares the sites by the tenth of their attempts that ended soonest. A mean would mislead:
-    /// a site may have had a costly stretch, and a slow site's long chunks are ended elsewhere.
-    fn paces_by_quickest_chunks(&self) -> BTreeMap<Site, Pace> {
-        let costs = &self.learner.estimate().costs;
-        let decile = |share: &Share| {
-            let times = share.times.iter().map(|(&chunk, time)| time.div_f64(costs.of(chunk)));
-            let mut times: Vec<Duration> = times.collect();
-            times.sort();
-            let unfinished = share.ages.keys().filter(|it| !share.times.contains_key(it)).count();
-            times.get((times.len() + unfinished) / 10).copied()
-        };
-        let busiest = self.shares.values().max_by_key(|share| share.times.len());
-        let pace_of = |share| {
-            let busiest = busiest?;
-            Some(busiest.measured_pace()?.scaled(decile(share)?.div_duration_f64(decile(busiest)?)))
-        };
-        self.shares.iter().filter_map(|(&site, share)| Some((site, pace_of(share)?))).collect()
     }
 
     /// Each chunk's time over its site's pace. If several sites ended it, the fastest counts, since

@@ -19,8 +19,8 @@ use crate::gateway::{
 };
 use crate::tuning::{DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLOW};
 
-/// Bounds a report, at about 15 kB.
-const MOST_LAGGING: usize = 1024;
+/// Bounds a report, at about 8 kB.
+const MOST_LAGGING: usize = 512;
 
 /// The site's slots for one job, as last counted.
 #[derive(Default)]
@@ -345,12 +345,17 @@ impl SiteJob {
                 left: left.map(|it| it.saturating_sub(JITTER)),
             }
         });
-        lagging.extend(found.filter(|it| match it.left {
-            Some(left) => is_ending || left > self.finish_in,
-            None => !Bug::UntimedNeverLate.is_planted(),
-        }));
-        lagging.sort_unstable_by_key(|it| (Reverse(it.left.unwrap_or(it.age)), it.chunk));
-        lagging.truncate(MOST_LAGGING);
+        let mut found = found
+            .filter(|it| match it.left {
+                Some(left) => is_ending || left > self.finish_in,
+                None => !Bug::UntimedNeverLate.is_planted(),
+            })
+            .peekable();
+        while found.peek().is_some() {
+            lagging.extend(found.by_ref().take(MOST_LAGGING));
+            lagging.sort_unstable_by_key(|it| (Reverse(it.left.unwrap_or(it.age)), it.chunk));
+            lagging.truncate(MOST_LAGGING);
+        }
     }
 
     /// Whether an ordinary slot would compute the whole chunk well within this time. A new leader
