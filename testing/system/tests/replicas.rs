@@ -231,3 +231,61 @@ fn a_result_that_outgrows_the_disks_after_it_was_accepted_waits_and_says_why() {
     lab.run("north", "gridspan remove one && timeout 120 gridspan wait two");
     assert!(lab.crashes().unwrap().is_empty());
 }
+
+impl Consortium {
+    /// Submits a sum of these outputs, of which the last is held back until [`Self::expect_sum`].
+    fn begin_large_sum(&self, outputs: impl Iterator<Item = Vec<u8>>, options: &str) -> String {
+        for (chunk, output) in outputs.enumerate() {
+            fs::write(self.lab.dir(site("a")).join(format!("shot{chunk}")), output).unwrap();
+        }
+        let gate = self.lab.shared().join("gate").display().to_string();
+        let job = format!(
+            "-i 'shot*' --split file --reduce sum:f32 --cells {LARGE_CELLS} {options} -- sh -c \
+             'while [ $GRIDSPAN_CHUNK = 6 -a ! -e {gate} ]; do sleep .05; done; cat'"
+        );
+        self.lab.run("a", &format!("gridspan submit --id sum {job}"));
+        job
+    }
+
+    fn expect_sum(&self, job: &str) {
+        fs::write(self.lab.shared().join("gate"), "").unwrap();
+        self.lab.run("a", "gridspan wait sum && gridspan fetch sum -o cluster");
+        self.lab.run("a", &format!("gridspan run --local -o local {job} && cmp cluster local"));
+    }
+
+    /// Kills a replica that has a file in this folder, once one has.
+    fn kill_replica_with(&self, folder: &str) {
+        let find = || SITES.into_iter().find(|at| !self.files(at, folder).is_empty());
+        wait_until(&format!("a replica has something in {folder}"), || find().is_some());
+        self.lab
+            .event(&format!("{{ do = 'kill', what = 'replica', site = '{}' }}", find().unwrap()));
+    }
+}
+
+/// Just enough for a result to count as large.
+const LARGE_CELLS: u64 = 1_100_000;
+
+/// Of such different sizes that any regrouping changes the bits of some sums.
+fn rough_cells(count: u64) -> impl Iterator<Item = u8> {
+    (0..count).flat_map(|_| (rand::random::<u32>() & 0x83ff_ffff | 0x3c00_0000).to_le_bytes())
+}
+
+#[test]
+fn a_sparse_result_is_drafted_before_its_last_chunk_and_outlives_a_reducer() {
+    let consortium = Consortium::placed([1; 5]);
+    let window = |chunk: u64| {
+        let header = [chunk * 130_000, 300_000].into_iter().flat_map(u64::to_le_bytes);
+        header.chain(rough_cells(300_000)).collect()
+    };
+    let job = consortium.begin_large_sum((0..7).map(window), "--windows");
+    consortium.kill_replica_with("blob_store");
+    consortium.expect_sum(&job);
+}
+
+#[test]
+fn a_dense_result_outlives_the_replica_that_collects_it() {
+    let consortium = Consortium::placed([1; 5]);
+    let job = consortium.begin_large_sum((0..7).map(|_| rough_cells(LARGE_CELLS).collect()), "");
+    consortium.kill_replica_with("partials/1");
+    consortium.expect_sum(&job);
+}
