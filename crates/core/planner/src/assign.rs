@@ -232,7 +232,9 @@ impl Shares<'_> {
         let donors = donors
             .map(|&(site, surplus)| (self.done_s(site, kind, 0.0) - self.finish_s, site, surplus));
         let due = donors.filter(|&(lateness_s, donor, surplus)| {
-            let price_s = JITTER.as_secs_f64() + self.problem.sites[&receiver].return_s;
+            let price_s = JITTER.as_secs_f64()
+                + self.problem.sites[&receiver].return_s
+                + self.splitting_s(donor, wanted.min(surplus));
             let (quota, tail_s) = (self.quota(donor, kind), self.tail_s(donor, kind));
             // The last rounds are planned in whole chunks, so there an error no longer cancels out.
             let tolerance_s = TOLERANCE * (self.finish_s - 2.0 * tail_s).max(0.0);
@@ -267,6 +269,17 @@ impl Shares<'_> {
         let least_urgent = (self.grain as f64 / 2.0).clamp(even, RELIEF_PER_RETURN * even);
         let mut take = |least| self.take((Some(donor), receiver), chunks, count, least);
         (take(worth_moving) || is_urgent && take(least_urgent)).then_some(())
+    }
+
+    /// The time that the replicas spend on the further partials that a donor is left with. Taking
+    /// `count` chunks from the end of its last subtree leaves one for each halving.
+    fn splitting_s(&self, donor: Site, count: f64) -> f64 {
+        let Some(last) = self.problem.sites[&donor].assigned.ranges().next_back() else {
+            return 0.0;
+        };
+        let levels = last.end.trailing_zeros().min((last.end - last.start).ilog2());
+        let halvings = levels.saturating_sub((count as u64).max(self.grain).ilog2());
+        f64::from(halvings) * self.problem.least_return_s()
     }
 
     /// Whether it matters where the site's chunks come from: its route from this kind's source, or

@@ -102,15 +102,20 @@ impl Problem {
         per_return.fold(0.0, f64::max) / tuning::OVERHEAD
     }
 
+    /// How long one partial keeps the replicas' links busy, which all the sites share.
+    fn least_return_s(&self) -> f64 {
+        let sites = self.sites.values().filter(|site| site.count() > 0.0);
+        sites.map(|site| site.return_s).reduce(f64::min).unwrap_or(0.0)
+    }
+
     /// Shares are made of aligned blocks of at least this many chunks, a power of two. All the sites
     /// together compute so many while two more partials reach the replicas: those of a half block
     /// and of what it leaves behind. So a finer balance would cost more than it saves.
     fn grain(&self) -> u64 {
         let sites = || self.sites.values().filter(|site| site.count() > 0.0);
         let rate: f64 = sites().map(|site| site.count() / site.chunk_s(1.0)).sum();
-        let return_s = sites().map(|site| site.return_s).reduce(f64::min).unwrap_or(0.0);
         let costs_nothing = match self.is_informed {
-            true => 2.0 * rate * return_s,
+            true => 2.0 * rate * self.least_return_s(),
             // Shares are then guesses anyway, and the size of a partial may be unknown.
             false => sites().map(Slots::count).reduce(f64::min).unwrap_or(0.0),
         };
