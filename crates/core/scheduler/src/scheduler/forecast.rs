@@ -94,7 +94,8 @@ impl ScheduledJob {
         let moves = plan.moves.drain(..).filter(is_able).flat_map(|it| {
             unstarted.within(it.chunks.clone()).map(move |chunks| Move { chunks, ..it })
         });
-        let moves = moves.collect();
+        let mut moves = moves.collect();
+        self.confirm_moves(now, &mut moves);
         (self.plan, self.planned_at) = (plan, asked_at);
         let mut moves = if is_listed { moves } else { self.ration_moves(moves) };
         self.back_off_moves(now, self.least_guess, &mut moves);

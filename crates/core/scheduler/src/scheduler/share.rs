@@ -24,6 +24,8 @@ pub struct Share {
     pub saving_time: Duration,
     pub saving_interval: Duration,
     pub least_early_chunks: u64,
+    /// Since when every plan has wanted to take chunks from it.
+    pub late_since: Option<Time>,
     /// Its pace at each of the plans, thinned.
     pub paces: Vec<Pace>,
     /// How long each of its chunks took, in a job of few.

@@ -5,13 +5,29 @@
 //! in small blocks. So a job has a budget of such partials. While that is spent, it falls back on
 //! work stealing: a site gets chunks only when it runs low, and then in one large block.
 
-use gridspan_model::{ChunkSet, Site};
+use gridspan_model::{ChunkSet, Site, Time};
 use gridspan_planner::Move;
+use gridspan_protocol::message::LARGE_BYTES;
 
 use super::job::ScheduledJob;
-use crate::tuning::{INPUT_PER_PARTIAL, MOVES_PER_SITE, TOLERANCE};
+use crate::tuning::{INPUT_PER_PARTIAL, MOVES_PER_SITE, ROUND, TOLERANCE};
 
 impl ScheduledJob {
+    /// The sites' reports are of different moments, so a site may look late for just one plan. If
+    /// partials are large, chunks are taken from it only once every site has reported twice more.
+    pub(super) fn confirm_moves(&mut self, now: Time, moves: &mut Vec<Move>) {
+        if self.output_bytes() < LARGE_BYTES {
+            return;
+        }
+        for (&site, share) in &mut self.shares {
+            let is_late = moves.iter().any(|it| it.from == Some(site));
+            share.late_since = is_late.then(|| share.late_since.unwrap_or(now));
+            if share.late_since.is_some_and(|since| now - since < 2 * ROUND) {
+                moves.retain(|it| it.from != Some(site));
+            }
+        }
+    }
+
     /// Which moves to make, given those that the plan asks for.
     pub(super) fn ration_moves(&mut self, mut moves: Vec<Move>) -> Vec<Move> {
         if (self.moved_blocks + self.blocks_of(&moves)) as f64 > self.move_budget() {
