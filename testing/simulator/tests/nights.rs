@@ -183,3 +183,26 @@ fn a_job_of_one_chunk_brings_its_model_to_one_site() {
     let models = night.wide_surveys() * workload.survey.gb / workload.model.gb;
     assert!((1.0..1.5).contains(&models), "{models} models crossed: {night}");
 }
+
+/// Sixteen shots a site, each of which adds to all of an 8 MB image.
+#[test]
+fn a_short_dense_job_sends_one_partial_a_site_and_copies_none() {
+    let sites = (0..6).map(|at| {
+        format!("{{ name = 's{at}', nodes = 1, slots = 2, replicas = {} }}", u8::from(at < 5))
+    });
+    let pairs = (0..6).flat_map(|to| (0..to).map(move |from| (from, to)));
+    let links = pairs
+        .map(|(from, to)| format!("{{ between = ['s{from}', 's{to}'], mbit = 100, rtt_ms = 20 }}"));
+    let [sites, links] = [Vec::from_iter(sites), Vec::from_iter(links)].map(|it| it.join(","));
+    let topology = format!("site = [{sites}]\nlink = [{links}]");
+    let text = "topology = 'six'
+        survey = { gb = 0.000096, chunk_mb = 0.001, at = [{ site = 's0', share = 1.0 }] }
+        model = { gb = 0.008, at = 's0' }
+        image = { gb = 0.008, dtype = 'f32', aperture = 1.0 }
+        compute = { node_seconds_per_gb = 2000000, spread = 0.01 }";
+    let workload = Workload::parse("dense", text, |_| Ok(topology.clone())).unwrap();
+    for seed in 0..5 {
+        let night = Night::simulate(&workload, seed, Trace::Off, false).unwrap();
+        assert!(night.uploads.count <= 8 && night.copies.count == 0, "seed {seed}: {night}");
+    }
+}

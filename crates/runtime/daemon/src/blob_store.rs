@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs::File, io, ops::Range, path::Path, time::Dur
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridspan_model::{Peer, Priority, Rate, Route, job::Blob};
+use gridspan_model::{Peer, Priority, Rate, job::Blob};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
@@ -159,7 +159,9 @@ impl Load {
             Some(answer) => answer,
             None => {
                 let source = self.sources[self.turn % self.sources.len()];
-                let stream = self.fabric.open(source, self.priority, Route::Any);
+                let (here, bytes) = (self.fabric.peer().site, self.left.end - self.left.start);
+                let route = calls::route_for(&self.fabric, source.site, here, bytes);
+                let stream = self.fabric.open(source, self.priority, route);
                 let get = Get::new(BlobName::Saved(self.blob), self.left.clone());
                 self.answer.insert(Answer::ask(stream, get).await?)
             }

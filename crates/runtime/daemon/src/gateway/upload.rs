@@ -68,9 +68,9 @@ async fn carry(
         .await
         .map_err(TransferError::Source)?;
     let begin = async {
-        let call = Call::Store { job, partial };
-        let priority = priority_of_partial(bytes);
-        let mut replica = calls::call_member(&context.fabric, to, priority, &call).await?;
+        let route = calls::route_for(&context.fabric, context.fabric.peer().site, to.site, bytes);
+        let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
+        wire::write(&mut replica, &Call::Store { job, partial }).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;
