@@ -61,6 +61,12 @@ that made it. So a second reducer copies it every five minutes, and a site no lo
 **Early saves.** A job used to save at half its length, whatever that cost. It doubled the traffic of an 18 s job, to guard 9 s of work.
 Now an early save must cost its link under 1% of the work that it guards, and less than a 64th of that work's input unless five minutes have passed.
 
+**The last moves.** On real processes the 96 shots still put 300 MB on the links, where 112 would do. Two causes were left. Sites
+report at different moments, so one looked late for a single plan and lost its last chunk, which cut its one partial into five. A move
+now pays for those pieces, and with large partials two plans must agree on it: in ten simulated seeds there were then six uploads,
+against 6 to 14. And each 8 MB spread over relays to save a fraction of a second, which doubled or tripled its bytes. Such a transfer now keeps to
+the direct link, if that is about the widest and takes under a second. The simulator does not model this last rule.
+
 ## What the new fault seeds found
 
 The seeds from 500000000 on have large results. In the first 200, a blind plan never assigned chunks that filled no block, as in a resumed
