@@ -200,7 +200,8 @@ fn a_short_dense_job_sends_one_partial_a_site_and_copies_none() {
         model = { gb = 0.008, at = 's0' }
         image = { gb = 0.008, dtype = 'f32', aperture = 1.0 }
         compute = { node_seconds_per_gb = 2000000, spread = 0.01 }";
-    let workload = Workload::parse("dense", text, |_| Ok(topology.clone())).unwrap();
+    let workload =
+        Workload::parse("dense", text, |_| std::io::Result::Ok(topology.clone())).unwrap();
     for seed in 0..5 {
         let night = Night::simulate(&workload, seed, Trace::Off, false).unwrap();
         assert!(night.uploads.count <= 8 && night.copies.count == 0, "seed {seed}: {night}");
