@@ -44,6 +44,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [Making a gateway's memory add up](a-gateways-memory.md)
 - [Braking a slow link](braking-a-slow-link.md)
 - [QUIC, and one controller for each link](quic-and-one-controller.md)
+- [The ring that collapsed, and TCP first](the-ring-that-collapsed.md)
 - [Sharing a link with other people](sharing-a-link.md)
 - [Thin links and several pairs of gateways](thin-links-and-several-pairs.md)
 
