@@ -70,10 +70,12 @@ fn a_site_whose_nodes_all_hang_is_not_waited_for() {
     }
 }
 
+/// No host depends on another for the files, so the job ends without the order unless this is the
+/// only host.
 #[test]
 fn an_order_for_the_files_that_is_lost_with_its_session_is_given_again() {
-    for seed in 0..100 {
-        let mut world = consortium([2, 0, 0]);
+    for (nodes, seed) in [2, 1].into_iter().flat_map(|nodes| (0..100).map(move |it| (nodes, it))) {
+        let mut world = consortium([nodes, 0, 0]);
         let node = world.processes[world.at(0, Role::Node)[0]].incarnation;
         world.after(Duration::from_millis(5 * seed), move |world| world.reset_sessions(node));
         world.random = ChaCha8Rng::seed_from_u64(seed);
@@ -213,9 +215,10 @@ fn failures_on_a_node_that_has_been_mended_do_not_fail_a_job() {
 
 /// A bad chunk has failed on three nodes, and awaits the one node that has finished another. That
 /// node's copy of the files vanishes, and so does the copy from which it is told to fetch them again.
+/// It then gets them from others, unless it is too slow ever to store them.
 #[test]
 fn a_failed_chunk_does_not_wait_for_a_node_without_the_files() {
-    for other in 0..6 {
+    for (other, is_stuck) in (0..6).flat_map(|other| [(other, false), (other, true)]) {
         let mut world = consortium([6, 0, 0]);
         let nodes = world.at(0, Role::Node);
         nodes.iter().for_each(|&pid| world.processes[pid].machine.slowness = Some(10.0));
@@ -229,6 +232,8 @@ fn a_failed_chunk_does_not_wait_for_a_node_without_the_files() {
         for pid in [good(&world).unwrap(), nodes[other]] {
             world.after(Duration::from_millis(1900), move |world| world.hosts.wipe(pid));
         }
+        let stuck = good(&world).filter(|_| is_stuck);
+        world.after(Duration::from_millis(1900), move |world| world.hosts.stuck = stuck);
         assert!(matches!(await_outcome(&mut world), Outcome::Failed(_)));
     }
 }

@@ -44,6 +44,8 @@ pub struct Hosts {
     waiting: BTreeMap<(Pid, JobId), Vec<Step>>,
     /// A process sends to one neighbour after another.
     pub(super) sending_until: BTreeMap<Pid, Duration>,
+    /// A node that never finishes fetching a job's files.
+    pub stuck: Option<Pid>,
 }
 
 /// A site leader's copy of one job's files.
@@ -76,8 +78,15 @@ struct Preparation {
 
 impl Hosts {
     pub fn new(nodes_per_host: u32) -> Self {
-        let (of_node, copies, waiting, sending_until) = Default::default();
-        Self { nodes_per_host: nodes_per_host as usize, of_node, copies, waiting, sending_until }
+        let (of_node, copies, waiting, sending_until, stuck) = Default::default();
+        Self {
+            nodes_per_host: nodes_per_host as usize,
+            of_node,
+            copies,
+            waiting,
+            sending_until,
+            stuck,
+        }
     }
 
     pub fn place(&mut self, node: Pid, site: SiteIndex, index: usize) {
@@ -418,6 +427,9 @@ impl World {
     }
 
     fn prepared(&mut self, Preparation { node, job, number, .. }: Preparation) {
+        if self.hosts.stuck == Some(node.pid) {
+            return;
+        }
         let has_room = !self.processes[node.pid].machine.disk_is_full;
         let Some(open) = self.node(node).jobs.get_mut(&job) else { return };
         if open.preparing.take_if(|current| *current == number).is_none() {
