@@ -125,6 +125,7 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 - [Seismic files that were wrong with exit 0](wrong-seismic-files.md)
 - [A box of the model for each shot](a-box-for-each-shot.md)
 - [Computing only what has changed](computing-only-what-changed.md)
+- [Following one shot](following-one-shot.md)
 
 ## Running a consortium
 

@@ -44,3 +44,18 @@ the box would give zeros and a wrong image with exit 0.
 About 96 chunks, spread over the survey, run first to show where it is costly. Each needs a box that its site may have no other use for. With them,
 and before results were drafted by tile, cropping made `gradient` slower than sending the whole model: 16.4 s against 12.7 s at shrink 20. So a job takes no samples
 if their boxes would come to more than a sixteenth of its survey. Such a job learns of costly shots only as it meets them.
+
+## What it gave
+
+Simulated at full size, just before the scheduler's ledger came in. Drafting the result by tile has its part in these.
+
+| seconds | 0.3.0 | now | perfect | target |
+| --- | ---: | ---: | ---: | ---: |
+| `gradient`, three steps | 317 to 342 | 192, 184, 182 | 147 | 175 |
+| `big-image` | 2,014 | 1,609 | 1,476 | 1,580 |
+
+Both targets are missed. The model is no longer the cause: five sites start within 9 s, and the last within 24 s. What is left is the way back. In the third step the
+last chunk ends at 152 s and the result is saved 29 s later; for `big-image` that takes 67 s. The next thing to try is to send a site's last stretch back
+as it is computed.
+
+In the lab, a site whose boxes lie in a sixteenth of a cube of 256 x 256 x 128 cells imports between a twentieth and a tenth of its bytes. A test holds it to that.

@@ -45,3 +45,13 @@ A partial is reused whole or not at all. Small ones save computing, but each cro
 | **grow until the job's partials fit an allowance** | chosen: a fiftieth of the survey, two results or 128 MB |
 
 The rule needs only the size of the parts at hand, so nodes and site leaders apply it alone. The replicas combine nothing of such a job until they make its result.
+
+## What it gave
+
+| | first run | after the edit | computed again |
+| --- | ---: | ---: | ---: |
+| `rework`, simulated at full size (perfect 120 s, target 160 s) | 1,372 s | 131 s | 6,400 of 100,000 |
+| `rework` at shrink 200, real processes on a loaded machine | 28.1 s | 7.9 s | 30 of 500 |
+| the Devito example on six one-slot sites, on a loaded machine | 114 s | 45 s | 10 of 48 |
+
+The Devito image had the bits of a fresh run, which took 132 s. The price is in the first run, which uploads 10.8 GB of partials for a 2 GB image.

@@ -24,6 +24,7 @@ mod globs;
 mod installations;
 pub mod local;
 mod mpi;
+mod one_chunk;
 mod options;
 mod output;
 mod results;
@@ -42,7 +43,10 @@ pub use gridspan_model::{
     job::{NamedResult, Output},
     status::{Outcome, Progress},
 };
-pub use gridspan_protocol::request::{ClusterStatus, JobStatus, JobSummary};
+pub use gridspan_protocol::{
+    call::ChunkLogs,
+    request::{ClusterStatus, JobStatus, JobSummary},
+};
 #[cfg(feature = "fuzzing")]
 pub use mpi::folder::fuzzing;
 pub use mpi::{Delivery, DirectoryMarker, MpiOptions, echo};

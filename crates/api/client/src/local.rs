@@ -39,7 +39,7 @@ use gridspan_model::{
 use gridspan_protocol::recovery::CHANGED_UNSEEN;
 use gridspan_software::Contents;
 use gridspan_storage::{
-    input::{self, FileSource},
+    input::{self, FileSource, Label},
     partial::{self, KernelOutput, MemoryBudget, Outputs, Partials},
 };
 use tempfile::TempDir;
@@ -61,7 +61,7 @@ const UNHASHED: Digest = Digest([0; 32]);
 const BOX_FOLDER: &str = "boxes";
 
 /// The command that runs a program inside an image file on the user's own machine.
-const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}", "{image}"];
+pub(crate) const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}", "{image}"];
 
 /// A job that runs on this machine alone, and whose inputs have been found and divided.
 pub struct LocalJob {
@@ -343,11 +343,13 @@ impl LocalJob {
         runner: &Runner,
         chunk: Chunk,
     ) -> Result<Result<(), String>, Error> {
-        let (mut fault, mut failures) = (String::new(), 0);
+        let (mut fault, mut failures, mut label) = (String::new(), 0, Label::default());
         let number = self.work.survey.number_of(chunk);
         while failures < ATTEMPTS {
             let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
-            let task = self.blocking(move |job| job.task(number)).await?;
+            let mut task = self.blocking(move |job| job.task(number)).await?;
+            label = Label::read(&self.work, &self.locate(chunk).file.path, &input);
+            task.variables.extend(label.variables(&self.work));
             let (size, address) = (self.work.needs.nodes.get(), Ipv4Addr::LOCALHOST);
             let node_set = Member {
                 runner,
@@ -386,7 +388,7 @@ impl LocalJob {
             }
             failures += 1;
         }
-        Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", fault.trim_end())))
+        Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
     }
 
     fn locate(&self, chunk: Chunk) -> ChunkLocation {

@@ -58,6 +58,14 @@ impl Layout {
     }
 }
 
+/// The key's value in a file's first trace. `None` if it has no such trace or key.
+pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<i64> {
+    let (By::Key(key) | By::UnsortedKey(key)) = by else { return None };
+    let mut traces = Traces::open(file, format).ok()?;
+    let order = traces.shape.order;
+    key.value(order, traces.next().ok()??.headers)
+}
+
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
     let mut traces = Traces::open(file, format)?;

@@ -36,6 +36,10 @@ pub enum Call {
     Get(Get),
     /// Asks the leader where a chunk is that it has dispatched. Answered with an `Option<Location>`.
     Chunk { job: JobId, chunk: Chunk },
+    /// Hands a gateway an attempt's log, in place of what it had. Answered with `()`.
+    KeepLog { job: JobId, chunk: Chunk, log: ChunkLog },
+    /// Asks a gateway for the [`ChunkLogs`] that it has. Answered in bulk.
+    ChunkLogs { job: JobId, chunk: Chunk },
     /// Has another gateway of the site fetch a chunk, and keep it while the stream stays open.
     /// Answered once it is there, with a `Result<Arrival, SourceFault>`.
     Hold(Hold),
@@ -209,6 +213,28 @@ pub struct Location {
     pub get: Get,
     /// A machine that can answer it. For a file of this site, the node's own host may be able to.
     pub holder: Machine,
+    /// Of the file that it is a part of.
+    pub path: std::path::PathBuf,
+}
+
+/// The end of what one attempt at a chunk has written to its standard error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkLog {
+    /// When it began, by its node's clock. This tells it from the chunk's other attempts.
+    pub began: Duration,
+    pub site: Site,
+    pub node: SocketAddr,
+    /// How much it wrote before `text`.
+    pub cut_bytes: u64,
+    pub text: String,
+}
+
+/// What gateways have of one chunk's attempts.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ChunkLogs {
+    pub attempts: Vec<ChunkLog>,
+    /// The gateways that may have had more: they do not answer, or have needed the room.
+    pub missing_at: Vec<Peer>,
 }
 
 /// A job that has no result, with all that is needed to read its partials.
@@ -228,6 +254,8 @@ impl Call {
             (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => {
                 is_same_site
             }
+            (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
+            (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
             (Self::Hold(_) | Self::Carry { .. } | Self::Upload { .. }, Gateway, Gateway) => {

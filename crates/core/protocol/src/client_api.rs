@@ -43,6 +43,12 @@ pub enum ApiRequest {
     /// What the sites have installed for this kernel now. Answered in bulk with
     /// [`Installations`](crate::recovery::Installations).
     Installations(gridspan_model::job::Kernel),
+    /// Answered in bulk with [`ChunkLogs`](crate::call::ChunkLogs). Chunks count from 0 in the job.
+    ChunkLogs { job: String, chunk: u64 },
+    /// Answered with the path of the chunk's file and the chunk's length, and then its bytes.
+    Chunk { job: String, chunk: u64 },
+    /// The same for a range of one of the job's files.
+    File { job: String, name: String, range: std::ops::Range<u64> },
     /// Answered in bulk with the bytes of a manifest that is not in its job's description.
     Manifest { job: String },
     /// Answered with a [`Preview`] of a job that has no result, and then its bytes.

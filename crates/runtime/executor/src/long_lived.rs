@@ -92,6 +92,7 @@ impl Runner {
         if let Some(links) = &kernel.links {
             link_boxes(task, links.path())?;
         }
+        kernel.process.printed = task.printed.clone();
         // If it has died, the wait below says how.
         let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
         let done =

@@ -1,6 +1,10 @@
 //! A kernel that has started.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use tokio::{
     io::AsyncReadExt,
@@ -19,15 +23,37 @@ const TAIL_BYTES: usize = 4096;
 /// A pipe holds no more than this, so whatever comes after it was written later.
 const PIPE_BYTES: usize = 64 << 10;
 
+/// How much of one attempt's standard error `gridspan logs --chunk` can show.
+const LOG_BYTES: usize = 32 << 10;
+
+/// What a kernel has written to its standard error so far: the bytes that were cut, and the rest.
+#[derive(Clone, Default)]
+pub struct Printed(Arc<Mutex<(u64, Vec<u8>)>>);
+
+impl Printed {
+    pub fn if_longer_than(&self, bytes: u64) -> Option<(u64, Vec<u8>)> {
+        let (cut_bytes, end) = &*self.0.lock().unwrap();
+        (cut_bytes + end.len() as u64 > bytes).then(|| (*cut_bytes, end.clone()))
+    }
+
+    fn add(&self, bytes: &[u8]) {
+        let (cut_bytes, end) = &mut *self.0.lock().unwrap();
+        end.extend(bytes);
+        *cut_bytes += end.drain(..end.len().saturating_sub(LOG_BYTES)).len() as u64;
+    }
+}
+
 /// A running kernel and the pipe from its standard error. Dropping it kills the kernel.
 pub(crate) struct Process {
     pub(crate) child: Child,
     stderr: pipe::Receiver,
+    /// That of its present chunk.
+    pub(crate) printed: Printed,
 }
 
 impl Process {
     pub(crate) fn new(child: Child, stderr: pipe::Receiver) -> Self {
-        Self { child, stderr }
+        Self { child, stderr, printed: Printed::default() }
     }
 
     pub(crate) async fn run_to_end(&mut self, timeout: Option<Duration>) -> Result<String, Error> {
@@ -36,7 +62,7 @@ impl Process {
             let is_sound = ending.status().success() && ending.excess.is_none();
             if is_sound { Ok(()) } else { Err(Error::Kernel(describe(ending))) }
         };
-        watch(end, &mut self.stderr, timeout).await
+        watch(end, &mut self.stderr, &self.printed, timeout).await
     }
 
     pub(crate) async fn run_until_done(
@@ -53,7 +79,7 @@ impl Process {
                 if ending.excess.is_none() { " before it asked for its next chunk" } else { "" };
             Err(Error::Kernel(describe(ending) + when))
         };
-        watch(done, &mut self.stderr, timeout).await
+        watch(done, &mut self.stderr, &self.printed, timeout).await
     }
 }
 
@@ -61,6 +87,7 @@ impl Process {
 async fn watch(
     end: impl Future<Output = Result<(), Error>>,
     stderr: &mut pipe::Receiver,
+    printed: &Printed,
     timeout: Option<Duration>,
 ) -> Result<String, Error> {
     let timeout = timeout.unwrap_or(Duration::MAX);
@@ -71,9 +98,11 @@ async fn watch(
         () = tokio::time::sleep(timeout) => {
             Err(Error::Kernel(format!("the kernel ran past its timeout of {timeout:?}")))
         }
-        Err(error) = keep_tail(stderr, &mut tail) => Err(error.into()),
+        Err(error) = keep_tail(stderr, &mut tail, printed) => Err(error.into()),
     };
+    let known = tail.len();
     drain(stderr, &mut tail);
+    printed.add(&tail[known..]);
     let tail = String::from_utf8_lossy(&tail[tail.len().saturating_sub(TAIL_BYTES)..]);
     match outcome {
         Ok(()) => Ok(tail.into_owned()),
@@ -82,8 +111,13 @@ async fn watch(
     }
 }
 
-async fn keep_tail(stderr: &mut pipe::Receiver, tail: &mut Vec<u8>) -> io::Result<()> {
-    while stderr.read_buf(tail).await? > 0 {
+async fn keep_tail(
+    stderr: &mut pipe::Receiver,
+    tail: &mut Vec<u8>,
+    printed: &Printed,
+) -> io::Result<()> {
+    while let read @ 1.. = stderr.read_buf(tail).await? {
+        printed.add(&tail[tail.len() - read..]);
         tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
         tail.reserve(TAIL_BYTES);
     }

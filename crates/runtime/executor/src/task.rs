@@ -11,12 +11,15 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
+use crate::Printed;
+
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
 pub struct Task {
     /// As kernels know it.
     pub number: u64,
     pub variables: Vec<(String, String)>,
+    pub printed: Printed,
     boxes: Vec<Arc<BoxFile>>,
 }
 
@@ -67,7 +70,7 @@ impl Task {
     }
 
     /// Each box's name and path.
-    pub(crate) fn files(&self) -> impl Iterator<Item = (String, PathBuf)> {
+    pub fn files(&self) -> impl Iterator<Item = (String, PathBuf)> {
         self.boxes.iter().map(|file| (file.name.clone(), file.path.to_path_buf()))
     }
 }

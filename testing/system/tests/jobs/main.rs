@@ -13,6 +13,7 @@ mod named_results;
 mod needs;
 mod node_sets;
 mod odd_sites;
+mod one_chunk;
 mod results;
 mod sharing;
 mod software;

@@ -90,7 +90,24 @@ pub enum Command {
         skip_failed: Option<u64>,
     },
     /// Print a job's faults, and what its ranks printed or its kernels wrote to standard error
-    Logs(JobArguments),
+    Logs {
+        #[command(flatten)]
+        job: JobArguments,
+        /// Print what this one chunk has written to standard error so far, in each of its attempts
+        #[arg(long, value_name = "N")]
+        chunk: Option<u64>,
+    },
+    /// Bring one chunk of a job to this machine, with all that it needs and a script that runs it
+    #[command(after_help = "Example:\n  gridspan debug monday 137 -o shot && shot/run gdb")]
+    Debug {
+        #[command(flatten)]
+        job: JobArguments,
+        /// The chunk's number
+        chunk: u64,
+        /// The folder to make
+        #[arg(short, long, value_name = "DIR")]
+        output: PathBuf,
+    },
     /// Serve a live page of your jobs: the image, the chunks, links, slots, memory, caches and faults
     #[command(
         after_help = "From another machine, forward the port:\n  ssh -L 7480:localhost:7480 login"
@@ -209,7 +226,15 @@ impl Command {
             Self::Resume { job, skip_failed } => {
                 run::resume(&job.id, skip_failed, &job.common).await
             }
-            Self::Logs(job) => logs(&job).await,
+            Self::Logs { job, chunk: None } => logs(&job).await,
+            Self::Logs { job, chunk: Some(chunk) } => chunk_logs(&job, chunk).await,
+            Self::Debug { job, chunk, output } => {
+                job.common.client()?.bring_chunk(&job.id, chunk, &output).await?;
+                let script = output.join("run");
+                let text = || format!("to run chunk {chunk}: {}\n", script.display());
+                job.common.report(serde_json::json!({ "id": job.id, "run": script }), text);
+                Ok(())
+            }
             Self::Cancel(job) => cancel(&job).await,
             Self::Remove(job) => job.common.client()?.remove(&job.id).await,
         }
@@ -292,6 +317,12 @@ async fn logs(job: &JobArguments) -> Result<(), Error> {
         client.printed(&job.id, gridspan_client::echo).await?;
     }
     job.common.report(json, || text::logs(&status));
+    Ok(())
+}
+
+async fn chunk_logs(job: &JobArguments, chunk: u64) -> Result<(), Error> {
+    let logs = job.common.client()?.chunk_logs(&job.id, chunk).await?;
+    job.common.report(serde_json::json!(logs), || text::chunk_logs(chunk, &logs));
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use gridspan_client::{ClusterStatus, JobStatus};
 use gridspan_model::{
     job::{Blob, Work},
     mpi::MpiProgress,
-    status::{Outcome, Progress, Stall, list_chunks},
+    status::{NoteKind, Outcome, Progress, Stall, list_chunks},
 };
 use indicatif::DecimalBytes;
 
@@ -133,9 +133,37 @@ pub fn logs(status: &JobStatus) -> String {
         let site = note.site.map(|site| site.to_string()).unwrap_or_default();
         text += &format!("{:>9.1} s  {site:12} {}\n", note.at_s, note.text.trim_end());
     }
+    let shown = status.job_record.notes.iter().filter(|note| note.kind == NoteKind::Output).count();
+    if (1..status.job_record.progress.computed).contains(&(shown as u64)) {
+        let id = &status.spec.name;
+        text += &format!(
+            "other chunks' messages may be left out: `gridspan logs {id} --chunk N` shows any\n"
+        );
+    }
     text += &warning(&status.job_record.progress);
     if let Some(Outcome::Failed(why)) = &status.outcome {
         text += &format!("failed: {why}\n");
+    }
+    text
+}
+
+pub fn chunk_logs(chunk: u64, logs: &gridspan_client::ChunkLogs) -> String {
+    let mut text = String::new();
+    for log in &logs.attempts {
+        text += &format!("--- chunk {chunk} on {} at {}", log.node.ip(), log.site);
+        if log.cut_bytes > 0 {
+            text += &format!("; its first {} bytes are cut", log.cut_bytes);
+        }
+        text += &format!("\n{}\n", log.text.trim_end());
+    }
+    if logs.attempts.is_empty() {
+        text += &format!(
+            "--- chunk {chunk} has printed nothing, unless its site's gateway has restarted since\n"
+        );
+    }
+    for gateway in &logs.missing_at {
+        text +=
+            &format!("--- {gateway} may have had more: it does not answer, or needed the room\n");
     }
     text
 }

@@ -8,7 +8,7 @@ use std::{ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Input, Listing, Malformed, Page, Source, Split};
+use super::{Blob, Input, Listing, Malformed, Page, Source, Split, TraceFormat};
 use crate::{Chunk, ChunkSet, Digest, Site, version::Since};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
@@ -31,6 +31,9 @@ pub struct Survey {
     /// The chunks are numbered tasks, which are listed as [`Listing::of_tasks`] and never read.
     #[serde(default)]
     pub has_no_input: Since<3, bool>,
+    /// The key of [`Split::Gathers`], so that a node can tell which gather a chunk is.
+    #[serde(default)]
+    pub gathers: Option<(TraceFormat, String)>,
 }
 
 /// Chosen chunks of an input. The scheduler and the combine tree count them from 0, while kernels
@@ -117,6 +120,10 @@ impl Survey {
                 manifest: Manifest { blob, table, selection: selection.digest(), inline },
                 subset: Since(None),
                 has_no_input: Since(false),
+                gathers: match &selection.split {
+                    Split::Gathers(format, key) => Some((*format, key.clone())),
+                    _ => None,
+                },
             },
             bytes,
         ))
@@ -148,7 +155,15 @@ impl Survey {
         self.subset.as_ref().and_then(number).unwrap_or(chunk)
     }
 
-    /// The same for several.
+    /// The job's chunk that users know by this number, if the job has it.
+    pub fn chunk_numbered(&self, number: u64) -> Option<Chunk> {
+        let Some(Subset { chosen, .. }) = &*self.subset else {
+            return (number < self.chunks()).then_some(number);
+        };
+        chosen.contains(number).then(|| chosen.within(0..number).map(|it| it.end - it.start).sum())
+    }
+
+    /// As [`number_of`](Self::number_of), for several.
     pub fn numbers_of(&self, chunks: &ChunkSet) -> ChunkSet {
         let Some(subset) = &*self.subset else { return chunks.clone() };
         let (mut numbers, mut first) = (ChunkSet::default(), 0);

@@ -23,7 +23,7 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     }
     // Tasks are the same from whichever site they are submitted.
     let are_tasks = *earlier.survey.has_no_input && *now.survey.has_no_input;
-    if earlier.survey != now.survey && !are_tasks {
+    if earlier.survey.manifest != now.survey.manifest && !are_tasks {
         return Some("its input or --split differs, or an input file has changed".into());
     }
     if let Some(file) = now.files.iter().find(|file| !earlier.files.contains(file)) {

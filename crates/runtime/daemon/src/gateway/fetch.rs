@@ -79,7 +79,7 @@ pub fn fetch(
         if tracked.place.get().is_some() {
             return Ok(());
         }
-        let whole = 0..read.bytes();
+        let (whole, path) = (0..read.bytes(), read.file.path.clone());
         if !stays_in_file {
             // A changed chunk is cached on the host that has its old version, and replaces that.
             // Otherwise a later job might find the old one.
@@ -89,12 +89,12 @@ pub fn fetch(
         let place = if stays_in_file {
             let reader = exports::find_reader(&context, &read).await?;
             let holder = reader.unwrap_or(Machine::Gateway(via));
-            ChunkPlace { location: Location { get: read.into(), holder }, _pin: None }
+            ChunkPlace { location: Location { get: read.into(), holder, path }, _pin: None }
         } else if let Some(Found { host, digest }) =
             job.cache.find(&context, chunk, &read, from).await?
         {
             let get = Get::new(BlobName::Cached(digest), whole);
-            ChunkPlace { location: Location { get, holder: host }, _pin: None }
+            ChunkPlace { location: Location { get, holder: host, path }, _pin: None }
         } else {
             let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
             let room = job.cache.reserve(chunk, &read, host);
@@ -116,7 +116,7 @@ pub fn fetch(
             }
             room.filter(|_| arrival.is_cached).into_iter().for_each(|room| room.fulfil(&context));
             let get = Get::new(BlobName::Chunk(tracked.id), whole);
-            let location = Location { get, holder: Machine::Gateway(holder) };
+            let location = Location { get, holder: Machine::Gateway(holder), path };
             ChunkPlace { location, _pin: Some(pin) }
         };
         tracked.place.get_or_init(|| place);

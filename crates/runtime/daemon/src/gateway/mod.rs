@@ -5,6 +5,7 @@ mod broadcast;
 mod buffer;
 mod cache;
 mod checkups;
+mod chunk_logs;
 mod client_api;
 mod driver;
 mod exports;
@@ -75,6 +76,7 @@ pub struct Context {
     checkups: checkups::Checkups,
     file_lister: FileLister,
     programs: programs::Reported,
+    chunk_logs: Arc<chunk_logs::Kept>,
     jobs: watch::Sender<HashMap<JobId, Arc<GatewayJob>>>,
     connections: Connections,
     cache: SiteCache,
@@ -119,6 +121,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         checkups: <_>::default(),
         file_lister,
         programs: <_>::default(),
+        chunk_logs: Arc::default(),
         jobs: watch::Sender::default(),
         cache: SiteCache::new(cache, memory),
         store,

@@ -13,8 +13,8 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, base, broadcast, cache, client_api, exports, fetch, holds, hosts, overview, programs,
-    relay, session, upload,
+    Context, base, broadcast, cache, chunk_logs, client_api, exports, fetch, holds, hosts,
+    overview, programs, relay, session, upload,
 };
 use crate::{
     calls, get, health,
@@ -35,6 +35,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             Call::Chunk { job, chunk } => {
                 let location = fetch::locate(&context, job, chunk);
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &location)).await?
+            }
+            Call::KeepLog { job, chunk, log } => {
+                chunk_logs::keep(&context, (job, chunk), log).await;
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
             }
             Call::Get(get) => give(&context, caller, get, &mut stream).await?,
             _ => break,
@@ -61,6 +65,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Inspect(what) => {
             heartbeat::answer_in_bulk(&mut stream, client_api::inspect_here(&context, what))
                 .await?;
+            stream.shutdown().await
+        }
+        Call::ChunkLogs { job, chunk } => {
+            heartbeat::answer_in_bulk(&mut stream, chunk_logs::here(&context, job, chunk)).await?;
             stream.shutdown().await
         }
         Call::Hash(request, cached) => {

@@ -8,13 +8,16 @@ use std::{
     time::Instant,
 };
 
-use gridspan_executor::{Error, Runner, Setup, Task, is_disk_full, with_stderr};
+use gridspan_executor::{Error, Printed, Runner, Setup, Task, is_disk_full, with_stderr};
 use gridspan_model::{Chunk, Digest, Extent, Fingerprint, PartialId};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
-use super::{Context, job::NodeJob, node_set, program::Finding, tiles, unpacked::Unpacked, warm};
+use super::{
+    Context, chunk_log, input::Input, job::NodeJob, node_set, program::Finding, tiles,
+    unpacked::Unpacked, warm,
+};
 use crate::tasks::{SMALL_BYTES, blocking};
 
 pub async fn compute(
@@ -23,34 +26,54 @@ pub async fn compute(
     chunk: Chunk,
     node_set: Option<NodeSet>,
 ) -> Result<Computed, ChunkFault> {
-    let (began, job) = (Instant::now(), job.map_err(own_fault)?);
+    let job = job.map_err(own_fault)?;
     if let Some(node_set) = node_set.as_ref().filter(|node_set| node_set.rank > 0) {
         assist(&context, &job, chunk, node_set).await?;
         // The slot is held until the site's leader ends the attempt.
         return std::future::pending().await;
     }
     let mut input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
+    let label = std::mem::take(&mut input.label);
+    let (printed, variables) = (Printed::default(), label.variables(&job.work));
+    let running = run(&context, &job, (chunk, input), node_set, (variables, printed.clone()));
+    match chunk_log::send_during(running, &context, (job.id, chunk), &printed).await {
+        Ok(computed) => Ok(Computed { stderr: label.mark(&computed.stderr), ..computed }),
+        Err(ChunkFault::Kernel(why)) => Err(ChunkFault::Kernel(label.mark(why))),
+        Err(fault) => Err(fault),
+    }
+}
+
+async fn run(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    (chunk, mut input): (Chunk, Input),
+    node_set: Option<NodeSet>,
+    (variables, printed): (Vec<(String, String)>, Printed),
+) -> Result<Computed, ChunkFault> {
+    let began = Instant::now();
     if !input.is_intact().await {
         tracing::error!(job = %job.id, chunk, "a chunk is damaged on the disk");
         return Err(ChunkFault::Input);
     }
-    let task = match input.task.take() {
+    let mut task = match input.task.take() {
         Some(task) => task,
-        None => tiles::task(&context, &job, chunk).await?,
+        None => tiles::task(context, job, chunk).await?,
     };
-    let (files, runner, installation) = ready(&context, &job).await?;
-    let output = new_output(&job).await?;
+    task.variables.extend(variables);
+    task.printed = printed;
+    let (files, runner, installation) = ready(context, job).await?;
+    let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
     let ran = match &node_set {
-        Some(node_set) => node_set::lead(&context, &runner, (&task, node_set), streams)
+        Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
             .await
             .ok_or(ChunkFault::Input)?,
         None => runner.run(&task, streams[0], streams[1]).await,
     };
-    let (output, bytes) = measure(&job, output).await?;
-    require_intact_boxes(&job, task).await?;
+    let (output, bytes) = measure(job, output).await?;
+    require_intact_boxes(job, task).await?;
     let judging = Instant::now();
-    let stderr = judge(&context, &job, &files, &runner, &installation, ran).await?;
+    let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
     // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
     let began = began + judging.elapsed();
     let bytes = bytes.ok_or(ChunkFault::Input)?;
@@ -71,7 +94,7 @@ pub async fn compute(
             Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint })
         }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
-        Err(malformed) => Err(blame(&job, with_stderr(malformed, &stderr))),
+        Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
     }
 }
 

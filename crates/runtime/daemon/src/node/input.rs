@@ -15,7 +15,10 @@ use std::{
 
 use gridspan_executor::Task;
 use gridspan_model::{Chunk, Digest};
-use gridspan_storage::partial::{MemoryBudget, Reservation};
+use gridspan_storage::{
+    input::Label,
+    partial::{MemoryBudget, Reservation},
+};
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
 
 use crate::{
@@ -43,6 +46,7 @@ pub struct Input {
     stamp: Option<(u64, u64)>,
     /// If its boxes could be cut while it waited for a slot.
     pub task: Option<Task>,
+    pub label: Label,
 }
 
 /// A file that holds one chunk after another, since new pages cost more than filling them does.
@@ -78,6 +82,7 @@ impl Inputs {
             checksum,
             stamp,
             task: None,
+            label: Label::default(),
         })
     }
 

@@ -8,9 +8,11 @@ use std::{
 use gridspan_model::{Chunk, Peer, Priority};
 use gridspan_protocol::{
     call::{Call, Location, Machine, Read},
+    get::Get,
     message::ChunkFault,
 };
 use gridspan_scheduler::gateway::SourceFault;
+use gridspan_storage::input::Label;
 
 use super::{Context, compute::own_fault, input::Input, job::NodeJob, tiles};
 use crate::{
@@ -34,7 +36,7 @@ pub async fn load(
     let permit = context.loads.acquire().await;
     let loaded = match *job.work.survey.has_no_input {
         true => job.inputs.create(0).map_err(TransferError::Sink),
-        false => follow(&context, leader, &job, chunk).await,
+        false => locate_and_read(&context, leader, &job, chunk).await,
     };
     let mut input = loaded.map_err(|broken| match broken {
         TransferError::Sink(error) => own_fault(error),
@@ -49,8 +51,7 @@ pub async fn load(
     job.inputs.insert(chunk, input).map_err(own_fault)
 }
 
-/// Asks the leader where the chunk is, and reads it from there.
-async fn follow(
+async fn locate_and_read(
     context: &Arc<Context>,
     leader: Peer,
     job: &Arc<NodeJob>,
@@ -59,7 +60,18 @@ async fn follow(
     let call = Call::Chunk { job: job.id, chunk };
     let location = context.connections.ask::<Option<Location>>(Machine::Gateway(leader), &call);
     let location = location.await.and_then(|found| found.ok_or(io::ErrorKind::NotFound.into()));
-    let Location { get, holder } = location.map_err(TransferError::Source)?;
+    let Location { get, holder, path } = location.map_err(TransferError::Source)?;
+    let mut input = read(context, job, get, holder).await?;
+    input.label = Label::read(&job.work, &path, input.file());
+    Ok(input)
+}
+
+async fn read(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    get: Get,
+    holder: Machine,
+) -> Result<Input, TransferError> {
     if let Some(read) = get.as_read()
         && let Some(outcome) = read_here(context, job, read, holder).await
     {

@@ -1,6 +1,7 @@
 //! The node: it runs kernels, combines their outputs, and passes jobs' files on to its neighbours.
 
 mod allocation;
+mod chunk_log;
 mod combine;
 mod compute;
 mod containment;

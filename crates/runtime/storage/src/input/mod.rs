@@ -1,6 +1,7 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
 mod hashing;
+mod label;
 mod pattern;
 
 use std::{
@@ -22,6 +23,7 @@ use gridspan_model::{
 };
 use gridspan_seismic::{By, Format};
 
+pub use self::label::Label;
 use self::pattern::expand;
 pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
 use crate::{exports, seismic_format};

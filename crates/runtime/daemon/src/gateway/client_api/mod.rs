@@ -4,6 +4,7 @@ mod blob_store;
 mod inspect;
 mod listing_merge;
 mod mpi;
+mod one_chunk;
 
 mod unfinished;
 mod unseen;
@@ -49,6 +50,15 @@ pub async fn serve(
         }
         ApiRequest::Kept { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::kept_work(context, user, job)).await
+        }
+        ApiRequest::ChunkLogs { job, chunk } => {
+            heartbeat::answer_in_bulk(stream, one_chunk::logs(context, user, job, chunk)).await
+        }
+        ApiRequest::Chunk { job, chunk } => {
+            one_chunk::send(one_chunk::input(context, user, job, chunk), stream).await
+        }
+        ApiRequest::File { job, name, range } => {
+            one_chunk::send(one_chunk::file(context, user, job, name, range), stream).await
         }
         ApiRequest::Manifest { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job)).await

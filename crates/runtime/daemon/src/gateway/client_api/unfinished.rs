@@ -128,7 +128,7 @@ async fn find(
 
 /// The job is named, so that the scheduler decides whose partials these are. Also tells whether it
 /// has a result.
-async fn look_up(
+pub async fn look_up(
     context: &Context,
     user: Peer,
     name: &str,

@@ -1,0 +1,127 @@
+//! Shows a user one chunk of their job: what it printed, and all that its kernel is given.
+
+use std::{io, ops::Range, path::PathBuf};
+
+use gridspan_model::{
+    Chunk, Peer, Priority, Route,
+    export::Access,
+    job::{Blob, ChunkLocation, Divisible, Origin},
+};
+use gridspan_protocol::{
+    call::{ChunkLogs, Read},
+    client_api::ApiError,
+};
+use gridspan_scheduler::gateway::SourceFault;
+use gridspan_transport::{Fabric, heartbeat, wire};
+use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader};
+
+use super::{Context, unavailable, unfinished::look_up};
+use crate::{
+    blob_store,
+    gateway::{chunk_logs, manifest::ManifestReader, peers::gateway_of},
+    get::Answer,
+    transfer::STEP_BYTES,
+};
+
+/// Bytes that the user may have.
+pub enum Source<'a> {
+    Exported(PathBuf, Box<Answer>),
+    Uploaded(&'a Fabric, Blob, Range<u64>),
+}
+
+pub async fn logs(
+    context: &Context,
+    user: Peer,
+    name: String,
+    chunk: Chunk,
+) -> Result<ChunkLogs, ApiError> {
+    let (job, ..) = look_up(context, user, &name).await?;
+    Ok(chunk_logs::everywhere(context, job.job, chunk).await)
+}
+
+pub async fn input(
+    context: &Context,
+    user: Peer,
+    job: String,
+    chunk: Chunk,
+) -> Result<Source<'_>, ApiError> {
+    let (_, work, _) = look_up(context, user, &job).await?;
+    let manifest = ManifestReader::new(work.survey.manifest.clone(), access(context, user, &work));
+    export(context, manifest.locate(&context.fabric, chunk).await.map_err(refusal)?).await
+}
+
+pub async fn file(
+    context: &Context,
+    user: Peer,
+    job: String,
+    name: String,
+    range: Range<u64>,
+) -> Result<Source<'_>, ApiError> {
+    let (_, work, _) = look_up(context, user, &job).await?;
+    let fits = |bytes| range.start <= range.end && range.end <= bytes;
+    match work.files.iter().find(|file| file.name == name).map(|file| file.origin.clone()) {
+        Some(Origin::Uploaded(blob)) if fits(blob.bytes) => {
+            Ok(Source::Uploaded(&context.fabric, blob, range))
+        }
+        Some(Origin::Exported(file)) if fits(file.bytes) => {
+            let chunk = ChunkLocation { file, header_bytes: 0, range };
+            export(context, Read { chunk, access: access(context, user, &work).into() }).await
+        }
+        _ => Err(ApiError::Invalid(format!("job {job} has no such part of a file `{name}`"))),
+    }
+}
+
+/// The user's machine counts as one of this site.
+fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
+    Access { sites: [context.fabric.peer().site].into(), ..Access::new(user.user(), &work.needs) }
+}
+
+async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
+    let (site, path) = (read.file.site, read.file.path.clone());
+    let place = format!("{site}:{}", path.display());
+    let from =
+        gateway_of(context, site).ok_or_else(|| unavailable(&place, "it is out of reach"))?;
+    let stream = context.fabric.open(from, Priority::Urgent, read.access.route(Route::Any));
+    let answer = Answer::ask(stream, read.into()).await.map_err(refusal)?;
+    if site != context.fabric.peer().site && !answer.terms().is_some_and(|terms| terms.may_keep) {
+        return Err(ApiError::Forbidden(format!(
+            "{place}: its export allows no copy at another site"
+        )));
+    }
+    Ok(Source::Exported(path, Box::new(answer)))
+}
+
+fn refusal(fault: SourceFault) -> ApiError {
+    match fault {
+        SourceFault::Fatal(why) => ApiError::Forbidden(why),
+        other => ApiError::Unavailable(io::Error::from(other).to_string()),
+    }
+}
+
+pub async fn send(
+    opening: impl Future<Output = Result<Source<'_>, ApiError>>,
+    client: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let opened = heartbeat::during(client, opening).await?;
+    let head = opened.as_ref().map(|source| match source {
+        Source::Exported(path, answer) => (path.clone(), answer.bytes()),
+        Source::Uploaded(_, _, range) => (PathBuf::new(), range.end - range.start),
+    });
+    let head = head.map_err(ApiError::clone);
+    wire::write(client, &Some(head)).await?;
+    match opened {
+        Ok(Source::Exported(_, mut answer)) => {
+            while let Some(bytes) = answer.next().await? {
+                client.write_all(&bytes).await?;
+            }
+        }
+        Ok(Source::Uploaded(fabric, blob, range)) => {
+            let replicas = Vec::from_iter(fabric.config().replicas());
+            let bytes = blob_store::load_range(fabric, &replicas, blob, range, Priority::Urgent);
+            let mut bytes = BufReader::with_capacity(STEP_BYTES as usize, bytes);
+            tokio::io::copy_buf(&mut bytes, client).await?;
+        }
+        Err(_) => {}
+    }
+    Ok(())
+}

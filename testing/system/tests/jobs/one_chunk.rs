@@ -1,0 +1,76 @@
+//! Following one shot: its name, its log, and a copy of it to debug.
+
+use gridspan_lab::testing::wait_until;
+
+use crate::{EIGHT, Workstation, traces::Kind};
+
+#[test]
+fn a_kernel_and_its_messages_know_the_file_and_the_gather() {
+    let workstation = Workstation::new();
+    for (kind, format) in [(Kind::Su, "su"), (Kind::Ibm, "segy")] {
+        workstation.write("line7", kind.survey());
+        let job = format!("-i line7 --split {format}:fldr --chunks 1,3 --reduce concat");
+        let told = format!("{job} -- sh -c 'echo $GRIDSPAN_FILE $GRIDSPAN_KEY'");
+        workstation.expect(&told, b"line7 101\nline7 103\n");
+        for flag in ["", "--local"] {
+            let bad = format!("gridspan run {flag} {job} -- sh -c 'echo; [ $GRIDSPAN_CHUNK = 1 ]'");
+            workstation.fails(&bad, 1, &["chunk 3 failed", "line7, fldr 103: the kernel exited"]);
+        }
+    }
+}
+
+#[test]
+fn any_chunks_log_is_shown_while_it_runs_and_afterwards() {
+    let workstation = Workstation::new();
+    let gate = workstation.gate().display().to_string();
+    let kernel = format!(
+        "echo I am $GRIDSPAN_CHUNK >&2; [ $GRIDSPAN_CHUNK = 5 ] && seq 20000 >&2; \
+         while [ $GRIDSPAN_CHUNK = 7 -a ! -e {gate} ]; do sleep .05; done; echo done >&2; cat"
+    );
+    workstation.run(&format!(
+        "gridspan submit --id job {EIGHT} --chunks 2-7 --sites east -- sh -c '{kernel}'"
+    ));
+    let log = |chunk| workstation.run(&format!("gridspan logs job --chunk {chunk}"));
+    wait_until("the running chunk's log is shown", || log(7).contains("at east\nI am 7"));
+    assert!(!log(7).contains("done"));
+    workstation.open_gate();
+    workstation.run("gridspan wait job");
+    for chunk in [2, 3, 4, 6, 7] {
+        assert!(log(chunk).contains(&format!("I am {chunk}\ndone\n")), "{}", log(chunk));
+    }
+    // It printed 108,906 bytes, of which 32 KiB are kept.
+    assert!(log(5).contains("its first 76138 bytes are cut") && log(5).contains("20000\ndone"));
+    workstation.fails("gridspan logs job --chunk 1", 2, &["has no chunk 1"]);
+}
+
+#[test]
+fn a_chunk_that_is_brought_here_gives_the_output_that_it_gave_there() {
+    let workstation = Workstation::new();
+    workstation.write("line7", Kind::Ibm.survey());
+    workstation.write("model", Vec::from_iter(0..30));
+    workstation.write("boxes", String::from_iter((0..5).map(|n| format!("{n}:{},1:4\n", n + 2))));
+    let kernel = "#!/bin/sh\necho $GRIDSPAN_CHUNK $GRIDSPAN_KEY $GRIDSPAN_CROP_model $WORD \"$3\"; \
+                  helper; cat $1 $2 -";
+    workstation.write("kernel", kernel);
+    workstation.run(
+        "mkdir -p tools/bin; printf '#!/bin/sh\\necho helped' >tools/bin/helper; \
+         chmod +x kernel tools/bin/helper; \
+         gridspan run --id job -o there -i line7 --split segy:fldr --chunks 3 --reduce concat \
+         --software tools -b model=model -b whole=eight --crop model=u8:6x5:boxes -x WORD=yes \
+         -- ./kernel {model} {whole} \"it's two\"",
+    );
+    let folder = workstation.outside("shot").display().to_string();
+    workstation.lab.run("east", &format!("gridspan debug job 3 -o {folder} && {folder}/run"));
+    let there = workstation.read("there");
+    assert!(
+        there.starts_with(b"3 103 3:5,1:4 yes it's two\nhelped\n\x10\x11\x12\x15\x16\x17abcdefgh")
+    );
+    assert!(std::fs::read(format!("{folder}/output")).unwrap() == there);
+
+    for (rule, words) in [("keep = false", "no copy"), ("sites = ['north']", "only the sites")] {
+        workstation.write("gridspan-export.toml", rule);
+        let script = format!("gridspan debug job 3 -o {folder}2");
+        crate::failure(&script, &workstation.lab.attempt("east", &script), 3, &[words]);
+        assert!(!workstation.outside("shot2").exists());
+    }
+}
