@@ -11,6 +11,7 @@ fn the_users_variables_programs_and_environments_reach_the_nodes() {
     let run = &|script: &str| user.run(&format!("set -e; {enter}; {script}"));
     variables_reach_ranks_but_are_no_part_of_the_job(run);
     a_program_on_the_path_runs_or_is_refused(run);
+    a_library_in_the_rpath_is_not_replaced_by_the_systems(run);
     a_virtual_environment_is_used_wherever_it_is(run);
     run("rm -r $HOME");
 }
@@ -39,6 +40,14 @@ fn a_program_on_the_path_runs_or_is_refused(run: &dyn Fn(&str) -> String) {
     let said = run(&format!("exec 2>&1; ! {kernel} -- sh -c uname"));
     assert!(said.contains("your shell would run"), "{said}");
     assert_eq!(run(&format!("{kernel} --software none -- uname; cat out")), "Linux\n");
+}
+
+fn a_library_in_the_rpath_is_not_replaced_by_the_systems(run: &dyn Fn(&str) -> String) {
+    run(r#"mkdir ~/lib
+        echo 'char *zlibVersion(void) { return "mine"; }' | cc -shared -fPIC -o ~/lib/libz.so.1 -xc -
+        echo 'char *zlibVersion(void); int puts(const char *); int main() { puts(zlibVersion()); }' >z.c
+        cc -o z z.c -L$HOME/lib -l:libz.so.1 -Wl,-rpath,$HOME/lib"#);
+    assert_eq!(run("gridspan mpirun -n 1 --sites east ./z"), "mine\n");
 }
 
 fn a_virtual_environment_is_used_wherever_it_is(run: &dyn Fn(&str) -> String) {

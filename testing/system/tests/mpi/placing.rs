@@ -47,10 +47,14 @@ fn a_job_in_place_works_in_the_sites_own_file_system(user: &User) {
     );
 
     let host = user.lab.options().all_hosts().filter(|it| it.site == site("west")).last().unwrap();
+    // Beside its disk, which is hidden from jobs.
+    let seen_by_it_alone = user.lab.folder().disk(&host).with_file_name("own");
     let on_one_host = |ranks| {
         let mut shell = user.lab.exec_on(host.site, host.name, "sh");
-        let script = format!("cd $0; timeout 120 gridspan mpirun --in-place -n {ranks} hostname");
-        shell.args(["-c", &script]).arg(user.lab.folder().host_export(&host)).output().unwrap()
+        let script = format!(
+            "mkdir -p $0; cd $0; timeout 120 gridspan mpirun --in-place -n {ranks} hostname"
+        );
+        shell.args(["-c", &script]).arg(&seen_by_it_alone).output().unwrap()
     };
     assert_eq!(String::from_utf8_lossy(&on_one_host(1).stdout).trim(), host.hostname());
     assert_eq!(on_one_host(2).status.code(), Some(2));

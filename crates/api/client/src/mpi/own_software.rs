@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use lddtree::DependencyAnalyzer;
 use walkdir::WalkDir;
 
 use crate::environment::{
@@ -27,8 +28,10 @@ pub fn folders<'a>(
     variables: impl Iterator<Item = (&'a String, &'a String)>,
 ) -> BTreeSet<PathBuf> {
     let mut bins = BTreeSet::from_iter(search_path.overriding().cloned());
+    let mut folders = BTreeSet::new();
     for word in mentions.iter().flat_map(|mentions| &mentions.words) {
         let Some(program) = search_path.find(word) else { continue };
+        folders.extend(library_folders(&program));
         let Some(bin) = program.parent() else { continue };
         // A lone program that is named by its path is sent as a file.
         if word.components().count() == 1 || environment_of(bin).is_some() {
@@ -38,7 +41,7 @@ pub fn folders<'a>(
     }
     let interpreters = Vec::from_iter(bins.iter().flat_map(|bin| interpreters_folder(bin)));
     let bins = bins.into_iter().chain(interpreters).filter(|bin| is_own(bin));
-    let mut folders = BTreeSet::from_iter(bins.map(with_its_prefix));
+    folders.extend(bins.map(with_its_prefix));
     for (name, value) in variables {
         if name.ends_with("PATH") && name != "PATH" || ["PERL5LIB", "PYTHONHOME"].contains(&&**name)
         {
@@ -65,6 +68,19 @@ pub fn environment_to_send(search_path: &SearchPath, program: &Path) -> Option<P
     (prefix.join("pyvenv.cfg").exists() && is_small()).then_some(prefix)
 }
 
+/// The user's own folders from which a program loads libraries, as by its rpath. Without them a node
+/// would load the system's library of the same name. An MPI needs the rest of its installation too.
+fn library_folders(program: &Path) -> Vec<PathBuf> {
+    let Ok(tree) = DependencyAnalyzer::new("/".into()).analyze(program) else { return Vec::new() };
+    let own_folder = |library: lddtree::Library| {
+        let folder = without_dots(library.path.parent().filter(|folder| is_own(folder))?);
+        let prefix =
+            folder.parent().filter(|it| library.name.starts_with("libmpi") && is_narrow(it));
+        Some(prefix.filter(|_| folder.ends_with("lib")).unwrap_or(&folder).to_owned())
+    };
+    tree.libraries.into_values().filter(|library| library.found()).filter_map(own_folder).collect()
+}
+
 /// Where the Python is that a virtual environment was made with.
 fn interpreters_folder(bin: &Path) -> Option<PathBuf> {
     let config = fs::read_to_string(environment_of(bin)?.join("pyvenv.cfg")).ok()?;
@@ -74,9 +90,12 @@ fn interpreters_folder(bin: &Path) -> Option<PathBuf> {
 
 fn with_its_prefix(bin: PathBuf) -> PathBuf {
     let has_prefix = PROGRAM_FOLDERS.iter().any(|name| bin.ends_with(name));
-    // `~/.local` also holds the data of the user's desktop.
-    let is_narrow = |prefix: &&Path| !is_too_wide(prefix) && !prefix.ends_with(".local");
     bin.parent().filter(|prefix| has_prefix && is_narrow(prefix)).map_or(bin.clone(), PathBuf::from)
+}
+
+/// `~/.local` also holds the data of the user's desktop.
+fn is_narrow(prefix: &Path) -> bool {
+    !is_too_wide(prefix) && !prefix.ends_with(".local")
 }
 
 /// Links stay, since scripts and variables name the folder through them.
