@@ -1,6 +1,7 @@
 //! The three roles. Each drives a state machine of `gridspan-scheduler` with real sockets and
 //! files.
 
+mod backoff;
 mod blob_store;
 mod cache;
 mod calls;

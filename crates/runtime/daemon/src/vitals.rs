@@ -258,10 +258,13 @@ fn probe_mount(exports: &[PathBuf]) -> io::Result<bool> {
     Ok(opens_quickly && reads_quickly)
 }
 
+/// Takes several naps, since even a starved process may keep its processor for the length of one.
 fn probe_processor() -> bool {
-    let (began, nap) = (Instant::now(), LATE_WAKE / 2);
-    thread::sleep(nap);
-    began.elapsed() < nap + LATE_WAKE
+    (0..3).all(|_| {
+        let (began, nap) = (Instant::now(), LATE_WAKE / 2);
+        thread::sleep(nap);
+        began.elapsed() < nap + LATE_WAKE
+    })
 }
 
 /// What a block device has read and written. Zero for a file system that has none.

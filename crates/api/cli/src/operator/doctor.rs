@@ -68,11 +68,12 @@ impl Doctor {
             return Ok(0);
         }
         let data = self.data.as_ref().unwrap_or(&self.at.home);
-        let (mut own, overview, others) = tokio::join!(
+        let (mut own, others) = tokio::join!(
             health::examine(&home.credentials, &home.config, data),
-            query::<Overview>(&home, Call::Overview),
             query::<Vec<Health>>(&home, Call::ClusterHealth),
         );
+        // A sick member holds that up for long enough to be found meanwhile.
+        let overview = query::<Overview>(&home, Call::Overview).await;
         if own.peer.role == Role::Node {
             let may_use_namespaces = home.config.node.namespaces != Some(false);
             let isolation = Isolation::best(&std::env::temp_dir(), may_use_namespaces);

@@ -25,9 +25,6 @@ use super::{Context, notification::SessionId, relay};
 /// A site's nodes all join at once after a power cut, and one entry of the log serves so many.
 const UPDATES_AT_ONCE: usize = 1024;
 
-/// The pause between attempts while there is no scheduler.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-
 /// A majority answered a moment ago, so this outlasts an election.
 const RECORDING_TIME: Duration = Duration::from_secs(5);
 
@@ -154,12 +151,8 @@ pub async fn maintain_export_table(context: Arc<Context>, mut queue: mpsc::Recei
 }
 
 async fn commit(context: &Context, changes: Changes) {
-    while !changes.is_empty() {
-        match ask(context, Request::AmendExports(changes.clone())).await {
-            Response::Confirmed => return,
-            Response::Rejected(why) => return tracing::error!(why, "exports are not recorded"),
-            _ => sleep(RETRY_AFTER).await,
-        }
+    if !changes.is_empty() {
+        relay::record(context, Request::AmendExports(changes)).await;
     }
 }
 

@@ -11,19 +11,16 @@ use gridspan_protocol::{
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use rand::seq::IteratorRandom;
-use tokio::{io::AsyncWrite, time::sleep};
+use tokio::io::AsyncWrite;
 
 use super::Context;
-use crate::transfer::within;
+use crate::{backoff::Backoff, transfer::within};
 
 /// The timeout for a frozen scheduler that nobody replaces. A commit takes a few round trips.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
 /// A replica that does not lead names the one that does, which may be out of date in turn.
 const REDIRECTS: usize = 2;
-
-/// The pause before a request that must reach the log is made again.
-const RETRY: Duration = Duration::from_secs(1);
 
 /// A request that has been written to a replica.
 struct Exchange {
@@ -65,11 +62,15 @@ pub async fn ask(context: &Context, user: Peer, request: Request) -> Response {
 /// Makes a request in this gateway's own name, until the log has it or will never take it. Returns
 /// whether the log has it.
 pub async fn record(context: &Context, request: Request) -> bool {
+    let mut backoff = Backoff::default();
     loop {
         match ask(context, context.fabric.peer(), request.clone()).await {
             Response::Confirmed => return true,
-            Response::Rejected(_) => return false,
-            _ => sleep(RETRY).await,
+            Response::Rejected(why) => {
+                tracing::warn!(why, "the log has refused a request");
+                return false;
+            }
+            _ => backoff.pause().await,
         }
     }
 }

@@ -25,6 +25,7 @@ use tokio::{
 
 use super::Context;
 use crate::{
+    backoff::Backoff,
     calls,
     transfer::{INTRA_SITE_STALL, within},
 };
@@ -34,8 +35,6 @@ const LOSS_DELAY: Duration = Duration::from_secs(2);
 
 /// The other nodes may first have to check the job's software.
 const JOINING_TIME: Duration = Duration::from_secs(120);
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// The attempts for which this node waits to be called by rank 0's.
 #[derive(Default)]
@@ -127,15 +126,15 @@ fn member<'a>(
 }
 
 async fn call(context: &Context, node: SocketAddr, attempt: u64) -> io::Result<Box<dyn Link>> {
-    let (deadline, mut pause) = (Instant::now() + JOINING_TIME, FIRST_PAUSE);
+    let deadline = Instant::now() + JOINING_TIME;
+    let mut backoff = Backoff::default();
     loop {
         let mut stream =
             calls::call_node(&context.fabric, node, &Call::NodeSet { attempt }).await?;
         match within(INTRA_SITE_STALL, wire::read::<()>(&mut stream)).await {
             Ok(()) => return Ok(Box::new(stream)),
             Err(error) if Instant::now() > deadline => return Err(error),
-            Err(_) => sleep(pause).await,
+            Err(_) => backoff.pause().await,
         }
-        pause = LONGEST_PAUSE.min(pause * 2);
     }
 }

@@ -19,13 +19,10 @@ use tokio::{io::AsyncWriteExt, time::sleep};
 
 use super::{Context, job::NodeJob, tiles};
 use crate::{
+    backoff::Backoff,
     calls,
     download::{Download, Providers, Stop},
 };
-
-/// A peer is usually told of the job in the same instant, so the first retry is quick.
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Small files do not wait for a large one, and many files do not take many connections.
 const CONCURRENT_FILES: usize = 4;
@@ -158,13 +155,12 @@ async fn retry_while_lacking<F>(download: &Download, attempt: impl Fn() -> F)
 where
     F: Future<Output = io::Result<()>>,
 {
-    let mut pause = FIRST_PAUSE;
+    let mut backoff = Backoff::default();
     while let Err(error) = attempt().await
         && !(download.blob.is_whole() || download.closed.is_cancelled())
     {
         tracing::debug!(job = %download.job, %error, "a holder of the job's files is away");
-        sleep(pause).await;
-        pause = LONGEST_PAUSE.min(pause * 2);
+        backoff.pause().await;
     }
 }
 

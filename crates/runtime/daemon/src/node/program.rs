@@ -28,9 +28,7 @@ use super::{
     Context, NodeJob,
     installation::{SearchPaths, Snapshot},
 };
-use crate::tasks::blocking;
-
-const RETRY: Duration = Duration::from_millis(200);
+use crate::{backoff::Backoff, tasks::blocking};
 
 /// A kernel that lacks a program or a library fails within this time. The log is not told of such an
 /// installation, or its repair would count as a change.
@@ -152,6 +150,7 @@ impl Finding {
 /// Asks all the site's gateways, since any may be frozen, for as long as the node has the job.
 async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool) -> bool {
     let (site, call) = (context.fabric.peer().site, Call::Installed { job, found, is_change });
+    let mut backoff = Backoff::default();
     while context.job(job).is_some() {
         let config = context.fabric.config();
         let gateways = config.gateways().map(|it| it.0).filter(|it| it.site == site);
@@ -165,7 +164,7 @@ async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool
         if let Ok((is_admitted, _)) = futures::future::select_ok(gateways.map(ask)).await {
             return is_admitted;
         }
-        sleep(RETRY).await;
+        backoff.pause().await;
     }
     false
 }

@@ -1,7 +1,7 @@
 //! Takes a job's file from the site's cache if it is there, and else puts it there once it has
 //! come.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use futures::FutureExt;
 use gridspan_blob::Blob;
@@ -9,17 +9,14 @@ use gridspan_model::{Digest, FileId, JobId, Priority, Rate, job::Origin};
 use gridspan_protocol::{cache::Terms, call::Call};
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::heartbeat;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Context, GatewayJob, empty_copy, join, origin};
-use crate::{calls, gateway::cache::FileCache, transfer::INTRA_SITE_STALL};
+use crate::{backoff::Backoff, calls, gateway::cache::FileCache, transfer::INTRA_SITE_STALL};
 
 /// A file that is probably cached waits for its digest as long as the origin would take at this
 /// rate.
 const SLOW_DISK: Rate = Rate { bytes_per_second: 50e6 };
-
-/// The pause before the origin's leader is asked again.
-const PAUSE: Duration = Duration::from_millis(200);
 
 /// Goes on serving other sites once the file is whole. Ends only if it can never be had.
 ///
@@ -83,6 +80,7 @@ async fn identify(context: &Context, job: &GatewayJob, file: FileId) -> (Digest,
         Origin::Uploaded(blob) => return (blob.digest, None),
         Origin::Exported(exported) => exported.site,
     };
+    let mut backoff = Backoff::default();
     loop {
         let asking = async {
             let leader = context.leader_of(site).ok_or(io::ErrorKind::NotFound)?;
@@ -93,7 +91,7 @@ async fn identify(context: &Context, job: &GatewayJob, file: FileId) -> (Digest,
         if let io::Result::Ok(Some((digest, terms))) = asking.await {
             return (digest, Some(terms));
         }
-        sleep(PAUSE).await;
+        backoff.pause().await;
     }
 }
 
