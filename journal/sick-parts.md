@@ -71,3 +71,30 @@ every host and each other, and compare. A gateway never accuses itself, and one 
 
 A site with a single gateway has nobody to stand in for it, or to judge its cable. A leader with MPI ranks is named but stays, since
 a change of leader halts them.
+
+## On a real lab
+
+`scripts/measure-sick-parts` at 274a573d: `night` at shrink 20 and thin 20, the part sick from 20 s on, one run each, every result right.
+Three labs ran side by side and kept the 32 cores about nine tenths busy, so all times are a few seconds too long. The floor is 66.6 s.
+
+| sick part | night, s | named by `status`, `doctor` after, s |
+| --- | ---: | ---: |
+| none (it ran first, beside the next two, and all three were slower than later runs) | 78.8 | |
+| the holder's leader: hung mount | 79.6 | 5, 4 |
+| oslo's leader cannot reach its nodes | 85.5 | 6, 12 |
+| the holder's other gateway: slow mount (a second part was named too) | 73.8 | 5, 5 |
+| oslo's leader: hung disk, with its cache | 74.5 | 4, 4 |
+| the holder's leader: slow cable; starved | 74.9; 76.4 | 6, 6; 19, 25 |
+| a replica: slow disk; hung disk | 74.4; 74.8 | 4, 4; 4, 4 |
+| the scheduler: hung disk | 73.6 | 6, 6 |
+| a host: hung mount; hung disk; slow disk | 75.9; 78.7; 75.2 | 4, 6; 4, 21; 4, 5 |
+| a host: slow cable; starved | 77.3; 74.5 | 17, 17; 7, 8 |
+
+The targets were 10 s of cost and 15 s to be named. The leader that was cut from its nodes cost 6.6 s against the calm run beside it, and
+about 11 against the later runs. Three parts were named late. Afterwards, and not timed again: the processor's probe takes three naps, since
+a starved process can get through one, and `doctor` reads the sick parts after it has waited for the sick host. A slow cable is probably named
+late because few pings to anybody are quick on so busy a machine. TCP's own delivery rate would not depend on that, and is what to try next.
+
+Twenty nights with new data and a blip of 3 s at a random link and time (`bench soak --fault 'link: blips'`; three labs with seven, seven and
+six nights back to back) took 1.074 to 1.126 floors, with a median of 1.108. Three missed the target of 1.12. The cores were 93% busy, and the
+time did not depend on where the blip fell, so one lab alone should be tried next.
