@@ -66,7 +66,8 @@ impl ScheduledJob {
     fn lagging(&self) -> Vec<(Duration, Chunk)> {
         let mut attempts: BTreeMap<Chunk, Vec<(Duration, Duration)>> = BTreeMap::new();
         for (site, share) in self.present() {
-            for it in &share.report.stragglers {
+            let is_hidden = Bug::UntimedAwaitsEnd.is_planted() && self.has_work_left();
+            for it in share.report.stragglers.iter().filter(|it| it.left.is_some() || !is_hidden) {
                 attempts.entry(it.chunk).or_default().push((self.time_left(site, it), it.age));
             }
         }
@@ -77,7 +78,7 @@ impl ScheduledJob {
             let &(left, age) = times.iter().min()?;
             // The plan may be waiting for the slot of a chunk that hangs, so its time bounds nothing.
             let longest = scaled(fastest * FAR_SOONER, self.learner.estimate().costs.of(chunk));
-            let may_hang = age > LONG_WAIT.max(longest) && !Bug::UntimedAwaitsEnd.is_planted();
+            let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
             let is_open = self.sites_with(chunk) == times.len();
             (is_open && (left >= plan_time || may_hang)).then_some((left, chunk))
