@@ -54,6 +54,7 @@ could have none. The second was that a site which has finished nothing is as fas
   nothing (1.21, 1.26 and 1.30 against 1.21, 1.22 and 1.25), and is noisy at small sites. It is in 83d03dc5. Dealing a first job's
   first round in smaller blocks should help, at the price of more partials.
 - **A first run of `few-shots`** must copy a long shot by 25 s to end by 40 s, and then nothing yet tells it from the 80 others that are still running.
+- **No figure here is from the real lab.** Three labs of 300 nodes side by side overloaded 32 cores, and none finished its series in 165 s.
 - **The code did not shrink.** The ledger and the tables replaced about as much as they added, and the list schedule, the memory of costs and the cross-check are new.
   The site leader's job, with its runs, samples and health of nodes, was not rewritten.
 

@@ -22,7 +22,7 @@ use crate::tuning::FIRST_BACKOFF;
 pub struct Hosts {
     hosts: BTreeMap<HostId, Host>,
     /// The nodes that keep the hosts' copies, whole or not, in the order in which they began.
-    keepers: Vec<Hello>,
+    keepers: Vec<NodeId>,
     ready_count: usize,
     /// A pass over the hosts that is under way. It takes a slice at a time.
     pass: Option<Walk<HostId>>,
@@ -67,7 +67,7 @@ impl Hosts {
     fn set(&mut self, hello: &Hello, state: Host) {
         if self.keeper(hello.host) != Some(hello.node) {
             self.remove(hello.host);
-            self.keepers.push(hello.clone());
+            self.keepers.push(hello.node);
         }
         self.ready_count -= usize::from(self.is_ready(hello.host));
         self.hosts.insert(hello.host, state);
@@ -76,8 +76,8 @@ impl Hosts {
 
     fn remove(&mut self, host: HostId) {
         self.ready_count -= usize::from(self.is_ready(host));
-        if self.hosts.remove(&host).and_then(Host::keeper).is_some() {
-            self.keepers.retain(|keeper| keeper.host != host);
+        if let Some(node) = self.hosts.remove(&host).and_then(Host::keeper) {
+            self.keepers.retain(|&keeper| keeper != node);
         }
     }
 
@@ -166,7 +166,8 @@ impl Hosts {
     fn send_for_files(&mut self, cx: &mut Context, hello: &Hello) {
         let place = self.keepers.len();
         let peers =
-            neighbours(place).into_iter().map(|other| self.keepers[other].address).collect();
+            neighbours(place).into_iter().filter_map(|it| cx.node_table.get(self.keepers[it]));
+        let peers = peers.map(|node| node.hello.address).collect();
         cx.tell(hello.node, ToNode::Prepare { job: cx.job, place: place as u32, peers });
         self.set(hello, Host::Fetching { node: hello.node });
     }
