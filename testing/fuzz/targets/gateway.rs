@@ -48,6 +48,7 @@ fn direct(count: u64, order: JobDirective) -> Event {
 fn opening() -> Vec<Step> {
     let order = JobDirective {
         is_stopped: false,
+        is_input_touched: false,
         job: JOB,
         spec: Some(spec("a", Work::Divisible(work()))),
         entitlement: <_>::default(),
@@ -63,6 +64,8 @@ fn opening() -> Vec<Step> {
         finish_in: Duration::from_secs(60),
         saved: ChunkSet::default(),
         computed: ChunkSet::default(),
+        clearance: <_>::default(),
+        check: None,
     };
     let hello = |n| Hello {
         node: NodeId(n),

@@ -32,7 +32,7 @@ fn end_of(effect: Effect) -> Option<Event> {
 }
 
 fn opening() -> Vec<Step> {
-    let owner = peer(0, Role::User).name;
+    let owner = peer(0, Role::User).user();
     let describe = ToNode::Describe { job: JobId(1), work: work(), chunks: CHUNKS, owner };
     [ToNode::Lead(Epoch(1)), describe].map(|told| Step::Told(false, told)).into()
 }
