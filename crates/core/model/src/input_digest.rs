@@ -30,6 +30,12 @@ impl InputDigest {
     }
 }
 
+impl std::fmt::Display for InputDigest {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
 impl Sum for InputDigest {
     fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
         Self(digests.map(|it| u128::from_le_bytes(it.0)).fold(0, u128::wrapping_add).to_le_bytes())

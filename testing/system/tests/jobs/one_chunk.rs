@@ -74,3 +74,25 @@ fn a_chunk_that_is_brought_here_gives_the_output_that_it_gave_there() {
         assert!(!workstation.outside("shot2").exists());
     }
 }
+
+#[test]
+fn a_result_says_what_it_was_made_from() {
+    let workstation = Workstation::new();
+    let run = |id, model| {
+        workstation.write("model", model);
+        let job =
+            format!("{EIGHT} -b model=model --sites east -x KEY=secret -- sh -c 'sleep 0.5; cat'");
+        workstation.run(&format!("gridspan run --id {id} -o out {job}"));
+        workstation.json(&format!("gridspan status {id} --json"))["made_from"].clone()
+    };
+    let (first, edited) = (run("first", "slow"), run("edited", "fast"));
+    assert_eq!(first["command"], serde_json::json!(["sh", "-c", "sleep 0.5; cat"]));
+    assert_eq!((&first["sites"][0], &first["variables"][0]), (&"east".into(), &"KEY".into()));
+    assert_eq!(first["files"]["model"], blake3::hash(b"slow").to_string());
+    assert_eq!(edited["files"]["model"], blake3::hash(b"fast").to_string());
+    assert!(first["builds"]["east"][0].is_string() && !first.to_string().contains("secret"));
+    assert!(first["core_hours"].as_f64().unwrap() * 3600.0 > 2.0, "{first}");
+    assert!(first["input"].is_string() && first["input"] == edited["input"], "{first}");
+    workstation.write("eight", "abcdefgX");
+    assert_ne!(run("other", "fast")["input"], first["input"]);
+}

@@ -1,9 +1,11 @@
 //! What `--json` prints.
 
+use std::collections::BTreeMap;
+
 use gridspan_client::{ClusterStatus, Error, JobStatus, Submitted};
 use gridspan_model::{
-    ChunkSet,
-    job::Blob,
+    ChunkSet, Cpus,
+    job::{Blob, Divisible, Origin, Program},
     status::{Outcome, Progress},
 };
 use serde_json::{Value, json};
@@ -28,7 +30,48 @@ pub fn job(status: &JobStatus) -> Value {
     job["results"] = results.collect();
     job["is_salvaging"] = json!(status.is_salvaging);
     job["submitted_at"] = json!(status.spec.submitted_at.as_secs_f64());
+    job["made_from"] = json!(status.spec.work.divisible().map(|work| made_from(status, work)));
     job
+}
+
+/// A digest is null until it is known. The variables' values are left out, since reports are passed on.
+fn made_from(status: &JobStatus, work: &Divisible) -> Value {
+    let (Program::Installed(program) | Program::Sent(program)) = &work.kernel.program;
+    let digest = |id| match &work.file(id).origin {
+        Origin::Uploaded(blob) => Some(blob.digest),
+        Origin::Exported(_) => status.file_digests.iter().find(|it| it.0 == id).map(|it| it.1),
+    };
+    let sent = work.file_ids().map(|id| (work.file(id).name.clone(), digest(id)));
+    let named =
+        status.named_files.iter().map(|(path, it)| (path.display().to_string(), Some(it.0)));
+    let files = sent.chain(named).map(|(name, digest)| (name, digest.map(|it| it.to_string())));
+    let builds = status.programs.iter().map(|(site, builds)| {
+        (site.to_string(), Vec::from_iter(builds.iter().map(ToString::to_string)))
+    });
+    let progress = &status.job_record.progress;
+    json!({
+        "command": Vec::from_iter([program].into_iter().chain(&work.kernel.arguments)),
+        "variables": Vec::from_iter(work.kernel.environment.iter().map(|(name, _)| name)),
+        "input": progress.inputs.map(|digest| digest.to_string()),
+        "files": BTreeMap::from_iter(files),
+        "builds": BTreeMap::from_iter(builds),
+        "sites": Vec::from_iter(progress.sites.iter().filter(|it| it.chunks > 0).map(|it| it.site)),
+        "core_hours": core_hours(status, work),
+    })
+}
+
+/// An estimate, from each site's pace and the chunks' mean cost. `None` if a chunk takes a whole node.
+fn core_hours(status: &JobStatus, work: &Divisible) -> Option<f64> {
+    let Cpus::Count(cores) = work.needs.cpus else { return None };
+    let (record, chunks) = (&status.job_record, work.chunks());
+    let cost = record
+        .measurements
+        .as_ref()
+        .map(|it| it.costs.total(std::iter::once(0..chunks)) / chunks as f64);
+    let sites = record.progress.sites.iter();
+    let chunks_s: f64 = sites.map(|it| it.chunks as f64 * it.chunk_s.unwrap_or(0.0)).sum();
+    let cores = f64::from(cores.get()) * f64::from(work.needs.nodes.get());
+    Some(chunks_s * cost.unwrap_or(1.0) * cores / 3600.0)
 }
 
 pub fn submitted(submitted: &Submitted) -> Value {

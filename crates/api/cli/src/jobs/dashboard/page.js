@@ -116,6 +116,20 @@ function showCaches(caches) {
     : [it.site, "", "no answer", "", ""])));
 }
 
+function showMaking(made) {
+  element("made-section").hidden = !made;
+  if (!made) return;
+  const digest = (text) => text?.slice(0, 32) ?? "not known";
+  show("made", table(null, [
+    ["command", made.command.join(" ")],
+    ["input", digest(made.input)],
+    ...Object.entries(made.files).map(([name, text]) => [name, digest(text)]),
+    ...Object.entries(made.builds).map(([site, builds]) => [`the program at ${site}`, builds.map(digest).join(", ")]),
+    ["sites", made.sites.join(", ")],
+    ["core-hours", made.core_hours == null ? "not known" : `about ${made.core_hours.toPrecision(2)}`],
+  ]));
+}
+
 function showJob(job) {
   const events = [...job.notes, ...linkEvents(job.samples)].sort((a, b) => a.at_s - b.at_s);
   const running = job.state == "running";
@@ -129,6 +143,7 @@ function showJob(job) {
   show("timeline", timeline(job, events));
   showChunks(job);
   showUse(job);
+  showMaking(job.made_from);
   show("events", events.length == 0 ? "Nothing has gone wrong." : table(null,
     events.reverse().map(({ at_s, kind, site, text }) => [time(at_s), site ?? "", html("span", { class: kind }, text)])));
   element("accounts-section").hidden = job.state != "done";
