@@ -92,7 +92,7 @@ def submit(
     """
     layout = Layout.of(dtype, shape, output)
     output_options, arrays_out = _outputs(results, reduce, layout)
-    optional = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
+    optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
