@@ -74,7 +74,11 @@ impl Consortium {
 
     #[track_caller]
     fn chunks_missed(&self, survey: &str) -> usize {
-        self.different_chunks_crossing(|| _ = self.run(survey, "/dev/null"))
+        let before = self.refetched();
+        let missed = self.different_chunks_crossing(|| _ = self.run(survey, "/dev/null"));
+        let again = self.refetched() - before;
+        assert!(again <= CHUNKS / 8, "{again} chunks crossed again");
+        missed
     }
 
     /// A chunk that the cache has no room for may cross again, but only for a second attempt. The
