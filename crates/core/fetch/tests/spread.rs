@@ -30,6 +30,8 @@ struct World {
     serial: usize,
     /// One request in so many fails.
     failing_one_in: usize,
+    /// Whether the fetcher is left to notice that for itself.
+    fails_silently: bool,
 }
 
 struct Member {
@@ -84,6 +86,7 @@ impl World {
             due: BTreeMap::new(),
             serial: 0,
             failing_one_in: usize::MAX,
+            fails_silently: false,
         }
     }
 
@@ -113,7 +116,9 @@ impl World {
                     || !self.members[from].fetcher.has(block) =>
             {
                 self.serial += 1;
-                self.members[to].fetcher.failed(self.now, provider, block);
+                if !self.fails_silently {
+                    self.members[to].fetcher.failed(self.now, provider, block);
+                }
             }
             Event::Asked(from, to, Effect::Request(_, block)) => {
                 let bytes = self.blocks.range(block).count() as f64;
@@ -373,6 +378,42 @@ fn requests_that_fail_are_made_again_and_cost_no_extra_copies() {
     let mut sites = Sites::new(HALVARD, 100 * MB);
     sites.world.failing_one_in = 5;
     assert!(sites.finish()[5] < 5.0 && sites.world.copies_into(5) < 1.05);
+}
+
+#[test]
+fn requests_that_are_lost_throughout_are_made_again() {
+    for one_in in [20, 5] {
+        let mut sites = Sites::new(HALVARD, 100 * MB);
+        (sites.world.failing_one_in, sites.world.fails_silently) = (one_in, true);
+        sites.finish();
+    }
+}
+
+#[test]
+fn a_link_into_the_last_site_collapses_and_costs_no_extra_copies() {
+    let mut sites = Sites::new(HALVARD, 100 * MB);
+    sites.run_until(1.0);
+    sites.set_link((3, 5), 1.0);
+    assert!(sites.finish()[5] < 4.0 && sites.world.copies_into(5) < 1.05);
+}
+
+#[test]
+fn a_silent_site_holds_up_no_other_and_catches_up_when_it_is_back() {
+    let mut sites = Sites::new(HALVARD, 100 * MB);
+    let links = || HALVARD.iter().filter(|link| link.0 == 3 || link.1 == 3);
+    let set_links = |sites: &mut Sites, share: f64| {
+        for &(one, other, mbit, _) in links() {
+            sites.set_link((one, other), share * mbit);
+            sites.set_link((other, one), share * mbit);
+        }
+    };
+    sites.run_until(0.2);
+    set_links(&mut sites, 0.0);
+    sites.run_until(5.0);
+    let finished = sites.world.members.iter().map(|member| member.finished_s.is_some());
+    assert_eq!(Vec::from_iter(finished), [true, true, true, false, true, true]);
+    set_links(&mut sites, 1.0);
+    assert!(sites.finish()[3] < 6.0);
 }
 
 /// The others still believe what it announced before.

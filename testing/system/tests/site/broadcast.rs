@@ -43,8 +43,11 @@ fn bytes_into(world: &World, site: &str) -> u64 {
     others.map(|other| world.lab.bytes_between(other, site)).sum()
 }
 
+/// Not counting the folder that is kept for a user's compiled code, so long as that is empty too.
 fn is_empty(folder: &Path) -> bool {
-    fs::read_dir(folder).unwrap().next().is_none()
+    fs::read_dir(folder).unwrap().map(Result::unwrap).all(|entry| {
+        entry.file_name().to_string_lossy().starts_with("compiled-") && is_empty(&entry.path())
+    })
 }
 
 #[test]
