@@ -71,3 +71,23 @@ the direct link, if that is about the widest and takes under a second. The simul
 
 The seeds from 500000000 on have large results. In the first 200, a blind plan never assigned chunks that filled no block, as in a resumed
 job; and a partial waited for ever for a sibling that another site had delivered to the collector.
+
+## At full size
+
+Simulated, seed 0 unless two figures are given.
+
+| seconds | before | after | aim |
+| --- | ---: | ---: | ---: |
+| `gradient`, the median step | 317 to 342 | 184 | 175, **missed** |
+| the same with a whole model | 312 | 221 | 235 |
+| `big-image` | 2,014 | 1,634 and 1,590 | 1,580, **missed** |
+| `dense` | 1,593 | 1,542 | 1,490, **missed** |
+| `bad-night` | 1,849 | 1,819 | no worse |
+
+On real processes the 96 shots put 128 MB on the links, in one run. `big-image` first took 1,720 s: 186 of its last chunks were copied
+to idle sites, and the uploads grew from 52 to 115. Such a copy now pays for the partials that it leaves.
+
+**Where the rest goes.** `gradient` takes 24 s from its last chunk to saved, and `big-image` 68 to 102. A last partial is combined in its
+site, uploaded, copied and drafted, and each step waits for all of the one before. I would next pass its blocks on as they arrive. And 45
+of `big-image`'s 145 GB are overlaps between neighbouring partials, which a site could hold back until the sibling is in. `dense` is bound by the
+survey's links after one of them drops. Before that, at shrink 4, they were a sixth idle for a third of the time, probably because sites could read no further ahead.
