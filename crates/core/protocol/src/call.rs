@@ -179,7 +179,7 @@ pub struct HostPlace {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Carriage {
     pub blocks: Blocks,
-    /// Those that may have it.
+    /// Those that may have it. Empty for any, even one that joins while the job runs.
     pub sites: BTreeSet<Site>,
     pub route: Route,
 }

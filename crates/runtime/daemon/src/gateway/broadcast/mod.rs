@@ -59,6 +59,12 @@ fn sites(context: &Context, work: &Divisible, file: FileId) -> BTreeSet<Site> {
     context.fabric.config().sites.iter().map(|site| site.name).filter(may_have).collect()
 }
 
+/// The same by the job's own rule, so that a site which joins later is served too. Empty for any.
+fn allowed_sites(work: &Divisible, file: FileId) -> BTreeSet<Site> {
+    let named = &work.needs.sites;
+    named.iter().copied().chain((!named.is_empty()).then(|| origin(work, file))).collect()
+}
+
 /// Fetches the file, unless it has come from the cache, and serves it. Ends only if it can never be
 /// had.
 async fn join(
@@ -86,7 +92,7 @@ async fn join(
     let route = if tiling.is_some() { Route::Any } else { Route::Direct };
     let carriage = Carriage {
         blocks: blob.blocks(),
-        sites: sites(context, &job.work, file_id),
+        sites: allowed_sites(&job.work, file_id),
         route: job.manifest.access.route(route),
     };
     let download = Download::new(job.id, file_id, blob);

@@ -57,7 +57,7 @@ impl<'a> LeaderProviders<'a> {
         let swarm = Swarm {
             me: context.fabric.peer().site,
             origin: origin(&job.work, file.download.file),
-            sites: file.carriage.sites.clone(),
+            sites: super::sites(context, &job.work, file.download.file),
             bytes: file.carriage.blocks.bytes(),
             is_wanted_whole: array.is_none(),
         };

@@ -29,7 +29,8 @@ async fn find_file(job: Arc<GatewayJob>, file: FileId) -> io::Result<SharedFile>
 }
 
 fn admit(file: &SharedFile, caller: Peer) -> io::Result<()> {
-    let is_allowed = file.carriage.sites.contains(&caller.site);
+    let sites = &file.carriage.sites;
+    let is_allowed = sites.is_empty() || sites.contains(&caller.site);
     is_allowed.then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
 }
 
