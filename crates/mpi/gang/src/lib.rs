@@ -21,12 +21,14 @@ use std::{
     fs::File,
     io::{self, Read},
     ops::Range,
+    os::fd::AsRawFd,
     path::Path,
     sync::{Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use gridspan_executor::sandbox::Pinned;
 use gridspan_io::{tasks, transfer};
 use gridspan_model::{
     Digest,
@@ -35,6 +37,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::client_api::Marks;
 use gridspan_storage::base::is_state;
+use rustix::fs::{Mode, OFlags};
 
 /// The blocks that one node may ask for at once. It so holds 8 MB of another host's memory at most.
 const READS_AT_ONCE: usize = 32;
@@ -45,14 +48,21 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// Whether this host has the marked folders, at paths that lead through no link.
 pub fn are_here(marks: &Marks) -> bool {
-    let is_marked = |folder: &std::path::PathBuf| {
-        let target = folder.join(&marks.name).read_link();
-        folder.canonicalize().is_ok_and(|real| real == *folder)
-            && target.is_ok_and(|target| target == marks.user.to_string())
+    pin(marks).is_some()
+}
+
+/// The marked folders. Each is opened once, so that its mark and its identity are the same folder's.
+fn pin(marks: &Marks) -> Option<Vec<Pinned>> {
+    let pin = |folder: &std::path::PathBuf| {
+        let flags = OFlags::PATH | OFlags::DIRECTORY;
+        let opened = File::from(rustix::fs::open(folder, flags, Mode::empty()).ok()?);
+        let name = Path::new("/proc/self/fd").join(opened.as_raw_fd().to_string());
+        let target = name.join(&marks.name).read_link().ok()?;
+        (name.read_link().ok()? == *folder && target == marks.user.to_string()).then_some(())?;
+        Pinned::new(folder.clone(), &opened).ok()
     };
-    is_state(marks.name.as_ref())
-        && !marks.name.contains('/')
-        && marks.folders.iter().all(is_marked)
+    let is_mark = is_state(marks.name.as_ref()) && !marks.name.contains('/');
+    is_mark.then(|| marks.folders.iter().map(pin).collect())?
 }
 
 fn identify(path: &Path) -> io::Result<Blob> {

@@ -6,7 +6,7 @@ use gridspan_model::mpi::InPlace;
 use gridspan_protocol::client_api::Marks;
 
 use super::RankLauncher;
-use crate::{are_here, tasks::blocking};
+use crate::{pin, tasks::blocking};
 
 /// Opens to the ranks the folders that their user has marked, and so may write.
 pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy) -> Result<()> {
@@ -21,7 +21,8 @@ pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy
         );
     }
     let marks = Marks { folders, name, user: launcher.spec.owner };
-    ensure!(blocking(move || are_here(&marks)).await, "this node does not see the job's folders");
+    let pinned = blocking(move || pin(&marks)).await;
+    policy.pinned = pinned.context("this node does not see the job's folders")?;
     policy.writable.extend(terms.writable.iter().cloned());
     policy.readable.extend(terms.readable.iter().cloned());
     Ok(())

@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, Ruleset, RulesetAttr,
-    RulesetCreatedAttr, Scope, path_beneath_rules,
+    ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, Ruleset,
+    RulesetAttr, RulesetCreatedAttr, Scope, path_beneath_rules,
 };
 
 use super::{Policy, View, view::Access};
@@ -46,7 +46,14 @@ pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
         (readable.flat_map(beside_hidden).collect(), AccessFs::from_read(FILE_RIGHTS)),
         (with(Access::Writable).flat_map(beside_hidden).collect(), all),
     ];
-    for (paths, rights) in granted {
+    policy.pinned.iter().try_for_each(|pinned| pinned.confirm_rule(policy, view))?;
+    for (mut paths, rights) in granted {
+        for pinned in policy.pinned.iter().filter(|pinned| paths.contains(&pinned.path)) {
+            let folder = fs::File::open(&pinned.path)?;
+            pinned.confirm(&folder.metadata()?)?;
+            (&mut ruleset).add_rule(PathBeneath::new(folder, rights))?;
+        }
+        paths.retain(|path| policy.pinned.iter().all(|pinned| pinned.path != *path));
         for rule in path_beneath_rules(paths, rights) {
             // A path that takes no rule, such as a socket's, only stays closed.
             let _ = (&mut ruleset).add_rules([rule]);

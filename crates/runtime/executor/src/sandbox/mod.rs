@@ -11,6 +11,7 @@ mod firewall;
 mod isolation;
 mod landlock;
 mod mounts;
+mod pinned;
 mod protocol;
 mod root;
 mod seccomp;
@@ -42,6 +43,7 @@ pub use self::{
     child::{Child, SpawnError},
     firewall::Firewall,
     isolation::Isolation,
+    pinned::Pinned,
     protocol::{Command, Ending},
     served::{Programs, why_none_is_served},
     usage::Excess,
@@ -60,6 +62,8 @@ pub struct Policy {
     pub readable: Vec<PathBuf>,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
+    /// Those of the two lists that a user has named.
+    pub pinned: Vec<Pinned>,
     /// A folder that programs see as `/`, with only `readable` and `writable` of the host.
     /// It needs [`Isolation::Namespaces`].
     pub root: Option<PathBuf>,

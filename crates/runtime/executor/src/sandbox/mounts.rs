@@ -57,6 +57,10 @@ pub(super) fn arrange(policy: &Policy, view: &View) -> Result<()> {
             placed.push((path, *access));
         }
     }
+    for pinned in &policy.pinned {
+        pinned.confirm_rule(policy, view)?;
+        pinned.confirm(&staged(&pinned.path).symlink_metadata()?)?;
+    }
     for (path, _) in placed.iter().filter(|(path, it)| *it == Access::Hidden && path.is_dir()) {
         set_read_only(&staged(path), true)?;
     }
