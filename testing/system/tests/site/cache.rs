@@ -448,7 +448,8 @@ fn a_file_is_found_by_its_bytes_whether_it_was_renamed_uploaded_or_sent_to_ranks
     let expected = run(&format!("cksum < {}", own.display()));
     let job = format!("{job} -b m={} {kernel}", own.display());
     let ranks = format!(
-        "cd $(mktemp -d) && gridspan mpirun --no-shared-folder -n 1 sh -c 'cksum < $0' {}",
+        "cp {} sent && cd $(mktemp -d) && \
+         gridspan mpirun --no-shared-folder -n 1 sh -c 'cksum < $0' $OLDPWD/sent",
         own.display()
     );
     assert_eq!(run(&job), expected);
