@@ -54,6 +54,8 @@ fn results_owners_members_and_revocations_survive_the_break() {
     }
 
     hosts.on_all(|_, host| format!("{old} gridspan down --folder {host}"));
+    let third = hosts.host("c");
+    world.run(USER, &format!("cp -a $GRIDSPAN_HOME old-user; cp -a {third}/replica old-replica"));
     hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
     hosts.wait_for_voters(3);
     world.run(USER, "gridspan fetch image -o image; cmp image export/input");
@@ -67,7 +69,11 @@ fn results_owners_members_and_revocations_survive_the_break() {
         world.fails(revoked, "gridspan status", "revoked");
     }
     world.fails("", &hosts.order("c", "invite c/user/eve"), "is taken");
-    world.fails(USER, &format!("{old} gridspan status"), "no version of the protocol in common");
+    world.fails(
+        USER,
+        &format!("{old} gridspan status --home old-user"),
+        "no version of the protocol in common",
+    );
     hosts.copy_input(BOB, "new", "");
 
     // Each gateway is now its site's issuer, and the old authority's key is the root's.
@@ -88,13 +94,11 @@ fn results_owners_members_and_revocations_survive_the_break() {
     });
 
     // The old release can no longer harm the disk.
-    let third = hosts.host("c");
     let listing = format!("find {third}/replica-data -type f -exec cksum {{}} + | sort");
     world.run("", &format!("gridspan down --folder {third}"));
     let before = world.run("", &listing);
-    let replica = format!(
-        "{old} timeout 60 gridspan replica --home {third}/replica --data {third}/replica-data"
-    );
-    assert!(!world.shell("", &replica).output().unwrap().status.success());
+    let replica =
+        format!("{old} timeout 60 gridspan replica --home old-replica --data {third}/replica-data");
+    world.fails("", &replica, "from a newer release");
     assert_eq!(world.run("", &listing), before);
 }

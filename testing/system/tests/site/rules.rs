@@ -77,7 +77,7 @@ fn only_the_named_users_read_an_export_even_once_it_is_cached() {
         format!("run {own} -b m=north:survey -- cat {{m}}"),
     ] {
         let output = world.as_bob("east", &format!("echo > own; gridspan {command}"));
-        expect(&output, 3, "does not let bob read it");
+        expect(&output, 3, "does not let bob@north read it");
     }
     let peek = format!("gridspan run {own} --sites north -- head -c 1 {}", survey.display());
     expect(&world.as_bob("east", &peek), 1, "head");
@@ -115,7 +115,7 @@ fn a_job_that_is_running_stops_when_its_user_loses_the_right() {
     world.submit("night", &format!("{JOB} --sites east"), "touch $OUTSIDE/began; cksum");
     world.wait_for_word("began");
     world.set_rules("users = ['ada']");
-    assert!(world.failure("night").contains("does not let user read it"));
+    assert!(world.failure("night").contains("does not let user@north read it"));
 }
 
 #[test]

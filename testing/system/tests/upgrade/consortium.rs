@@ -40,7 +40,7 @@ impl Release {
         }
     }
 
-    /// Such as `0.2.0`.
+    /// Such as `0.4.0`, or `0.4.0-pre` for an earlier commit of this release.
     pub fn number(self) -> String {
         let printed = said(&Command::new(self.program()).arg("--version").output().unwrap());
         printed.split_whitespace().last().unwrap().into()
@@ -106,7 +106,7 @@ impl Consortium {
         wait_until("all of the site's hosts run the release", || {
             let table = self.operate(at, "upgrade status").unwrap_or_default();
             let rows = Vec::from_iter(table.lines().filter(|row| row.contains(at)));
-            rows.len() == 3 && rows.iter().all(|row| row.contains(&number))
+            rows.len() == 3 && rows.iter().all(|row| row.split(' ').any(|word| word == number))
         });
     }
 

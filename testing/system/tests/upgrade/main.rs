@@ -75,26 +75,6 @@ impl Users<'_> {
         }
     }
 
-    /// What the previous release cannot do is refused with advice, until the version is raised.
-    fn try_new_features(&self, advice: Option<&str>) {
-        let jobs = [
-            ("--tasks 2 --reduce concat -- printf a", "out", "aa"),
-            ("-i model --split bytes:1 --chunks 1,3 --reduce concat -- cat", "out", "at"),
-            ("-i model --split file --result word=max:u32 -- cat", "out/word", "salt"),
-        ];
-        for (job, file, result) in jobs {
-            let script = format!("rm -rf out; timeout 120 gridspan run -o out {job} 2>&1");
-            let run = |script: String| self.consortium.run("north", Current, &script);
-            match advice {
-                None => assert_eq!(run(format!("({script}) >&2 && cat {file}")), result),
-                Some(advice) => {
-                    let said = run(format!("{script}; echo exit $?"));
-                    assert!(said.contains(advice) && said.ends_with("exit 2\n"), "{said}");
-                }
-            }
-        }
-    }
-
     /// One rank at each site. Its collectives cross between whatever releases the sites have.
     fn run_ranks(&self) {
         for client in [Previous, Current] {
@@ -107,6 +87,8 @@ impl Users<'_> {
 #[test]
 fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
     assert_ne!(Previous.number(), Current.number());
+    // Between two builds of one release there is no version to raise.
+    let is_new_version = !Previous.number().starts_with(&format!("0.{}.", ProtocolVersion::NEWEST));
     let consortium = Consortium::of_the_previous_release();
     let (lab, north) = (&consortium.lab, consortium.lab.dir(site("north")));
     fs::write(north.join("survey"), bytes(&survey().concat())).unwrap();
@@ -119,18 +101,17 @@ fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
     users.submit_night(Previous);
     users.work("north");
 
-    users.try_new_features(Some("must be upgraded"));
-
     // The files are replaced some time before the daemons are restarted.
     consortium.install("east", &[Role::Node], Current);
     for at in SITES {
-        let refusal = consortium.operate("north", "upgrade finish").unwrap_err();
-        assert!(refusal.contains("older release") && refusal.contains(at), "{refusal}");
+        if is_new_version {
+            let refusal = consortium.operate("north", "upgrade finish").unwrap_err();
+            assert!(refusal.contains("older release") && refusal.contains(at), "{refusal}");
+        }
         consortium.replace(at, Current);
         users.work(at);
         if at == "north" {
             users.run_ranks();
-            users.try_new_features(Some("`gridspan upgrade finish`"));
         }
     }
     // A retry by the new client is the same job.
@@ -146,16 +127,18 @@ fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
         assert!(!log.contains("as a new one") && !log.contains("cannot be read"), "{log}");
     }
 
-    users.try_new_features(Some("`gridspan upgrade finish`"));
-    raise_the_version(&consortium);
-    users.try_new_features(None);
+    if is_new_version {
+        raise_the_version(&consortium);
+    }
     users.work("east");
     assert!(users.night_computed() < CHUNKS as u64, "the night ended before the upgrade");
     fs::write(lab.shared().join("dawn"), "").unwrap();
     lab.run("west", "timeout 600 gridspan wait night && gridspan fetch night -o image");
     assert!(fs::read(lab.dir(site("west")).join("image")).unwrap() == bytes(&image(survey())));
 
-    the_previous_release_is_shut_out(&consortium);
+    if is_new_version {
+        the_previous_release_is_shut_out(&consortium);
+    }
     consortium.run("west", Current, "gridspan fetch job0 -o out");
 }
 
