@@ -72,8 +72,9 @@ impl Expectation {
     /// and one connection may be slower than a site's links together.
     pub const SOURCE: Self = Self { most_requests: 16, ..Self::NEARBY };
 
-    /// Of the leader, as the site's hosts see it. It has the other sites to serve too.
-    pub const LEADER: Self = Self { is_last_resort: true, ..Self::NEARBY };
+    /// Of the leader, as the site's hosts see it. It has the other sites to serve too, and what a
+    /// host has already asked of it cannot go to a neighbour that gets the block a moment later.
+    pub const LEADER: Self = Self { is_last_resort: true, most_requests: 2, ..Self::NEARBY };
 }
 
 /// How long the leader waits before it tells a host of a block. `place` counts the hosts that were
