@@ -51,6 +51,10 @@ impl Chunks {
         let channel =
             env::var_os(channel::VARIABLE).map(|_| io::stdin().as_fd().try_clone_to_owned());
         let channel = channel.transpose()?.map(UnixStream::from);
+        if channel.is_none() {
+            // Fails at once in a program that no node has started.
+            number_in("GRIDSPAN_CHUNK")?;
+        }
         Ok(Self { channel, chunks, has_taken: false, has_next_job: false })
     }
 
