@@ -43,11 +43,19 @@ fn bytes_into(world: &World, site: &str) -> u64 {
     others.map(|other| world.lab.bytes_between(other, site)).sum()
 }
 
-/// Not counting the folder that is kept for a user's compiled code, so long as that is empty too.
+/// Not counting the folders that are kept for a user's compiled code, so long as they hold no file.
 fn is_empty(folder: &Path) -> bool {
-    fs::read_dir(folder).unwrap().map(Result::unwrap).all(|entry| {
-        entry.file_name().to_string_lossy().starts_with("compiled-") && is_empty(&entry.path())
-    })
+    let is_for_code =
+        |path: &Path| path.file_name().unwrap().to_string_lossy().starts_with("compiled-");
+    entries(folder).all(|path| is_for_code(&path) && holds_no_file(&path))
+}
+
+fn holds_no_file(path: &Path) -> bool {
+    path.is_dir() && entries(path).all(|entry| holds_no_file(&entry))
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = std::path::PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path())
 }
 
 #[test]
