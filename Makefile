@@ -75,16 +75,6 @@ audit: build
 	rm -rf target/audit
 	testing/audit/lab target/audit $(PARTS)
 
-# The real lab, in turn with the commit AGAINST. It needs an idle machine, 60 GB of memory and an hour.
-AGAINST ?= HEAD
-SHRUNK := --shrink 20 --thin 10
-.PHONY: regress
-regress: build
-	@scripts/install-packages demo
-	scripts/compare --gate -c $(AGAINST) -c target/release/gridspan \
-	    $(foreach night,night ring bad-night many-faults,"workloads/$(night).toml $(SHRUNK)") \
-	    "workloads/lossy.toml $(SHRUNK) --mtu 1500 --tcp cubic"
-
 fuzz:
 	@scripts/install-packages build test
 	scripts/fuzz

@@ -63,3 +63,24 @@ Half of what is still sent at rest is heartbeats, and half is between the schedu
   each half fed on the other's low rate. Their frames are now given up, and sent again. A first burst into a link that had fallen while idle
   still cost the leader in two runs of four, so the lanes are slowed as soon as the delay jumps.
 - **Headroom for other people's TCP** cut a clean link of 20 Mb/s to 2, since on a path of 4 ms all jitter counts. It now stops at 72% of the link's best.
+
+## Why it was taken out again
+
+All of the above is commit cd56c4ee, and only its uplink finder is still in the product. The figures above are from builds on the way to it.
+The commit itself took 1.25, 1.30 and 1.41 floors on `ring`, on a contended host, and one more run gave no result.
+
+Then the full-size night ran on it, on 73 separate machines with packets of 60,000 bytes. Luanda's five links allow 9.4 chunks a second.
+
+| | luanda's links in use | its chunks a second | the night's forecast |
+| --- | --- | --- | --- |
+| cd56c4ee, the first six minutes | about 45% | 3 | 1,481 s |
+| the same, with UDP then blocked | about 70% | 5.5 | 1,464 s |
+| the earlier transport, on the same machines | all full | see [the result](../docs/results/performance.md#the-latest-full-size-runs) | |
+
+The first run was stopped after eleven minutes. `ss` showed lanes of healthy links, one of 1,000 Mb/s among them, held to 2.7 kB/s, which is the pace
+for a link that has been judged thin and moved to QUIC. At that pace the kernel takes 22 s to release one packet, and a later, higher limit does not
+bring it forward. Blocking UDP ruled that move out, and the links still swung. The cut on a jump in delay is the next suspect: it was not isolated.
+
+The wrong guess was that one machine's lab would show such things. Its links have no jitter, and those between machines have tens of milliseconds.
+Both rules were added late, to pass one test at 4 Mb/s. The main job outranks `ring`, so QUIC and the window are back, and with them the first and third
+causes above. Next to try: the rate controller over QUIC alone, and on separate machines before anything else.

@@ -117,9 +117,6 @@ pub struct HostOptions {
     /// Drops UDP between sites, as some firewalls do
     #[arg(long)]
     block_udp: bool,
-    /// Lets each UDP flow begin, and then passes only this much UDP on a link. 0 drops the rest
-    #[arg(long, value_name = "M")]
-    udp_mbit: Option<f64>,
     /// How many gateways a site has [default: 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=GatewaySpec::MOST.into()))]
     gateways: Option<u32>,
@@ -151,7 +148,6 @@ impl HostOptions {
             mtu: self.mtu,
             tcp: self.tcp.clone(),
             block_udp: self.block_udp,
-            udp_mbit: self.udp_mbit,
             memory_mib: self.memory_mib,
             cache_mib: topology
                 .sites

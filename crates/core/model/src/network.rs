@@ -38,14 +38,10 @@ pub struct LinkTraffic {
     pub padding_received_bytes: u64,
     /// How often a gateway there has been taken for silent.
     pub silences: u64,
-    /// QUIC is carrying bulk, because loss held TCP back.
-    pub uses_quic: bool,
-    /// The host does not let TCP use BBR, so a lossy link needs QUIC.
+    /// TCP is carrying bulk, where QUIC would if UDP got through.
+    pub uses_tcp: bool,
+    /// And the host does not let it use BBR.
     pub lacks_bbr: bool,
-    /// QUIC is not connected.
-    pub udp_is_blocked: bool,
-    /// QUIC has connected, and then delivered less than TCP, or nothing.
-    pub udp_is_throttled: bool,
 }
 
 /// The caps that all of a site's links share, where they have been found.

@@ -52,7 +52,7 @@ struct Page {
     disk_free: Gauge,
     links: [(GaugeVec, Reading); 3],
     traffic: [(IntCounterVec, Count); 4],
-    over_quic: GaugeVec,
+    over_tcp: GaugeVec,
 }
 
 type Reading = fn(&Link) -> f64;
@@ -131,8 +131,7 @@ impl Page {
             let counters = IntCounterVec::new(opts(name, help), &["from", "to"]);
             anyhow::Ok((add(&registry, counters)?, count))
         };
-        let over_quic =
-            opts("link_uses_quic", "Whether QUIC carries the bulk, because loss held TCP back");
+        let over_tcp = opts("link_uses_tcp", "Whether UDP does not get through");
         let about = opts("member_info", "Who this is, and which version it runs")
             .const_label("member", fabric.peer().to_string())
             .const_label("version", env!("CARGO_PKG_VERSION"));
@@ -166,7 +165,7 @@ impl Page {
                     link.silences
                 })?,
             ],
-            over_quic: add(&registry, GaugeVec::new(over_quic, &["from", "to"]))?,
+            over_tcp: add(&registry, GaugeVec::new(over_tcp, &["from", "to"]))?,
             fabric: fabric.clone(),
             data: data.into(),
             registry,
@@ -213,7 +212,7 @@ impl Page {
                 let counter = counters.with_label_values(&labels);
                 counter.inc_by(count(&traffic).saturating_sub(counter.get()));
             }
-            self.over_quic.with_label_values(&labels).set(traffic.uses_quic.into());
+            self.over_tcp.with_label_values(&labels).set(traffic.uses_tcp.into());
         }
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("no family is empty")
     }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// How often a gateway sends its followers a heartbeat. Missing three ends the stream.
-pub(crate) const HEARTBEAT: Duration = Duration::from_secs(15);
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// Between two tries to follow a gateway. A node's try costs a handshake, and nodes are many.
 const NODE_PAUSE: Duration = Duration::from_secs(4);

@@ -10,7 +10,7 @@
 //! | `stream`, [`wire`], [`heartbeat`], [`rpc`] | the one stream type, values on it, answers that take long, and many calls at once |
 //! | `frame` | what members of the overlay say to each other |
 //! | `overlay` | the tasks that dial neighbours and move frames |
-//! | `quic` | the connection that carries bulk between two sites, where loss holds TCP back |
+//! | `quic` | the connection that carries a session between two sites, where UDP gets through |
 //! | `router` | one member's state: neighbours, queues, forwarding, and what to send next |
 //! | `route` | who is linked to whom, how long the queues are, and which path to take; no I/O |
 //! | `measure` | each link's congestion controller, capacities, shared uplinks and probes; no I/O |

@@ -2,7 +2,6 @@
 
 use std::{io, os::fd::AsRawFd, time::Duration};
 
-use gridspan_model::Rate;
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::net::TcpStream;
 
@@ -12,12 +11,6 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// Bytes or keep-alives that go unanswered this long end the connection. It also bounds how long
 /// a live peer may leave its window shut, so it is generous: daemons have their own heartbeats.
 const USER_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Linux holds the acknowledgement of a lone packet back for a little less than this.
-pub const LONGEST_ACK_DELAY: Duration = Duration::from_millis(50);
-
-/// The IPv4 and TCP headers of a packet, with timestamps.
-const HEADER_BYTES: u64 = 52;
 
 /// Prepares any connection. BBR is avoided even where it is the default, since it cuts its window
 /// to four packets for 200 ms in every ten seconds.
@@ -47,32 +40,10 @@ pub struct Counters {
     /// Counts bytes that arrived beyond a lost packet too, so that loss does not make it jump.
     pub delivered_bytes: u64,
     pub resent_bytes: u64,
-    /// All that has been sent, with acknowledgements and headers.
-    pub wire_bytes: u64,
     pub packet_bytes: u64,
     pub unsent_bytes: u64,
-    pub unacknowledged_packets: u32,
-    pub received_packets: u32,
     pub least_round_trip: Duration,
     pub recent_round_trip: Duration,
-}
-
-impl Counters {
-    /// The round trip of what has been acknowledged since `before`, if anything has.
-    ///
-    /// The kernel tells only a running mean, to which each acknowledgement adds an eighth. On a thin
-    /// link that would show a queue for long after it had gone, so the smoothing is undone.
-    pub fn round_trip_since(&self, before: &Self) -> Option<Duration> {
-        let bytes =
-            self.delivered_bytes.checked_sub(before.delivered_bytes).filter(|&it| it > 0)?;
-        let packets = bytes.div_ceil(self.packet_bytes.max(1)) as f64;
-        let answers = f64::from(self.received_packets.wrapping_sub(before.received_packets));
-        let weight = 1.0 - 0.875_f64.powf(answers.min(packets).max(1.0));
-        let old = before.recent_round_trip.as_secs_f64();
-        let new = self.recent_round_trip.as_secs_f64();
-        let seconds = if old > 0.0 { old + (new - old) / weight } else { new };
-        Some(Duration::from_secs_f64(seconds.max(0.0)).max(self.least_round_trip))
-    }
 }
 
 impl TcpMonitor {
@@ -86,32 +57,6 @@ impl TcpMonitor {
     /// BBR keeps its rate through random loss and through idle spells.
     pub fn suit_wide_area_bulk(&self) {
         prefer_congestion_control(&self.0, &["bbr"]);
-    }
-
-    pub fn restart_bbr(&self) {
-        prefer_congestion_control(&self.0, &["reno"]);
-        self.suit_wide_area_bulk();
-    }
-
-    /// Binds resent packets too.
-    pub fn limit_rate(&self, rate: Rate) {
-        self.set(libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate.bytes_per_second as u32);
-    }
-
-    /// Linux waits at least 200 ms to resend a lost packet, and two such waits make a replica suspect
-    /// its leader. Since 6.15 a socket can ask for less.
-    pub fn suit_wide_area_control(&self) {
-        const TCP_RTO_MIN_US: libc::c_int = 45;
-        self.set(libc::IPPROTO_TCP, TCP_RTO_MIN_US, LONGEST_ACK_DELAY.as_micros() as u32);
-    }
-
-    fn set(&self, level: libc::c_int, option: libc::c_int, value: u32) {
-        let (socket, place) = (self.0.as_raw_fd(), (&raw const value).cast());
-        let length = size_of::<u32>() as libc::socklen_t;
-        // SAFETY: the kernel reads `length` bytes, which is all of `value`.
-        if unsafe { libc::setsockopt(socket, level, option, place, length) } != 0 {
-            tracing::debug!(option, error = %io::Error::last_os_error(), "cannot tune a socket");
-        }
     }
 
     pub fn uses_bbr(&self) -> bool {
@@ -138,10 +83,7 @@ impl TcpMonitor {
         Counters {
             delivered_bytes: info.bytes_acked + u64::from(info.sacked) * packet_bytes,
             resent_bytes: info.bytes_retrans,
-            wire_bytes: info.bytes_sent + u64::from(info.segs_out) * HEADER_BYTES,
             packet_bytes,
-            unacknowledged_packets: info.unacked,
-            received_packets: info.segs_in,
             unsent_bytes: info.notsent_bytes.into(),
             recent_round_trip: Duration::from_micros(info.rtt.into()),
             least_round_trip: Duration::from_micros(info.min_rtt.min(info.rtt).into()),
@@ -155,16 +97,13 @@ impl TcpMonitor {
 struct TcpInfo {
     _state_to_ato: [u32; 4],
     snd_mss: u32,
-    _rcv_mss: u32,
-    unacked: u32,
+    _rcv_mss_to_unacked: [u32; 2],
     sacked: u32,
     _lost_to_rcv_ssthresh: [u32; 9],
     rtt: u32,
     _rttvar_to_max_pacing_rate: [u32; 12],
     bytes_acked: u64,
-    _bytes_received: u64,
-    segs_out: u32,
-    segs_in: u32,
+    _bytes_received_to_segs_in: [u32; 4],
     notsent_bytes: u32,
     min_rtt: u32,
     _data_segs_in: u32,

@@ -37,7 +37,6 @@ pub(crate) struct Wan {
     /// At each site.
     gateways: u32,
     block_udp: bool,
-    udp_limit: Option<Rate>,
 }
 
 /// Where one site meets the wide area.
@@ -105,7 +104,6 @@ impl Wan {
             open: options.open,
             gateways: options.topology.gateways.count,
             block_udp: options.block_udp,
-            udp_limit: options.udp_mbit.map(Rate::from_mbit),
         });
         for (index, site) in sites.iter().enumerate() {
             let wan = wan.clone();

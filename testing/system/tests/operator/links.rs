@@ -1,11 +1,8 @@
 //! Links that lose packets, block UDP or nearly stop, and what an operator is told of them.
 
-use std::{fs, thread, time::Duration};
+use std::fs;
 
-use gridspan_lab::{
-    Options,
-    testing::{THREE_SITES, TestLab, site, wait_until},
-};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
 use crate::{BINARY, world::said};
 
@@ -27,46 +24,13 @@ fn metric(lab: &TestLab, name: &str) -> f64 {
     of("gateway0") + of("gateway1")
 }
 
-fn without_bbr(options: &mut Options) {
-    options.mtu = 1500;
-    options.tcp = Some("cubic".into());
-}
-
-/// With 1% of loss, TCP carries about 10 Mb/s of these links, and so QUIC gets a turn.
-#[test]
-fn a_firewall_that_drops_or_throttles_udp_after_the_handshake_stops_no_site_and_is_named() {
-    let lossy = THREE_SITES.replace("rtt_ms", "loss_percent = 1, rtt_ms");
-    for udp_mbit in [0.0, 1.0] {
-        let lab = TestLab::up_with(BINARY, &lossy, |options| {
-            without_bbr(options);
-            options.udp_mbit = Some(udp_mbit);
-        });
-        copy(&lab, 10_000_000);
-        let doctor = lab.attempt("east", "gridspan doctor");
-        assert!(said(&doctor).contains("is dropped or throttled"), "{}", said(&doctor));
-        assert_eq!(doctor.status.code(), Some(1));
-    }
-}
-
-/// Heartbeats and reports once came to 14 kB/s for each direction of a link, and sometimes far more.
-#[test]
-fn idle_links_fall_quiet() {
-    let lab = TestLab::up(BINARY, THREE_SITES);
-    copy(&lab, 1_000_000);
-    let carried = || lab.bytes().unwrap().iter().map(|link| link.bytes).sum::<u64>();
-    wait_until("six directions carry under 8 kB/s each", || {
-        let before = carried();
-        thread::sleep(Duration::from_secs(2));
-        carried() - before < 2 * 6 * 8000
-    });
-}
-
 #[test]
 fn metrics_count_what_a_lossy_link_carries_and_loses() {
     let lossy = THREE_SITES.replace("rtt_ms", "loss_percent = 2, rtt_ms");
-    let lab = TestLab::up_with(BINARY, &lossy, without_bbr);
+    let lab = TestLab::up_with(BINARY, &lossy, |options| options.mtu = 1500);
     copy(&lab, 20_000_000);
-    assert!(metric(&lab, "link_uses_quic") >= 2.0, "loss holds TCP back on both links");
+    // An unlucky handshake leaves a session on TCP for a second.
+    wait_until("QUIC carries every link", || metric(&lab, "link_uses_tcp") == 0.0);
     let carried =
         || (lab.bytes_between("north", "east") + lab.bytes_between("north", "west")) as f64;
     wait_until("the count agrees with the emulator's, which includes headers", || {

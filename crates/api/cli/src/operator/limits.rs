@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridspan_model::{LinkTraffic, Network, Rate, Role};
+use gridspan_model::{Network, Rate, Role};
 use gridspan_protocol::health::{GatewayHealth, Health};
 
 /// A socket should hold what arrives while its process waits this long for a core.
@@ -16,10 +16,6 @@ const CORES_PER_GBIT_WITHOUT_AES: f64 = 2.0;
 /// A link shorter than this joins processes of one machine or one room, and is as fast as they are.
 const WIDE_AREA: Duration = Duration::from_millis(1);
 
-const UDP_REMEDY: &str = "let UDP through to the gateways' TCP port, unthrottled and at both ends, and take \
-    out any `udp = false` in gridspan.toml; or as root, `modprobe tcp_bbr` and add bbr to \
-    net.ipv4.tcp_allowed_congestion_control";
-
 /// A trouble, in which `{who}` stands for the gateways that have it, and its remedy.
 pub type Limit = (String, String);
 
@@ -27,44 +23,26 @@ pub fn of(member: &Health, network: &Network) -> Vec<Limit> {
     let Some(host) = &member.gateway else { return Vec::new() };
     let mut network = network.clone();
     network.links.retain(|link| link.round_trip >= WIDE_AREA);
-    let checks = [blocked_udp, buffers, processor, machines];
+    let checks = [transport, buffers, processor, machines];
     checks.iter().filter_map(|check| check(member, host, &network)).collect()
 }
 
-/// Only a host that lacks BBR needs UDP.
-fn blocked_udp(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {
-    let is_blocked = |link: &LinkTraffic| link.udp_is_blocked && !link.udp_is_throttled;
-    let sites = sites_where(member, host, network, |link| link.lacks_bbr && is_blocked(link))?;
-    let trouble = format!(
-        "UDP does not get through from {{who}} to {sites}, and TCP may not use BBR there, so any \
-         loss slows those links severely"
-    );
-    Some((trouble, UDP_REMEDY.into()))
-}
-
-/// Unlike the limits, this may be a problem: it is true if the host needs UDP.
-pub fn throttled_udp(member: &Health, network: &Network) -> Option<(Limit, bool)> {
-    let host = member.gateway.as_ref()?;
-    let sites = sites_where(member, host, network, |link| link.udp_is_throttled)?;
-    let trouble = format!(
-        "UDP from {{who}} to {sites} is dropped or throttled after QUIC's handshake, so TCP \
-         carries those links"
-    );
-    let needs_udp = host.links.values().any(|link| link.udp_is_throttled && link.lacks_bbr);
-    Some(((trouble, UDP_REMEDY.into()), needs_udp))
-}
-
-/// The sites to which the gateway's link passes the test, if there are any.
-fn sites_where(
-    member: &Health,
-    host: &GatewayHealth,
-    network: &Network,
-    test: impl Fn(&LinkTraffic) -> bool,
-) -> Option<String> {
-    let is_linked = |to| network.link(member.peer.site, to).is_some();
-    let links = host.links.iter().filter(|(to, link)| test(link) && is_linked(**to));
-    let sites: Vec<String> = links.map(|(to, _)| to.to_string()).collect();
-    (!sites.is_empty()).then(|| sites.join(", "))
+fn transport(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {
+    let is_wide = |to| network.link(member.peer.site, to).is_some();
+    let over_tcp = || host.links.iter().filter(|(to, link)| link.uses_tcp && is_wide(**to));
+    let sites: Vec<String> = over_tcp().map(|(to, _)| to.to_string()).collect();
+    let mut trouble = format!("UDP does not get through from {{who}} to {}", sites.join(", "));
+    let mut remedy = "let UDP through to the gateways' TCP port, at both ends, and take out any \
+                      `udp = false` in gridspan.toml"
+        .to_owned();
+    if over_tcp().any(|(_, link)| link.lacks_bbr) {
+        trouble += ", and TCP may not use BBR there, so any loss slows those links severely";
+        remedy += "; or as root, `modprobe tcp_bbr` and add bbr to \
+                   net.ipv4.tcp_allowed_congestion_control";
+    } else {
+        trouble += ", so TCP carries those links, and resends more";
+    }
+    (!sites.is_empty()).then_some((trouble, remedy))
 }
 
 fn buffers(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {

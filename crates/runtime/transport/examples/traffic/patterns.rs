@@ -81,7 +81,7 @@ impl Gateway {
         let cell = |(to, link): (Site, LinkTraffic)| {
             let resent = 100.0 * link.resent_bytes as f64 / link.delivered_bytes as f64;
             let (megabytes, silences) = (link.delivered_bytes / 1_000_000, link.silences);
-            let over = if link.uses_quic { " over QUIC" } else { "" };
+            let over = if link.uses_tcp { " over TCP" } else { "" };
             format!(" {to} {megabytes} MB{over} ({resent:.1}% resent, {silences} silences)")
         };
         self.fabric.traffic().into_iter().map(cell).collect()

@@ -1,29 +1,32 @@
-//! One link's congestion controller, which sets the pace of a pair of gateways on either transport.
+//! One link's congestion controller.
 //!
-//! It keeps one rate. While bytes wait and the link shows no queue, the rate grows, faster and faster.
-//! While bytes wait and a queue stands, the link is full, so the rate is what the link delivers, and
-//! the pace is enough below that to drain the queue. So random loss costs only the lost bytes, and
-//! control traffic hardly waits. A sender that is short of bytes learns nothing, and lowers nothing.
+//! It follows delay, as FAST TCP does: the window settles where a few milliseconds of bytes stand
+//! in the link's queue. So random loss costs only the lost bytes, control traffic hardly waits, and
+//! gateways that share a bottleneck share it evenly. Four things are added to that law:
 //!
-//! Loss far above the link's usual also means that it is full, for buffers too small to show delay.
-//! A queue that does not drain is somebody else's: see `competition`.
+//! - while there is no queue at all the window grows faster and faster, which is also its start-up;
+//! - loss far above the link's usual cuts it to what was delivered, for buffers too small to show delay;
+//! - where somebody else's TCP fills the link, a second window competes with it (`competition`);
+//! - where loss limits somebody else's TCP, a ceiling on the pace keeps the queue empty (`headroom`).
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
 use super::{
-    History, Sample, Siblings, between,
+    History, Sample, Siblings,
     competition::{Competition, Observation},
-    faster, scaled, share, slower, total,
+    headroom::{Headroom, HeadroomObservation},
+    scaled, share, slower, total,
 };
 
-/// Until the link has been measured: 16 Mb/s.
-const INITIAL_RATE: Rate = Rate { bytes_per_second: 2e6 };
+/// As much as a new TCP connection sends at once in jumbo frames, and on a long link 8 Mb/s.
+const INITIAL_WINDOW_BYTES: u64 = 64_000;
+const INITIAL_RATE: Rate = Rate { bytes_per_second: 1e6 };
 
-/// All of a link's pairs of gateways together never go slower than this, 0.25 Mb/s.
-pub const LEAST_RATE: Rate = Rate { bytes_per_second: 31_250.0 };
-
+/// The least that all of a link's pairs of gateways have in flight together. A pair whose part is
+/// less than a packet keeps to it by its pace.
+const LEAST_WINDOW_PACKETS: f64 = 2.0;
 /// 3 Gb/s for a round trip of 150 ms. Bounds what a relay holds for resending.
 pub const MOST_WINDOW_BYTES: u64 = 64 << 20;
 
@@ -31,50 +34,64 @@ pub const MOST_WINDOW_BYTES: u64 = 64 << 20;
 /// which ignores late wake-ups and delayed acknowledgements.
 const SHORTEST_ROUND: Duration = Duration::from_millis(50);
 
-/// On a thin link a round lasts this many packets, since fewer show neither a rate nor its loss.
-const PACKETS_IN_A_ROUND: u64 = 8;
+/// Delay up to this is not taken for a queue.
+const NOISE: Duration = Duration::from_millis(3);
 
-/// More delay than this, and two packets' time, is a queue. The pace drains it to half as much.
-const TARGET_QUEUE: Duration = Duration::from_millis(8);
+/// The queue that a pair aims for: the first of these at the link's best rate, but no more than the
+/// second at its own present rate.
+const OWN_QUEUE: Duration = Duration::from_millis(2);
+const MOST_OWN_QUEUE: Duration = Duration::from_millis(12);
 
-/// The growth in the first round without a queue. It doubles each round, until the rate does.
-const FIRST_GROWTH: f64 = 0.01;
+/// The part of the window's error that is corrected in a round. More would oscillate.
+const RESPONSE: f64 = 0.5;
 
-/// The rate grows only while it is less than this many times what is being delivered.
+/// The growth in the first round without a queue. It doubles each round, until the window does.
+const FIRST_GROWTH: f64 = 1.0 / 16.0;
+
+/// Growth does not gather speed this near the link's known rate, where a queue is about to show.
+const NEAR_KNOWN: Range<f64> = 0.8..1.3;
+
+/// The window grows only while it is less than this many times what is being delivered.
 const MOST_AHEAD: f64 = 1.8;
 
-/// On a full link, a pair of gateways is given this part of what it lacks of an equal share.
-const FAIRNESS: f64 = 0.1;
+/// Packets leave this much faster than one window a round trip, so that the window is what binds.
+const PACING_GAIN: f64 = 1.05;
 
 /// Packets larger than Ethernet's ordinary ones are used as far as each takes no longer than this.
 const PACKET_TIME: Duration = Duration::from_millis(4);
-pub const ORDINARY_PACKET_BYTES: u64 = 1472;
+const ORDINARY_PACKET_BYTES: u64 = 1472;
 
-/// A buffer has overflowed if loss is beyond twice the usual, this part of all packets, and so many.
+/// Loss is congestion beyond twice the usual, this part of all bytes, and this many packets.
 const LOSS_MARGIN: f64 = 0.02;
 const LOSS_MARGIN_PACKETS: f64 = 3.0;
-
 /// The usual loss is a mean over about this many packets.
 const LOSS_MEMORY_PACKETS: f64 = 1000.0;
+/// How many rounds the window stays put after such loss. Longer if it comes again without a queue
+/// to warn of it, since each new try then costs packets.
+const HOLD_ROUNDS: u32 = 3;
+const HOLD_ROUNDS_WITHOUT_WARNING: u32 = 20;
 
-/// Where a full link gives no warning, or does harm, the rate is cut to this part of full.
-const HEADROOM: f64 = 0.92;
+/// A window says nothing of the link while less than this part of it is in use.
+const IN_USE: f64 = 0.25;
 
-/// On a link with this much loss, other people's TCP is limited by its round trip. So if that is
-/// short, the link counts as full once it has grown by this part.
+/// From this much usual loss on, other people's TCP is limited by its round trip, and any queue
+/// slows it. So on a link shorter than this, the noise and the queue above are scaled down.
 const LOSSY: f64 = 0.002;
-const HARMFUL_QUEUE: f64 = 0.07;
+const LONG_LINK: Duration = Duration::from_millis(80);
+const LEAST_SCALE: f64 = 0.05;
+/// Below this scale that is not enough, and the link is kept short of full.
+const HEADROOM_SCALE: f64 = 0.5;
 
-/// A round trip that has stayed above the least for this long is the path's new length.
+/// A round trip that has stayed far above the least for this long is the path's new length, also
+/// where only bytes that yield are sent.
 const PATH_MEMORY: Duration = Duration::from_secs(120);
 
-/// What a pair of gateways must keep to.
+/// The window and the pace that a pair of gateways must keep to.
 #[derive(Clone, Copy)]
 pub struct Allowance {
-    /// Resent bytes count too.
-    pub pace: Rate,
-    /// The most that QUIC may have unacknowledged. It binds only if the link stalls or falls.
+    /// The most that may be unacknowledged.
     pub window_bytes: u64,
+    pub pace: Rate,
 }
 
 impl Allowance {
@@ -95,34 +112,25 @@ pub struct LinkContext {
     pub yields: bool,
     /// An uplink at one end is full of Gridspan's own bytes.
     pub crowded: bool,
-    /// The capacity of the other direction.
-    pub reverse: Option<Rate>,
-    /// How much late wake-ups or delayed acknowledgements may have added to a round trip.
+    /// How late this process has lately been woken. Round trips mean less on a busy machine.
     pub lateness: Duration,
 }
 
-/// Decides how fast one pair of gateways sends, from what became of the bytes sent so far.
+/// Decides how much one pair of gateways sends, from what became of the bytes sent so far.
 pub struct Controller {
     /// With empty queues.
     round_trip: Duration,
     /// The least round trip of late, and since when that is.
     recent_least: (Duration, Time),
     queue: Duration,
-    /// More than this is a queue that must be drained.
-    target: Duration,
-    round: Duration,
-    rate: Rate,
-    /// For bytes that need not yield to a competitor.
-    least_pace: Rate,
+    has_queue: bool,
+    window_bytes: f64,
     growth: f64,
-    /// When the link was last full, and what all its pairs of gateways delivered then.
-    full: Option<(Time, Rate)>,
-    /// The least queue since then, which may be only the timers' offset.
-    least_queue: Duration,
-    /// When the queue was last far beyond its target.
-    flooded_at: Option<Time>,
+    hold_until: Time,
+    loss_seen: bool,
     usual_loss: f64,
     competition: Competition,
+    headroom: Headroom,
 }
 
 impl Controller {
@@ -131,16 +139,14 @@ impl Controller {
             round_trip,
             recent_least: (Duration::MAX, now),
             queue: Duration::ZERO,
-            target: TARGET_QUEUE,
-            round: SHORTEST_ROUND.max(round_trip),
-            rate: INITIAL_RATE,
-            least_pace: Rate::default(),
+            has_queue: false,
+            window_bytes: INITIAL_WINDOW_BYTES.max(INITIAL_RATE.bytes_in(round_trip)) as f64,
             growth: 1.0,
-            full: None,
-            least_queue: Duration::ZERO,
-            flooded_at: None,
+            hold_until: now,
+            loss_seen: false,
             usual_loss: 0.0,
             competition: Competition::default(),
+            headroom: Headroom::default(),
         }
     }
 
@@ -152,189 +158,186 @@ impl Controller {
         self.queue
     }
 
-    pub fn has_queue(&self) -> bool {
-        self.queue > self.target
-    }
-
-    pub fn is_competing(&self) -> bool {
-        self.least_pace > Rate::default()
-    }
-
-    /// What the link delivers when it is full, if it still is, or has been within the last round.
-    pub fn full_rate(&self, now: Time) -> Option<Rate> {
-        let (at, rate) = self.full?;
-        (now - at <= self.round).then_some(rate)
+    /// Whether the link has shown that it takes no more.
+    pub fn is_link_full(&self, now: Time) -> bool {
+        self.has_queue || now < self.hold_until || self.headroom.ceiling().is_some()
     }
 
     pub fn allowance(&self, yields: bool) -> Allowance {
-        let excess = if self.has_queue() { self.queue - self.target / 2 } else { Duration::ZERO };
-        // In two rounds, since the queue shows one round late.
-        let draining = scaled(self.rate, 1.0 - excess.div_duration_f64(self.round * 2));
-        let pace = if yields { draining } else { faster(draining, self.least_pace) };
-        let window_bytes = pace.bytes_in(self.round_trip + self.round + self.target);
-        Allowance { pace, window_bytes: window_bytes.min(MOST_WINDOW_BYTES) }
+        let window =
+            self.window_bytes.max(if yields { 0.0 } else { self.competition.window_bytes() });
+        let window_bytes = (window as u64).min(MOST_WINDOW_BYTES);
+        let pace = scaled(Rate::of(window_bytes, self.delay()), PACING_GAIN);
+        let ceiling = self.headroom.ceiling().filter(|_| !self.competition.is_on_trial());
+        Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)) }
     }
 
-    /// Acts on the latest sample. `best`, `capacity` and `available` are what the link has been found to carry.
+    fn delay(&self) -> Duration {
+        (self.round_trip + self.queue).max(Duration::from_millis(1))
+    }
+
+    fn round(&self) -> Duration {
+        self.delay().max(SHORTEST_ROUND)
+    }
+
+    /// Acts on the latest sample. `best` and `available` are what the link has been found to carry.
     pub fn update(
         &mut self,
         history: &History,
         best: Rate,
-        (capacity, available): (Option<Rate>, Option<Rate>),
+        available: Option<Rate>,
         context: LinkContext,
     ) {
+        let Some(least) = history.least_round_trip(SHORTEST_ROUND) else { return };
         let (previous, sample) = history.last_step();
+        let rounds = (sample.at - previous.at).div_duration_f64(self.round()).min(1.0);
+        let rate = history.rate_over(self.round());
+        // A packet's own time on the link is no queue.
+        let packet_time =
+            available.unwrap_or(self.allowance(true).pace).time_for(sample.packet_bytes);
+        let short = self.round_trip.div_duration_f64(LONG_LINK).clamp(LEAST_SCALE, 1.0);
+        let scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
+        let noise = (NOISE + context.lateness).mul_f64(scale) + packet_time;
+        self.note_round_trip(sample.at, least, noise);
+        let long_queue = self.queue > noise + MOST_OWN_QUEUE;
+        let congested = self.note_loss(history, long_queue);
+        let held_back = history.mostly(self.round(), |sample| sample.held_back);
+        let used_bytes = rate.bytes_in(self.delay()) as f64;
         let part = context.siblings.equal_part();
-        let least = history.least_round_trip(SHORTEST_ROUND);
-        if let Some(least) = least {
-            self.note_round_trip(sample, least, capacity, context);
-        } else if history.always(self.round, |it| !it.held_back && !it.blocked) {
-            self.queue = Duration::ZERO;
-        }
-        let rounds = (sample.at - previous.at).div_duration_f64(self.round).min(1.0);
-        let is_pressed = history.always(self.round, |it| it.held_back || it.blocked);
-        let overflows = self.note_loss(history, context.siblings);
-        if overflows || (is_pressed && self.has_queue() && least.is_some()) {
-            self.follow_full_link(history, rounds, context.siblings);
-        } else if is_pressed && self.slows_others(history, best) {
-            self.follow_full_link(history, 1.0, context.siblings);
-        } else if !self.has_queue() {
-            let known = available.map_or(INITIAL_RATE, |rate| scaled(rate, part));
-            if history.mostly(self.round, |it| it.held_back || it.blocked) {
-                self.grow(history, rounds, known);
+        if congested {
+            let fitting_bytes = if long_queue {
+                // The buffer is full, and heartbeats are lost until it drains.
+                rate.bytes_in(self.round_trip + noise) as f64
             } else {
-                // A link with little to send starts again at its known rate, whatever squeezed it last.
-                self.rate = faster(self.rate, known);
-            }
-        }
-        self.rate = faster(self.rate, scaled(LEAST_RATE, part));
-
-        let may_compete = !(context.crowded || context.yields) && available.is_some();
-        if overflows || self.is_drained() || !may_compete {
-            self.competition = Competition::default();
-        } else if is_pressed && !sample.only_spare {
-            let seen = Observation {
-                rounds,
-                delay: self.round_trip + self.queue,
-                delivered: history.link_rate_over(self.round),
-                best,
+                // It may have been an outage, so the window at most halves in a round.
+                used_bytes.max(self.window_bytes / rounds.exp2())
             };
-            self.round_trip = self.competition.observe(seen).unwrap_or(self.round_trip);
+            self.window_bytes = self.window_bytes.min(fitting_bytes);
+            self.hold(sample.at);
+        } else if self.competition.is_on_trial() {
+            // The trial's queue is no reason to shrink.
+        } else if held_back || used_bytes >= IN_USE * self.window_bytes {
+            let own_bytes =
+                best.bytes_in(OWN_QUEUE.mul_f64(scale)).min(rate.bytes_in(MOST_OWN_QUEUE));
+            let proven_bytes = history.rate_over(SHORTEST_ROUND).bytes_in(self.delay() + noise);
+            let may_grow = held_back
+                && sample.at >= self.hold_until
+                && self.window_bytes
+                    < MOST_AHEAD * proven_bytes.max(sample.packet_bytes * 2) as f64;
+            let offered = total([self.allowance(true).pace, context.siblings.rate].into_iter());
+            let of_known =
+                offered.bytes_per_second / available.unwrap_or_default().bytes_per_second;
+            if NEAR_KNOWN.contains(&of_known) {
+                self.growth = FIRST_GROWTH;
+            }
+            let packet_part_bytes = (sample.packet_bytes as f64 * part) as u64;
+            self.follow_delay(rounds, noise, own_bytes + packet_part_bytes, may_grow);
+        } else if let Some(available) = available.filter(|_| !self.has_queue) {
+            // An idle link starts again at its known rate, whatever squeezed it last.
+            let known_bytes = scaled(available, part).bytes_in(self.round_trip + noise);
+            self.window_bytes = self.window_bytes.max(known_bytes as f64);
         }
-        let least = self.competition.least_pace();
-        self.least_pace = scaled(least, share::part(self.least_pace, context.siblings, least));
-    }
+        let least_bytes = LEAST_WINDOW_PACKETS * sample.packet_bytes as f64 * part;
+        self.window_bytes = self.window_bytes.clamp(least_bytes, MOST_WINDOW_BYTES as f64);
 
-    /// Behind a competitor the queue stays close to the target, since that takes whatever is given up.
-    fn is_drained(&self) -> bool {
-        self.queue < self.target * 3 / 4
-    }
-
-    fn slows_others(&self, history: &History, best: Rate) -> bool {
-        // So short a queue may be only noise, which must not cut the rate again and again.
-        if history.link_rate_over(self.round) < scaled(best, HEADROOM.powi(4)) {
-            return false;
+        let share = scaled(best, share::part(rate, context.siblings, best));
+        if scale >= HEADROOM_SCALE {
+            self.headroom = Headroom::default();
+        } else if held_back {
+            let (delay, has_queue, delivered) =
+                (self.delay(), self.has_queue, history.rate_over(self.round() * 3));
+            self.headroom.observe(HeadroomObservation {
+                rounds,
+                delay,
+                noise,
+                has_queue,
+                delivered,
+                share,
+            });
         }
-        let now = history.latest().at;
-        let has_grown = self.queue > self.least_queue + self.round_trip.mul_f64(HARMFUL_QUEUE);
-        let has_settled = self.full.is_none_or(|(at, _)| now - at > self.round * 2);
-        self.usual_loss >= LOSSY && self.round_trip < TARGET_QUEUE * 5 && has_grown && has_settled
+
+        let may_compete = !context.crowded && available.is_some();
+        let link_rate = history.link_rate_over(self.round() * 4);
+        let part_of_best = link_rate.bytes_per_second / best.bytes_per_second.max(1.0);
+        let longer_path = self.competition.longer_path(part_of_best);
+        if let Some(round_trip) = longer_path {
+            (self.round_trip, self.queue) = (round_trip, self.delay().saturating_sub(round_trip));
+        }
+        let is_over = self.competition.is_competing() && !(self.has_queue && may_compete);
+        if is_over || longer_path.is_some() {
+            // Until a queue shows again, all bytes may have what those that competed had.
+            self.window_bytes = self.window_bytes.max(self.competition.end().min(used_bytes));
+        }
+        self.competition.observe(Observation {
+            rounds,
+            has_queue: self.has_queue,
+            wants_more: may_compete && held_back && !sample.only_spare && !context.yields,
+            excess_loss: history.loss_over(self.round() * 4) - self.usual_loss,
+            lost: sample.lost_bytes > previous.lost_bytes,
+            part_of_best,
+            equal_part: part,
+            delay: self.delay(),
+            window_bytes: self.window_bytes,
+            best_window_bytes: scaled(best, part).bytes_in(self.delay()) as f64,
+        });
     }
 
-    fn note_round_trip(
-        &mut self,
-        sample: Sample,
-        least: Duration,
-        capacity: Option<Rate>,
-        context: LinkContext,
-    ) {
-        let (recent, since) = self.recent_least;
-        self.recent_least.0 = recent.min(least);
-        if sample.at - since >= PATH_MEMORY {
-            if recent > self.round_trip + self.target {
+    fn note_round_trip(&mut self, now: Time, least: Duration, noise: Duration) {
+        let (recent, since) = (self.recent_least.0.min(least), self.recent_least.1);
+        self.recent_least = (recent, since);
+        if now - since >= PATH_MEMORY {
+            if recent > self.round_trip + noise * 2 + MOST_OWN_QUEUE {
                 self.round_trip = recent;
             }
-            self.recent_least = (least, sample.at);
+            self.recent_least = (least, now);
         }
         self.round_trip = self.round_trip.min(least);
         self.queue = least - self.round_trip;
-        // A round trip holds the queues of both directions. If they had different targets, the one
-        // with the longer would squeeze the other out.
-        let link_rate = capacity.unwrap_or(INITIAL_RATE);
-        let thinner = slower(link_rate, context.reverse.unwrap_or(link_rate));
-        let packet_time = faster(thinner, LEAST_RATE).time_for(2 * sample.packet_bytes);
-        self.target = TARGET_QUEUE + packet_time + context.lateness;
-        let packets =
-            faster(link_rate, LEAST_RATE).time_for(PACKETS_IN_A_ROUND * sample.packet_bytes);
-        self.least_queue = self.least_queue.min(self.queue);
-        if self.queue > self.target + TARGET_QUEUE {
-            self.flooded_at = Some(sample.at);
-        }
-        self.round = least.max(SHORTEST_ROUND).max(packets);
+        self.has_queue = self.queue >= noise;
     }
 
     /// Returns whether the last round lost far more than this link usually does.
-    fn note_loss(&mut self, history: &History, siblings: Siblings) -> bool {
-        let (previous, sample) = history.last_step();
-        let packets_since = |from: Sample| {
-            let count = |bytes: u64| bytes as f64 / sample.largest_packet_bytes as f64;
+    fn note_loss(&mut self, history: &History, long_queue: bool) -> bool {
+        let ((previous, sample), start) = (history.last_step(), history.before(self.round()));
+        let packets = |from: &Sample| {
+            let count = |bytes: u64| bytes as f64 / sample.packet_bytes as f64;
             let lost = count(sample.lost_bytes - from.lost_bytes);
             (lost, lost + count(sample.delivered_bytes - from.delivered_bytes))
         };
-        let excusable = 2.0 * self.usual_loss + LOSS_MARGIN;
-        // Loss is noticed late, so it is put down to a full buffer for a while after that has drained.
-        let was_flooded = self.flooded_at.is_some_and(|at| sample.at - at <= self.round * 2);
-        // Only loss that neither a growing rate nor a full buffer can have caused is the link's own.
-        let offered = total([self.rate, siblings.rate].into_iter());
-        let has_room = !sample.held_back || self.full.is_some_and(|(_, full)| offered <= full);
-        if !was_flooded && (has_room || (self.has_queue() && self.queue < TARGET_QUEUE * 3)) {
-            let (lost, all) = packets_since(previous);
-            let lost = lost.min(all * excusable + 1.0);
+        let (lost, all) = packets(&start);
+        let margin = if long_queue { 1.0 } else { LOSS_MARGIN_PACKETS };
+        let congested = lost > (2.0 * self.usual_loss + LOSS_MARGIN) * all + margin;
+        // Only loss that neither a growing window nor a full queue can have caused is the link's
+        // own.
+        if !long_queue && (self.is_link_full(sample.at) || !sample.held_back) {
+            let (lost, all) = packets(&previous);
+            let lost = lost.min(all * (2.0 * self.usual_loss + LOSS_MARGIN) + 1.0);
             self.usual_loss += (lost - self.usual_loss * all) / all.max(LOSS_MEMORY_PACKETS);
         }
-        let (lost, all) = packets_since(history.before(self.round));
-        lost > all * excusable + LOSS_MARGIN_PACKETS && (self.has_queue() || !was_flooded)
+        congested
     }
 
-    /// Takes the rate from what the link delivers.
-    fn follow_full_link(&mut self, history: &History, rounds: f64, siblings: Siblings) {
-        let sample = history.latest();
-        let link_rate = history.link_rate_over(self.round);
-        // A pair with a small part is given a little more, at the cost of those that fill the queue.
-        let own = history.rate_over(self.round);
-        let equal = scaled(link_rate, siblings.equal_part());
-        let mut rate = faster(own, between(own, equal, FAIRNESS));
-        if self.has_queue() {
-            rate = scaled(rate, 1.0 / (1.0 - self.usual_loss));
-        } else {
-            // It may have been an outage, so the rate at most halves in a round.
-            rate = faster(scaled(rate, HEADROOM), scaled(self.rate, (-rounds).exp2()));
-        }
-        // A few packets more or less in a round are only chance, but a long queue cannot wait.
-        let packets = self.rate.bytes_in(self.round) as f64 / sample.packet_bytes as f64;
-        let weight = if self.queue > self.target * 2 {
-            1.0
-        } else {
-            packets * rounds / PACKETS_IN_A_ROUND as f64
-        };
-        self.rate = between(self.rate, rate, weight.min(1.0));
-        self.full = Some((sample.at, faster(link_rate, scaled(self.rate, 1.0 - self.usual_loss))));
-        self.growth = FIRST_GROWTH;
-        self.least_queue = self.queue;
+    fn hold(&mut self, now: Time) {
+        let since_hold = now - self.hold_until;
+        let again =
+            !since_hold.is_zero() && since_hold < self.round() * HOLD_ROUNDS_WITHOUT_WARNING;
+        let unwarned = again && self.loss_seen && !self.has_queue;
+        let rounds = if unwarned { HOLD_ROUNDS_WITHOUT_WARNING } else { HOLD_ROUNDS };
+        self.hold_until = self.hold_until.max(now + self.round() * rounds);
+        (self.growth, self.loss_seen) = (FIRST_GROWTH, true);
     }
 
-    /// Pairs below `known`, their equal part, grow by as much as if they had it, and so catch up.
-    fn grow(&mut self, history: &History, rounds: f64, known: Rate) {
-        let most = scaled(history.rate_over(self.round), MOST_AHEAD);
-        let step = scaled(faster(self.rate, known), (1.0 + self.growth).powf(rounds) - 1.0);
-        let grown = total([self.rate, step].into_iter());
-        self.rate = faster(self.rate, slower(grown, most));
-        // Growth does not gather speed close to the rate at which the link was last full.
-        let link_rate = history.link_rate_over(self.round);
-        let is_near = |(_, full)| {
-            (scaled(full, HEADROOM.powi(2))..scaled(full, 1.0 + FIRST_GROWTH)).contains(&link_rate)
-        };
-        if !self.full.is_some_and(is_near) && self.is_drained() {
+    fn follow_delay(&mut self, rounds: f64, noise: Duration, own_bytes: u64, may_grow: bool) {
+        if self.has_queue {
+            // The queue shows a round late, so the last round's growth was too much.
+            self.window_bytes *= (1.0 + FIRST_GROWTH) / (1.0 + self.growth);
+            self.growth = FIRST_GROWTH;
+            let without_queue = (self.round_trip + noise).div_duration_f64(self.delay());
+            let error = self.window_bytes * (without_queue - 1.0) + own_bytes as f64;
+            self.window_bytes += RESPONSE * rounds * if may_grow { error } else { error.min(0.0) };
+        } else if may_grow {
+            let steady = RESPONSE * rounds * own_bytes as f64;
+            self.window_bytes = self.window_bytes * (1.0 + self.growth).powf(rounds) + steady;
             self.growth = (self.growth * rounds.exp2()).min(1.0);
         }
     }

@@ -4,8 +4,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
-use super::{scaled, total};
-
 /// Covers the longest span that anybody asks for.
 const KEPT: Duration = Duration::from_secs(3);
 
@@ -22,36 +20,24 @@ pub struct Sample {
     /// Acknowledged since the link came up, in or out of order.
     pub delivered_bytes: u64,
     pub lost_bytes: u64,
-    /// All that has been sent, with acknowledgements and headers.
-    pub wire_bytes: u64,
-    /// The size of most packets, and of the largest. QUIC sends small ones on a thin link.
+    /// All that QUIC has sent, with its acknowledgements and headers. Zero over TCP.
+    pub datagram_bytes: u64,
     pub packet_bytes: u64,
-    pub largest_packet_bytes: u64,
     /// The least since the previous sample, if anything was acknowledged.
     pub round_trip: Option<Duration>,
     /// The controller makes bytes wait, and not a cap, the kernel or a busy processor.
     pub held_back: bool,
-    /// The transport makes bytes wait: TCP's windows are full, or QUIC gets no answer.
+    /// TCP's own windows make bytes wait.
     pub blocked: bool,
     /// All that waits can yield to other traffic.
     pub only_spare: bool,
-    /// Set by the history: what the link delivers, if the controller has found it full.
-    pub full_rate: Option<Rate>,
+    /// Set by the history: the controller found the link full.
+    pub link_full: bool,
     /// Set by the history: what the other pairs of gateways on the link have delivered.
     pub sibling_bytes: u64,
 }
 
 impl Sample {
-    /// Adds what another connection has sent.
-    pub fn with_counters_of(self, other: Self) -> Self {
-        Self {
-            delivered_bytes: self.delivered_bytes + other.delivered_bytes,
-            lost_bytes: self.lost_bytes + other.lost_bytes,
-            wire_bytes: self.wire_bytes + other.wire_bytes,
-            ..self
-        }
-    }
-
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
     }
@@ -72,13 +58,12 @@ impl History {
         sample.delivered_bytes = sample.delivered_bytes.max(latest.delivered_bytes);
         sample.lost_bytes = sample.lost_bytes.max(latest.lost_bytes);
         sample.packet_bytes = sample.packet_bytes.max(SMALLEST_PACKET_BYTES);
-        sample.largest_packet_bytes = sample.largest_packet_bytes.max(sample.packet_bytes);
         while self.0.pop_front_if(|old| latest.at - old.at > KEPT).is_some() {}
         self.0.push_back(sample);
     }
 
-    pub fn note_full(&mut self, full_rate: Option<Rate>) {
-        self.0.back_mut().expect("it is never empty").full_rate = full_rate;
+    pub fn note_full(&mut self, link_full: bool) {
+        self.0.back_mut().expect("it is never empty").link_full = link_full;
     }
 
     pub fn latest(&self) -> Sample {
@@ -112,19 +97,15 @@ impl History {
         Rate::of(bytes(end) - bytes(start), end.at - start.at)
     }
 
-    /// The mean of what the link delivered at those times in the span at which it was full.
-    pub fn full_rate_over(&self, span: Duration) -> Option<Rate> {
-        let rates = || self.within(span).filter_map(|sample| sample.full_rate);
-        let count = rates().count();
-        (count > 0).then(|| scaled(total(rates()), 1.0 / count as f64))
+    /// The part of the bytes that was lost, not counting one packet.
+    pub fn loss_over(&self, span: Duration) -> f64 {
+        let (start, end) = (self.before(span), self.latest());
+        let lost_bytes = (end.lost_bytes - start.lost_bytes).saturating_sub(end.packet_bytes);
+        lost_bytes as f64 / (lost_bytes + end.delivered_bytes - start.delivered_bytes).max(1) as f64
     }
 
     pub fn least_round_trip(&self, span: Duration) -> Option<Duration> {
         self.within(span).filter_map(|sample| sample.round_trip).min()
-    }
-
-    pub fn always(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
-        self.within(span).all(test)
     }
 
     pub fn mostly(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {

@@ -1,9 +1,9 @@
 //! One link's controller, and the capacity that its work shows.
 //!
-//! Time is cut into slots. A slot in which the link was full shows the capacity, and the estimate is
-//! the median of the last few. Any other slot shows only a lower bound, and can only raise it. Where
-//! the link gives way to other traffic, a slot shows only its present share. Rates are those of all
-//! the pairs of gateways on the link together.
+//! Time is cut into slots. A slot in which the controller held bytes back from a full link shows
+//! the capacity, and the estimate is the median of the last few. Any other slot shows only a lower
+//! bound, and can only raise it. Where the link gives way to other traffic, a slot shows only its
+//! present share. Rates are those of all the pairs of gateways on the link together.
 
 use std::time::Duration;
 
@@ -26,12 +26,9 @@ const RISE: f64 = 1.05;
 /// A probe is over when the rate has stopped growing for a round trip, or this if it is longer.
 const SETTLING: Duration = Duration::from_millis(150);
 
-/// TCP's own windows are taken for the link's limit after so long, which outlasts its slow start.
-const BLOCKED_FOR: Duration = Duration::from_millis(1500);
-
 /// Heartbeats and reports come to less than this, 0.2 Mb/s. A link that carries no more is idle or
 /// cut, and not slow.
-const IDLE_RATE: Rate = Rate { bytes_per_second: 25_000.0 };
+pub const IDLE_RATE: Rate = Rate { bytes_per_second: 25_000.0 };
 
 /// The span over which the other pairs of gateways on a link are told of this one's rate.
 const SENT_WINDOW: Duration = Duration::from_millis(100);
@@ -72,13 +69,8 @@ impl Meter {
     pub fn record(&mut self, sample: Sample, context: LinkContext) {
         self.cap = context.cap;
         self.history.push(sample, context.siblings.rate);
-        self.controller.update(
-            &self.history,
-            self.best,
-            (self.capacity(), self.available()),
-            context,
-        );
-        self.history.note_full(self.controller.full_rate(sample.at));
+        self.controller.update(&self.history, self.best, self.available(), context);
+        self.history.note_full(self.controller.is_link_full(sample.at));
         let length = sample.at - self.slot_start;
         if length >= SLOT.max(self.round_trip()) {
             self.slot_start = sample.at;
@@ -101,15 +93,15 @@ impl Meter {
         if sustained > scaled(capacity, RISE) {
             self.raise(sustained);
         }
-        let limit = self.limit_over(length);
+        let saturated = self.saturated_for(length);
         if sharing {
-            if limit.is_some() || rate > available {
-                self.share = Some(faster(limit.unwrap_or(rate), scaled(capacity, LEAST_SHARE)));
+            if saturated || rate > available {
+                self.share = Some(faster(rate, scaled(capacity, LEAST_SHARE)));
             }
-        } else if let (None, Some(limit)) = (self.share.take(), limit) {
+        } else if self.share.take().is_none() && saturated {
             let slots = self.slots.get_or_insert_default();
             slots.rotate_left(1);
-            slots[SLOTS_KEPT - 1] = limit;
+            slots[SLOTS_KEPT - 1] = rate;
         }
     }
 
@@ -145,36 +137,15 @@ impl Meter {
     }
 
     pub fn usage(&self) -> LinkUsage {
-        let rate = self.link_rate_over(uplink::WINDOW);
-        LinkUsage { rate, best: self.best(), is_full: self.limit_over(uplink::WINDOW).is_some() }
+        let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
+        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(best, uplink::MARGIN);
+        let missing = total([best, scaled(rate, -1.0)].into_iter());
+        LinkUsage { rate, shortfall: short.then_some(missing) }
     }
 
-    /// What the link took, if it was offered more.
-    pub fn limit_over(&self, span: Duration) -> Option<Rate> {
-        let is_blocked = self.history.mostly(BLOCKED_FOR, |sample| sample.blocked);
-        self.history.full_rate_over(span).or(is_blocked.then(|| self.link_rate_over(span)))
-    }
-
-    /// What this pair delivers, if its transport holds bytes back and some have been lost.
-    pub fn rate_if_limited_by_loss(&self) -> Option<Rate> {
-        let span = SLOT * 2 + self.round_trip() * 2;
-        let has_lost = self.history.latest().lost_bytes > self.history.before(span).lost_bytes;
-        let is_blocked = self.history.mostly(span, |sample| sample.blocked);
-        (has_lost && is_blocked && !self.controller.has_queue()).then(|| self.rate_over(span))
-    }
-
-    /// Whether it has, within one slot. Somebody else's queue is there from the first packet on.
-    pub fn delay_has_risen_by(&self, rise: Duration) -> bool {
-        let latest = self.history.latest().round_trip.or(self.history.last_step().0.round_trip);
-        latest
-            .zip(self.history.least_round_trip(SLOT))
-            .is_some_and(|(now, least)| now > least + rise)
-    }
-
-    /// What this pair delivers, if it has more to send than that.
-    pub fn rate_if_pressed(&self) -> Option<Rate> {
-        let is_pressed = self.history.mostly(BLOCKED_FOR, |it| it.held_back || it.blocked);
-        is_pressed.then(|| self.rate_over(BLOCKED_FOR))
+    /// Whether the link has been taking less than it was offered.
+    pub fn saturated_for(&self, span: Duration) -> bool {
+        self.history.mostly(span, |sample| sample.blocked || (sample.held_back && sample.link_full))
     }
 
     /// The rate at which a link that has had plenty to send for `elapsed` has stopped growing, for
@@ -183,11 +154,11 @@ impl Meter {
         let span = SETTLING.max(self.round_trip());
         let (rate, of_both) = (self.link_rate_over(span), self.link_rate_over(span * 2));
         let before = total([scaled(of_both, 2.0), scaled(rate, -1.0)].into_iter());
+        // A burst can show a queue well before the link is full.
         let settled = elapsed >= self.round_trip() + span
             && rate <= scaled(of_both, RISE)
-            && (self.limit_over(span * 2).is_some()
-                || self.history.mostly(span, |sample| !sample.held_back && !sample.blocked));
-        // The pace falls to drain the first queue, so the last span may be a dip.
+            && self.history.mostly(span, |sample| sample.link_full || !sample.held_back);
+        // The window shrinks to drain that queue, so the last span may be a dip.
         settled.then(|| faster(rate, before))
     }
 

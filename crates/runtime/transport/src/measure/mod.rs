@@ -2,6 +2,7 @@
 
 mod competition;
 mod controller;
+mod headroom;
 mod history;
 mod meter;
 mod probe;
@@ -10,16 +11,14 @@ pub mod share;
 mod tests;
 mod uplink;
 
-pub use controller::{
-    Allowance, Controller, LinkContext, MOST_WINDOW_BYTES, ORDINARY_PACKET_BYTES,
-};
+pub use controller::{Allowance, Controller, LinkContext, MOST_WINDOW_BYTES};
 use gridspan_model::Rate;
 use history::History;
 pub use history::Sample;
-pub use meter::Meter;
+pub use meter::{IDLE_RATE, Meter};
 pub use probe::{ProbeTarget, Prober};
 pub use share::Siblings;
-pub use uplink::{CROWDED, LinkUsage, SiteUsage, UplinkFinder};
+pub use uplink::{LinkUsage, UplinkFinder};
 
 pub fn scaled(rate: Rate, factor: f64) -> Rate {
     Rate { bytes_per_second: rate.bytes_per_second * factor }
@@ -35,9 +34,4 @@ pub fn slower(a: Rate, b: Rate) -> Rate {
 
 pub fn total(rates: impl Iterator<Item = Rate>) -> Rate {
     Rate { bytes_per_second: rates.map(|rate| rate.bytes_per_second).sum() }
-}
-
-/// The rate that lies this part of the way from one to the other.
-fn between(from: Rate, to: Rate, part: f64) -> Rate {
-    total([scaled(from, 1.0 - part), scaled(to, part)].into_iter())
 }

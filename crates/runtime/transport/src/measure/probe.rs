@@ -12,8 +12,8 @@ use gridspan_model::{Rate, Time};
 use super::{Meter, scaled, uplink};
 use crate::frame::Incarnation;
 
-/// All links run together for two round trips and this, in which a shared uplink shows.
-const TOGETHER: Duration = Duration::from_secs(1);
+/// All links run together for two round trips and twice this, and then for the uplinks' window.
+const TOGETHER: Duration = Duration::from_millis(100);
 
 const LONGEST_PROBE: Duration = Duration::from_secs(3);
 
@@ -153,7 +153,7 @@ impl Prober {
         // A plan made from too low an estimate keeps the link busy, yet never fills it.
         let busy = link.meter.link_rate_over(BUSY_WINDOW) > scaled(capacity, BUSY);
         record.slow = slow;
-        if !(slow || busy) || link.meter.limit_over(uplink::WINDOW).is_some() {
+        if !(slow || busy) || link.meter.saturated_for(uplink::WINDOW) {
             record.checked_at = now;
         }
     }
@@ -203,7 +203,7 @@ impl Prober {
         if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {
             let longest =
                 links.iter().map(|link| link.meter.round_trip()).max().unwrap_or_default();
-            return Phase::Together { until: now + longest * 2 + TOGETHER };
+            return Phase::Together { until: now + (longest + TOGETHER) * 2 + uplink::WINDOW };
         }
         Phase::Idle
     }

@@ -3,8 +3,8 @@
 mod connection;
 mod handle;
 mod messages;
-mod over_quic;
 mod session;
+mod upgrade;
 
 use std::{
     collections::BTreeMap,
@@ -119,7 +119,7 @@ impl Overlay {
     }
 
     pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {
-        self.router.lock().traffic(Time(self.started.elapsed()))
+        self.router.lock().traffic()
     }
 
     pub fn ration_probes(&self, rationed: bool) {

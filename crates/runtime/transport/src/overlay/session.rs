@@ -1,6 +1,6 @@
 //! Dials neighbours, answers them, and finds out whether one that left has died.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, io, sync::Arc, time::Duration};
 
 use gridspan_model::{Peer, Role, config::Config};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Overlay, over_quic::QuicPath};
+use super::{Overlay, upgrade::Upgrade};
 use crate::{
     frame::Incarnation,
     quic,
@@ -92,14 +92,22 @@ impl Overlay {
         let mut tls = self.connect(peer, address, number, false).await?;
         let answer: Hello = timeout(HANDSHAKE_TIMEOUT, wire::read(&mut tls)).await??;
         let session = Session { incarnation: answer.incarnation, number };
-        let path = QuicPath::of(peer, session, &tls)?;
+        let [control, bulk] = Upgrade::both(peer, session, &tls)?;
         let stop = self.begin(peer, session, Some(address.to_owned()), true, tls)?;
         let lanes = Box::pin(self.keep_lanes(peer, address, session));
-        if self.quic_for(peer).is_some() {
-            let dialling = stop.clone().run_until_cancelled_owned(self.clone().dial_quic(path));
-            self.spawn(async move { _ = dialling.await });
-        }
-        let outcome = stop.run_until_cancelled(lanes).await;
+        let outcome = match self.quic_for(peer) {
+            Some(_) => {
+                let both = async {
+                    tokio::try_join!(
+                        Box::pin(self.dial_quic(control, pending())),
+                        Box::pin(self.dial_quic(bulk, lanes))
+                    )
+                    .map(drop)
+                };
+                stop.run_until_cancelled(both).await
+            }
+            None => stop.run_until_cancelled(lanes).await,
+        };
         self.with(|router, now| router.end_session(now, session));
         outcome.unwrap_or(Ok(()))
     }
@@ -161,15 +169,20 @@ impl Overlay {
         if hello.lane {
             return self.add_lane(peer, session, tls).await;
         }
-        let path = QuicPath::of(peer, session, &tls)?;
-        let initials = self.quic_for(peer).map(|listener| listener.expect(session.number));
+        let expected = Upgrade::both(peer, session, &tls)?
+            .map(|upgrade| Some((upgrade, self.quic_for(peer)?.expect(upgrade.number()))));
         wire::write(&mut tls, &self.hello(hello.session, false)).await?;
         let address = (peer.site == me.site).then_some(hello.address);
         let stop = self.begin(peer, session, address, false, tls)?;
-        if let Some(initials) = initials {
-            let answering =
-                stop.run_until_cancelled_owned(self.clone().answer_quic(path, initials));
-            self.spawn(async move { _ = answering.await });
+        for (upgrade, initials) in expected.into_iter().flatten() {
+            let (overlay, stop) = (self.clone(), stop.clone());
+            self.spawn(async move {
+                let serving = stop.run_until_cancelled(overlay.answer_quic(upgrade, initials));
+                if let Some(Err(error)) = serving.await {
+                    tracing::debug!(%peer, %error, "a QUIC connection ended");
+                    overlay.with(|router, now| router.end_session(now, session));
+                }
+            });
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ use crate::{
     Chain, Credentials, Holder,
     frame::{Frame, Header},
     measure::{Allowance, Sample},
-    router::Turn,
+    router::{Channel, Turn},
     tls,
 };
 
@@ -38,13 +38,10 @@ const SOON: Duration = Duration::from_micros(100);
 /// it would all be resent at the old one, and lost again together with the control frames.
 const PAUSE_AFTER_COLLAPSE: Duration = Duration::from_millis(50);
 
-/// Far longer than a round trip and the repair of a lost packet.
-const UNANSWERED: Duration = Duration::from_secs(1);
-
 /// One turn sends no more than this, so that what arrives meanwhile is not kept waiting.
 const TURN_BYTES: u64 = 256 << 10;
 
-/// Transmissions smaller than this are acknowledgements, and are not paced.
+/// Transmissions smaller than this are acknowledgements or heartbeats, and are not paced.
 const UNPACED_BYTES: usize = 256;
 
 /// A connection to one gateway of another site.
@@ -57,8 +54,8 @@ pub struct Connection {
     recorder: Recorder,
     timer: Pin<Box<Sleep>>,
     reader: Reader,
-    /// The handshake is over.
-    is_connected: bool,
+    /// None until the handshake is over.
+    control: Option<Writer>,
     bulk: Option<Writer>,
     /// Packets that are ready, and which the socket has not yet taken.
     outgoing: (Vec<u8>, Option<Transmit>),
@@ -119,7 +116,7 @@ impl Connection {
             recorder: settings.recorder,
             timer: Box::pin(sleep(Duration::ZERO)),
             reader: Reader::default(),
-            is_connected: false,
+            control: None,
             bulk: None,
             outgoing: Default::default(),
             free_at: Instant::now(),
@@ -135,7 +132,7 @@ impl Connection {
             self.receive(context)?;
             while ready!(self.poll_transmit(context, 1))? > 0 {}
             self.set_timer(context);
-            if self.is_connected { Poll::Ready(Ok(())) } else { Poll::Pending }
+            if self.control.is_some() { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
     }
@@ -158,7 +155,7 @@ impl Connection {
             }
         });
         // Anybody can forge the ICMP message behind an error, so it only ends a handshake.
-        arrived.or_else(|error| if self.is_connected { Ok(()) } else { Err(error) })?;
+        arrived.or_else(|error| if self.control.is_some() { Ok(()) } else { Err(error) })?;
         self.quic.handle_timeout(now.unwrap_or_else(Instant::now));
         while let Some(event) = self.quic.poll_endpoint_events() {
             if let Some(answer) = self.endpoint.handle_event(self.handle, event) {
@@ -173,7 +170,7 @@ impl Connection {
 
     fn handle_event(&mut self, event: Event) -> io::Result<()> {
         match event {
-            Event::Connected => self.is_connected = true,
+            Event::Connected => self.control = Writer::open(&mut self.quic),
             Event::ConnectionLost { reason } => return Err(reason.into()),
             Event::Stream(StreamEvent::Readable { id }) => self.reader.read(&mut self.quic, id)?,
             Event::Stream(StreamEvent::Opened { .. }) => {
@@ -186,7 +183,7 @@ impl Connection {
         Ok(())
     }
 
-    pub fn take_frames(&mut self) -> impl Iterator<Item = (Header, Frame)> {
+    pub fn take_frames(&mut self) -> impl Iterator<Item = (Channel, Header, Frame)> {
         self.reader.frames.drain(..)
     }
 
@@ -196,13 +193,17 @@ impl Connection {
         Sample {
             delivered_bytes: acks.payload_bytes,
             lost_bytes: acks.lost_bytes,
-            wire_bytes: self.quic.stats().udp_tx.bytes,
-            largest_packet_bytes: self.quic.current_mtu().into(),
+            datagram_bytes: self.quic.stats().udp_tx.bytes,
+            packet_bytes: self.quic.current_mtu().into(),
             round_trip: acks.least_round_trip.take(),
             held_back: self.held_back,
-            blocked: acks.awaited_since.is_some_and(|since| since.elapsed() > UNANSWERED),
             ..Sample::default()
         }
+    }
+
+    /// Not while earlier control frames are waiting, so that the router's bound on them holds.
+    pub fn takes_control(&self) -> bool {
+        self.control.as_ref().is_some_and(Writer::is_empty)
     }
 
     /// Sends what the allowance permits, and arranges to be woken when it permits more. `next`
@@ -216,18 +217,26 @@ impl Connection {
         let (now, pace) = (Instant::now(), turn.allowance.pace);
         let packet_bytes = turn.allowance.packet_bytes(self.quic.current_mtu().into());
         self.free_at = self.free_at.max(now - BURST);
-        // Resent packets are bound by the pace alone, and may run ahead of it.
+        // Resent packets and control frames are bound by the pace alone, and may run ahead of it.
         let lead = BURST + pace.time_for(2 * packet_bytes);
         let lost_bytes = self.recorder.0.lock().lost_bytes;
         let just_lost_bytes = lost_bytes - std::mem::replace(&mut self.lost_bytes, lost_bytes);
         if just_lost_bytes > (turn.allowance.window_bytes / 4).max(4 * packet_bytes) {
             self.free_at = self.free_at.max(now + lead + PAUSE_AFTER_COLLAPSE);
         }
+        let control = self.control.as_mut().expect("the handshake is over");
+        turn.control.into_iter().for_each(|frame| control.push(frame));
+        if self.free_at < now + lead {
+            // A whole packet may leave now, however little of the pace is left.
+            let bytes =
+                pace.bytes_in(now + lead - self.free_at) + u64::from(self.quic.current_mtu());
+            control.write(&mut self.quic, bytes as usize)?;
+        }
         let bulk_waits =
             self.offer_bulk(now, (turn.allowance, turn.has_bulk), packet_bytes, next)?;
         self.transmit(context, pace, now + lead)?;
         self.wake_at = bulk_waits.then_some(self.free_at);
-        if self.free_at >= now + lead {
+        if self.free_at >= now + lead || turn.has_more_control || !self.takes_control() {
             self.held_back = true;
             self.wake_at = Some((self.free_at - lead).max(now + SOON));
         }
@@ -288,7 +297,7 @@ impl Connection {
                 writer.push(frame);
             }
             let written = writer.write(&mut self.quic, bytes)?;
-            self.recorder.note_written(written as u64);
+            self.recorder.0.lock().in_flight_bytes += written as u64;
             bytes -= written;
             let Some(done) = self.bulk.take_if(|writer| writer.is_empty()) else { break };
             done.finish(&mut self.quic)?;
@@ -308,7 +317,7 @@ impl Connection {
         *batch = None;
         match sent {
             Err(error)
-                if !self.is_connected && error.kind() == io::ErrorKind::ConnectionRefused =>
+                if self.control.is_none() && error.kind() == io::ErrorKind::ConnectionRefused =>
             {
                 Poll::Ready(Err(error))
             }

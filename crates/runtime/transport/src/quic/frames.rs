@@ -1,4 +1,5 @@
-//! Frames on QUIC's streams. Each has a stream of its own, so a lost packet holds up one frame alone.
+//! Frames on QUIC's streams. Control frames share a connection's first stream, and keep their
+//! order. Each bulk frame has a stream of its own, so a lost packet holds up that frame alone.
 
 use std::{collections::VecDeque, io};
 
@@ -9,6 +10,7 @@ use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 use crate::{
     frame::{Frame, Header},
     measure::MOST_WINDOW_BYTES,
+    router::Channel,
 };
 
 /// Bounds what a peer can make us hold with frames that it never finishes.
@@ -62,11 +64,12 @@ impl Writer {
 pub struct Reader {
     unfinished: HashMap<StreamId, BytesMut>,
     unfinished_bytes: usize,
-    pub frames: Vec<(Header, Frame)>,
+    pub frames: Vec<(Channel, Header, Frame)>,
 }
 
 impl Reader {
     pub fn read(&mut self, connection: &mut Connection, id: StreamId) -> io::Result<()> {
+        let channel = if id.index() == 0 { Channel::Control } else { Channel::Bulk };
         let mut stream = connection.recv_stream(id);
         // A stream that has been read to its end is gone.
         let Ok(mut chunks) = stream.read(true) else { return Ok(()) };
@@ -80,7 +83,7 @@ impl Reader {
                 Err(error) => return Err(io::Error::other(error)),
             }
             while let Some((header, frame)) = Frame::take_from(&mut buffer)? {
-                self.frames.push((header, frame));
+                self.frames.push((channel, header, frame));
             }
         }
         self.unfinished_bytes += buffer.capacity();

@@ -1,8 +1,9 @@
 //! QUIC between the gateways of two sites, from quinn's state machine.
 //!
-//! A session begins over TCP, which says who the other gateway is and carries its control frames. The
-//! dialler then tries QUIC to the same port, for bulk that TCP cannot carry. Each connection has a
-//! socket and a task of its own, so links share neither a buffer nor a core.
+//! A session begins over TCP, which says who the other gateway is and shows at once if it dies. The
+//! dialler then tries QUIC to the same port. If that works, control and bulk each move to a
+//! connection. Each connection has a socket and a task of its own, so links share neither a buffer
+//! nor a core.
 
 mod connection;
 mod frames;

@@ -35,9 +35,10 @@ const LARGEST_DATAGRAM_BYTES: u16 = 65_000;
 /// How soon large packets are tried again after they seemed not to pass. Loss can feign that.
 const BLACK_HOLE_PAUSE: Duration = Duration::from_secs(2);
 
-/// These keep an idle connection in NAT tables, and end one that a firewall has cut.
-const KEEP_ALIVE: Duration = Duration::from_secs(4);
-const LONGEST_SILENCE_MS: u32 = 9000;
+/// The router's heartbeats watch only the control connection. These keep an idle one for bulk in
+/// NAT tables, and end the session if it alone is cut.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+const LONGEST_SILENCE_MS: u32 = 15_000;
 
 /// What the peer has acknowledged.
 #[derive(Default)]
@@ -46,31 +47,19 @@ pub struct Acks {
     pub payload_bytes: u64,
     pub lost_bytes: u64,
     pub in_flight_bytes: u64,
-    /// Since when written bytes have been waiting for a large packet to be acknowledged.
-    pub awaited_since: Option<Instant>,
     /// Since it was last taken.
     pub least_round_trip: Option<Duration>,
 }
 
 /// Stands in the place of quinn's congestion controller, and only takes notes. A window there would
-/// also hold back acknowledgements, so the link's controller is applied to what
+/// also hold back acknowledgements and control frames, so the link's controller is applied to what
 /// quinn is given.
 #[derive(Clone, Default)]
 pub struct Recorder(pub Arc<Mutex<Acks>>);
 
-impl Recorder {
-    pub fn note_written(&self, bytes: u64) {
-        let mut acks = self.0.lock();
-        acks.in_flight_bytes += bytes;
-        acks.awaited_since.get_or_insert_with(Instant::now);
-    }
-}
-
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let (mut acks, round_trip) = (self.0.lock(), now - sent);
-        // A firewall may let keep-alives through, and nothing else.
-        acks.awaited_since.take_if(|_| bytes > 2 * OVERHEAD_BYTES);
         acks.payload_bytes += bytes.saturating_sub(OVERHEAD_BYTES).max(1);
         acks.least_round_trip = Some(acks.least_round_trip.unwrap_or(round_trip).min(round_trip));
     }

@@ -66,9 +66,6 @@ impl Router {
             return false;
         }
         self.neighbours.retain(|_, old| old.peer != peer);
-        if peer.site != self.me.site {
-            control.suit_wide_area_control();
-        }
         let (mut send_queue, round_trip) =
             (SendQueue::default(), control.counters().least_round_trip);
         self.adverts.values().for_each(|advert| send_queue.push_control(advert_frame(advert)));
@@ -82,9 +79,9 @@ impl Router {
             round_trip,
             policy: LinkPolicy::default(),
             overdraft: Default::default(),
+            part_of_least_pace: 1.0,
             heard_at: now,
             sent_control_at: now,
-            sent_bulk_at: now,
             delivered: (0, now),
             suspected: false,
             generation: self.generation,
@@ -92,8 +89,7 @@ impl Router {
             control,
             lanes: Lanes::default(),
             quic: None,
-            earlier_quic: Default::default(),
-            carrier: Default::default(),
+            quic_control: None,
         };
         self.neighbours.insert(session.incarnation, neighbour);
         true
@@ -158,9 +154,9 @@ impl Router {
 
     pub(super) fn note_round_trips(&mut self) {
         for neighbour in self.neighbours.values_mut() {
-            let new = match neighbour.peer.site == self.me.site {
-                true => neighbour.control.counters().least_round_trip,
-                false => neighbour.meter.round_trip(),
+            let new = match neighbour.quic {
+                Some(_) => neighbour.meter.round_trip(),
+                None => neighbour.control.counters().least_round_trip,
             };
             let old = neighbour.round_trip;
             if new.abs_diff(old) > ROUND_TRIP_NOISE.max(old / 10) {
@@ -234,7 +230,7 @@ impl Router {
             self.streams.repeat_acks();
         }
         self.view.note_topology(now, &topology, &earlier);
-        self.link_measurement.report_soon(now);
+        self.link_measurement.report_soon();
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Channel {
 
 /// What a QUIC connection is to do next.
 pub struct Turn {
+    pub control: Vec<Frame>,
+    pub has_more_control: bool,
     pub has_bulk: bool,
     pub allowance: Allowance,
 }
@@ -138,37 +140,41 @@ impl Router {
         }
     }
 
-    /// None once the session is over.
+    /// From the first turn on, the channel's frames leave by QUIC. None once the session is over.
     pub fn begin_turn(
         &mut self,
-        session: Session,
+        (session, channel): (Session, Channel),
         mut sample: Sample,
+        takes_control: bool,
         waker: &Waker,
     ) -> Option<Turn> {
         let neighbour = self.neighbour(session)?;
-        sample.note_round_trip(neighbour.quic.and_then(|earlier| earlier.round_trip));
-        neighbour.quic = Some(sample);
-        let has_bulk = neighbour.send_queue.has_bulk_for_quic(waker);
-        Some(Turn { has_bulk, allowance: neighbour.allowance() })
+        let latest = neighbour.quic_for(channel);
+        sample.note_round_trip(latest.and_then(|earlier| earlier.round_trip));
+        *latest = Some(sample);
+        let (allowance, send_queue) = (neighbour.allowance(channel), &mut neighbour.send_queue);
+        send_queue.serve_from(channel, waker);
+        let is_control = channel == Channel::Control;
+        Some(Turn {
+            control: if is_control && takes_control {
+                send_queue.take_control()
+            } else {
+                Vec::new()
+            },
+            has_more_control: is_control && send_queue.control_bytes() > 0,
+            has_bulk: !is_control && send_queue.is_backlogged(),
+            allowance,
+        })
     }
 
     pub fn next_bulk(&mut self, session: Session, waker: &Waker) -> Option<Frame> {
-        self.neighbour(session)?.send_queue.take_bulk_for_quic(waker)
+        let send_queue = &mut self.neighbour(session)?.send_queue;
+        let frame = send_queue.take_bulk();
+        send_queue.serve_from(Channel::Bulk, waker);
+        frame
     }
 
-    /// For when the QUIC connection has ended and the session goes on.
-    pub fn end_quic(&mut self, now: Time, session: Session, why: &str) {
-        self.generation += 1;
-        let generation = self.generation;
-        let Some(neighbour) = self.neighbour(session) else { return };
-        let last = neighbour.quic.take().unwrap_or_default();
-        neighbour.earlier_quic = neighbour.earlier_quic.with_counters_of(last);
-        if neighbour.give_up_quic(now, why) {
-            neighbour.generation = generation;
-        }
-    }
-
-    /// For a TCP connection. Stays pending once the session is over.
+    /// For a TCP connection. Stays pending once the session is over, or has moved to QUIC.
     pub fn poll_outgoing(
         &mut self,
         now: Time,
@@ -176,7 +182,9 @@ impl Router {
         channel: Channel,
         waker: &Waker,
     ) -> Poll<Batch> {
-        match (self.neighbour(session), channel) {
+        let over_tcp =
+            self.neighbour(session).and_then(|it| it.quic_for(channel).is_none().then_some(it));
+        match (over_tcp, channel) {
             (None, _) => Poll::Pending,
             (Some(neighbour), Channel::Control) => neighbour.send_queue.poll_control(waker),
             (Some(neighbour), Channel::Bulk) => neighbour.send_queue.poll_bulk(now, waker),

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     frame::{Body, Incarnation, LinkReport, PRIORITIES, Report},
-    measure::{LinkContext, ProbeTarget, Prober, UplinkFinder},
+    measure::{IDLE_RATE, LinkContext, ProbeTarget, Prober, UplinkFinder},
     route::Edge,
 };
 
@@ -23,9 +23,9 @@ const SUBSCRIPTION: Duration = Duration::from_millis(500);
 /// Bounds the subscribers that made-up paths could add.
 const MAX_SUBSCRIBERS: usize = 1024;
 
-/// How often everybody else gets one while there is news, and otherwise in case one was lost.
+/// How often everybody else gets one.
 const BUSY_REPORTS: Duration = Duration::from_millis(250);
-const IDLE_REPORTS: Duration = Duration::from_secs(20);
+const IDLE_REPORTS: Duration = Duration::from_secs(2);
 
 /// The span over which a link's use is reported.
 const USE_WINDOW: Duration = Duration::from_millis(500);
@@ -40,9 +40,7 @@ pub struct LinkMeasurement {
     uplink: Option<UplinkFinder>,
     subscribers: BTreeMap<Incarnation, Time>,
     broadcast: Timer,
-    /// When there last was news: bulk was sent, a probe ended, or the members changed.
-    news_at: Time,
-    probed_links: usize,
+    broadcast_period: Duration,
 }
 
 impl LinkMeasurement {
@@ -52,18 +50,18 @@ impl LinkMeasurement {
         }
     }
 
-    pub fn report_soon(&mut self, now: Time) {
-        self.news_at = now;
+    pub fn report_soon(&mut self) {
+        self.broadcast_period = self.broadcast_period.min(BUSY_REPORTS);
     }
 }
 
 impl Router {
-    pub(super) fn measure(&mut self, now: Time, elapsed: Duration) {
+    pub(super) fn measure(&mut self, now: Time) {
         let mine = |edge: &&Edge| edge.incarnations.0 == self.incarnation;
         let links: Vec<Edge> = self.topology.links().filter(mine).copied().collect();
         self.read_meters(now, &links);
         let first: Vec<Edge> = links.iter().copied().filter(|edge| edge.is_first).collect();
-        self.find_uplink(elapsed, &first);
+        self.find_uplink(&first);
         self.probe(now, &first);
         self.report(now, &links);
         self.view.check_measured(now, &self.topology, &self.config);
@@ -79,7 +77,7 @@ impl Router {
         }
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
-            neighbour.lanes.limit_unsent(self.view.capacity(sites), self.lateness);
+            neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
             if sites.0 == sites.1 {
                 continue;
             }
@@ -100,14 +98,9 @@ impl Router {
                 yields: policy.yields,
                 cap: policy.cap,
                 crowded: self.view.is_congested(sites) || self.link_measurement.prober.fills_all(),
-                reverse: self.view.measured_capacity((sites.1, sites.0)),
                 lateness: self.lateness,
             };
             neighbour.measure(now, context, unreported.get(&sites.1).copied().unwrap_or_default());
-            if neighbour.choose_transport(now, context) {
-                self.generation += 1;
-                neighbour.generation = self.generation;
-            }
             let (traffic, (before, after)) = (
                 self.link_measurement.traffic.entry(sites.1).or_default(),
                 neighbour.meter.last_step(),
@@ -117,26 +110,26 @@ impl Router {
         }
     }
 
-    pub fn traffic(&self, now: Time) -> BTreeMap<Site, LinkTraffic> {
+    pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {
         let mut traffic = self.link_measurement.traffic.clone();
         traffic.remove(&self.me.site);
-        for neighbour in self.neighbours.values().filter(|it| it.lanes.count() > 0) {
+        for neighbour in
+            self.neighbours.values().filter(|it| it.quic.is_none() && it.lanes.count() > 0)
+        {
             traffic.entry(neighbour.peer.site).and_modify(|link| {
-                link.uses_quic |= neighbour.carrier.is_quic();
-                link.lacks_bbr |= !neighbour.lanes.use_bbr;
-                link.udp_is_blocked |= neighbour.quic.is_none();
-                link.udp_is_throttled |= neighbour.carrier.has_quic_failed(now);
+                link.uses_tcp = true;
+                link.lacks_bbr |= !neighbour.lanes.use_bbr();
             });
         }
         traffic
     }
 
-    fn find_uplink(&mut self, elapsed: Duration, links: &[Edge]) {
+    fn find_uplink(&mut self, links: &[Edge]) {
         let inherited = || UplinkFinder::inherit(self.view.uplink(self.me.site));
         let mut finder = self.link_measurement.uplink.take().unwrap_or_else(inherited);
-        let [inbound, outbound] =
-            [Way::In, Way::Out].map(|way| self.view.site_usage(&self.topology, self.me.site, way));
-        finder.observe(elapsed, &inbound, &outbound);
+        let [inbound, outbound] = [Way::In, Way::Out]
+            .map(|way| self.view.usages_for_uplink(&self.topology, self.me.site, way));
+        finder.observe(&inbound, &outbound);
         self.link_measurement.uplink = (!links.is_empty()).then_some(finder);
     }
 
@@ -147,9 +140,10 @@ impl Router {
         chosen.sort_by_key(|neighbour| (neighbour.peer.site < self.me.site, neighbour.peer.site));
         let targets = chosen.into_iter().map(|neighbour| ProbeTarget {
             to: neighbour.session.incarnation,
-            lanes: match neighbour.lanes.count() {
-                ..MIN_LANES => 0,
-                count => count + usize::from(neighbour.carrier.is_quic()),
+            lanes: match (neighbour.quic, neighbour.lanes.count()) {
+                (Some(_), count) => count + 1,
+                (None, ..MIN_LANES) => 0,
+                (None, count) => count,
             },
             reverse: self.view.measured_capacity((neighbour.peer.site, self.me.site)),
             meter: &mut neighbour.meter,
@@ -166,20 +160,15 @@ impl Router {
         let report = Arc::new(self.write_report(links));
         let link_measurement = &mut self.link_measurement;
         link_measurement.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
-        // Only bulk counts. Reports load the links too, and would otherwise keep each other going.
-        let mut busy = false;
-        for neighbour in self.neighbours.values().filter(|it| it.peer.site != self.me.site) {
-            busy |= now - neighbour.sent_bulk_at < USE_WINDOW;
+        let busy = report.links.iter().any(|link| link.used > IDLE_RATE);
+        if busy {
+            link_measurement.report_soon();
         }
-        let probed_links = report.links.iter().filter(|link| link.probed).count();
-        if probed_links != std::mem::replace(&mut link_measurement.probed_links, probed_links)
-            || busy
-        {
-            link_measurement.report_soon(now);
+        let to_all = link_measurement.broadcast.fires(now, link_measurement.broadcast_period)
+            && !links.is_empty();
+        if to_all && !busy {
+            link_measurement.broadcast_period = IDLE_REPORTS;
         }
-        let has_news = now - link_measurement.news_at < USE_WINDOW * 2;
-        let period = if has_news { BUSY_REPORTS } else { IDLE_REPORTS };
-        let to_all = link_measurement.broadcast.fires(now, period) && !links.is_empty();
         // The site's other gateways share the links, and must know at once how much of them is
         // taken.
         let shares = |peer: Peer| busy && (peer.site, peer.role) == (self.me.site, Role::Gateway);
@@ -221,7 +210,8 @@ impl Router {
 
     /// How many more lanes a session needs for the faster of its link's two directions.
     pub fn lanes_missing(&self, session: Session) -> usize {
-        let Some(neighbour) = self.neighbours.get(&session.incarnation) else { return 0 };
+        let neighbour = self.neighbours.get(&session.incarnation);
+        let Some(neighbour) = neighbour.filter(|it| it.quic.is_none()) else { return 0 };
         let (here, there) = (self.me.site, neighbour.peer.site);
         let wanted = |sites| {
             Lanes::needed_for(

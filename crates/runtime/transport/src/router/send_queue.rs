@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use gridspan_model::{Priority, Rate, Time};
 
+use super::Channel;
 use crate::frame::{Frame, Header, PRIORITIES};
 
 /// Small control frames are written together, up to this much.
@@ -54,14 +55,10 @@ pub struct SendQueue {
     control_writer: Option<Waker>,
     /// A control frame has been queued since this was last asked.
     sent_control: bool,
-    sent_bulk: bool,
     bulk: [Queue; PRIORITIES.len()],
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
     idle_lanes: VecDeque<Waker>,
-    /// While QUIC carries the bulk, the lanes get none.
-    uses_quic: bool,
-    quic_writer: Option<Waker>,
     /// A probe is running, so lanes send padding when nothing else waits.
     filling: bool,
     /// The priority of the frame that was last taken, which may not have left yet.
@@ -83,31 +80,9 @@ impl SendQueue {
         std::mem::take(&mut self.sent_control)
     }
 
-    pub fn take_sent_bulk(&mut self) -> bool {
-        std::mem::take(&mut self.sent_bulk) || self.is_backlogged()
-    }
-
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
-        self.sent_bulk = true;
         self.bulk[priority as usize].push(frame);
-        let writer =
-            if self.uses_quic { self.quic_writer.take() } else { self.idle_lanes.pop_front() };
-        writer.into_iter().for_each(Waker::wake);
-    }
-
-    pub fn set_uses_quic(&mut self, uses_quic: bool) {
-        if uses_quic != std::mem::replace(&mut self.uses_quic, uses_quic) {
-            self.wake_bulk_writers();
-        }
-    }
-
-    fn wake_bulk_writers(&mut self) {
-        self.idle_lanes.drain(..).chain(self.quic_writer.take()).for_each(Waker::wake);
-    }
-
-    /// Whether the lanes have been given all that the pace allows.
-    pub fn is_ahead_of_pace(&self, now: Time) -> bool {
-        self.free_at > now
+        self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
 
     /// What the kernel has just resent counts against the pace.
@@ -118,8 +93,9 @@ impl SendQueue {
     }
 
     pub fn set_filling(&mut self, filling: bool) {
-        if filling != std::mem::replace(&mut self.filling, filling) {
-            self.wake_bulk_writers();
+        self.filling = filling;
+        if filling {
+            self.idle_lanes.drain(..).for_each(Waker::wake);
         }
     }
 
@@ -150,13 +126,13 @@ impl SendQueue {
         waiting.into_iter().chain(self.taken).min()
     }
 
-    fn take_control(&mut self) -> Vec<Frame> {
+    pub fn take_control(&mut self) -> Vec<Frame> {
         let rest_bytes = self.control.bytes.saturating_sub(CONTROL_BATCH_BYTES);
         let next = || if self.control.bytes > rest_bytes { self.control.pop() } else { None };
         std::iter::from_fn(next).collect()
     }
 
-    fn take_bulk(&mut self) -> Option<Frame> {
+    pub fn take_bulk(&mut self) -> Option<Frame> {
         let mut queues = PRIORITIES.into_iter().zip(&mut self.bulk);
         let next = queues.find_map(|(priority, queue)| Some((priority, queue.pop()?)));
         self.taken = next.as_ref().map(|(priority, _)| *priority);
@@ -164,17 +140,14 @@ impl SendQueue {
         next.map(|(_, frame)| frame).or_else(|| self.filling.then(padding))
     }
 
-    /// Whether there is bulk for QUIC. If not, its task is woken when there is.
-    pub fn has_bulk_for_quic(&mut self, waker: &Waker) -> bool {
-        let has_bulk = self.uses_quic && self.is_backlogged();
-        self.quic_writer = (!has_bulk).then(|| waker.clone());
-        has_bulk
-    }
-
-    pub fn take_bulk_for_quic(&mut self, waker: &Waker) -> Option<Frame> {
-        let frame = self.uses_quic.then(|| self.take_bulk()).flatten();
-        self.has_bulk_for_quic(waker);
-        frame
+    /// Makes this the only task that is woken for the channel's next frame.
+    pub fn serve_from(&mut self, channel: Channel, waker: &Waker) {
+        if channel == Channel::Control {
+            self.control_writer = Some(waker.clone());
+        } else {
+            self.idle_lanes.clear();
+            self.idle_lanes.extend((!self.is_backlogged()).then(|| waker.clone()));
+        }
     }
 
     pub fn poll_control(&mut self, waker: &Waker) -> Poll<Batch> {
@@ -188,7 +161,7 @@ impl SendQueue {
 
     pub fn poll_bulk(&mut self, now: Time, waker: &Waker) -> Poll<Batch> {
         self.idle_lanes.retain(|idle| !idle.will_wake(waker));
-        let Some(frame) = (!self.uses_quic).then(|| self.take_bulk()).flatten() else {
+        let Some(frame) = self.take_bulk() else {
             self.idle_lanes.push_back(waker.clone());
             return Poll::Pending;
         };

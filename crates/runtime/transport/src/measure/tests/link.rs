@@ -159,7 +159,7 @@ impl Link {
             (pair.waiting_bytes + gain(Rate::from_mbit(pair.demand_mbit))).min(1e6);
         while pair.waiting_bytes >= packet
             && pair.paced_bytes > 0.0
-            && pair.flow.in_flight.len() as u64 * self.packet_bytes < allowance.window_bytes.max(1)
+            && pair.flow.in_flight.len() as u64 * self.packet_bytes < allowance.window_bytes
         {
             pair.paced_bytes -= packet;
             pair.waiting_bytes -= packet;
