@@ -45,6 +45,15 @@ fn a_blocked_link_and_a_dead_site_are_named() {
 }
 
 #[test]
+fn sites_that_were_never_linked_are_no_problem() {
+    let is_kept = |line: &&str| !line.contains(r#"["north", "west"]"#);
+    let chain = Vec::from_iter(THREE_SITES.lines().filter(is_kept)).join("\n");
+    let lab = TestLab::up(BINARY, &chain);
+    let told = lab.run("east", "gridspan doctor --json");
+    assert!(told.contains("no direct link from north") && !told.contains("blocked link"), "{told}");
+}
+
+#[test]
 fn links_and_metrics_show_what_was_measured_and_metrics_stay_on_their_host() {
     let lab = TestLab::up(BINARY, THREE_SITES);
     let links: Vec<Value> =

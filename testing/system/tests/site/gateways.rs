@@ -182,17 +182,13 @@ fn one_gateway_s_limit_is_not_taken_for_an_uplink() {
 #[test]
 fn an_uplink_is_found_through_a_gateway_that_could_carry_far_more() {
     let world = World::new(&ONE_BUSY_SITE.replace("nodes = 4,", "nodes = 4, uplink_mbit = 30,"));
-    let is_found = || world.lab.run("north", "gridspan links").contains("north share");
-    // On a busy machine the probes may miss it, and then traffic must show it.
-    for number in (0..5).take_while(|_| !is_found()) {
-        fs::write(world.lab.dir(site("east")).join(format!("in{number}")), noise(8_000_000))
-            .unwrap();
-        fs::write(world.lab.dir(site("west")).join(format!("in{number}")), noise(8_000_000))
-            .unwrap();
-        let (id, inputs) =
-            (format!("job{number}"), format!("-i east:in{number} -i west:in{number}"));
-        world.submit(&id, &format!("{inputs} {JOB}"), "cksum");
-        world.result(&id);
+    let links = || world.lab.run("north", "gridspan links");
+    wait_until("the gateways are measured", || links().contains("The gateways of north"));
+    for holder in ["east", "west"] {
+        fs::write(world.lab.dir(site(holder)).join("input"), noise(8_000_000)).unwrap();
     }
-    assert!(is_found());
+    world.submit("job", &format!("-i east:input -i west:input {JOB}"), "cksum");
+    world.result("job");
+    let links = links();
+    assert!(links.contains("north share"), "{links}");
 }

@@ -170,6 +170,18 @@ impl Diagnosis {
 
     fn obstacle(&mut self, member: &Health, obstacle: &DialFailure) {
         let DialFailure { gateway, address, kind, detail } = obstacle;
+        // Many consortia have sites that are not meant to be linked. Other findings tell if a site is
+        // out of reach altogether.
+        let never_linked = member.gateway.as_ref().is_some_and(|host| {
+            gateway.site != member.peer.site && !host.links.contains_key(&gateway.site)
+        });
+        if never_linked && matches!(kind, DialFailureKind::Blocked) {
+            let trouble =
+                format!("no direct link from {{who}} to {}, so other sites relay", gateway.site);
+            let remedy =
+                "none is needed; for a link, let TCP and UDP through to that site's gateways";
+            return self.about(member, Severity::Note, trouble, remedy.into());
+        }
         let (what, remedy) = match kind {
             DialFailureKind::Blocked => (
                 "blocked link",

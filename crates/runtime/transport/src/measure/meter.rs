@@ -138,7 +138,7 @@ impl Meter {
 
     pub fn usage(&self) -> LinkUsage {
         let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
-        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(best, uplink::MARGIN);
+        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(best, uplink::CLOSE);
         let missing = total([best, scaled(rate, -1.0)].into_iter());
         LinkUsage { rate, shortfall: short.then_some(missing) }
     }

@@ -18,7 +18,7 @@ pub use history::Sample;
 pub use meter::{IDLE_RATE, Meter};
 pub use probe::{ProbeTarget, Prober};
 pub use share::Siblings;
-pub use uplink::{LinkUsage, UplinkFinder};
+pub use uplink::{CROWDED, LinkUsage, SiteUsage, UplinkFinder};
 
 pub fn scaled(rate: Rate, factor: f64) -> Rate {
     Rate { bytes_per_second: rate.bytes_per_second * factor }
@@ -34,4 +34,9 @@ pub fn slower(a: Rate, b: Rate) -> Rate {
 
 pub fn total(rates: impl Iterator<Item = Rate>) -> Rate {
     Rate { bytes_per_second: rates.map(|rate| rate.bytes_per_second).sum() }
+}
+
+/// The rate that lies this part of the way from one to the other.
+fn between(from: Rate, to: Rate, part: f64) -> Rate {
+    total([scaled(from, 1.0 - part), scaled(to, part)].into_iter())
 }

@@ -1,32 +1,31 @@
 //! Finds a cap that all of a site's links share.
 //!
-//! The sign is several links falling short of their own best at once, while their total is near
-//! the highest that it has been. A cap found in one direction is assumed of the other too, until
-//! more than that is seen to pass.
+//! The sign is that several links stay full at once below their own best, while together they carry
+//! about the most that they ever have. A cap found in one direction is assumed of the other too,
+//! unless more than that has passed. The plan keeps below a cap, so a false one would never be
+//! contradicted. A cap is therefore forgotten once it has been in use for a while and filled no link.
 
 use std::time::Duration;
 
 use gridspan_model::{Rate, Uplink};
 
-use super::{faster, scaled, total};
+use super::{between, faster, scaled, total};
 
 /// Rates are compared over this span.
 pub const WINDOW: Duration = Duration::from_millis(200);
 
-/// Rates within this factor of each other count as equal.
-pub const MARGIN: f64 = 0.85;
+/// A rate below this part of another is clearly less, and one above that part is as good as equal.
+const MARGIN: f64 = 0.8;
+pub const CLOSE: f64 = 0.9;
 
-/// Wider than that, since the highest total ever seen is a lucky one.
-const NEAR_PEAK: f64 = 0.75;
+/// From this part of its cap on, an uplink may be what slows a link.
+pub const CROWDED: f64 = 0.65;
 
-/// The links must miss this much of what they carry. Less is as likely to be a busy machine.
-const CLEAR_SHORTFALL: f64 = 0.33;
-
-/// A cap is forgotten once the links carry this many times as much, steadily and with ease.
-const DISPROOF: f64 = 1.03;
+/// How long a cap may be crowded without being felt.
+const UNFELT_FOR: Duration = Duration::from_secs(5);
 
 /// The weight of each new observation in a running mean.
-const SMOOTHING: f64 = 0.05;
+const SMOOTHING: f64 = 0.1;
 
 /// A link's recent rate, and whether it fell short of its best.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -36,11 +35,32 @@ pub struct LinkUsage {
     pub shortfall: Option<Rate>,
 }
 
+impl LinkUsage {
+    /// Whether it carries all that it can, so that nothing else is slowing it.
+    pub fn is_unhindered(&self, capacity: Rate) -> bool {
+        self.shortfall.is_none() && self.rate > scaled(capacity, CLOSE)
+    }
+}
+
+/// One direction of a site's links at one moment.
+pub struct SiteUsage {
+    pub links: Vec<LinkUsage>,
+    pub has_unhindered_link: bool,
+    /// One of several gateways is carrying nearly all of it.
+    pub by_one_gateway: bool,
+    /// Above this, what one gateway carries may be its own machine's limit.
+    pub gateway_carries_easily: Rate,
+}
+
 #[derive(Default)]
 struct Direction {
     cap: Option<Rate>,
+    /// The cap has been met only through one gateway of several.
+    met_by_one_gateway: bool,
+    gateway_carries_easily: Rate,
     peak: Rate,
-    mean: Rate,
+    squeezed_for: Duration,
+    unfelt_for: Duration,
 }
 
 /// Estimates one site's shared uplink, in both directions.
@@ -61,9 +81,10 @@ impl UplinkFinder {
         Self { inbound: direction(uplink.inbound), outbound: direction(uplink.outbound) }
     }
 
-    pub fn observe(&mut self, inbound: &[LinkUsage], outbound: &[LinkUsage]) {
-        self.inbound.observe(inbound);
-        self.outbound.observe(outbound);
+    /// `elapsed` is the time since the last call.
+    pub fn observe(&mut self, elapsed: Duration, inbound: &SiteUsage, outbound: &SiteUsage) {
+        self.inbound.observe(elapsed, inbound);
+        self.outbound.observe(elapsed, outbound);
     }
 
     pub fn uplink(&self) -> Uplink {
@@ -76,26 +97,42 @@ impl UplinkFinder {
 }
 
 impl Direction {
-    fn observe(&mut self, links: &[LinkUsage]) {
-        let rate = total(links.iter().map(|link| link.rate));
+    fn observe(&mut self, elapsed: Duration, usage: &SiteUsage) {
+        let rate = total(usage.links.iter().map(|link| link.rate));
         self.peak = faster(self.peak, rate);
-        self.mean = smoothed(self.mean, rate);
-        let shortfalls = || links.iter().filter_map(|link| link.shortfall);
-        let squeezed = shortfalls().count() >= 2
-            && total(shortfalls()) > scaled(rate, CLEAR_SHORTFALL)
-            && rate >= scaled(self.peak, NEAR_PEAK);
-        if squeezed {
-            self.cap = Some(smoothed(self.cap.unwrap_or(rate), rate));
-        } else {
-            self.cap.take_if(|cap| self.mean > scaled(*cap, DISPROOF));
+        self.gateway_carries_easily = usage.gateway_carries_easily;
+        let best_if_short =
+            |link: &LinkUsage| Some(total([link.rate, link.shortfall?].into_iter()));
+        let short_links = usage.links.iter().filter_map(best_if_short).count();
+        let asked = total(usage.links.iter().filter_map(best_if_short));
+        // A full uplink slows every link, and has passed whatever they have ever carried.
+        let is_squeezed = short_links >= 2
+            && rate < scaled(asked, MARGIN)
+            && rate >= scaled(self.peak, MARGIN)
+            && !usage.has_unhindered_link;
+        self.squeezed_for = match is_squeezed {
+            true => (self.squeezed_for + elapsed).min(WINDOW),
+            false => self.squeezed_for.saturating_sub(elapsed),
+        };
+        if self.squeezed_for >= WINDOW {
+            self.met_by_one_gateway = usage.by_one_gateway && self.cap().is_none();
+            self.cap = Some(between(self.cap.unwrap_or(rate), rate, SMOOTHING));
         }
+        if short_links > 0 {
+            self.unfelt_for = Duration::ZERO;
+        } else if self.cap.is_some_and(|cap| rate > scaled(cap, CROWDED)) {
+            self.unfelt_for += elapsed;
+        }
+        self.cap.take_if(|cap| self.unfelt_for >= UNFELT_FOR || *cap < scaled(rate, MARGIN));
+    }
+
+    /// The gateway's own limit is often measured after the links, so this is decided anew each time.
+    /// Taking that limit for an uplink would hold the whole site to what one machine can do.
+    fn cap(&self) -> Option<Rate> {
+        self.cap.filter(|cap| !self.met_by_one_gateway || *cap <= self.gateway_carries_easily)
     }
 
     fn cap_given(&self, other: &Self) -> Option<Rate> {
-        self.cap.or(other.cap.filter(|cap| *cap >= scaled(self.peak, NEAR_PEAK)))
+        self.cap().or(other.cap().filter(|cap| *cap >= scaled(self.peak, MARGIN)))
     }
-}
-
-fn smoothed(mean: Rate, rate: Rate) -> Rate {
-    total([scaled(mean, 1.0 - SMOOTHING), scaled(rate, SMOOTHING)].into_iter())
 }

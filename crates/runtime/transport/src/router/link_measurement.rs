@@ -56,12 +56,12 @@ impl LinkMeasurement {
 }
 
 impl Router {
-    pub(super) fn measure(&mut self, now: Time) {
+    pub(super) fn measure(&mut self, now: Time, elapsed: Duration) {
         let mine = |edge: &&Edge| edge.incarnations.0 == self.incarnation;
         let links: Vec<Edge> = self.topology.links().filter(mine).copied().collect();
         self.read_meters(now, &links);
         let first: Vec<Edge> = links.iter().copied().filter(|edge| edge.is_first).collect();
-        self.find_uplink(&first);
+        self.find_uplink(elapsed, &first);
         self.probe(now, &first);
         self.report(now, &links);
         self.view.check_measured(now, &self.topology, &self.config);
@@ -124,12 +124,12 @@ impl Router {
         traffic
     }
 
-    fn find_uplink(&mut self, links: &[Edge]) {
+    fn find_uplink(&mut self, elapsed: Duration, links: &[Edge]) {
         let inherited = || UplinkFinder::inherit(self.view.uplink(self.me.site));
         let mut finder = self.link_measurement.uplink.take().unwrap_or_else(inherited);
-        let [inbound, outbound] = [Way::In, Way::Out]
-            .map(|way| self.view.usages_for_uplink(&self.topology, self.me.site, way));
-        finder.observe(&inbound, &outbound);
+        let [inbound, outbound] =
+            [Way::In, Way::Out].map(|way| self.view.site_usage(&self.topology, self.me.site, way));
+        finder.observe(elapsed, &inbound, &outbound);
         self.link_measurement.uplink = (!links.is_empty()).then_some(finder);
     }
 

@@ -148,7 +148,7 @@ impl Router {
             }
             self.streams.resend_starved(now);
             self.advertise(now);
-            self.measure(now);
+            self.measure(now, since_tick);
             self.send_feedback(now);
         } else if self.streams.is_feedback_urgent() {
             self.send_feedback(now);

@@ -14,7 +14,7 @@ use gridspan_model::{
 use super::Router;
 use crate::{
     frame::{Incarnation, PRIORITIES, Report},
-    measure::{self, LinkUsage, Siblings, scaled, share},
+    measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, scaled, share},
     route::{Edge, Forecast, Topology},
 };
 
@@ -37,9 +37,6 @@ const FULL_LINK: f64 = 0.95;
 
 /// An uplink is full from this part of its estimate, which is never exact.
 const FULL: f64 = 0.85;
-
-/// From this part of its estimate on, an uplink may be what slows a link, so the link's own estimate is left alone.
-const CROWDED: f64 = 0.65;
 
 /// A gateway may be at its limit from this part of its measured throughput on. That figure is of TCP
 /// inside the site, which costs the processor less than the wide area does.
@@ -269,44 +266,41 @@ impl View {
         edges.filter_map(|edge| Some(self.links.get(&edge.sites)?.usage)).collect()
     }
 
-    /// The usage of a site's links, without their shortfalls while one of its several gateways could
-    /// be the cause. That is usual while the first one probes. A cap found then would hold the whole
-    /// site to what one machine can do.
-    pub fn usages_for_uplink(&self, topology: &Topology, site: Site, way: Way) -> Vec<LinkUsage> {
-        let mut usages = self.usages(topology, |(from, to)| {
-            site == match way {
-                Way::In => to,
-                Way::Out => from,
-            }
-        });
-        if self.may_be_limited_by_one_gateway(topology, site, way) {
-            usages.iter_mut().for_each(|usage| usage.shortfall = None);
-        }
-        usages
-    }
-
-    fn may_be_limited_by_one_gateway(&self, topology: &Topology, site: Site, way: Way) -> bool {
+    pub fn site_usage(&self, topology: &Topology, site: Site, way: Way) -> SiteUsage {
+        let end = |edge: &Edge| match way {
+            Way::In => edge.to,
+            Way::Out => edge.from,
+        };
         let mut by_gateway = BTreeMap::<usize, f64>::new();
-        for edge in topology.links() {
-            let end = match way {
-                Way::In => edge.to,
-                Way::Out => edge.from,
-            };
-            if topology.members[end].peer.site == site {
-                *by_gateway.entry(end).or_default() +=
-                    self.pair(edge.incarnations).sent.bytes_per_second;
-            }
+        for edge in topology.links().filter(|edge| topology.members[end(edge)].peer.site == site) {
+            let sent = self.pair(edge.incarnations).sent;
+            *by_gateway.entry(end(edge)).or_default() += sent.bytes_per_second;
         }
         let total: f64 = by_gateway.values().sum();
-        by_gateway.len() > 1
-            && by_gateway.iter().any(|(&gateway, &rate)| {
-                let limit = topology.members[gateway].throughput.map(|it| match way {
-                    Way::In => it.inbound,
-                    Way::Out => it.outbound,
-                });
-                rate > ALONE * total
-                    && limit.is_none_or(|limit| rate > GATEWAY_MAY_BE_FULL * limit.bytes_per_second)
-            })
+        let limits = by_gateway.keys().map(|&gateway| {
+            let throughput = topology.members[gateway].throughput.unwrap_or_default();
+            match way {
+                Way::In => throughput.inbound,
+                Way::Out => throughput.outbound,
+            }
+        });
+        let least_limit = limits.reduce(measure::slower).unwrap_or_default();
+        let is_its = |(from, to)| match way {
+            Way::In => to == site,
+            Way::Out => from == site,
+        };
+        let has_unhindered_link = topology
+            .first_edges()
+            .filter(|edge| is_its(edge.sites))
+            .filter_map(|edge| self.links.get(&edge.sites))
+            .any(|link| link.usage.is_unhindered(link.capacity.unwrap_or_default()));
+        SiteUsage {
+            links: self.usages(topology, is_its),
+            has_unhindered_link,
+            by_one_gateway: by_gateway.len() > 1
+                && by_gateway.values().any(|it| *it > ALONE * total),
+            gateway_carries_easily: scaled(least_limit, GATEWAY_MAY_BE_FULL),
+        }
     }
 
     pub fn find_fullness(&mut self, topology: &Topology) {

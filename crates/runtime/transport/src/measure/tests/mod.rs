@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridspan_model::Rate;
 
 use self::link::{Link, Outcome, TICK, TcpTransfer};
-use super::{LinkUsage, ProbeTarget, Prober, UplinkFinder};
+use super::{LinkUsage, ProbeTarget, Prober, SiteUsage, UplinkFinder};
 use crate::frame::Incarnation;
 
 /// In Mb/s and milliseconds: the extremes of the workloads' links, and one between.
@@ -232,30 +232,62 @@ fn a_busy_link_is_retried_but_seldom_while_that_is_rationed() {
     assert_eq!(link.run(2, 80.0), 1);
 }
 
-/// From what each link carries and its best.
-fn usages(links: &[(f64, f64)]) -> Vec<LinkUsage> {
+/// From what each link carries and its best. A link below its best is full.
+fn usage(links: &[(f64, f64)]) -> SiteUsage {
     let usage = |&(mbit, best): &(f64, f64)| LinkUsage {
         rate: Rate::from_mbit(mbit),
         shortfall: (mbit < best).then(|| Rate::from_mbit(best - mbit)),
     };
-    links.iter().map(usage).collect()
+    let has_unhindered_link = links.iter().any(|it| usage(it).is_unhindered(Rate::from_mbit(it.1)));
+    let links = links.iter().map(usage).collect();
+    SiteUsage {
+        links,
+        has_unhindered_link,
+        by_one_gateway: false,
+        gateway_carries_easily: Rate::default(),
+    }
 }
+
+/// Returns the cap on the way out.
+fn send_for(finder: &mut UplinkFinder, seconds: f64, outbound: &SiteUsage) -> Option<Rate> {
+    for _ in 0..(seconds / TICK.as_secs_f64()) as u32 {
+        finder.observe(TICK, &usage(&[]), outbound);
+    }
+    finder.uplink().outbound
+}
+
+const SQUEEZED: [(f64, f64); 3] = [(500.0, 1000.0), (400.0, 1000.0), (100.0, 200.0)];
 
 #[test]
 fn links_that_fall_short_together_show_an_uplink_until_more_gets_through() {
     let mut finder = UplinkFinder::default();
-    finder.observe(&[], &usages(&[(500.0, 1000.0), (400.0, 1000.0), (100.0, 200.0)]));
-    assert_near(finder.uplink().outbound.unwrap().mbit(), 1000.0);
+    assert_near(send_for(&mut finder, 0.25, &usage(&SQUEEZED)).unwrap().mbit(), 1000.0);
     assert_near(finder.uplink().inbound.unwrap().mbit(), 1000.0);
-    for _ in 0..40 {
-        finder.observe(&[], &usages(&[(1000.0, 1000.0), (1000.0, 1000.0)]));
-    }
-    assert_eq!(finder.uplink().outbound, None);
+    assert_eq!(send_for(&mut finder, 1.0, &usage(&[(1000.0, 1000.0), (1000.0, 1000.0)])), None);
 }
 
 #[test]
-fn one_link_that_drops_is_no_uplink() {
+fn neither_one_link_that_drops_nor_two_that_dip_for_a_moment_are_an_uplink() {
+    let one_drops = usage(&[(100.0, 1000.0), (1000.0, 1000.0), (200.0, 200.0)]);
+    assert_eq!(send_for(&mut UplinkFinder::default(), 10.0, &one_drops), None);
+    assert_eq!(send_for(&mut UplinkFinder::default(), 0.1, &usage(&SQUEEZED)), None);
+}
+
+#[test]
+fn an_uplink_that_the_plan_keeps_to_is_forgotten_if_it_is_never_felt_but_not_while_idle() {
     let mut finder = UplinkFinder::default();
-    finder.observe(&[], &usages(&[(100.0, 1000.0), (1000.0, 1000.0), (200.0, 200.0)]));
-    assert_eq!(finder.uplink().outbound, None);
+    send_for(&mut finder, 1.0, &usage(&SQUEEZED));
+    assert!(send_for(&mut finder, 100.0, &usage(&[(1.0, 1.0), (1.0, 1.0)])).is_some());
+    assert_eq!(send_for(&mut finder, 6.0, &usage(&[(450.0, 450.0), (400.0, 400.0)])), None);
+}
+
+#[test]
+fn an_uplink_met_through_one_gateway_counts_once_that_gateway_proves_far_faster() {
+    let mut finder = UplinkFinder::default();
+    let probe = SiteUsage { by_one_gateway: true, ..usage(&SQUEEZED) };
+    assert_eq!(send_for(&mut finder, 1.0, &probe), None);
+    for (mbit, is_found) in [(600.0, false), (3000.0, true)] {
+        let idle = SiteUsage { gateway_carries_easily: Rate::from_mbit(mbit), ..usage(&[]) };
+        assert_eq!(send_for(&mut finder, 1.0, &idle).is_some(), is_found);
+    }
 }
