@@ -270,6 +270,15 @@ impl Attempts {
         }
     }
 
+    /// Forgets all the failures of each chunk that has failed since then.
+    pub fn forget_failures_since(&mut self, then: Time) {
+        for chunk in self.failed.clone() {
+            if self.failures(chunk).any(|it| it.since >= then) {
+                self.forget_failures(chunk..chunk + 1);
+            }
+        }
+    }
+
     /// Forgets the failures of each chunk that has failed on no second node, present or gone.
     pub fn forget_failures_on_one_node(&mut self) {
         for chunk in self.failed.clone() {

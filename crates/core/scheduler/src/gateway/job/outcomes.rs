@@ -156,8 +156,9 @@ impl SiteJob {
         }
         self.pace.record(hello.node, chunk, computed.took, self.attempts.is_backup(chunk));
         if self.health.was_at_fault() {
-            // The site has been fixed, so its earlier failures say nothing of their chunks.
-            self.attempts.forget_failures(0..Chunk::MAX);
+            // The site has been fixed, so the failures since its last success say nothing of their
+            // chunks. Those before it stand, or a stretch of bad chunks would be tried for ever.
+            self.attempts.forget_failures_since(self.last_success);
             self.is_stale = true;
         }
         self.health.succeed(hello);
