@@ -150,6 +150,10 @@ impl PartialSet {
     pub fn damaged(&mut self, id: PartialId) {
         self.partials.retain(|_, (held, _)| *held != id);
         self.obsolete.push(id);
+        if Bug::PartialAddedTwice.is_planted() {
+            // That bug adds all that is obsolete, and would try to read this one for ever.
+            self.obsolete.retain(|&it| it != id);
+        }
         self.changed = true;
     }
 
