@@ -53,9 +53,14 @@ impl ScheduledJob {
             let mean = running.fold(self.least_guess, Duration::max);
             Pace { mean, slow: mean * 2 }
         };
-        // The more the chunks differ, the slower a site must be that has ended none.
-        let age = running_for.mul_f64((0.5 + 2.0 * self.spread()).min(1.0));
-        self.expected_pace(site, age).unwrap_or_else(unknown).at_least(running_for)
+        // The more the chunks differ, the slower a site must be that has ended none. But they differ
+        // no more there than at the site whose pace it borrows.
+        let least = running_for.mul_f64((1.0 + 4.0 * self.spread()).min(2.0));
+        let slowed = |pace: Pace| match self.is_timed(site) {
+            true => pace,
+            false => pace.scaled(least.div_duration_f64(pace.mean).max(1.0)),
+        };
+        self.expected_pace(site, Duration::ZERO).map_or_else(unknown, slowed).at_least(running_for)
     }
 
     /// How much longer an attempt may well take. A job ends with its unluckiest chunk, so this adds
