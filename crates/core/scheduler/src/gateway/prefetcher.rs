@@ -46,8 +46,8 @@ pub struct SlotDemand {
     /// How long a slot takes over a chunk, once that is known.
     pub chunk_time: Option<Duration>,
     pub chunk_bytes: u64,
-    /// The size of the job's files, or zero once some host has them.
-    pub awaited_file_bytes: u64,
+    /// Until the job's files are here, chunks cross the links only with what those have to spare.
+    pub has_files: bool,
 }
 
 /// The chunks that come from one site: either over the links, or out of this site's cache.
@@ -237,21 +237,18 @@ impl Prefetcher {
 
         let ahead =
             ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
-        // Priorities hold on the links, but not on the disk and the cable of the host that has both the
-        // model and the survey. So chunks are not even read ahead while a large model is awaited.
-        let awaits_large_files = demand.awaited_file_bytes > SPARE_WINDOW_BYTES;
         for queue in self.queues.iter_mut().filter(|it| now >= it.paused_until && it.weight > 0) {
             let is_local = queue.is_cached || queue.source == me.site;
             let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
             let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));
             let in_flight = if is_local { MOST_FETCHES } else { part(in_flight) };
-            if demand.awaited_file_bytes == 0 || is_local {
+            if demand.has_files || is_local {
                 let needed = queue.needed_next(waiting, &self.kept, soon, in_flight);
                 queue.start_fetches(cx, from, needed, Priority::Normal);
             }
             // What is read ahead of a full window would only wait behind it.
-            if !is_local && !awaits_large_files && queue.needed.count() < in_flight {
+            if !is_local && queue.needed.count() < in_flight {
                 let absent =
                     queue.unrequested(first_chunks(queue.among(waiting), ahead), &self.kept);
                 let next = absent.filter(|chunk| !queue.spare.contains(chunk));

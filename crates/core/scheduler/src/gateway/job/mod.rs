@@ -307,7 +307,7 @@ impl SiteJob {
             idle_slots: slots.saturating_sub(self.attempts.live_count()),
             chunk_time,
             chunk_bytes: self.chunk_bytes,
-            awaited_file_bytes: if self.hosts.any_ready() { 0 } else { self.work.file_bytes() },
+            has_files: self.hosts.any_ready(),
         };
         self.prefetcher.fetch(cx, &self.unplaced, demand);
     }
