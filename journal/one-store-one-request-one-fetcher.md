@@ -76,6 +76,12 @@ requests open while the leader's machine was busy with chunks. In the simulator,
 The three near sites still wait for the read at bergen. Its leader takes the file in and sends it out about twice, which in 14 s is near the 4 Gb/s that such
 machines have moved before. I did not manage to measure that machine with plain TCP, so this is a guess. Next, the other gateways could read their stripes from the export themselves.
 
+Two parts of that last design were changed afterwards, and the model's arrival has not been timed since.
+
+- **Chunks are read ahead again while the model is awaited.** Holding them back made a simulated second run fetch 0.15 surveys where it should fetch
+  under 0.1, and took `bad-night` at shrink 20 from 1.12 floors to 1.19. Holding them back only at sites with empty caches did not help.
+- **A host keeps two requests open to its leader,** not eight. With eight the leader sent 1.18 copies to eight hosts in virtual time, and with two 1.06.
+
 ## Reading ahead
 
 Without the cap of 8 GiB, `link-drop` at full size simulates at 1,580 s in place of 1,595, with 32 GiB of room. Ranking partials with the chunks made it 1,578.
