@@ -187,13 +187,11 @@ fn an_uplink_is_found_through_a_gateway_that_could_carry_far_more() {
     // Two links that have only ever been full together look just like two links of half the rate.
     // Their probes may overlap, so each first carries a job alone.
     for holder in ["east", "west"] {
-        fs::write(world.lab.dir(site(holder)).join("input"), noise(8_000_000)).unwrap();
+        fs::write(world.lab.dir(site(holder)).join("input"), noise(35_000_000)).unwrap();
         fs::write(world.lab.dir(site(holder)).join("alone"), noise(5_000_000)).unwrap();
         world.submit(holder, &format!("-i {holder}:alone {JOB}"), "cksum");
         world.result(holder);
     }
     world.submit("job", &format!("-i east:input -i west:input {JOB}"), "cksum");
-    world.result("job");
-    let links = links();
-    assert!(links.contains("north share"), "{links}");
+    wait_until("the uplink is found", || links().contains("north share"));
 }
