@@ -211,7 +211,13 @@ fn revoking_a_gateway_ends_all_that_it_issued() {
 
 #[test]
 fn a_membership_list_that_has_been_edited_is_refused() {
-    let world = World::founded("");
+    let mut world = World::founded("");
+    let list = world.home(AUTHORITY).join("membership.toml");
+    wait_until("the gateway has written its site's record", || {
+        std::fs::read_to_string(&list).is_ok_and(|text| text.contains("draining = ["))
+    });
+    // A running gateway could write the list again, over the edit.
+    world.kill(AUTHORITY);
     let edit = "sed -i 's/draining = \\[/&\"b\"/' $GRIDSPAN_HOME/membership.toml";
     world.fails(AUTHORITY, &format!("{edit}; gridspan links"), "it has been changed");
 }
