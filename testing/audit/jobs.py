@@ -222,7 +222,7 @@ class Seismic(Job):
         return self.headers + b"".join(sum(self.gathers, []))
 
     def options(self):
-        split = f"traces:{self.by_count}" if self.by_count else "segy:fldr"
+        split = f"traces:{self.by_count}" if self.by_count else "segy:fldr:unsorted"
         return ["--split", split, "--reduce", "concat"]
 
     def result(self):

@@ -214,7 +214,7 @@ fn a_membership_list_that_has_been_edited_is_refused() {
     let mut world = World::founded("");
     let list = world.home(AUTHORITY).join("membership.toml");
     wait_until("the gateway has written its site's record", || {
-        std::fs::read_to_string(&list).is_ok_and(|text| text.contains("draining = ["))
+        fs::read_to_string(&list).is_ok_and(|text| text.contains("draining = ["))
     });
     // A running gateway could write the list again, over the edit.
     world.kill(AUTHORITY);
