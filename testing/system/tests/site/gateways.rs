@@ -184,13 +184,8 @@ fn an_uplink_is_found_through_a_gateway_that_could_carry_far_more() {
     let world = World::new(&ONE_BUSY_SITE.replace("nodes = 4,", "nodes = 4, uplink_mbit = 30,"));
     let links = || world.lab.run("north", "gridspan links");
     wait_until("the gateways are measured", || links().contains("The gateways of north"));
-    // Two links that have only ever been full together look just like two links of half the rate.
-    // Their probes may overlap, so each first carries a job alone.
     for holder in ["east", "west"] {
-        fs::write(world.lab.dir(site(holder)).join("input"), noise(35_000_000)).unwrap();
-        fs::write(world.lab.dir(site(holder)).join("alone"), noise(5_000_000)).unwrap();
-        world.submit(holder, &format!("-i {holder}:alone {JOB}"), "cksum");
-        world.result(holder);
+        fs::write(world.lab.dir(site(holder)).join("input"), noise(40_000_000)).unwrap();
     }
     world.submit("job", &format!("-i east:input -i west:input {JOB}"), "cksum");
     wait_until("the uplink is found", || links().contains("north share"));
