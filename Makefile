@@ -70,10 +70,20 @@ chaos-ranks: build
 	    outcome=$$?; cargo build $(CARGO_FLAGS) && exit $$outcome
 
 # The black-box audit. PARTS names some of the files in testing/audit/parts; by default all run.
-audit: build
+audit: build release
 	@scripts/install-packages demo test audit
 	rm -rf target/audit
 	testing/audit/lab target/audit $(PARTS)
+
+# The real lab, in turn with the commit AGAINST. It needs an idle machine, 60 GB of memory and an hour.
+AGAINST ?= HEAD
+SHRUNK := --shrink 20 --thin 10
+.PHONY: regress
+regress: build
+	@scripts/install-packages demo
+	scripts/compare --gate -c $(AGAINST) -c target/release/gridspan \
+	    $(foreach night,night ring bad-night many-faults,"workloads/$(night).toml $(SHRUNK)") \
+	    "workloads/lossy.toml $(SHRUNK) --mtu 1500 --tcp cubic"
 
 fuzz:
 	@scripts/install-packages build test

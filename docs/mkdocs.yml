@@ -1,4 +1,4 @@
-# scripts/build-docs copies this beside the pages, which keep the paths that they have in the repository.
+# scripts/docs/build copies this beside the pages, which keep the paths that they have in the repository.
 site_name: Gridspan
 docs_dir: pages
 site_dir: ../site
@@ -19,17 +19,19 @@ nav:
       - Ten-minute tutorial: docs/tutorial.md
       - Changelog: CHANGELOG.md
   - Guides:
-      - Using:
-          - docs/guide/running-jobs.md
+      - Recipes:
+          - docs/guide/practice.md
+          - docs/guide/seismic-unix.md
+          - docs/guide/nightly-run.md
+          - docs/guide/inversion.md
+          - docs/guide/failing-shot.md
+          - docs/guide/slow-night.md
+          - docs/guide/mpi-program.md
+      - Going further:
           - docs/guide/large-models.md
           - docs/guide/watching.md
-          - docs/guide/programming.md
-          - docs/guide/mpi.md
-          - docs/guide/mpi-folder.md
           - docs/guide/mpi-sites.md
           - docs/guide/software.md
-          - docs/guide/caches.md
-          - docs/guide/sharing.md
       - Operating:
           - docs/guide/operating.md
           - docs/guide/interconnect.md
@@ -41,6 +43,14 @@ nav:
           - docs/guide/deploying-a-night.md
           - Workloads: workloads/README.md
   - Reference:
+      - docs/reference/jobs.md
+      - docs/reference/sharing.md
+      - docs/reference/caches.md
+      - docs/reference/usage.md
+      - docs/reference/software.md
+      - docs/reference/libraries.md
+      - docs/reference/mpirun.md
+      - docs/reference/mpi-folder.md
       - docs/reference/commands.md
       - docs/reference/python.md
   - Design:

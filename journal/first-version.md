@@ -27,5 +27,5 @@ On harder nights the gap is wider. Medians of three, with three labs at once:
 scripts/compare -c 2729474 -c HEAD "workloads/night.toml --shrink 20 --thin 10"
 ```
 
-The latest runs are in [docs/results/performance.md](../docs/results/performance.md). For what simpler ways of sharing
+Later runs are in [Earlier measurements](earlier-measurements.md). For what simpler ways of sharing
 cost, see [Shares, three ways](shares-three-ways.md).

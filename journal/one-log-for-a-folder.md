@@ -63,5 +63,5 @@ under half used are now made again.
 ## Seen and left
 
 - FUSE's pass-through would give a node's own files at the disk's speed, but needs root. A program that does little but write is slower than on a plain disk.
-- Nodes ask their gateway for every name that could change. To cache them would need a recall from each node before a `close` returns.
+- Nodes ask their gateway for every name that could change. To cache them would need a recall from each node before a `close` returns. [That came later](a-fast-folder.md).
 - A mapping that changes every few bytes of a large file makes as many extents, and over four million fail the job.

@@ -89,3 +89,5 @@ Fixed equal parts would need no feedback, but would leave an MPI job, which uses
 At a load of about 120 on 32 cores, `lossy --mtu 1500 --tcp cubic` took 1.306 floors with headroom and 1.291 before it, one run each. The 5 ms link
 was only 59% and 45% used. Late wake-ups probably look like a queue there, so a window that follows delay needs gateways that are not kept waiting.
 **The night with headroom has not been timed on a quiet machine**, where it took 1.074 before.
+
+The trials and the second window have since been replaced by [a guaranteed rate](delay-is-no-refusal.md).

@@ -64,6 +64,10 @@ every host and each other, and compare. A gateway never accuses itself, and one 
   Leaving them out could turn a kernel's failed read into a wrong answer, so such a host gets no chunks.
 - **That a probe which does not end within one trial means a hang.** At 1 Mb/s a probe outlasts a trial, and a slow disk was called hung.
   A probe now stops at the first 32 KiB that are late.
+- **That a busy device is a healthy one.** A leader's folder hung while other programs kept the same device busy. The device's counters excused
+  every probe, the leader stayed, and its site could not submit for 150 s. The counters now excuse a slow probe, but not one that has hung for 9 s.
+  That was still too long for a scheduler: the audit's clients gave up after 8 s, in three runs of three. A replica's probe gets 3 s.
+  Counting only the daemon's own bytes was the other way, but on a node it is the kernels that fill the disk's queue.
 - **That nodes kept their memory after a night.** They gave it back (4 MB were left). What filled machines near the end of a night was
   the pool of partials' pages, which stayed at its peak until the job ended: 145 MB a node, with outputs of 20 MB.
 
@@ -98,3 +102,7 @@ late because few pings to anybody are quick on so busy a machine. TCP's own deli
 Twenty nights with new data and a blip of 3 s at a random link and time (`bench soak --fault 'link: blips'`; three labs with seven, seven and
 six nights back to back) took 1.074 to 1.126 floors, with a median of 1.108. Three missed the target of 1.12. The cores were 93% busy, and the
 time did not depend on where the blip fell, so one lab alone should be tried next.
+
+Twelve more at 500b56de, on two labs with six nights each, took 1.078 to 1.100 floors, except for each lab's first night, at 1.125 and 1.127. So the
+target is still missed, and again not by where the blip fell. A new lab's first night is about 2.5 s slower than its later ones. Its links are probably still
+being measured, but that was not shown. [A later page](the-rest-onto-the-store.md#a-slow-cable) has the slow cables.

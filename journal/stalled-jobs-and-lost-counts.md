@@ -1,6 +1,6 @@
 # Stalled jobs, and sites' counts under a new scheduler
 
-Both came from [the audit](../docs/results/audit.md). The options were weighed by argument, and only the chosen
+Both came from [the audit](earlier-audits.md). The options were weighed by argument, and only the chosen
 ones were built. Each has a script in `testing/simulator/src/chaos/tests.rs` that failed before.
 
 ## A job that cannot progress kept its place

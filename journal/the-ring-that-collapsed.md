@@ -75,7 +75,7 @@ Then the full-size night ran on it, on 73 separate machines with packets of 60,0
 | --- | --- | --- | --- |
 | cd56c4ee, the first six minutes | about 45% | 3 | 1,481 s |
 | the same, with UDP then blocked | about 70% | 5.5 | 1,464 s |
-| the earlier transport, on the same machines | all full | about 9 | 1,395 s; [it took 1,396.9](../docs/results/performance.md#the-latest-full-size-runs) |
+| the earlier transport, on the same machines | all full | about 9 | 1,395 s; [it took 1,396.9](earlier-measurements.md#the-latest-full-size-runs) |
 
 The first run was stopped after eleven minutes. `ss` showed lanes of healthy links, one of 1,000 Mb/s among them, held to 2.7 kB/s, which is the pace
 for a link that has been judged thin and moved to QUIC. At that pace the kernel takes 22 s to release one packet, and a later, higher limit does not
@@ -84,3 +84,19 @@ bring it forward. Blocking UDP ruled that move out, and the links still swung. T
 The wrong guess was that one machine's lab would show such things. Its links have no jitter, and those between machines have tens of milliseconds.
 Both rules were added late, to pass one test at 4 Mb/s. The main job outranks `ring`, so QUIC and the window are back, and with them the first and third
 causes above. Next to try: the rate controller over QUIC alone, and on separate machines before anything else.
+
+[What was tried next, and kept](delay-is-no-refusal.md).
+
+## Still open: a leader lost at 4 Mb/s
+
+`links_full_at_4_mbit_cost_no_election_and_no_neighbour` fails now and then. In the six failures that were read, a replica lost its leader for 50 to 250 ms,
+one to nine seconds into the transfer, and in one of them two gateways went silent too. With 16 to 20 labs at once on 32 cores:
+
+| build | failures |
+| --- | --- |
+| c5b60331 | 2 of 32 |
+| the same, without an idle link's start at its estimate | 3 of 60 |
+| 6ee5efc3, before the guaranteed rate | 3 of 60 |
+
+So the first guess, a burst from an idle link, was wrong, and the fault is older than the guaranteed rate. The next guess is that heartbeats are lost several times
+running in a buffer that holds only a few large packets. Counting the control connection's losses in a failing run would show that. The test is unchanged.

@@ -21,5 +21,16 @@ is the site's own, and the files that arguments name, which are everybody's. Aft
 - **A named file that kernels may write** could be a log or a model. It counts as an input once it is older than the job and has outlasted a chunk unchanged.
 - **A silent site at `resume`** is not waited for. Unless another site has the same build, the kept work is computed again.
 
-Not covered: folders that an argument names, since they may hold a whole survey, and what a program finds only as it runs. Each node hashes a named file
+## Folders
+
+A folder that an argument names has one digest, of its files' names and bytes, so a file that one site lacks shows too. It may hold a whole survey, so only
+4,096 entries count, and beyond 8 GiB evenly spaced blocks. Compiled files are left out, since each site may have its own build.
+
+A folder that kernels may write to is not compared. Three ways were thought through, and each fails sound jobs. As one digest, it differs by whatever lies in each site's
+scratch space. File by file, a log that one node sees before a write and another after it differs. Counting only files older than the job needs the submitter's clock on the nodes,
+and would refuse `resume` after a log had grown.
+
+## Left
+
+What a program finds only as it runs is not covered. Each node hashes a named file
 for itself, so a very large one delays the first outputs.

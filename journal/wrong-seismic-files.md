@@ -20,6 +20,10 @@ at the first combination.
 `concat:su` and `concat:segy` are kinds of their own. Guessing the format from an output's first bytes would change what plain `concat` means for bytes that
 merely look like SEG-Y, so plain `concat` only warns.
 
-## Left
+## A key that comes back in another file
 
-A key that comes back is looked for within each file. Two files may well number their shots alike.
+At first a key was checked only within each file. One file a shot with `--split su:cdp` passed that, and made every trace a gather. Now each file's scan returns its
+keys as ranges, and the client compares them.
+
+Refusing every repeat would refuse two lines that both begin at shot 1, and synthetic surveys in which every file has `fldr` 1. Telling a shot that is cut in two from a
+shot that is numbered again would need the source's position, which many files lack. So `fldr` and `ep` get a warning, other keys are refused, and `:per-file` allows either.

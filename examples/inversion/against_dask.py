@@ -2,7 +2,8 @@
 
 `scripts/inversion --against-dask` runs it, beside an open lab. Dask gets a worker for each of Gridspan's
 slots, and its scheduler is at the user's site. Its shots are scattered once, in the first round,
-and its results are saved nowhere. Every round has a new model, and every answer is checked.
+and its results are saved nowhere. Both find the same environment installed on every host.
+Every round has a new model, and every answer is checked.
 """
 
 import json
@@ -39,7 +40,7 @@ def user(scheduler, workers):
     import invert
 
     true, start = earth.models()
-    invert.record_survey(true)
+    invert.record_survey(true, software=False)
     with segyio.open("survey.sgy", ignore_geometry=True) as survey:
         traces = survey.trace.raw[:].reshape(len(earth.SOURCES_M), len(acoustic.X_M), -1)
     shots = list(zip(earth.SOURCES_M, traces))
@@ -50,7 +51,7 @@ def user(scheduler, workers):
 
     def gradient(contender, velocity):
         if contender == "Gridspan, warm":
-            return invert.compare_with_survey(velocity)
+            return invert.compare_with_survey(velocity, software=False)
         if not scattered:
             scattered.extend(dask.scatter(shots))
         parts = dask.map(compare, [dask.scatter(velocity)] * len(shots), scattered, pure=False)

@@ -16,22 +16,22 @@ import earth
 from acoustic import SHAPE
 
 
-def record_survey(velocity):
+def record_survey(velocity, **options):
     def shot(chunk):
         return acoustic.record(chunk.arrays["vp"], earth.SOURCES_M[chunk.number])
 
     job = gridspan.submit(shot, tasks=len(earth.SOURCES_M), broadcast={"vp": velocity}, reduce="concat",
-                          dtype="f4", shape=(-1, SHAPE[0], acoustic.STEPS))
+                          dtype="f4", shape=(-1, SHAPE[0], acoustic.STEPS), **options)
     earth.write_survey("survey.sgy", job.result())
 
 
-def compare_with_survey(velocity):
+def compare_with_survey(velocity, **options):
     def shot(chunk):
         return acoustic.compare(chunk.arrays["vp"], *earth.read_shot(chunk.path))
 
     results = {"misfit": "f8", "gradient": ("f4", SHAPE), "illumination": ("f4", SHAPE)}
     return gridspan.submit(shot, input="survey.sgy", split="segy:fldr", broadcast={"vp": velocity},
-                           results=results, warm=True).result()
+                           results=results, warm=True, **options).result()
 
 
 def invert(start, iterations):

@@ -10,6 +10,17 @@ gives() {
 # count_fault KIND|EVENT    `gridspan-faults kinds` lists the kinds. An event is one of the workload format
 count_fault() { echo "$1" >>"$records/faults"; }
 
+# say_calm FOLDER    tells the probes there that the faults are over
+say_calm() { echo calm >"$1/calm" && mv "$1/calm" "$1/stop"; }
+
+# Sets $venv to an environment with the Python package: $AUDIT_VENV, or a new one with the release's wheel.
+find_venv() {
+    venv=${AUDIT_VENV:-$records/venv}
+    [ ! -d "$venv" ] || return 0
+    python3 -m venv "$venv"
+    "$venv/bin/pip" install --quiet --disable-pip-version-check "$here"/../../target/dist/*.whl
+}
+
 says() { "${@:2}" 2>&1 | tee /dev/stderr | grep "$1" >/dev/null; }
 
 # within SECONDS COMMAND...    repeats it until it succeeds

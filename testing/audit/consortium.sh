@@ -1,8 +1,18 @@
 # For the parts that act as operators: a consortium on loopback, set up as docs/guide/operating.md says.
 # It has a network and a process table of its own, so nothing outlives the part.
-(($$ == 1)) || exec unshare --map-root-user --net --pid --fork --kill-child --mount-proc bash -eu "$0"
+# With $ACCOUNT set it runs under that account, or under your own if you are not root.
+apart=(unshare --net --pid --fork --kill-child --mount-proc)
+if (($$ != 1)); then
+    if [ -z "${ACCOUNT-}" ]; then
+        exec "${apart[@]}" --map-root-user sh -c 'ip link set lo up && exec bash -eu "$0"' "$0"
+    elif ((UID == 0)); then
+        chown "$ACCOUNT" "$records"
+        exec "${apart[@]}" sh -c 'ip link set lo up && exec "$@"' - setpriv --reuid "$ACCOUNT" --regid "$(id -g "$ACCOUNT")" --clear-groups \
+            env HOME="$records" PATH="${PATH%%:*}:/usr/bin:/bin" bash -eu "$0"
+    fi
+    exec "${apart[@]}" --map-current-user --keep-caps sh -c 'ip link set lo up && exec setpriv --ambient-caps -all bash -eu "$0"' "$0"
+fi
 . "$here/checks.sh"
-ip link set lo up
 mkdir "$records"/{exports,private,logs,marks}
 [ -z "${IN_MEMORY-}" ] || for folder in exports private; do mount -t tmpfs memory "$records/$folder"; done
 cd "$records/exports"

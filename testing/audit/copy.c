@@ -1,4 +1,4 @@
-/* A kernel that stays alive, and copies each chunk. Like that of docs/guide/programming.md, it trusts its writes. */
+/* A kernel that stays alive, and copies each chunk. Like that of docs/reference/libraries.md, it trusts its writes. */
 #include <gridspan.h>
 #include <unistd.h>
 

@@ -1,6 +1,7 @@
 """The audit's jobs and their right answers, written from the documents alone."""
 
 import hashlib
+import math
 import os
 import random
 import shutil
@@ -34,6 +35,11 @@ class Job:
 
     def inputs(self):
         return ["--input", self.name]
+
+    @staticmethod
+    def essence(output):
+        """The part of an output that can be foretold."""
+        return output
 
 
 class Divisible(Job):
@@ -361,6 +367,158 @@ class Again(Job):
         return "".join(f"{hashlib.md5(chunk + self.model).hexdigest()}  -\n" for chunk in chunks).encode()
 
 
+class Chained(Job):
+    """Its input is the saved result of another job, which the probe runs first."""
+
+    kernel = ["sh", "-c", "sleep 0.1; md5sum"]
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.first = f"{name}-first"
+        self.survey = Divisible(self.first).result()
+        self.chunk_bytes = len(self.survey) // self.random.randint(1, 30) + 1
+
+    def files(self):
+        return {}
+
+    def inputs(self):
+        return ["--input", f"job:{self.first}"]
+
+    def options(self):
+        return [f"--split=bytes:{self.chunk_bytes}", "--reduce=concat"]
+
+    def result(self):
+        chunks = (self.survey[i : i + self.chunk_bytes] for i in range(0, len(self.survey), self.chunk_bytes))
+        return "".join(f"{hashlib.md5(chunk).hexdigest()}  -\n" for chunk in chunks).encode()
+
+
+class Tiled(Divisible):
+    """An image of many tiles. Each chunk repeats its floats over some stretches of it, or over all, and any regrouping changes the bits."""
+
+    # A prime, so that no tile holds what another does.
+    PERIOD, REPEATS, STRETCHES = 1009, 300, 12
+    kernel = ["/usr/bin/python3", "-SIc", f"""import sys, time
+chunk = sys.stdin.buffer.read()
+time.sleep(0.3)
+sys.stdout.buffer.write(chunk[:16] + chunk[16:] * (int.from_bytes(chunk[8:16], "little") // {PERIOD}))"""]
+
+    def __init__(self, name):
+        Job.__init__(self, name)
+        self.shape, self.operator, self.type, self.format = "windows", "sum", "f32", "f"
+        widest = self.random.choice([2, 5, None])
+        self.chunks = [self.draw_chunk(widest) for _ in range(self.random.randint(5, 24))]
+
+    def draw_chunk(self, widest):
+        count = self.random.randint(1, widest) if widest else self.STRETCHES
+        first = self.random.randint(0, self.STRETCHES - count)
+        return range(first, first + count), [self.draw_cell() for _ in range(self.PERIOD)]
+
+    def input(self):
+        cells = self.PERIOD * self.REPEATS
+        return b"".join(struct.pack("<QQ", over.start * cells, len(over) * cells) + self.pack(floats) for over, floats in self.chunks)
+
+    def options(self):
+        return [f"--split=bytes:{16 + 4 * self.PERIOD}", "--reduce=sum:f32", "--windows", f"--cells={self.PERIOD * self.REPEATS * self.STRETCHES}"]
+
+    def result(self):
+        image, self.cells = b"", self.PERIOD
+        for stretch in range(self.STRETCHES):
+            self.outputs = [dict(enumerate(floats)) if stretch in over else {} for over, floats in self.chunks]
+            image += super().result() * self.REPEATS
+        return image
+
+
+class Fickle(Job):
+    """No two attempts agree: each fills the image with one random number and its chunk's bit. A result made from tiles of two attempts is uneven."""
+
+    CELLS = 1_500_000
+    kernel = ["/usr/bin/python3", "-SIc", f"""import os, sys, time
+time.sleep(0.2 + os.urandom(1)[0] / 256)
+sys.stdout.buffer.write(((1 << int(os.environ["GRIDSPAN_CHUNK"])).to_bytes(4, "little") + os.urandom(4)) * {CELLS})"""]
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.chunks = self.random.randint(4, 20)
+
+    def files(self):
+        return {}
+
+    def inputs(self):
+        return ["--tasks", str(self.chunks)]
+
+    def options(self):
+        return ["--reduce=sum:u64", f"--cells={self.CELLS}"]
+
+    @staticmethod
+    def essence(output):
+        return output[:4] if output == output[:8] * Fickle.CELLS else b"uneven"
+
+    def result(self):
+        return struct.pack("<I", 2**self.chunks - 1)
+
+
+class Cropped(Job):
+    """Each chunk prints its box's line, and a hash of its bytes and of that box of the model."""
+
+    kernel = ["sh", "-c", "sleep 0.2; echo $GRIDSPAN_CROP_model; cat - {model} | md5sum"]
+    CHUNK_BYTES = 5000
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.draw(self.random)
+        self.folder = self.random.choice(["", f"{PRIVATE}/"]) + f"{name}.files"
+
+    def draw(self, draws):
+        self.type = draws.choice(["f32", "f64"])
+        self.shape = draws.choice([[700_001], [1013, 611], [97, 83, 79], [5, 31, 61, 67]])
+        self.model = bytearray(draws.randbytes(math.prod(self.shape) * int(self.type[1:]) // 8))
+        self.boxes = [[sorted(draws.sample(range(length + 1), 2)) for length in self.shape] for _ in range(draws.randint(2, 40))]
+        self.chunks = [draws.randbytes(self.CHUNK_BYTES) for _ in self.boxes]
+
+    def lines(self):
+        return [",".join(f"{start}:{end}" for start, end in box) + "\n" for box in self.boxes]
+
+    def files(self):
+        return {f"{self.name}.files/survey": b"".join(self.chunks), f"{self.folder}/model": self.model, f"{self.folder}/boxes": "".join(self.lines()).encode()}
+
+    def inputs(self):
+        return ["--input", f"{self.name}.files/survey"]
+
+    def options(self):
+        crop = f"model={self.type}:{'x'.join(map(str, self.shape))}:{self.folder}/boxes"
+        return [f"--split=bytes:{self.CHUNK_BYTES}", f"--broadcast=model={self.folder}/model", "--crop", crop, "--reduce=concat"]
+
+    def cut(self, array, shape, box):
+        (start, end), step = box[0], len(array) // shape[0]
+        if len(shape) == 1:
+            return array[start * step : end * step]
+        return b"".join(self.cut(array[i * step : (i + 1) * step], shape[1:], box[1:]) for i in range(start, end))
+
+    def result(self):
+        hashes = (hashlib.md5(chunk + self.cut(memoryview(self.model), self.shape, box)) for chunk, box in zip(self.chunks, self.boxes))
+        return "".join(f"{line}{found.hexdigest()}  -\n" for line, found in zip(self.lines(), hashes)).encode()
+
+
+class Series(Cropped):
+    """Jobs that begin at about the same time are one series. Each has its own few changes to the shots, the model and the boxes."""
+
+    def __init__(self, name):
+        Job.__init__(self, name)
+        self.series, self.folder = name.rsplit("-", 1)[0], f"{name}.files"
+        self.draw(random.Random(self.series))
+        count = max(1, len(self.chunks) - self.random.randint(0, 3))
+        self.chunks, self.boxes = self.chunks[:count], self.boxes[:count]
+        if self.random.random() < 0.5:
+            self.chunks[self.random.randrange(count)] = self.random.randbytes(self.CHUNK_BYTES)
+        if self.random.random() < 0.5:
+            self.model[self.random.randrange(len(self.model))] ^= 1
+        if self.random.random() < 0.3:
+            self.boxes[self.random.randrange(count)] = self.random.choice(self.boxes)
+
+    def options(self):
+        return [*super().options(), "--incremental", self.series]
+
+
 KINDS = {
     "run": Divisible,
     "abandoned": Divisible,
@@ -381,6 +539,11 @@ KINDS = {
     "scattered": Scattered,
     "named": Named,
     "again": Again,
+    "chained": Chained,
+    "tiled": Tiled,
+    "fickle": Fickle,
+    "cropped": Cropped,
+    "series": Series,
 }
 
 

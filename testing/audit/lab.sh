@@ -23,11 +23,16 @@ announce() { echo "$(date +%T) $*"; }
 # load SITE [KIND...]
 load() { at "$1" "$here/probe" load "$records/$1-${2-usual}.probe" "$@" & }
 
+# Ends the load, whose last jobs must succeed now that the faults are over.
+calm() {
+    sleep 10
+    for site in "${sites[@]}"; do say_calm "$(gridspan lab dir "$site")"; done
+    wait
+}
+
 # lose SITE WITNESS    ends the load and the site; then asks at WITNESS for every job
 lose() {
-    sleep 10
-    for site in "${sites[@]}"; do touch "$(gridspan lab dir "$site")/stop"; done
-    wait
+    calm
     announce "$1 is lost"
     event "do = 'kill', what = 'site', site = '$1'"
     at "$2" "$here/probe" settle "$records/last.probe" "$records"/*.probe

@@ -117,6 +117,12 @@ pub struct HostOptions {
     /// Drops UDP between sites, as some firewalls do
     #[arg(long)]
     block_udp: bool,
+    /// Lets each UDP flow begin, and then passes only this much UDP on a link. 0 drops the rest
+    #[arg(long, value_name = "M")]
+    udp_mbit: Option<f64>,
+    /// Adds up to this much to each link's round trip, differently from one moment to the next
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    jitter_ms: u16,
     /// How many gateways a site has [default: 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=GatewaySpec::MOST.into()))]
     gateways: Option<u32>,
@@ -148,6 +154,8 @@ impl HostOptions {
             mtu: self.mtu,
             tcp: self.tcp.clone(),
             block_udp: self.block_udp,
+            udp_mbit: self.udp_mbit,
+            jitter_ms: self.jitter_ms,
             memory_mib: self.memory_mib,
             cache_mib: topology
                 .sites

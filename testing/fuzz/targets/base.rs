@@ -10,7 +10,7 @@ use gridspan_model::{
 };
 use gridspan_storage::{
     base::{Secrets, Server, Working},
-    exports::stamp,
+    stamp::of as stamp,
 };
 
 const PARTS: [&str; 8] = ["..", ".", "work", "secret", ".ssh", "link", "plain", "/"];

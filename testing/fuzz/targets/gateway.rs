@@ -49,6 +49,8 @@ fn opening() -> Vec<Step> {
     let order = JobDirective {
         is_stopped: false,
         is_input_touched: false,
+        is_evicted: false,
+        core_limit: None,
         job: JOB,
         spec: Some(spec("a", Work::Divisible(work()))),
         entitlement: <_>::default(),

@@ -92,7 +92,13 @@ fn adopt(partials: &Partials, chunk: u64, leaf: Leaf) -> bool {
     if is_output {
         partials.adopt_leaf(chunk, Digest([0; 32]), file)
     } else {
-        partials.adopt(id, file)
+        // It arrives as a holder would send it, if that can open it at all.
+        file.persist(partials.path(id)).unwrap();
+        partials.open(id).and_then(|sent| {
+            let mut incoming = partials.receive(id, &sent.encoded_index()?, sent.body_bytes())?;
+            incoming.append(&std::fs::read(partials.path(id))?[..sent.body_bytes() as usize])?;
+            partials.adopt(incoming)
+        })
     }
     .is_ok()
 }

@@ -32,6 +32,10 @@ pub struct Options {
     pub tcp: Option<String>,
     /// Drops UDP between sites, as some firewalls do.
     pub block_udp: bool,
+    /// Lets each UDP flow begin, and then passes no more than this of UDP on a link, as others do.
+    pub udp_mbit: Option<f64>,
+    /// The most that is added to a round trip at random, as between busy machines.
+    pub jitter_ms: u16,
     /// Every gateway's memory bound, if not the default.
     pub memory_mib: Option<u64>,
     /// The quota of each of these sites' caches, over all its disks. The others have the default.
@@ -114,6 +118,8 @@ impl Options {
             mtu: Self::MTU,
             tcp: None,
             block_udp: false,
+            udp_mbit: None,
+            jitter_ms: 0,
             memory_mib: None,
             cache_mib: BTreeMap::new(),
             cache_on_nodes: false,

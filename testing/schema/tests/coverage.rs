@@ -10,6 +10,9 @@ const EXEMPT: &[&str] = &[
     // TOML that people write, and a web page's query.
     "/config.rs",
     "/caps.rs",
+    "/policy.rs",
+    // Signed TOML, which the upgrade tests read.
+    "model/src/membership.rs",
     "/workload/",
     "/options/file.rs",
     "/dashboard/",

@@ -316,8 +316,9 @@ impl World {
     pub fn has_every_result(&self, pid: Pid) -> bool {
         let Program::Replica(driver) = &self.processes[pid].program else { return false };
         let sound = |blob| self.disks[&pid].has_sound(blob);
-        driver.replica.catalog().is_some_and(|catalog| {
-            catalog.blobs().into_iter().chain(self.clients.results()).all(sound)
-        })
+        driver
+            .replica
+            .catalog()
+            .is_some_and(|catalog| catalog.blobs().chain(self.clients.results()).all(sound))
     }
 }

@@ -77,13 +77,14 @@ fn a_costly_stretch_is_not_blamed_on_the_node_that_sampled_it() {
 
 /// Two stretches cost 16 and 20 times as much. Sites that took cheap chunks for costly ones used to
 /// think themselves twenty times as fast, and then found most of the survey costly. The second
-/// run then took 1.68 floors, and was forecast to take 2.1. It takes about 1.46, and took 1.22 in 0.3.0.
+/// run then took 1.68 floors, and was forecast to take 2.1.
+/// With nine sources, a site could also be far behind with its fetching without seeming late for any one.
 #[test]
 fn an_overestimated_cost_does_not_spread_to_the_next_job() {
     let workload = gridspan_floor::uneven_workload(6053).unwrap().shrink(20.0).thin(10);
     let caching = Caching { is_staged: true, ..Caching::default() };
     let again = Night::simulate_with(&workload, 0, Trace::Off, false, caching).unwrap().remove(1);
-    assert!(again.ratio() < 1.55 && again.forecast_s.unwrap() < 1.4 * again.floor_s, "{again}");
+    assert!(again.ratio() < 1.4 && again.forecast_s.unwrap() < 1.4 * again.floor_s, "{again}");
 }
 
 #[test]

@@ -126,3 +126,8 @@ fn a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it() {
 fn a_partial_does_not_wait_for_a_sibling_that_another_site_has_delivered() {
     pass(&[500000044, 500000098]);
 }
+
+#[test]
+fn ranks_that_keep_restarting_do_not_wait_for_a_hung_chunk_for_ever() {
+    pass(&[3_000_000_127]);
+}

@@ -211,7 +211,7 @@ impl Folders {
 }
 
 /// Lines for people on a terminal, and JSON otherwise. `GRIDSPAN_LOG` sets the detail.
-fn start_logging() {
+pub fn start_logging() {
     let filter = EnvFilter::try_from_env("GRIDSPAN_LOG").unwrap_or_else(|_| "info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }

@@ -48,7 +48,13 @@ fn arguments() -> Vec<std::ffi::OsString> {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse_from(arguments()) {
+    let command = Command::parse_from(arguments());
+    if matches!(command, Command::Job(_) | Command::Mpirun(_))
+        && std::env::var_os("GRIDSPAN_LOG").is_some()
+    {
+        daemons::start_logging();
+    }
+    let outcome = match command {
         Command::Job(command) => command.run(),
         Command::Mpirun(command) => command.run(),
         Command::Completions { shell } => {

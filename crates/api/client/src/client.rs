@@ -7,10 +7,15 @@ use std::{
     thread,
 };
 
-use gridspan_model::{Role, Site, job::Blob, status::Outcome};
+use gridspan_model::{
+    Role, Site,
+    job::Blob,
+    status::{Outcome, Progress},
+};
 use gridspan_protocol::{
     client_api::ApiRequest,
     request::{ClusterStatus, JobStatus, Request, Response},
+    usage,
 };
 use gridspan_transport::Home;
 use tokio::sync::{SetOnce, watch};
@@ -50,12 +55,15 @@ impl Client {
     pub fn from_home(folder: &Path) -> Result<Self, Error> {
         let home = Home::load(folder).map_err(|error| Error::Invalid(error.to_string()))?;
         let user = home.credentials.peer();
-        if user.role != Role::User {
+        // An operator may read the status of the jobs that concern their site.
+        if !matches!(user.role, Role::User | Role::Gateway) {
             let why = format!("{}: the certificate names {user}, not a user", folder.display());
             return Err(Error::Forbidden(why));
         }
         let site = local_site(&home).map_err(|error| Error::Invalid(error.to_string()))?;
         let gateways = home.config.site(site).into_iter().flat_map(|site| &site.gateways);
+        let gateways =
+            gateways.filter(|gateway| user.role == Role::User || gateway.name == user.name);
         let addresses: Vec<_> = gateways.map(|gateway| gateway.inside.clone()).collect();
         if addresses.is_empty() {
             return Err(Error::in_file(folder, format!("no gateway is listed for {site}")));
@@ -138,6 +146,36 @@ impl Client {
         }
     }
 
+    /// What was used in the period: a user's own, or for an operator all at their site and of their users.
+    pub async fn usage(
+        &self,
+        period: usage::Period,
+        by_job: bool,
+    ) -> Result<Vec<usage::Line>, Error> {
+        let mut query =
+            usage::Query { period, by_job_from: by_job.then_some(gridspan_model::JobId(0)) };
+        let mut lines = Vec::new();
+        loop {
+            let statement = match self.read(Request::Usage(query.clone())).await? {
+                Response::Usage(statement) => statement,
+                other => return Err(unexpected(other)),
+            };
+            lines.extend(statement.lines);
+            query.by_job_from = statement.next;
+            if statement.next.is_none() {
+                return Ok(lines);
+            }
+        }
+    }
+
+    /// Has the job removed this long after it ends, or after now if it has ended. `None` is never.
+    pub async fn expire(&self, id: &str, after: Option<std::time::Duration>) -> Result<(), Error> {
+        match self.change(Request::Expire(id.into(), after)).await? {
+            Response::Confirmed => Ok(()),
+            other => job_in(other, id).map(drop),
+        }
+    }
+
     /// Returns when the job has ended in any way, however many leaders die in the meantime. Until
     /// then `observe` is given its status a few times a second, or why there is none.
     ///
@@ -157,7 +195,7 @@ impl Client {
         id: &str,
         observe: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<(JobStatus, crate::Delivery), Error> {
-        let status = self.watch_and_serve(id, observe).await?;
+        let status = self.labelled(self.watch_and_serve(id, observe).await?).await;
         self.deliver_once(&status).await.map(|delivery| (status, delivery))
     }
 
@@ -189,10 +227,12 @@ impl Client {
     ) -> Result<JobStatus, Error> {
         loop {
             match self.watch_once(id, &mut observe).await {
-                Err(error) if error.is_transient() => observe(Err(&error)),
+                Err(error) if error.is_transient() => {
+                    observe(Err(&error));
+                    self.back_off(&error).await;
+                }
                 other => return other,
             }
-            self.back_off().await;
         }
     }
 
@@ -237,7 +277,8 @@ impl Client {
                 Err(Error::incomplete(format!("job {id} is done, but {why}")))
             }),
             Some(Outcome::Incomplete { skipped, .. }) => {
-                Err(Error::skipped(id, status.job_record.progress.chunks, skipped.clone()))
+                let progress = status.job_record.progress.clone();
+                Err(Error::skipped(id, &Progress { skipped: skipped.clone(), ..progress }))
             }
             Some(Outcome::Failed(why)) => Err(Error::Failed(format!("job {id} failed: {why}"))),
             Some(Outcome::Cancelled) => Err(Error::Failed(format!("job {id} was cancelled"))),

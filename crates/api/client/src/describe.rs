@@ -1,21 +1,22 @@
 //! Turns a job's paths into files that the sites can read: found where they lie, or sent.
 
-use std::{io::Write, ops::Range, path::Path};
+use std::{collections::BTreeSet, io::Write};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridspan_model::{
-    Site,
+    Needs,
     export::Rules,
     job::{
-        Blob, Crop, Divisible, Listing, ListingWriter, NamedFile, Origin, Selection, SiteFile,
-        Split, Survey, Work,
+        Crop, Divisible, Hashing, Listing, NamedFile, Origin, SavedInput, SiteFile, Split, Survey,
+        Work,
     },
 };
 use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
-use gridspan_storage::input::{self, FileSource};
+use gridspan_storage::input::FileSource;
 
 use crate::{
-    Client, Error, Location, Splitter, ValidJob, globs::Matched, results, survey::WantedInput,
+    Client, Error, JobStatus, Location, Splitter, ValidJob, results,
+    survey::{Listed, WantedInput, no_match},
 };
 
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
@@ -24,27 +25,22 @@ const INSPECTIONS_AT_ONCE: usize = 32;
 /// A job's description, and what was learnt in making it.
 pub(crate) struct Described {
     pub work: Divisible,
-    /// The whole input. It is empty if the files are gone, and the job can only attach.
-    pub listing: Listing,
-    /// What the exports of its input and its files allow.
-    pub rules: Rules,
+    /// Its listing is empty if the files are gone, and the job can only attach. Its rules are also
+    /// those of the job's other files.
+    pub input: Listed,
 }
 
 impl Client {
     /// What the scheduler would be told. Files that the site cannot see are uploaded.
     pub async fn describe(&self, job: &ValidJob) -> Result<Divisible, Error> {
-        Ok(self.describe_with(job, &job.wanted_input(self.site)).await?.work)
+        Ok(self.describe_with_input(job).await?.work)
     }
 
-    pub(crate) async fn describe_with(
-        &self,
-        job: &ValidJob,
-        wanted: &WantedInput,
-    ) -> Result<Described, Error> {
+    pub(crate) async fn describe_with_input(&self, job: &ValidJob) -> Result<Described, Error> {
+        let wanted = &job.wanted_input(self.site);
         job.spare_own_files(self.site)?;
         let job = job.clone();
-        let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
-        let (job, _archives) = &packing.await.expect("packing does not panic")?;
+        let (job, _archives) = &crate::blocking(|| job.with_users_environment()?.packed()).await?;
         let files = job.files.iter().map(|(name, location)| async move {
             let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
             let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
@@ -58,13 +54,33 @@ impl Client {
             };
             Ok((NamedFile { name: name.clone(), origin }, rules))
         });
-        let ((survey, Inspected { listing, rules, .. }), files) =
+        let ((survey, mut input), files) =
             tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         let mut work = job.divisible(survey, files)?;
-        let rules = of_files.into_iter().fold(rules, Rules::and);
-        rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
-        Ok(Described { work, listing, rules })
+        input.rules = of_files.into_iter().fold(input.rules, Rules::and);
+        input.rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
+        if work.survey.is_on_replicas && job.needs.sites.is_empty() {
+            self.stay_beside_replicas(&job.id, &mut work.needs).await?;
+        }
+        Ok(Described { work, input })
+    }
+
+    /// Keeps a job that reads only saved results to the sites that have a replica, so that none of its
+    /// input crosses a link. It may run anywhere if it fits on no node there.
+    async fn stay_beside_replicas(&self, id: &str, needs: &mut Needs) -> Result<(), Error> {
+        let (cluster, earlier) = tokio::try_join!(self.cluster(), self.find(id))?;
+        let holders = cluster.replicas.iter().map(|replica| replica.peer.site);
+        let holders = BTreeSet::from_iter(holders.filter(|&site| needs.allows_site(site)));
+        match earlier.as_ref().and_then(|earlier| earlier.spec.work.divisible()) {
+            // Nodes come and go, and a retry must be the same job.
+            Some(earlier) => needs.sites.clone_from(&earlier.needs.sites),
+            None if holders.iter().any(|&site| cluster.slots(site, needs) > 0) => {
+                needs.sites = holders;
+            }
+            None => {}
+        }
+        Ok(())
     }
 
     /// Lists the input files and their chunks. A long list is saved on the replicas.
@@ -72,13 +88,13 @@ impl Client {
         &self,
         wanted: &WantedInput,
         id: Option<&str>,
-    ) -> Result<(Survey, Inspected), Error> {
-        let inspected = match (self.list(wanted, false).await?, id) {
-            (Ok(inspected), _) => inspected,
+    ) -> Result<(Survey, Listed), Error> {
+        let listed = match (self.list(wanted, Hashing::Nothing).await?, id) {
+            (Ok(listed), _) => listed,
             (Err(gone), Some(id)) => return self.earlier_survey(id, wanted).await?.ok_or(gone),
             (Err(gone), None) => return Err(gone),
         };
-        Ok((self.save_survey(&inspected.listing, wanted).await?, inspected))
+        Ok((self.save_survey(&listed.listing, wanted).await?, listed))
     }
 
     pub(crate) async fn save_survey(
@@ -99,14 +115,14 @@ impl Client {
         &self,
         id: &str,
         asked: &WantedInput,
-    ) -> Result<Option<(Survey, Inspected)>, Error> {
+    ) -> Result<Option<(Survey, Listed)>, Error> {
         let Some(earlier) = self.find(id).await? else { return Ok(None) };
         let Work::Divisible(work) = &earlier.spec.work else { return Ok(None) };
         let sites = Some(work.needs.sites.clone()).filter(|sites| !sites.is_empty());
         let rules = Rules { sites, relay: work.needs.may_relay, ..Rules::default() };
         let is_same = work.survey.manifest.selection == asked.selection.digest()
             && work.survey.subset.as_ref().map(|it| &it.chosen) == asked.chosen.as_ref();
-        Ok(is_same.then(|| (work.survey.clone(), Inspected { rules, ..Inspected::default() })))
+        Ok(is_same.then(|| (work.survey.clone(), Listed { rules, ..Listed::default() })))
     }
 
     /// The whole input, and the digests of the job's own chunks. Every pattern must match. The inner
@@ -114,74 +130,48 @@ impl Client {
     pub(crate) async fn list(
         &self,
         wanted: &WantedInput,
-        hashes_chunks: bool,
-    ) -> Result<Result<Inspected, Error>, Error> {
-        let Selection { patterns, split } = &wanted.selection;
-        let each = patterns.iter().map(|&(site, ref pattern)| {
-            let (pattern, split) = (pattern.clone(), split.clone());
-            self.inspect(Inspection {
-                site,
-                pattern,
-                split,
-                skips_silent_hosts: false,
-                hashes_chunks,
-                hashes_tiles: None,
-            })
+        hashing: Hashing,
+    ) -> Result<Result<Listed, Error>, Error> {
+        let each = wanted.selection.patterns.iter().map(|(site, pattern)| {
+            let (pattern, split) = (pattern.clone(), wanted.selection.split.clone());
+            let what =
+                Inspection { hashing: hashing.clone(), ..Inspection::new(*site, pattern, split) };
+            self.inspect_input(what, wanted)
         });
-        let mut listings = stream::iter(Vec::from_iter(each)).buffered(INSPECTIONS_AT_ONCE);
-        let (mut whole, mut digests, mut unmatched) =
-            (ListingWriter::default(), Vec::new(), Vec::new());
-        let mut rules = Rules::default();
-        for (site, pattern) in patterns {
-            let answer = listings.try_next().await?.expect("each pattern has its answer");
-            let listing = answer.listing;
-            digests.extend(answer.digests);
-            rules = rules.and(answer.rules);
-            unmatched.extend(listing.is_empty().then(|| self.no_match(*site, pattern)));
-            for segment in listing.segments() {
-                whole.push_segment(&segment?);
-            }
-            if input::is_glob(pattern) && !listing.is_empty() {
-                let matched = Matched { site: *site, pattern: pattern.clone(), listing };
-                wanted.globs.lock().unwrap().push(matched);
-            }
-        }
-        match unmatched.first().cloned() {
-            None => {
-                let tasks = wanted.tasks.map(|count| Listing::of_tasks(self.site, count));
-                let digests = if hashes_chunks { wanted.digests(digests) } else { digests };
-                Ok(Ok(Inspected { listing: tasks.unwrap_or(whole.finish()), digests, rules }))
-            }
-            Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),
-            Some(error) => Err(error),
-        }
+        let answers = stream::iter(Vec::from_iter(each)).buffered(INSPECTIONS_AT_ONCE);
+        wanted.join(answers.try_collect().await?, self.site, hashing == Hashing::Chunks)
     }
 
-    fn no_match(&self, site: Site, pattern: &Path) -> Error {
-        let elsewhere = if site == self.site { String::new() } else { format!("{site}:") };
-        Error::Invalid(elsewhere + &input::no_match(pattern))
-    }
-
-    /// What the job in `job:ID` or `job:ID/NAME` has saved, and which bytes of it are meant.
-    async fn saved_result(
+    /// As [`inspect`](Self::inspect), and also for `job:ID`. That finds nothing if the job is gone.
+    async fn inspect_input(
         &self,
-        id: &str,
-        name: Option<&str>,
-    ) -> Result<(Blob, Range<u64>), Error> {
-        let status = self.status(id).await?;
-        let advise = |advice: String| Err(Error::Invalid(advice));
-        let bytes = match (&status.spec.work, name, results::output_kind(&status).named().first()) {
-            (Work::Mpi(_), ..) => {
-                advise("the result of an MPI job is a folder: fetch it first".into())
-            }
-            (_, Some(name), _) => results::find_result(&status, name),
-            (_, None, Some((first, _))) => {
-                advise(format!("its results have names: choose one, as in job:{id}/{}", first.name))
-            }
-            (_, None, None) => Ok(0..u64::MAX),
+        what: Inspection,
+        wanted: &WantedInput,
+    ) -> Result<Inspected, Error> {
+        let location = Location { site: Some(what.site), path: what.pattern.clone() };
+        let Some((id, name)) = location.job() else { return self.inspect(what).await };
+        let (status, cluster) = tokio::try_join!(self.find(id), self.cluster())?;
+        let kept = wanted.saved.iter().find(|path| path.iter().skip(1).eq(&what.pattern));
+        let pattern = match (status, kept) {
+            (Some(status), _) => saved_result(&status, name)?.path(&what.pattern),
+            (None, Some(kept)) => kept.clone(),
+            (None, None) => return Ok(Inspected::default()),
         };
-        let found = bytes.and_then(|bytes| Ok((Self::result_of(&status)?, bytes)));
-        found.map_err(|why| Error::Invalid(format!("--broadcast job:{id}: {why}")))
+        // Its site also fetches the job's uploads for the others. Beside files it is one of theirs,
+        // which the job needs anyway, and otherwise one with a replica.
+        let of_files = wanted.selection.patterns.iter().map(|&(site, _)| site);
+        let holders = BTreeSet::from_iter(cluster.replicas.iter().map(|replica| replica.peer.site));
+        let holder = holders.get(&self.site).or(holders.first()).copied();
+        let site =
+            of_files.into_iter().find(|&site| site != what.site).or(holder).unwrap_or(self.site);
+        let inspected = self.inspect(Inspection { site, pattern: pattern.clone(), ..what }).await;
+        inspected.map_err(|error| match error {
+            Error::Invalid(why) => {
+                let reason = why.rsplit(&*pattern.to_string_lossy()).next().unwrap_or_default();
+                Error::Invalid(format!("job:{}{reason}", location.path.display()))
+            }
+            other => other,
+        })
     }
 
     pub(crate) async fn copy_saved_result(
@@ -190,8 +180,8 @@ impl Client {
         name: Option<&str>,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        let (saved, bytes) = self.saved_result(id, name).await?;
-        self.collect(id, saved, &mut Splitter::of(bytes, sink)).await
+        let SavedInput { blob, range } = saved_result(&self.status(id).await?, name)?;
+        self.collect(id, blob, &mut Splitter::of(range, sink)).await
     }
 
     /// Makes one file available to every node: in place if its site exports it, and else by upload.
@@ -199,7 +189,9 @@ impl Client {
         let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
         let exported = |(file, rules)| (Origin::Exported(file), rules);
         match location.job() {
-            Some((id, None)) => return Ok(uploaded(self.saved_result(id, None).await?.0)),
+            Some((id, None)) => {
+                return Ok(uploaded(saved_result(&self.status(id).await?, None)?.blob));
+            }
             // One of several has no digest of its own, so it is sent like any other file.
             Some((id, name)) => {
                 let copy = tempfile::NamedTempFile::with_prefix("gridspan-");
@@ -229,26 +221,37 @@ impl Client {
         is_optional: bool,
     ) -> Result<(SiteFile, Rules), Error> {
         let site = location.site.unwrap_or(self.site);
-        let (pattern, split) = (location.path.clone(), Split::File);
-        let what = Inspection {
-            site,
-            pattern,
-            split,
-            skips_silent_hosts: is_optional,
-            hashes_chunks: false,
-            hashes_tiles: None,
-        };
+        let what = Inspection::new(site, location.path.clone(), Split::File);
+        let what = Inspection { skips_silent_hosts: is_optional, ..what };
         let Inspected { listing, rules, .. } = self.inspect(what).await?;
         if listing.is_empty() {
-            return Err(self.no_match(site, &location.path));
+            return Err(no_match(site, &location.path, self.site));
         }
         Ok((only(listing.segments().collect(), location)??.input.file, rules))
     }
 
     pub(crate) async fn inspect(&self, what: Inspection) -> Result<Inspected, Error> {
-        let request = ApiRequest::Inspect(what);
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        self.ask(&ApiRequest::Inspect(what)).await
     }
+}
+
+/// What `job:ID` or `job:ID/NAME` means, given that job's status.
+fn saved_result(status: &JobStatus, name: Option<&str>) -> Result<SavedInput, Error> {
+    let id = &status.spec.name;
+    let advise = |advice: String| Err(Error::Invalid(advice));
+    let range = match (&status.spec.work, name, results::output_kind(status).named().first()) {
+        (Work::Mpi(_), ..) => advise("the result of an MPI job is a folder: fetch it first".into()),
+        (_, Some(name), _) => results::find_result(status, name).map(Some),
+        (_, None, Some((first, _))) => {
+            advise(format!("its results have names: choose one, as in job:{id}/{}", first.name))
+        }
+        (_, None, None) => Ok(None),
+    };
+    let found = range.and_then(|range| {
+        let blob = Client::result_of(status)?;
+        Ok(SavedInput { blob, range: range.unwrap_or(0..blob.bytes) })
+    });
+    found.map_err(|why| Error::Invalid(format!("job:{id}: {why}")))
 }
 
 pub(crate) fn only<T>(mut found: Vec<T>, location: &Location) -> Result<T, Error> {

@@ -1,6 +1,6 @@
 use std::{fmt::Display, path::Path};
 
-use gridspan_model::{ChunkSet, status::list_chunks};
+use gridspan_model::{ChunkSet, status::Progress};
 
 /// Why a call did not succeed. Each kind has an exit code of its own.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -42,12 +42,13 @@ impl Error {
     }
 
     /// The error for a result that lacks the chunks that its job has skipped.
-    pub fn skipped(id: &str, chunks: u64, skipped: ChunkSet) -> Self {
-        let (count, list) = (skipped.count(), list_chunks(&skipped));
+    pub fn skipped(id: &str, progress: &Progress) -> Self {
+        let Progress { chunks, skipped, .. } = progress;
+        let (count, list) = (skipped.count(), progress.list_skipped());
         let why = format!(
             "the result of job {id} lacks {count} of {chunks} chunks, which failed and were skipped: {list}"
         );
-        Self::Incomplete { why, missing: skipped }
+        Self::Incomplete { why, missing: skipped.clone() }
     }
 
     /// For an MPI job's output, which has no chunks.

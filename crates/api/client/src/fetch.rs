@@ -1,6 +1,6 @@
 //! Streams a saved result back, resuming wherever a stream breaks.
 
-use std::{io::Write, path::Path, time::Duration};
+use std::{io::Write, path::Path, sync::Mutex};
 
 use gridspan_model::{
     job::{Blob, Work},
@@ -11,28 +11,18 @@ use gridspan_protocol::{
     client_api::{ApiRequest, Preview},
     thumbnail::Grid,
 };
-use tokio::time::Instant;
 
 use crate::{
     Client, Error, JobStatus, OutputFile, Splitter, find_result, gateways::require_sound,
-    results::Replaced, retry::RETRY_TIMEOUT,
+    output::Digesting, results::Replaced,
 };
-
-/// A download in progress, which can go on over a new connection.
-struct Download<'a, W> {
-    id: &'a str,
-    result: Blob,
-    sink: &'a mut W,
-    hasher: blake3::Hasher,
-    moved: Instant,
-}
 
 impl Client {
     /// Writes a finished job's result to `sink`, or all its named ones end to end. Unless this succeeds or is
     /// [`Incomplete`](Error::Incomplete), discard what was written.
     pub async fn fetch(&self, id: &str, sink: &mut impl Write) -> Result<Blob, Error> {
         let status = self.status(id).await?;
-        self.download(id, Self::output_of(&status)?, sink, RETRY_TIMEOUT).await?;
+        self.download(id, Self::output_of(&status)?, sink, false).await?;
         Self::result_of(&status)
     }
 
@@ -102,47 +92,40 @@ impl Client {
         result: Blob,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        self.download(id, result, sink, Duration::MAX).await
+        self.download(id, result, sink, true).await
     }
 
+    /// Goes on over a new connection wherever one breaks. A patient download never gives up.
     async fn download(
         &self,
         id: &str,
         result: Blob,
         sink: &mut impl Write,
-        patience: Duration,
+        is_patient: bool,
     ) -> Result<(), Error> {
-        let mut download =
-            Download { id, result, sink, hasher: <_>::default(), moved: Instant::now() };
-        let mut failing_since = Instant::now();
-        while download.hasher.count() < result.bytes {
-            let started = Instant::now();
-            let Err(error) = download.resume(self).await else { break };
-            if download.moved > started {
-                failing_since = Instant::now();
-            }
-            match error {
-                error if !error.is_transient() => return Err(error),
-                _ if failing_since.elapsed() < patience => self.back_off().await,
-                error => return Err(Error::Unavailable(format!("cannot fetch job {id}: {error}"))),
+        let written = Mutex::new(Digesting::new(sink));
+        let offset = || written.lock().unwrap().bytes();
+        let resume = || async {
+            let request = ApiRequest::Download { job: id.into(), offset: offset() };
+            let mut connection = self.gateways.open(&request).await?;
+            connection.answer::<()>().await?;
+            let take =
+                |step: &[u8]| written.lock().unwrap().write_all(step).map_err(Error::unwritable);
+            connection.receive_bytes(result.bytes - offset(), take).await
+        };
+        while offset() < result.bytes {
+            match self.retry_while_changing(resume, offset).await {
+                Err(Error::Unavailable(why)) if !is_patient => {
+                    return Err(Error::Unavailable(format!("cannot fetch job {id}: {why}")));
+                }
+                Err(error) if !error.is_transient() => return Err(error),
+                _ => {}
             }
         }
-        require_sound(&download.hasher, result, format!("the result of job {id}"))
-    }
-}
-
-impl<W: Write> Download<'_, W> {
-    async fn resume(&mut self, client: &Client) -> Result<(), Error> {
-        let request = ApiRequest::Download { job: self.id.into(), offset: self.hasher.count() };
-        let mut connection = client.gateways.open(&request).await?;
-        connection.answer::<()>().await?;
-        connection
-            .receive_bytes(self.result.bytes - self.hasher.count(), |step| {
-                self.sink.write_all(step).map_err(Error::unwritable)?;
-                self.hasher.update(step);
-                self.moved = Instant::now();
-                Ok(())
-            })
-            .await
+        require_sound(
+            written.into_inner().unwrap().digest(),
+            result,
+            format!("the result of job {id}"),
+        )
     }
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::select_ok;
-use gridspan_model::{Role, codec::Encoded, job::Blob, version::ProtocolVersion};
+use gridspan_model::{Digest, Role, codec::Encoded, job::Blob, version::ProtocolVersion};
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
@@ -199,7 +199,7 @@ impl Connection {
         let mut hasher = blake3::Hasher::new();
         let step = |step: &[u8]| take(hasher.count(), step).map(|()| _ = hasher.update(step));
         self.receive_bytes(blob.bytes, step).await?;
-        require_sound(&hasher, blob, what)
+        require_sound(Digest(hasher.finalize().into()), blob, what)
     }
 
     pub async fn answer<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
@@ -226,13 +226,9 @@ impl Connection {
     }
 }
 
-pub fn require_sound(
-    received: &blake3::Hasher,
-    blob: Blob,
-    what: impl Display,
-) -> Result<(), Error> {
+pub fn require_sound(received: Digest, blob: Blob, what: impl Display) -> Result<(), Error> {
     let damaged = || Error::Unknown(format!("{what} arrived damaged; fetch it again"));
-    (received.finalize() == blob.digest.0).then_some(()).ok_or_else(damaged)
+    (received == blob.digest).then_some(()).ok_or_else(damaged)
 }
 
 /// After a failure a later command tries again, since most of the certificate's life is left.
@@ -247,7 +243,11 @@ async fn renew_if_due(credentials: &Credentials, tried: &Mutex<Option<Instant>>)
         }
         *tried = Some(Instant::now());
     }
-    let _ = timeout(RENEWAL_TIMEOUT, gridspan_identity::renew(credentials, Duration::ZERO)).await;
+    let renewal =
+        timeout(RENEWAL_TIMEOUT, gridspan_identity::renew(credentials, Duration::ZERO)).await;
+    if !matches!(renewal, Ok(Ok(_))) {
+        tracing::debug!(?renewal, "the certificate was not renewed");
+    }
 }
 
 async fn dial(credentials: &Credentials, address: &str) -> Result<Connection, Error> {

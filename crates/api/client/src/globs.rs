@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{Site, codec, job::Listing};
+use gridspan_model::{codec, job::Listing};
 
 use crate::Error;
 
@@ -20,16 +20,18 @@ const FOLDER: &str = "globs";
 const MOST_NAMED: usize = 20;
 
 /// What one glob matches now.
-pub(crate) struct Matched {
-    pub site: Site,
-    pub pattern: PathBuf,
+pub struct Matched {
+    /// With its site, unless that is the user's own.
+    pub name: PathBuf,
     pub listing: Listing,
 }
 
 impl Matched {
-    /// Replaces the record of this glob in `home`, and returns a warning if it had more files.
-    pub fn record(&self, home: &Path) -> Option<String> {
-        let glob = format!("{}:{}", self.site, self.pattern.display());
+    /// Replaces the record of this glob, and returns a warning if it had more files. A user who has no
+    /// `home`, and so runs only `--local` jobs, has the record in their cache.
+    pub fn record(&self, home: Option<&Path>) -> Option<String> {
+        let home = home.map(Path::to_owned).or_else(gridspan_software::user_cache)?;
+        let glob = self.name.display().to_string();
         let record = home.join(FOLDER).join(&blake3::hash(glob.as_bytes()).to_hex()[..32]);
         let earlier = fs::read(&record).ok().and_then(|bytes| codec::decode(&bytes).ok());
         let now = paths(&self.listing);

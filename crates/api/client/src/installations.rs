@@ -19,8 +19,7 @@ pub(crate) enum Comparison {
 impl Client {
     /// What each site that answers has for this kernel now.
     pub(crate) async fn installations(&self, kernel: &Kernel) -> Result<Installations, Error> {
-        let request = ApiRequest::Installations(kernel.clone());
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        self.ask(&ApiRequest::Installations(kernel.clone())).await
     }
 
     pub(crate) async fn compare_installations(

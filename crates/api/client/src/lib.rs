@@ -22,6 +22,7 @@ mod fetch;
 mod gateways;
 mod globs;
 mod installations;
+mod labels;
 pub mod local;
 mod mpi;
 mod one_chunk;
@@ -54,3 +55,8 @@ pub use options::{JobOptions, Location, NeedsOptions, ValidJob};
 pub use output::OutputFile;
 pub use results::{ResultFiles, Splitter, find_result, output_kind};
 pub use submit::Submitted;
+
+/// Does work that blocks on a thread of its own.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("no such work panics")
+}

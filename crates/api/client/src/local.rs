@@ -5,7 +5,7 @@
 
 use std::{
     borrow::Borrow,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
     net::Ipv4Addr,
@@ -30,13 +30,16 @@ use gridspan_model::{
     Capacity, Chunk, ChunkSet, Digest, JobId, PartialId,
     config::NodeConfig,
     job::{
-        Blob, Boxes, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output,
-        Page, PageTable, SiteFile,
+        Blob, Boxes, ChunkLocation, Divisible, Examined, FileQuery, Hashing, NamedFile, Origin,
+        Output, Page, PageTable, Segment, SiteFile, Split,
     },
     software::Software,
-    status::too_many_failures,
+    status::{Progress, too_many_failures},
 };
-use gridspan_protocol::recovery::CHANGED_UNSEEN;
+use gridspan_protocol::{
+    client_api::{Inspected, InspectedWriter},
+    recovery::CHANGED_UNSEEN,
+};
 use gridspan_software::Contents;
 use gridspan_storage::{
     input::{self, FileSource, Label},
@@ -44,7 +47,7 @@ use gridspan_storage::{
 };
 use tempfile::TempDir;
 
-use crate::{Client, Error, Location, OutputFile, ValidJob};
+use crate::{Client, Error, Location, OutputFile, ValidJob, describe::only, output::Digesting};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -67,9 +70,15 @@ pub(crate) const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}",
 pub struct LocalJob {
     work: Arc<Divisible>,
     file_source: FileSource,
-    files: Vec<(String, SiteFile)>,
-    /// The files whose stamps may miss a write, and what they held before anything was read of them.
-    unwatched: Vec<(SiteFile, Digest)>,
+    /// The files that every kernel is given, and what they held before any kernel started.
+    files: Vec<(SiteFile, Digest)>,
+    split: Split,
+    /// The digest of each chunk that has been read, by its file and where it begins there.
+    read: Mutex<HashMap<SiteFile, HashMap<u64, Digest>>>,
+    /// Whether the stamp of some file may miss a write.
+    is_unwatched: bool,
+    /// For the user to read.
+    pub warnings: Vec<String>,
     contents: Contents,
     /// For each crop: the array's file, and each chunk's box of it.
     crops: Vec<(SiteFile, Boxes)>,
@@ -83,6 +92,8 @@ pub struct LocalJob {
     next: AtomicU64,
     computed: AtomicU64,
     first_nan: Mutex<Option<Chunk>>,
+    /// Of the chunks that have failed or written a NaN, by the numbers that the user knows.
+    labels: Mutex<BTreeMap<u64, String>>,
     /// The chunks that are left out, and why each failed.
     skipped: Mutex<BTreeMap<Chunk, String>>,
     /// Partials whose siblings are not there yet.
@@ -90,17 +101,21 @@ pub struct LocalJob {
     scratch: TempDir,
 }
 
-/// Fetches the saved results that a local job is to broadcast, into a folder that must outlive it.
+/// Fetches the saved results that a local job is to read, into a folder that must outlive it.
 pub async fn fetch_results<C: Borrow<Client>>(
     job: &mut ValidJob,
     connect: impl Fn() -> Result<C, Error>,
 ) -> Result<TempDir, Error> {
     let folder = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
-    for (name, location) in &mut job.files {
+    let files = job.files.iter_mut().map(|(name, location)| (Some(name.as_str()), location));
+    let inputs = job.inputs.iter_mut().map(|location| (None, location));
+    for (number, (name, location)) in files.chain(inputs).enumerate() {
         let Some((id, result)) = location.job() else { continue };
-        let (client, path) = (connect()?, folder.path().join(name));
-        let (client, mut output) = (client.borrow(), OutputFile::create(&path)?);
-        client.copy_saved_result(id, result, &mut output).await?;
+        let own_folder = folder.path().join(number.to_string());
+        fs::create_dir(&own_folder).map_err(scratch_failed)?;
+        let path = own_folder.join(name.or(result).unwrap_or(id));
+        let mut output = OutputFile::create(&path)?;
+        connect()?.borrow().copy_saved_result(id, result, &mut output).await?;
         output.keep()?;
         *location = Location { site: None, path };
     }
@@ -108,8 +123,8 @@ pub async fn fetch_results<C: Borrow<Client>>(
 }
 
 impl LocalJob {
-    /// Blocks while it reads the inputs' headers.
-    pub fn new(job: &ValidJob) -> Result<Arc<Self>, Error> {
+    /// Blocks while it reads the inputs' headers. `home` is the user's, if they have one.
+    pub fn new(job: &ValidJob, home: Option<&Path>) -> Result<Arc<Self>, Error> {
         for location in job.inputs.iter().chain(job.files.iter().map(|(_, location)| location)) {
             if let Some(site) = location.site {
                 return Err(Error::Invalid(format!(
@@ -122,27 +137,20 @@ impl LocalJob {
         let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
         job.spare_own_files(file_source.site)?;
         let (job, _archives) = &job.clone().packed()?;
-        let (mut listing, mut unwatched) = (ListingWriter::default(), Vec::new());
-        let mut pin = |file: &SiteFile| {
-            let digest = file_source.hash_unless_watched(file).map_err(Error::Invalid);
-            digest.map(|digest| unwatched.extend(digest.map(|digest| (file.clone(), digest))))
-        };
-        for location in &job.inputs {
-            for file in find(&file_source, &location.path)? {
-                pin(&file)?;
-                listing.push(&file_source.divide(file, &job.split).map_err(Error::Invalid)?);
-            }
-        }
-        let tasks = job.tasks.map(|count| Listing::of_tasks(file_source.site, count));
-        let listing = tasks.unwrap_or(listing.finish());
-        let (survey, manifest) = job.wanted_input(file_source.site).summarise(&listing)?;
+        let wanted = job.wanted_input(file_source.site);
+        let answers = job.inputs.iter().map(|input| inspect(&file_source, &input.path, &job.split));
+        let input = wanted.join(answers.collect::<Result<_, _>>()?, file_source.site, false)??;
+        let (survey, manifest) = wanted.summarise(&input.listing)?;
         let table = PageTable::decode(&survey.manifest, part(&manifest, &survey.manifest.table))?;
-        let mut files = Vec::new();
+        let (mut files, mut is_unwatched) = (Vec::new(), input.rules.verify);
         for (name, location) in &job.files {
-            files.push((
-                name.clone(),
-                crate::describe::only(find(&file_source, &location.path)?, location)?,
-            ));
+            let Inspected { listing, rules, .. } =
+                inspect(&file_source, &location.path, &Split::File)?;
+            if listing.is_empty() {
+                return Err(Error::Invalid(input::no_match(&location.path)));
+            }
+            files.push((name.clone(), only(listing.segments().collect(), location)??.input.file));
+            is_unwatched |= rules.verify;
         }
         let named = |(name, file)| NamedFile { name, origin: Origin::Exported(file) };
         let work = Arc::new(job.divisible(survey, files.iter().cloned().map(named).collect())?);
@@ -157,10 +165,11 @@ impl LocalJob {
         let whole = files.iter().filter(|(name, _)| work.is_given_whole(name));
         let paths = whole.map(|(name, file)| (name.clone(), file.path.clone()));
         let contents =
-            Contents::unpack(&work.kernel, paths, scratch.path(), None, &WRAPPER.map(String::from));
+            Contents::unpack(&work, paths, scratch.path(), None, &WRAPPER.map(String::from));
         let contents = contents.map_err(scratch_failed)?;
-        files.retain(|(name, _)| !job.is_archive(name));
-        files.iter().try_for_each(|(_, file)| pin(file))?;
+        let lasting = files.into_iter().filter(|(name, _)| !job.is_archive(name));
+        let files = lasting.map(|(_, file)| file_source.hash(&file).map(|digest| (file, digest)));
+        let files = files.collect::<Result<_, _>>().map_err(Error::Invalid)?;
         let partials = Partials::new(
             scratch.path().join("partials"),
             JobId(0),
@@ -177,12 +186,16 @@ impl LocalJob {
             next: 0.into(),
             computed: 0.into(),
             first_nan: Mutex::default(),
+            labels: Mutex::default(),
             skipped: Mutex::default(),
             waiting: Mutex::default(),
             work,
             file_source,
             files,
-            unwatched,
+            split: job.split.clone(),
+            read: Mutex::default(),
+            is_unwatched,
+            warnings: input.warnings(home),
             contents,
             crops,
             scratch,
@@ -193,22 +206,25 @@ impl LocalJob {
         self.work.chunks()
     }
 
-    pub fn computed(&self) -> u64 {
-        self.computed.load(Relaxed)
-    }
-
-    /// The lowest chunk so far whose output held a NaN.
-    pub fn first_nan(&self) -> Option<Chunk> {
-        self.first_nan.lock().expect("no holder panics").map(|it| self.work.survey.number_of(it))
+    /// All but its times.
+    pub fn progress(&self) -> Progress {
+        let survey = &self.work.survey;
+        Progress {
+            chunks: self.chunks(),
+            computed: self.computed.load(Relaxed),
+            first_nan: self
+                .first_nan
+                .lock()
+                .expect("no holder panics")
+                .map(|it| survey.number_of(it)),
+            skipped: survey.numbers_of(&self.left_out()),
+            labels: self.labels.lock().expect("no holder panics").clone(),
+            ..Progress::default()
+        }
     }
 
     pub fn output(&self) -> &Output {
         &self.work.output
-    }
-
-    /// By the numbers that the user knows.
-    pub fn skipped(&self) -> ChunkSet {
-        self.work.survey.numbers_of(&self.left_out())
     }
 
     fn left_out(&self) -> ChunkSet {
@@ -219,7 +235,7 @@ impl LocalJob {
     /// Whether the result that [`run`](Self::run) wrote has every chunk.
     pub fn require_whole(&self, id: &str) -> Result<(), Error> {
         let first = self.skipped.lock().expect("no holder panics").values().next().cloned();
-        match (first, Error::skipped(id, self.chunks(), self.skipped())) {
+        match (first, Error::skipped(id, &self.progress())) {
             (Some(first), Error::Incomplete { why, missing }) => {
                 Err(Error::Incomplete { why: format!("{why}\n{first}"), missing })
             }
@@ -238,22 +254,38 @@ impl LocalJob {
         let runner = self.runner(slots, demand);
         let workers = 0..self.chunks().min(at_once.into());
         try_join_all(workers.map(|_| self.run_worker(&runner))).await?;
-        // Opening fails for a file that has changed since the job began.
-        for (_, file) in &self.files {
-            self.file_source.open(file).map_err(Error::Failed)?;
-        }
-        self.blocking(Self::require_same_bytes).await?;
-        let mut sink = Hashing { sink, hasher: blake3::Hasher::new() };
+        self.blocking(Self::require_same_bytes).await.map_err(Error::Failed)?;
+        let mut sink = Digesting::new(sink);
         let finished =
             self.partials.finish_without(&self.last_parts(), &self.left_out(), &mut sink);
         let (bytes, _) = finished.map_err(|error| Error::Failed(error.to_string()))?;
-        Ok(Blob { digest: Digest(sink.hasher.finalize().into()), bytes })
+        Ok(Blob { digest: sink.digest(), bytes })
     }
 
-    fn require_same_bytes(&self) -> Result<(), Error> {
-        for (file, digest) in &self.unwatched {
-            if self.file_source.hash(file).map_err(Error::Failed)? != *digest {
-                return Err(Error::Failed(format!("{}: {CHANGED_UNSEEN}", file.path.display())));
+    /// A file is hashed again unless its stamp shows that it is as it was when the job began.
+    fn require_same_bytes(&self) -> Result<(), String> {
+        let source = &self.file_source;
+        let is_in_doubt =
+            |file| source.open(file).map(|(_, now)| self.is_unwatched || now != *file);
+        let changed = |file: &SiteFile| Err(format!("{}: {CHANGED_UNSEEN}", file.path.display()));
+        for (file, digest) in &self.files {
+            if is_in_doubt(file)? && source.hash(file)? != *digest {
+                return changed(file);
+            }
+        }
+        let read = self.read.lock().expect("no holder panics");
+        for (file, chunks) in read.iter() {
+            if is_in_doubt(file)? {
+                let query = FileQuery::Divide(file.clone(), self.split.clone(), Hashing::Chunks);
+                let Examined { input, digests, .. } = source.examine(&query)?;
+                let now = Segment { offset: input.header_bytes, input };
+                let same = now
+                    .chunks()
+                    .zip(digests)
+                    .filter(|(at, digest)| chunks.get(&at.range.start) == Some(digest));
+                if same.count() != chunks.len() {
+                    return changed(file);
+                }
             }
         }
         Ok(())
@@ -381,6 +413,9 @@ impl LocalJob {
                 Ok(extent) => {
                     let mut first = self.first_nan.lock().expect("no holder panics");
                     *first = first.iter().copied().chain(extent.first_nan).min();
+                    if *first == Some(chunk) {
+                        self.note_label(number, &label);
+                    }
                     return Ok(Ok(()));
                 }
                 Err(partial::Error::Disk(error)) => return Err(scratch_failed(error)),
@@ -388,7 +423,13 @@ impl LocalJob {
             }
             failures += 1;
         }
+        self.note_label(number, &label);
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    fn note_label(&self, number: u64, label: &Label) {
+        let label = Some(label.to_string()).filter(|label| !label.is_empty());
+        self.labels.lock().expect("no holder panics").extend(label.map(|label| (number, label)));
     }
 
     fn locate(&self, chunk: Chunk) -> ChunkLocation {
@@ -405,7 +446,7 @@ impl LocalJob {
     fn task(&self, number: u64) -> Result<Task, Error> {
         let mut task = Task::from(number);
         for (crop, (file, boxes)) in self.work.crops.iter().zip(&self.crops) {
-            let array = self.file_source.open(file).map_err(Error::Failed)?;
+            let (array, _) = self.file_source.open(file).map_err(Error::Failed)?;
             let tile = |tile| crop.tiling.gather(tile, |bytes, at| array.read_exact_at(bytes, at));
             let cut =
                 task.add_box(crop, boxes.of(number), &self.scratch.path().join(BOX_FOLDER), tile);
@@ -425,22 +466,25 @@ impl LocalJob {
         }
         let input = self.locate(chunk);
         let range = &input.range;
-        let mut source = self.file_source.open(&input.file).map_err(Error::Failed)?;
+        let (mut source, _) = self.file_source.open(&input.file).map_err(Error::Failed)?;
         let mut copy = || {
-            let mut copy = tempfile::tempfile_in(self.scratch.path())?;
+            let mut copy = Digesting::new(tempfile::tempfile_in(self.scratch.path())?);
             if input.header_bytes > 0 {
                 let headers = gridspan_seismic::chunk_headers(&source, input.header_bytes);
                 copy.write_all(&headers.map_err(io::Error::other)?)?;
             }
             source.seek(SeekFrom::Start(range.start))?;
             io::copy(&mut (&source).take(range.end - range.start), &mut copy)?;
-            copy.rewind()?;
+            copy.sink.rewind()?;
             Ok((copy, output()?))
         };
         let loaded = copy().map_err(scratch_failed);
         // This fails if the file has changed meanwhile.
         self.file_source.open(&input.file).map_err(Error::Failed)?;
-        loaded
+        let (copy, output) = loaded?;
+        let mut read = self.read.lock().expect("no holder panics");
+        read.entry(input.file).or_default().insert(range.start, copy.digest());
+        Ok((copy.sink, output))
     }
 
     /// Combines `partial` with its sibling, and so on upwards, as far as siblings exist.
@@ -468,7 +512,7 @@ impl LocalJob {
         step: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let job = self.clone();
-        tokio::task::spawn_blocking(move || step(&job)).await.expect("no step panics")
+        crate::blocking(move || step(&job)).await
     }
 }
 
@@ -476,29 +520,17 @@ fn part<'a>(bytes: &'a [u8], range: &Range<u64>) -> &'a [u8] {
     &bytes[range.start as usize..range.end as usize]
 }
 
-fn find(file_source: &FileSource, pattern: &Path) -> Result<Vec<SiteFile>, Error> {
-    let pattern = std::path::absolute(pattern).map_err(|error| Error::in_file(pattern, error))?;
-    let files = file_source.find(&pattern).map_err(Error::Invalid)?;
-    if files.is_empty() { Err(Error::Invalid(input::no_match(&pattern))) } else { Ok(files) }
+/// What a gateway would answer for this pattern.
+fn inspect(source: &FileSource, pattern: &Path, split: &Split) -> Result<Inspected, Error> {
+    let found = source.list(Path::new("/"), pattern).map_err(Error::Invalid)?;
+    let mut inspected = InspectedWriter::default();
+    for segment in found.listing.segments() {
+        let query = FileQuery::Divide(segment?.input.file, split.clone(), Hashing::Nothing);
+        inspected.push(source.examine(&query).map_err(Error::Invalid)?);
+    }
+    Ok(inspected.finish(found.rules))
 }
 
 fn scratch_failed(error: io::Error) -> Error {
     Error::Failed(format!("scratch space in {}: {error}", std::env::temp_dir().display()))
-}
-
-struct Hashing<W> {
-    sink: W,
-    hasher: blake3::Hasher,
-}
-
-impl<W: Write> Write for Hashing<W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.sink.write(bytes)?;
-        self.hasher.update(&bytes[..written]);
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.sink.flush()
-    }
 }

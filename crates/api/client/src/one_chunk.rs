@@ -31,8 +31,7 @@ impl Client {
     /// What each attempt at the chunk of this number has written to its standard error so far.
     pub async fn chunk_logs(&self, id: &str, number: u64) -> Result<ChunkLogs, Error> {
         let (_, chunk) = self.chunk_of(id, number).await?;
-        let request = ApiRequest::ChunkLogs { job: id.into(), chunk };
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        self.ask(&ApiRequest::ChunkLogs { job: id.into(), chunk }).await
     }
 
     /// Makes `folder`, with the chunk's `input`, the job's `files` and a script, `run`.
@@ -80,8 +79,7 @@ impl Client {
         let whole = work.files.iter().filter(|file| work.is_given_whole(&file.name));
         let names = whole.map(|file| &file.name).chain(work.crops.iter().map(|crop| &crop.name));
         let paths = names.map(|name| (name.clone(), files.join(name)));
-        let contents =
-            Contents::unpack(&work.kernel, paths, folder, None, &WRAPPER.map(String::from));
+        let contents = Contents::unpack(work, paths, folder, None, &WRAPPER.map(String::from));
         let contents = contents.map_err(Error::unwritable)?;
         let mut hardware =
             Hardware::discover(&NodeConfig { pin: Some(false), ..Default::default() });

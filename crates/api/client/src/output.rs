@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_model::Digest;
 use tempfile::NamedTempFile;
 
 use crate::{Error, options::site_prefix};
@@ -83,5 +84,37 @@ impl Write for OutputFile {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Hashes what is written to a sink.
+pub(crate) struct Digesting<W> {
+    pub sink: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W> Digesting<W> {
+    pub fn new(sink: W) -> Self {
+        Self { sink, hasher: blake3::Hasher::new() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest(self.hasher.finalize().into())
+    }
+}
+
+impl<W: Write> Write for Digesting<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.sink.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
     }
 }

@@ -12,7 +12,8 @@ use gridspan_model::{
     Digest, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split, Survey, Work,
+        Divisible, Hashing, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Survey, Work,
+        whole_digest,
     },
     status::Outcome,
 };
@@ -22,6 +23,7 @@ use gridspan_protocol::{
     recovery::{Inheritance, Resumption},
     request::{JobStatus, Request},
 };
+use gridspan_storage::input::FileSource;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -79,8 +81,9 @@ impl Client {
             }
         }
         let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
-        let wanted = WantedInput::of(&earlier.survey, selection);
-        let now = self.list(&wanted, !kept.partials.is_empty()).await??;
+        let wanted = WantedInput::of(&earlier.survey, &listing, selection);
+        let hashing = if kept.partials.is_empty() { Hashing::Nothing } else { Hashing::Chunks };
+        let now = self.list(&wanted, hashing).await??;
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let survey = self.save_survey(&now.listing, &wanted).await?;
         if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
@@ -126,7 +129,9 @@ impl Client {
         let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {
             stale(&format_args!("whether its input has changed cannot be told: {error}"))
         })?;
-        let now = self.list(&WantedInput::of(&work.survey, selection), true).await??;
+        let now = self
+            .list(&WantedInput::of(&work.survey, &earlier, selection), Hashing::Chunks)
+            .await??;
         let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
         let listing = chosen.transpose()?.map_or(now.listing, |(listing, _)| listing);
         let is_same = match status.job_record.progress.inputs {
@@ -137,8 +142,7 @@ impl Client {
     }
 
     pub(crate) async fn kept_work(&self, id: &str) -> Result<KeptWork, Error> {
-        let request = ApiRequest::Kept { job: id.into() };
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        self.ask(&ApiRequest::Kept { job: id.into() }).await
     }
 
     /// The replicas keep a long manifest only for a while after its job is done.
@@ -189,7 +193,8 @@ impl Client {
                     (*file, rules) = (now, rules.and(allowed));
                 }
                 (Origin::Uploaded(blob), Some((_, path))) if path.exists() => {
-                    if digest_as_sent(&work.kernel, name, path).await? != blob.digest {
+                    let source = FileSource::unrestricted(self.site);
+                    if digest_as_sent(source, &work.kernel, name, path).await? != blob.digest {
                         return Err(changed(path, status));
                     }
                 }
@@ -203,22 +208,11 @@ impl Client {
         &self,
         file: &SiteFile,
     ) -> Result<(SiteFile, Digest, Rules), Error> {
-        let (site, pattern, split) = (file.site, file.path.clone(), Split::File);
-        let what = Inspection {
-            site,
-            pattern,
-            split,
-            skips_silent_hosts: false,
-            hashes_chunks: true,
-            hashes_tiles: None,
-        };
-        let Inspected { listing, digests, rules } = self.inspect(what).await?;
-        let now = listing
-            .segments()
-            .next()
-            .ok_or_else(|| Error::in_file(&file.path, "no such file"))??;
-        let of_nothing = Digest(blake3::hash(&[]).into());
-        Ok((now.input.file, digests.first().copied().unwrap_or(of_nothing), rules))
+        let Inspected { listing, digests, rules, .. } =
+            self.inspect(Inspection::hashing(file)).await?;
+        let now =
+            listing.segments().next().ok_or_else(|| Error::in_file(&file.path, "no such file"));
+        Ok((now??.input.file, whole_digest(&digests), rules))
     }
 }
 
@@ -255,6 +249,9 @@ fn require_same_input(
 /// file that is gone would be missing from a result that looks whole, and a new one may be only an
 /// editor's backup.
 fn require_same_paths(id: &str, earlier: &Listing, now: &Listing) -> Result<(), Error> {
+    if earlier == now {
+        return Ok(());
+    }
     let paths = |listing: &Listing| -> Result<BTreeSet<(Site, PathBuf)>, Error> {
         let files = listing.segments().map(|segment| Ok(segment?.input.file));
         files.map(|file| file.map(|file| (file.site, file.path))).collect()

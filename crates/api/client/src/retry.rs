@@ -1,19 +1,20 @@
 //! Retries: which requests are repeated, for how long, and whether giving up is a refusal or an
 //! unknown outcome.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
 use gridspan_protocol::{
     client_api::ApiRequest,
     request::{Request, Response},
 };
 use gridspan_transport::heartbeat;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, Error};
 
 /// Outlasts the death of every leader at once (6 s), and still gives a refusal within 10 s.
-pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Between attempts, so that a dead gateway is not hammered.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -62,7 +63,7 @@ impl Client {
                     other => other,
                 });
             }
-            self.back_off().await;
+            self.back_off(&error).await;
             if !may_have_committed {
                 let confirmed = timeout_at(deadline, self.confirm()).await;
                 confirmed.unwrap_or_else(|_| Err(refused(&error.to_string())))?;
@@ -82,9 +83,14 @@ impl Client {
                 Err(error) if error.is_transient() => last = error,
                 other => return other,
             }
-            self.back_off().await;
+            self.back_off(&last).await;
         }
         Err(last)
+    }
+
+    /// Makes a request of a gateway that changes nothing, and whose answer may be long in coming.
+    pub(crate) async fn ask<T: DeserializeOwned>(&self, request: &ApiRequest) -> Result<T, Error> {
+        self.retry_from_start(|| self.gateways.call_in_bulk(request)).await
     }
 
     /// Repeats long work that changes nothing, and that begins afresh each time.
@@ -136,11 +142,12 @@ impl Client {
             if failing_since.get_or_insert_with(Instant::now).elapsed() >= RETRY_TIMEOUT {
                 return Err(Error::Unavailable(why));
             }
-            self.back_off().await;
+            self.back_off(&why).await;
         }
     }
 
-    pub(crate) async fn back_off(&self) {
+    pub(crate) async fn back_off(&self, why: &(impl Display + Sync)) {
+        tracing::debug!(%why, "trying again");
         self.gateways.rotate();
         sleep(RETRY_PAUSE).await;
     }

@@ -10,7 +10,8 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridspan_model::{
     Chunk, ChunkSet, Digest, InputDigest, Needs, codec,
     job::{
-        Boxes, ChunkLocation, Divisible, Kernel, NamedFile, Origin, Region, SiteFile, Split, Tiling,
+        Boxes, ChunkLocation, Divisible, FileQuery, Hashing, Kernel, NamedFile, Origin, Region,
+        SiteFile, Split, Tiling,
     },
 };
 use gridspan_protocol::{
@@ -23,6 +24,7 @@ use gridspan_storage::input::{FileSource, is_glob};
 
 use crate::{
     Client, Error, ValidJob, client::unexpected, describe::Described, installations::Comparison,
+    survey::Listed,
 };
 
 /// If more input files than this are in doubt, one pass over all of them is quicker than a request
@@ -52,7 +54,7 @@ impl Client {
         job: &ValidJob,
         described: &Described,
     ) -> Result<Option<Reuse>, Error> {
-        let Described { work, listing, rules } = described;
+        let Described { work, input: Listed { listing, rules, .. } } = described;
         let Some(name) = &work.series else { return Ok(None) };
         if job.is_named && self.find(&job.id).await?.is_some() {
             return Ok(None);
@@ -106,7 +108,7 @@ impl Client {
         let tiling = crop.tiling.fine();
         let tiles = match &file.origin {
             Origin::Exported(file) => {
-                self.digests_of(file, Split::File, Some(tiling.clone())).await?
+                self.digests_of(file, Split::File, Hashing::Tiles(tiling.clone())).await?
             }
             Origin::Uploaded(blob) => {
                 self.uploaded_tiles(job, &file.name, blob.digest, &tiling).await?
@@ -141,15 +143,14 @@ impl Client {
         let (source, tiling) = (FileSource::unrestricted(self.site), tiling.clone());
         let hash = move || {
             let file = source.describe(path)?;
-            let tiles = source.hash_tiles(&file, &tiling)?;
+            let tiles = source
+                .examine(&FileQuery::Divide(file.clone(), Split::File, Hashing::Tiles(tiling)))?
+                .digests;
             let changed =
                 format!("{}: it has changed while it was being read", file.path.display());
             (source.hash(&file)? == digest).then_some(tiles).ok_or(changed)
         };
-        tokio::task::spawn_blocking(hash)
-            .await
-            .expect("hashing does not panic")
-            .map_err(Error::Invalid)
+        crate::blocking(hash).await.map_err(Error::Invalid)
     }
 
     /// Those of the file's chunks, or of its tiles. It must still be as it was listed.
@@ -157,18 +158,10 @@ impl Client {
         &self,
         file: &SiteFile,
         split: Split,
-        hashes_tiles: Option<Tiling>,
+        hashing: Hashing,
     ) -> Result<Vec<Digest>, Error> {
-        let (site, pattern) = (file.site, file.path.clone());
-        let what = Inspection {
-            site,
-            pattern,
-            split,
-            skips_silent_hosts: false,
-            hashes_chunks: true,
-            hashes_tiles,
-        };
-        let inspected = self.inspect(what).await?;
+        let inspected =
+            self.inspect(Inspection { split, hashing, ..Inspection::hashing(file) }).await?;
         match inspected.listing.segments().next().transpose()? {
             Some(segment) if segment.input.file == *file => Ok(inspected.digests),
             _ => Err(Error::in_file(&file.path, "it has changed while it was being read")),
@@ -220,11 +213,11 @@ impl Client {
         let is_plain = |(_, file): &(u64, &SiteFile)| !is_glob(&file.path);
         if job.tasks.is_some() || files.len() > MOST_FILES_ONE_BY_ONE || !files.iter().all(is_plain)
         {
-            let now = self.list(&job.wanted_input(self.site), true).await??;
+            let now = self.list(&job.wanted_input(self.site), Hashing::Chunks).await??;
             digests.extend(numbers.iter().copied().zip(now.digests));
         } else {
             let hash = async |(first, file)| {
-                let digests = self.digests_of(file, job.split.clone(), None).await?;
+                let digests = self.digests_of(file, job.split.clone(), Hashing::Chunks).await?;
                 Ok::<_, Error>((first..).zip(digests))
             };
             let hashed = stream::iter(Vec::from_iter(files.into_iter().map(hash)))

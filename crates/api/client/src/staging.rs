@@ -30,6 +30,11 @@ impl Client {
         let wanted = WantedInput::whole(selection);
         let attempt = || async {
             let (survey, listed) = self.survey(&wanted, None).await?;
+            if survey.is_on_replicas {
+                return Err(Error::Invalid(
+                    "a saved result needs no staging: every replica has it".into(),
+                ));
+            }
             let mut needs = Needs { sites: sites.clone(), ..Needs::default() };
             listed.rules.confine(&mut needs).map_err(Error::Forbidden)?;
             let mut connection = self.gateways.open(&ApiRequest::Stage { survey, needs }).await?;

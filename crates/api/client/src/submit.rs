@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_model::{
     InputDigest, Peer, Role,
-    job::{JobSpec, NamedFile, Origin, Work},
+    job::{Hashing, JobSpec, NamedFile, Origin, Work},
     status::Outcome,
 };
 use gridspan_protocol::{
@@ -18,7 +18,9 @@ use gridspan_protocol::{
 use gridspan_transport::wire;
 use tokio::time::Instant;
 
-use crate::{Client, Error, ValidJob, client::job_in, installations::Comparison};
+use crate::{
+    Client, Error, ValidJob, client::job_in, describe::Described, installations::Comparison,
+};
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
 /// unknown where it could have been a plain refusal.
@@ -47,12 +49,11 @@ impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
-        let wanted = job.wanted_input(self.site);
         let described = async {
-            let described = self.describe_with(job, &wanted).await?;
-            Ok((self.reuse(job, &described).await?, described.work))
+            let described = self.describe_with_input(job).await?;
+            Ok((self.reuse(job, &described).await?, described))
         };
-        let ((reuse, work), confirmed) = self.prepare(described).await?;
+        let ((reuse, Described { work, input }), confirmed) = self.prepare(described).await?;
         let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
         let prepared = (Work::Divisible(Arc::new(work)), confirmed);
         let mut submitted =
@@ -63,9 +64,8 @@ impl Client {
         }
         if submitted.attached {
             self.require_same_bytes(job, &submitted.status).await?;
-        } else if let Some(home) = &self.home {
-            let globs = wanted.globs.into_inner().unwrap();
-            submitted.warnings.extend(globs.iter().filter_map(|glob| glob.record(home)));
+        } else {
+            submitted.warnings.extend(input.warnings(self.home.as_deref()));
         }
         Ok(submitted)
     }
@@ -91,8 +91,11 @@ impl Client {
         else {
             return Ok(());
         };
-        let digests =
-            self.list(&job.wanted_input(self.site), true).await?.unwrap_or_default().digests;
+        let digests = self
+            .list(&job.wanted_input(self.site), Hashing::Chunks)
+            .await?
+            .unwrap_or_default()
+            .digests;
         if digests.len() as u64 == work.chunks() && InputDigest::of_all(&digests) != inputs {
             return Err(differs("an input file"));
         }

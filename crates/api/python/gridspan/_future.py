@@ -30,8 +30,10 @@ class Future(concurrent.futures.Future[Any]):
         layout: Layout,
         progress_bar: bool | None,
         tidy: Callable[[], None] = lambda: None,
+        keep: bool = True,
     ) -> None:
         super().__init__()
+        self._keep = keep
         self.id = id
         self._job, self._layout, self._progress_bar, self._tidy = job, layout, progress_bar, tidy
         # Held while cancelling, so that the collector cannot report the cancellation as a failure.
@@ -119,6 +121,8 @@ class Future(concurrent.futures.Future[Any]):
             else:
                 output = self._job.result(self.id, self._layout.output)
             result = self._layout.whole(output)
+            if not self._keep:
+                self._discard()
         except Exception as error:
             with self._settling:
                 if not self.cancelled():
@@ -130,6 +134,13 @@ class Future(concurrent.futures.Future[Any]):
         finally:
             self._tidy()
             atexit.unregister(self._abandon)
+
+    def _discard(self) -> None:
+        """The result is in hand, so a failure to remove it is only worth a warning."""
+        try:
+            self.remove()
+        except Exception as error:
+            warnings.warn(f"job {self.id} is still kept: {error}", stacklevel=1)
 
     def _abandon(self) -> None:
         """A local job ends with its program, and leaves no kernel or file behind."""

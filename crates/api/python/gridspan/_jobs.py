@@ -54,6 +54,7 @@ def submit(
     nodes: int = 1,
     software: PathName | bool | None = None,
     warm: bool = False,
+    keep: bool = True,
     costs: Iterable[float] | None = None,
     python: str = sys.executable,
     progress_bar: bool | None = None,
@@ -82,6 +83,8 @@ def submit(
 
     With `warm`, the kernels then wait for your next job that has the same modules, software, `env` and
     broadcast names. They keep what their modules hold, and get that job's function and values afresh.
+
+    With `keep=False` the job is removed once its result has been fetched, which suits the steps of a loop.
 
     This returns once the job is committed, or attaches if the same job has this `id`. A different
     job under a used `id` raises `InvalidJob`. If any chunk is skipped, the future raises
@@ -129,11 +132,11 @@ def submit(
         options += ["--", "sh", "-c", _LAUNCH, *_words("python", python)]
         options += ["{}.{}".format(*sys.version_info), *(f"{name}={{{name}}}" for name in files)]
         if local:
-            needs_client = any(path.startswith("job:") for path in files.values())
+            needs_client = any(path.startswith("job:") for path in [*files.values(), *_words("input", input)])
             job = _native.LocalJob(options, connect(home) if needs_client else None)
             return Future(id or "local", job, layout, progress_bar, cleanup.pop_all().close)
         client = connect(home)
-        return Future(client.submit(options, list(temporary)), client, layout, progress_bar)
+        return Future(client.submit(options, list(temporary)), client, layout, progress_bar, keep=keep)
 
 
 def attach(

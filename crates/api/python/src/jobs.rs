@@ -6,9 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use gridspan_client::{
-    Error, JobOptions, JobStatus, Outcome, Progress, ValidJob, local, output_kind,
-};
+use gridspan_client::{Error, JobOptions, JobStatus, Outcome, ValidJob, local, output_kind};
 use pyo3::{exceptions::PyRuntimeWarning, prelude::*};
 use tempfile::TempDir;
 use tokio::sync::{Notify, watch};
@@ -50,9 +48,7 @@ impl Client {
 
     fn submit(&self, py: Python, options: Vec<String>, temporary: Vec<String>) -> PyResult<String> {
         let job = ValidJob { temporary_files: temporary, ..job(options)? };
-        for warning in block_on(py, async || self.client.submit(&job).await)?.warnings {
-            PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 1)?;
-        }
+        warn(py, block_on(py, async || self.client.submit(&job).await)?.warnings)?;
         Ok(job.id)
     }
 
@@ -78,7 +74,7 @@ impl Client {
         })?;
         self.observe(Ok(&status));
         let saved = Client::output_of(&status).map_err(raise)?;
-        warn(py, &status.job_record.progress)?;
+        warn(py, status.job_record.progress.warning())?;
         block_on(py, async || {
             if let Some(path) = &output {
                 self.client.check_output_path(&status, path).await?;
@@ -141,7 +137,7 @@ impl Client {
 #[pyclass(frozen)]
 pub struct LocalJob {
     id: String,
-    /// The job and the results that it broadcasts. Dropping them frees their scratch space, which
+    /// The job and the results that it reads. Dropping them frees their scratch space, which
     /// must not wait for Python to let go of the future.
     work: Mutex<Option<(Arc<local::LocalJob>, TempDir)>>,
     /// The progress with which it ended.
@@ -151,24 +147,27 @@ pub struct LocalJob {
 
 #[pymethods]
 impl LocalJob {
-    /// `client` is needed only to broadcast the result of a job that ran on the consortium.
+    /// `client` is needed only to read the result of a job that ran on the consortium.
     #[new]
     fn new(py: Python, options: Vec<String>, client: Option<&Client>) -> PyResult<Self> {
         let mut job = job(options)?;
-        block_on(py, async move || {
+        let (local, results) = block_on(py, async || {
             let connect = || {
-                let why = "a broadcast of job:ID needs a home: set GRIDSPAN_HOME, or pass home=";
+                let why = "job:ID needs a home: set GRIDSPAN_HOME, or pass home=";
                 client.map(|it| &it.client).ok_or_else(|| Error::Invalid(why.into()))
             };
             let results = local::fetch_results(&mut job, connect).await?;
-            let work = Mutex::new(Some((local::LocalJob::new(&job)?, results)));
-            Ok(Self { id: job.id, work, ended: Mutex::default(), cancelled: Notify::new() })
-        })
+            let home = std::env::var_os("GRIDSPAN_HOME").map(PathBuf::from);
+            Ok((local::LocalJob::new(&job, home.as_deref())?, results))
+        })?;
+        warn(py, local.warnings.clone())?;
+        let work = Mutex::new(Some((local, results)));
+        Ok(Self { id: job.id, work, ended: Mutex::default(), cancelled: Notify::new() })
     }
 
     fn latest(&self) -> Snapshot {
         match &*self.work.lock().expect("no holder panics") {
-            Some((job, _)) => (job.computed(), job.chunks(), None),
+            Some((job, _)) => (job.progress().computed, job.chunks(), None),
             None => self.ended.lock().expect("no holder panics").clone(),
         }
     }
@@ -185,12 +184,12 @@ impl LocalJob {
             };
             Ok((sink, shortfall(job.require_whole(&self.id))?))
         });
-        let (first_nan, ended) = (job.first_nan(), self.latest());
+        let (warning, ended) = (job.progress().warning(), self.latest());
         *self.ended.lock().expect("no holder panics") = ended;
         let work = self.work.lock().expect("no holder panics").take();
         py.detach(|| drop((job, work)));
         let (sink, lack) = outcome?;
-        warn(py, &Progress { first_nan, ..Progress::default() })?;
+        warn(py, warning)?;
         Ok((py.detach(|| sink.finish()).map_err(raise)?, lack))
     }
 
@@ -200,9 +199,9 @@ impl LocalJob {
     }
 }
 
-fn warn(py: Python, progress: &Progress) -> PyResult<()> {
-    let Some(text) = progress.warning() else { return Ok(()) };
-    PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(text)?, 1)
+fn warn(py: Python, warnings: impl IntoIterator<Item = String>) -> PyResult<()> {
+    let kind = py.get_type::<PyRuntimeWarning>();
+    warnings.into_iter().try_for_each(|text| PyErr::warn(py, &kind, &CString::new(text)?, 1))
 }
 
 fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {

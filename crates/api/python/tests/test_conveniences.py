@@ -119,6 +119,9 @@ def test_a_future_is_previewed_resumed_and_removed():
     gridspan.remove("sixths")
     with pytest.raises(gridspan.InvalidJob, match="no job"):
         gridspan.remove("sixths")
+    assert gridspan.submit(lambda c: [1], **job, keep=False).result() == [3]
+    with pytest.raises(gridspan.InvalidJob, match="no job"):
+        gridspan.remove("sixths")
 
 
 def test_a_terminal_gets_a_progress_bar_and_a_log_does_not():

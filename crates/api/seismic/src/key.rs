@@ -15,6 +15,11 @@ use std::str::FromStr;
 pub struct Key(Field);
 
 impl Key {
+    /// Whether it numbers shots, which many surveys do afresh in each line or file.
+    pub fn numbers_shots(self) -> bool {
+        ["fldr", "ep"].map(named).contains(&Some(self.0))
+    }
+
     /// `None` if the key lies beyond the headers.
     pub(crate) fn value(self, order: ByteOrder, headers: &[u8]) -> Option<i64> {
         headers.get(self.0.range()).map(|_| order.signed(headers, self.0))

@@ -2,7 +2,7 @@
 
 use crate::traces::Traces;
 use crate::{Error, Format, Key};
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::io::{Read, Seek};
 use std::num::NonZeroU64;
 
@@ -21,11 +21,12 @@ pub enum By {
 }
 
 impl By {
-    /// From a [`Key`], which may be followed by `:unsorted`.
+    /// From a [`Key`], which may be followed by `:unsorted`, or by `:per-file`. The latter matters
+    /// only to whoever compares several files.
     pub fn key(text: &str) -> Result<Self, Error> {
         match text.strip_suffix(":unsorted") {
             Some(key) => key.parse().map(Self::UnsortedKey),
-            None => text.parse().map(Self::Key),
+            None => text.trim_end_matches(":per-file").parse().map(Self::Key),
         }
     }
 }
@@ -37,6 +38,8 @@ pub struct Layout {
     pub header_bytes: u64,
     /// Never empty.
     pub chunks: Vec<Run>,
+    /// The key's values, under [`By::Key`].
+    pub keys: BTreeSet<i64>,
 }
 
 /// `repeat` consecutive chunks of `bytes` each.
@@ -69,10 +72,13 @@ pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<i64> 
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
     let mut traces = Traces::open(file, format)?;
-    let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
+    let mut layout = Layout {
+        header_bytes: traces.shape.first_trace,
+        chunks: Vec::new(),
+        keys: BTreeSet::new(),
+    };
     let order = traces.shape.order;
     let mut gather = None;
-    let mut seen = HashSet::new();
     let mut chunk_bytes = 0;
     while let Some(trace) = traces.next()? {
         let starts_chunk = match by {
@@ -83,7 +89,7 @@ pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Er
                     header_bytes: trace.headers.len(),
                 })?;
                 let changed = gather.replace(value) != Some(value);
-                if changed && by == By::Key(key) && !seen.insert(value) {
+                if changed && by == By::Key(key) && !layout.keys.insert(value) {
                     return Err(Error::KeyComesBack { value, trace: trace.number });
                 }
                 changed

@@ -57,11 +57,12 @@ impl File {
 
 fn gathers(bytes: &[u8], key: &str) -> Result<Layout, Error> {
     scan(Cursor::new(bytes), Format::Detect, By::Key(key.parse()?))
+        .map(|found| Layout { keys: [].into(), ..found })
 }
 
 fn layout(header_bytes: u64, runs: &[(u64, u64)]) -> Layout {
     let chunks = runs.iter().map(|&(bytes, repeat)| Run { bytes, repeat }).collect();
-    Layout { header_bytes, chunks }
+    Layout { header_bytes, chunks, keys: [].into() }
 }
 
 /// Three traces of 800, 560 and 760 bytes, with differing numbers of headers, and one trailer.

@@ -17,19 +17,27 @@ mod storage;
 mod tests;
 mod timing;
 
-pub use durable::{Durable, Index, Write};
+pub use durable::{Durable, Index, Snapshot, Write};
 use gridspan_model::{codec, version::ProtocolVersion};
 pub use members::{Members, objection_to_retiring};
 pub use message::Envelope;
 pub use node::{Confirmation, Consensus, Event, Start};
-pub use outbox::{Effect, WriteNumber};
+pub use outbox::{Compaction, Effect, WriteNumber};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// What the log's commands are applied to. All replicas apply the same ones in the same order.
-pub trait Machine: Default + Serialize + DeserializeOwned {
+pub trait Machine: Clone + Default + Send + Sync + Serialize + DeserializeOwned + 'static {
     type Command: Serialize + DeserializeOwned;
 
     fn apply(&mut self, command: Self::Command);
+
+    /// Called once it has been read from a snapshot, to rebuild what is not stored there.
+    fn restored(&mut self) {}
+
+    /// A copy from which a snapshot is made, while this one goes on.
+    fn for_snapshot(&self) -> Self {
+        self.clone()
+    }
 
     /// Whether the log may hold this command yet, given the version that it needs.
     fn admits(&self, _command: &Self::Command, needed: ProtocolVersion) -> bool {

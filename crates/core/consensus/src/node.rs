@@ -41,6 +41,8 @@ pub enum Event {
     },
     /// This write, and all before it, are synced.
     Persisted(WriteNumber),
+    /// Ends a `Compact`.
+    Compacted(crate::Snapshot),
 }
 
 /// Counts a leader's requests to be confirmed, from 1.
@@ -118,6 +120,11 @@ impl<M: Machine> Consensus<M> {
             }
             Event::Message { .. } => {}
             Event::Persisted(number) => self.context.outbox.synced(number),
+            Event::Compacted(snapshot) => {
+                if let Stage::Running(running) = &mut self.stage {
+                    running.compact(&mut self.context, snapshot);
+                }
+            }
         }
         self.advance();
     }

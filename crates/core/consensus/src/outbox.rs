@@ -1,11 +1,11 @@
 //! Effects, and the messages that must wait for the disk.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, fmt, sync::Arc};
 
 use gridspan_model::{Peer, Time};
 
 use crate::{
-    durable::{Durable, Write},
+    durable::{Durable, Snapshot, Write},
     message::{Body, Envelope},
 };
 
@@ -19,6 +19,24 @@ pub enum Effect {
     Send(Peer, Envelope),
     /// Write and sync, in order, and then hand the number back as `Persisted`.
     Persist(WriteNumber, Write),
+    /// Run this on another thread, and hand the snapshot back as `Compacted`.
+    Compact(Compaction),
+}
+
+/// The making of a snapshot, which for a large state takes longer than an election.
+#[derive(Clone)]
+pub struct Compaction(pub(crate) Arc<dyn Fn() -> Snapshot + Send + Sync>);
+
+impl Compaction {
+    pub fn run(self) -> Snapshot {
+        self.0()
+    }
+}
+
+impl fmt::Debug for Compaction {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Compaction")
+    }
 }
 
 /// The queue of effects, which holds back messages until the writes before them are synced.
@@ -35,6 +53,10 @@ impl Outbox {
         self.latest.0 += 1;
         self.unsynced.push_back((self.latest, now));
         self.effects.push_back(Effect::Persist(self.latest, write));
+    }
+
+    pub fn compact(&mut self, compaction: Compaction) {
+        self.effects.push_back(Effect::Compact(compaction));
     }
 
     pub fn send(&mut self, from: &Durable, to: Peer, body: Body) {

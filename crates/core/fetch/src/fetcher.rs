@@ -215,6 +215,23 @@ impl Fetcher {
         }
     }
 
+    /// The requests that are under way.
+    pub fn requests(&self) -> impl Iterator<Item = (Provider, Block)> {
+        self.pipes.iter().flat_map(|(&provider, pipe)| {
+            pipe.flights.iter().map(move |flight| (provider, flight.block))
+        })
+    }
+
+    /// Panics unless each wanted block is missing, and is either under way or waits to be asked for.
+    pub fn assert_consistent(&self) {
+        assert!(self.wanted.is_disjoint(&self.held), "a block that is held is wanted");
+        let mut requested = FixedBitSet::with_capacity(self.blocks.count());
+        requested.extend(self.requests().map(|(_, block)| block));
+        assert!(requested.is_disjoint(&self.unrequested), "a block is to be asked for again");
+        requested.union_with(&self.unrequested);
+        assert!(requested == self.wanted, "a wanted block is forgotten, or another is requested");
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.effects.pop_front()
     }

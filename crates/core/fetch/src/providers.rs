@@ -72,9 +72,18 @@ impl Expectation {
     /// and one connection may be slower than a site's links together.
     pub const SOURCE: Self = Self { most_requests: 16, ..Self::NEARBY };
 
-    /// Of the leader, as the site's hosts see it. It has the other sites to serve too, and what a
-    /// host has already asked of it cannot go to a neighbour that gets the block a moment later.
-    pub const LEADER: Self = Self { is_last_resort: true, most_requests: 2, ..Self::NEARBY };
+    /// Of the leader, as the host at this `place` sees it. All of a file enters the site's hosts through
+    /// the first, so it keeps several requests open, and the second stands in for it. The others keep
+    /// one, since what they have asked of the leader cannot go to a neighbour that gets the block a
+    /// moment later.
+    pub fn of_leader(place: u32) -> Self {
+        let most_requests = match place {
+            0 => Self::NEARBY.most_requests,
+            1 => 2,
+            _ => 1,
+        };
+        Self { is_last_resort: true, most_requests, ..Self::NEARBY }
+    }
 }
 
 /// How long the leader waits before it tells a host of a block. `place` counts the hosts that were

@@ -483,8 +483,9 @@ fn among_hosts(count: usize, slow_places: &[usize]) -> (f64, f64) {
     }
     let slow = Vec::from_iter(slow_places.iter().map(|place| place + 1));
     slow.iter().for_each(|&member| world.members[member].interface = Rate::from_mbit(100.0));
-    world.run(20.0, &slow, |_, _, fetcher| {
-        fetcher.hosts().chain([(Holder::Leader.into(), Expectation::LEADER)]).collect()
+    world.run(20.0, &slow, |member, _, fetcher| {
+        let leader = Expectation::of_leader(member as u32 - 1);
+        fetcher.hosts().chain([(Holder::Leader.into(), leader)]).collect()
     });
     let times = world.now.0.div_duration_f64(cable.time_for(bytes));
     let copies = world.members[0].sent_bytes / bytes as f64;

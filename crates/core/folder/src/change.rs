@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub struct InodeId(pub u64);
 
 /// A name in a folder.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Place {
     pub folder: InodeId,
     pub name: RawPath,

@@ -6,6 +6,7 @@
 
 mod change;
 mod clock;
+mod leases;
 mod locks;
 mod mirror;
 mod operation;
@@ -16,6 +17,7 @@ mod tree;
 
 pub use change::*;
 pub use clock::Clock;
+pub use leases::{Leases, Recall, Subject};
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;
 pub use operation::{Operation, Refusal};

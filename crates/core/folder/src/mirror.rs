@@ -36,6 +36,11 @@ impl Mirror {
         &self.head
     }
 
+    /// The latest checkpoint of a rank that takes any.
+    pub fn points(&self, rank: Rank) -> u64 {
+        self.points[rank as usize]
+    }
+
     /// Returns what neither the present nor any checkpoint can need again.
     pub fn apply(&mut self, logged: Logged) -> Vec<Freed> {
         self.head.apply(&logged, &mut Vec::new());

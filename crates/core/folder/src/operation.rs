@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::folder::{Kind, Original, RawPath};
+use gridspan_model::folder::{ENVIRONMENT_MARKS, Kind, Original, RawPath};
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, Inode, InodeId, Place, Tree};
@@ -67,6 +67,21 @@ impl Tree {
 
     pub fn look_up(&self, at: &Place) -> Result<InodeId, Refusal> {
         self.entries(at.folder)?.get(&at.name).copied().ok_or(Refusal::Missing)
+    }
+
+    /// Whether the folder is, or lies in, a Python or Conda environment.
+    pub fn is_in_environment(&self, folder: InodeId) -> bool {
+        let parent = |id: &InodeId| Some(self.inode(*id)?.parent).filter(|it| it != id);
+        let is_marked = |folder| {
+            let has = |name| self.at(&Place { folder, name: RawPath::new(name) }).is_some();
+            ENVIRONMENT_MARKS.into_iter().any(has)
+        };
+        std::iter::successors(Some(folder), parent).any(is_marked)
+    }
+
+    /// How many of the user's files and folders have been listed.
+    pub fn listed_count(&self) -> usize {
+        self.found.len()
     }
 
     /// The inode that the operation is about, and the change that it takes, if any.

@@ -44,6 +44,8 @@ pub enum Question {
         stamp: u64,
         block: u64,
     },
+    /// The digests of all of a folder's files of one block.
+    Digests,
 }
 
 /// The answer to a [`Query`].
@@ -53,6 +55,8 @@ pub enum Answer {
     Listing(Listing),
     Extent(Extent, Option<Bytes>),
     Block(Bytes),
+    /// By name, each with its stamp.
+    Digests(Vec<(RawPath, u64, Extent)>),
 }
 
 /// The digests of up to [`EXTENT_BLOCKS`] blocks, and what their export allows.

@@ -6,7 +6,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Name, Peer, Role, Site, caps::Cap, destination::Destination, memory::Memory, ports::Ports,
+    Name, Peer, Role, Site, caps::Cap, destination::Destination, memory::Memory, policy::Permit,
+    ports::Ports,
 };
 
 pub const FILE_NAME: &str = "gridspan.toml";
@@ -45,6 +46,9 @@ pub struct Config {
     /// Limits on what this site sends over its links.
     #[serde(default, rename = "cap", skip_serializing_if = "Vec::is_empty")]
     pub caps: Vec<Cap>,
+    /// Who may run at this site. By default everybody may, at any time.
+    #[serde(default, rename = "allow", skip_serializing_if = "Vec::is_empty")]
+    pub permits: Vec<Permit>,
     /// The consortium's sites, in the order in which `mpirun` fills them. They come from the
     /// membership, in a home that has one.
     #[serde(default, rename = "site", skip_serializing_if = "Vec::is_empty")]

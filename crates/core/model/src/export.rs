@@ -41,9 +41,8 @@ pub struct Access {
     pub on_touch: OnTouch,
 }
 
-/// What becomes of a read of a file that has been touched: its inode has changed since it was listed,
-/// but not its length or its time of modification. `chmod` and `ln` do that, and so does a write whose
-/// time has been put back.
+/// What becomes of a read of a file that has been touched, as by `chmod`: its stamp has moved, but
+/// not its length or its time of modification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OnTouch {
     #[default]

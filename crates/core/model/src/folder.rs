@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Site, job::Blob};
 
+/// A virtual or a Conda environment has one of these.
+pub const ENVIRONMENT_MARKS: [&str; 2] = ["pyvenv.cfg", "conda-meta"];
+
 /// The submitter's files that a job's ranks see, besides its working directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SharedFolder {

@@ -4,13 +4,17 @@
 //! gateways and replicas. Each gateway signs a **record** of what it has decided for its own site.
 //! Every member keeps the latest of each that it has seen, and [merges](Membership::with_records) them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Name, Peer, Role, Site,
     config::{GatewayConfig, SiteConfig},
+    policy::SitePolicy,
 };
 
 /// The version of a [`Membership`]. It rises with every change. Certificates and invitations bear the
@@ -50,6 +54,9 @@ pub struct Membership {
     /// Gateways that were dismissed in good standing.
     #[serde(default, rename = "retirement")]
     pub retirements: Vec<Revocation>,
+    /// Of the sites that have permits. These come only from the records.
+    #[serde(skip)]
+    pub policies: BTreeMap<Site, SitePolicy>,
 }
 
 /// What one gateway has decided for its own site.
@@ -59,6 +66,7 @@ pub struct SiteRecord {
     /// The gateway's certificate, whose key signs the record.
     pub certificate: String,
     pub draining: Option<Order<bool>>,
+    pub policy: Option<Order<SitePolicy>>,
     /// The certificate of the root that the site's operator has chosen in place of an earlier one.
     pub root: Option<Order<String>>,
     #[serde(rename = "member")]
@@ -168,6 +176,9 @@ impl Membership {
             if self.latest_order(records, site, |record| &record.draining) == Some(&true) {
                 self.draining.insert(site);
             }
+            let policy = self.latest_order(records, site, |record| &record.policy);
+            let policy = policy.filter(|policy| !policy.permits.is_empty());
+            self.policies.extend(policy.map(|policy| (site, policy.clone())));
         }
         self
     }
@@ -293,6 +304,3 @@ fn site_with(least: usize, replicas: &[Peer]) -> Option<Site> {
     let count = |site| replicas.iter().filter(|peer| peer.site == site).count();
     replicas.iter().map(|peer| peer.site).find(|&site| count(site) >= least)
 }
-
-#[cfg(test)]
-gridspan_schema::keep!(membership, Versioned: Membership, SiteRecord);

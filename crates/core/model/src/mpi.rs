@@ -68,6 +68,9 @@ pub struct Mpi {
     pub inherited: Inherited,
     #[serde(default)]
     pub in_place: Option<InPlace>,
+    /// The full paths outside the job that the command names, whether or not the user has a file there.
+    #[serde(default)]
+    pub named: std::collections::BTreeSet<PathBuf>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.

@@ -42,6 +42,8 @@ pub struct LinkTraffic {
     pub uses_tcp: bool,
     /// And the host does not let it use BBR.
     pub lacks_bbr: bool,
+    /// QUIC had connected, and then delivered nothing, or far less than TCP.
+    pub udp_is_throttled: bool,
 }
 
 /// The caps that all of a site's links share, where they have been found.

@@ -70,6 +70,10 @@ pub struct Progress {
     /// Of those that are computed: the chunks whose partials were taken over from an earlier job.
     #[serde(default)]
     pub reused: u64,
+    /// The file and the gather of the chunks that are mentioned, by their numbers. The client fills
+    /// this in.
+    #[serde(default)]
+    pub labels: BTreeMap<u64, String>,
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.
@@ -92,10 +96,27 @@ pub fn list_chunks(chunks: &ChunkSet) -> String {
 }
 
 impl Progress {
+    /// Such as `chunk 13 (line.su, fldr 14)`.
+    pub fn name_of(&self, chunk: u64) -> String {
+        format!("chunk {chunk}{}", self.label_of(chunk))
+    }
+
+    fn label_of(&self, chunk: u64) -> String {
+        self.labels.get(&chunk).map(|label| format!(" ({label})")).unwrap_or_default()
+    }
+
+    /// The numbers of the skipped chunks, and then a line for each that has a label.
+    pub fn list_skipped(&self) -> String {
+        let labelled = self.labels.keys().filter(|&&chunk| self.skipped.contains(chunk));
+        let lines = labelled.map(|&chunk| format!("\n  {}", self.name_of(chunk)));
+        list_chunks(&self.skipped) + &String::from_iter(lines)
+    }
+
     /// What a user should be told even though the job succeeds.
     pub fn warning(&self) -> Option<String> {
-        let nan =
-            self.first_nan.map(|chunk| format!("chunk {chunk} is the first that wrote a NaN"));
+        let nan = self.first_nan.map(|chunk| {
+            format!("chunk {chunk} is the first that wrote a NaN{}", self.label_of(chunk))
+        });
         let names =
             |sites: &Vec<Site>| Vec::from_iter(sites.iter().map(Site::to_string)).join(", ");
         let builds = Vec::from_iter(self.differing_builds.iter().map(names));

@@ -227,14 +227,15 @@ impl Shares<'_> {
         // With links to spare, many mixes of sources are equally good, and each plan picks another.
         let links_bind = self.links_bind(receiver, kind);
         let runs_low = lack > TOLERANCE && (links_bind || self.is_short(receiver));
+        let return_s = self.problem.move_price * self.problem.sites[&receiver].return_s;
 
         let donors = surpluses.iter().filter(|it| it.1 >= 0.5);
         let donors = donors
             .map(|&(site, surplus)| (self.done_s(site, kind, 0.0) - self.finish_s, site, surplus));
         let due = donors.filter(|&(lateness_s, donor, surplus)| {
-            let price_s = JITTER.as_secs_f64()
-                + self.problem.sites[&receiver].return_s
-                + self.splitting_s(donor, wanted.min(surplus));
+            let splitting_s =
+                self.problem.move_price * self.splitting_s(donor, wanted.min(surplus));
+            let price_s = JITTER.as_secs_f64() + return_s + splitting_s;
             let (quota, tail_s) = (self.quota(donor, kind), self.tail_s(donor, kind));
             // The last rounds are planned in whole chunks, so there an error no longer cancels out.
             let tolerance_s = TOLERANCE * (self.finish_s - 2.0 * tail_s).max(0.0);
@@ -262,7 +263,6 @@ impl Shares<'_> {
         let count = wanted.min(surplus).max(worthwhile);
         // The break-even size: the donor takes as long to compute this many chunks as the receiver
         // would take to send their partial.
-        let return_s = self.problem.sites[&receiver].return_s;
         let even = return_s * self.load(donor, kind) / (self.finish_s + lateness_s.max(0.0));
         let is_urgent = lateness_s > RELIEF_PER_RETURN * return_s;
         let worth_moving = (RELIEF_PER_RETURN * even).max(self.grain as f64);
@@ -339,13 +339,27 @@ impl Shares<'_> {
         computing.min((self.finish_s - slots.tail_s(cost)) / each_s - count)
     }
 
+    /// How long the site's links need for all that it has yet to fetch, from whichever source.
+    fn inflow_s(&self, site: Site) -> f64 {
+        let Problem { network, sources, sites, chunk_bytes, link_share, .. } = self.problem;
+        let own = sources.iter().filter(|source| source.site == site).map(|source| &source.chunks);
+        let here = own.chain([&sites[&site].held]);
+        match here.fold(self.chunks[&Some(site)].clone(), ChunkSet::without).count() {
+            0 => 0.0,
+            count => {
+                let time = network.inbound(site).time_for(chunk_bytes.saturating_mul(count));
+                time.as_secs_f64() / link_share
+            }
+        }
+    }
+
     /// When the site would be done with its present share, and so many `more` of this kind.
     fn done_s(&self, site: Site, kind: usize, more: f64) -> f64 {
         let (slots, cost) = (&self.problem.sites[&site], self.cost(kind));
         let (count, each_s) = self.fetching(site, kind);
         let fetching_s = match count + more {
             0.0 => 0.0,
-            count => count * each_s + slots.tail_s(cost),
+            count => self.inflow_s(site).max(count * each_s) + slots.tail_s(cost),
         };
         slots.finish_s(self.load(site, kind) + more, cost).max(fetching_s)
     }

@@ -42,6 +42,7 @@ impl InitialState {
             unstarted: all.collect(),
             is_informed: true,
             is_listed: false,
+            move_price: 1.0,
             costs: self.costs.clone(),
             sites: self.sites.iter().map(|(&site, it)| (site, self.slots(site, it))).collect(),
         };

@@ -4,8 +4,8 @@
 //! For a given finishing time each site can start so many whole chunks of each cost (`slots`) and
 //! each link can carry so many, and whether all the remaining chunks fit is a linear program
 //! (`program`). Bisection finds the earliest time at which they do. `assign` turns that answer into
-//! ranges of chunks, or `longest_first` does if they are few. `learn` finds out what chunks cost. `layout` says where a survey should lie
-//! between jobs.
+//! ranges of chunks, or `longest_first` does if they are few. `learn` finds out what chunks
+//! cost, and `speeds` how the sites compare. `layout` says where a survey should lie between jobs.
 
 mod assign;
 mod blocks;
@@ -18,6 +18,7 @@ mod program;
 mod queue;
 mod routes;
 mod slots;
+pub mod speeds;
 mod supply;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,8 @@ pub struct Problem {
     pub costs: Costs,
     /// Whether the chunks are so few, and their costs so well known, that each is placed by itself.
     pub is_listed: bool,
+    /// What the partial of a block that moves counts for, as a multiple of its time on the links.
+    pub move_price: f64,
     pub sites: BTreeMap<Site, Slots>,
 }
 
@@ -119,9 +122,17 @@ impl Problem {
             // Shares are then guesses anyway, and the size of a partial may be unknown.
             false => sites().map(Slots::count).reduce(f64::min).unwrap_or(0.0),
         };
-        let chunks: u64 = self.sources.iter().map(|source| source.chunks.count()).sum();
-        let most = chunks / (tuning::GRAINS_PER_SITE * self.sites.len().max(1) as u64);
+        let most = self.chunks() / (tuning::GRAINS_PER_SITE * self.sites.len().max(1) as u64);
         1 << (costs_nothing as u64).min(most).max(1).ilog2()
+    }
+
+    /// All the job's chunks, started or not.
+    fn chunks(&self) -> u64 {
+        self.sources.iter().map(|source| source.chunks.count()).sum()
+    }
+
+    fn has_one_round(&self) -> bool {
+        self.chunks() as f64 <= self.sites.values().map(Slots::count).sum()
     }
 
     /// `guess_s` is where the search for the finishing time begins.

@@ -5,6 +5,9 @@
 //! stays at its site if it ends there before a deadline, and else goes to the slot that ends it
 //! soonest. So a slot that would end last stays idle. An early deadline moves many chunks, each of
 //! which costs a partial of its own, so several deadlines are tried and the cheapest is taken.
+//!
+//! Paces are never exact, so a move that a schedule wants for a later round is often undone by the
+//! next schedule. Such moves are made only when their chunks are about to start.
 
 use std::{
     cmp::Reverse,
@@ -22,6 +25,12 @@ const HORIZON_S: f64 = crate::program::HORIZON_S[1];
 /// The deadlines that are tried, as multiples of the time that it takes if every chunk may move.
 const DEADLINES: [f64; 8] = [1.5, 1.2, 1.1, 1.05, 1.02, 1.0, 0.97, 0.94];
 
+/// A chunk that changes sites cannot start sooner: one site must give it up before the other is told.
+const HANDOVER_S: f64 = 0.2;
+
+/// A move is made this long before a slot wants its chunk: the longest life of a plan, and a handover.
+const LEAD_S: f64 = 1.5;
+
 /// Where a chunk goes that its own site would not end in time. Neither is always the better.
 #[derive(Clone, Copy, PartialEq)]
 enum Choice {
@@ -36,6 +45,8 @@ struct Shot {
     cost: f64,
     /// The site in whose share it is.
     owner: Option<Site>,
+    /// Its owner, or else the site to which the linear program has dealt it.
+    home: Option<Site>,
     source: Site,
 }
 
@@ -53,10 +64,17 @@ struct Machine<'a> {
 
 /// Where each shot runs, and what that costs.
 struct Schedule {
-    sites: Vec<Option<Site>>,
+    places: BTreeMap<Chunk, Place>,
     finish_s: f64,
-    /// With the time that the moves add on the links.
+    /// With the time that the partials add on the links.
     price_s: f64,
+}
+
+struct Place {
+    owner: Option<Site>,
+    site: Site,
+    /// For how long neither its owner nor that site will have a slot for the shot.
+    slack_s: f64,
 }
 
 /// Returns when the last chunk is saved, and the moves for that. `first_moves` have dealt out the
@@ -72,8 +90,10 @@ pub(crate) fn schedule(problem: &Problem, first_moves: &[Move]) -> (f64, Vec<Mov
     let mut shots = Vec::new();
     for source in &problem.sources {
         for chunk in source.chunks.shared_with(&problem.unstarted).ranges().flatten() {
-            let owner = owners.get(&chunk).or(dealt.get(&chunk)).copied();
-            shots.push(Shot { chunk, cost: problem.costs.of(chunk), owner, source: source.site });
+            let owner = owners.get(&chunk).copied();
+            let home = owner.or(dealt.get(&chunk).copied());
+            let cost = problem.costs.of(chunk);
+            shots.push(Shot { chunk, cost, owner, home, source: source.site });
         }
     }
     shots.sort_by(|a, b| b.cost.total_cmp(&a.cost));
@@ -94,10 +114,9 @@ pub(crate) fn schedule(problem: &Problem, first_moves: &[Move]) -> (f64, Vec<Mov
         std::cmp::min_by(best, other, |a, b| a.price_s.total_cmp(&b.price_s))
     });
     let mut moved: BTreeMap<(Option<Site>, Site), ChunkSet> = BTreeMap::new();
-    for (shot, site) in shots.iter().zip(best.sites) {
-        let from = owners.get(&shot.chunk).copied();
-        if let Some(to) = site.filter(|&to| from != Some(to)) {
-            moved.entry((from, to)).or_default().insert(shot.chunk..shot.chunk + 1);
+    for (chunk, Place { owner, site, slack_s }) in best.places {
+        if owner != Some(site) && (slack_s < LEAD_S || problem.has_one_round()) {
+            moved.entry((owner, site)).or_default().insert(chunk..chunk + 1);
         }
     }
     let moves = moved.iter().flat_map(|(&(from, to), chunks)| {
@@ -113,14 +132,15 @@ fn place(
     deadline_s: f64,
     choice: Choice,
 ) -> Schedule {
-    let mut schedule = Schedule { sites: Vec::new(), finish_s: 0.0, price_s: 0.0 };
+    let mut places = BTreeMap::new();
+    let mut finish_s: f64 = 0.0;
     // When each source will have sent all that has been placed so far.
     let mut sent_s: BTreeMap<Site, f64> = BTreeMap::new();
     for shot in shots {
         let sent_s = sent_s.entry(shot.source).or_default();
         let leaves_s = *sent_s + chunk_time_s(problem, problem.network.outbound(shot.source));
         let end_at = |site| Some((machines[&site].end_s(site, shot, leaves_s)?, site));
-        let at_home = shot.owner.and_then(end_at).filter(|&(end_s, _)| end_s <= deadline_s);
+        let at_home = shot.home.and_then(end_at).filter(|&(end_s, _)| end_s <= deadline_s);
         let ends = machines.keys().copied().filter_map(end_at);
         let fit = || {
             ends.clone().filter(|it| choice == Choice::Slowest && it.0 <= deadline_s).max_by_key(
@@ -128,20 +148,22 @@ fn place(
             )
         };
         let best = at_home.or_else(fit).or_else(|| ends.clone().min_by(|a, b| a.0.total_cmp(&b.0)));
-        schedule.sites.push(best.map(|(_, site)| site));
         let Some((end_s, site)) = best else { continue };
+        let slack_at = |site| machines[&site].slack_s(site, shot, leaves_s);
+        let slack_s = shot.owner.map_or(0.0, slack_at).min(slack_at(site));
+        places.insert(shot.chunk, Place { owner: shot.owner, site, slack_s });
         let machine = machines.get_mut(&site).expect("it was just chosen");
         if machine.must_fetch(site, shot) {
             *sent_s = leaves_s;
         }
         machine.take(site, shot, leaves_s);
-        schedule.finish_s = schedule.finish_s.max(end_s);
-        if shot.owner != Some(site) {
-            schedule.price_s += DELAY_PER_PARTIAL * machine.slots.return_s;
-        }
+        finish_s = finish_s.max(end_s);
     }
-    schedule.price_s += schedule.finish_s;
-    schedule
+    // Each stretch of the survey that one site computes ends in at least one partial.
+    let mut stretches = Vec::from_iter(places.values().map(|place| place.site));
+    stretches.dedup();
+    let returns_s: f64 = stretches.iter().map(|site| problem.sites[site].return_s).sum();
+    Schedule { places, finish_s, price_s: finish_s + DELAY_PER_PARTIAL * returns_s }
 }
 
 fn chunk_time_s(problem: &Problem, rate: Rate) -> f64 {
@@ -173,10 +195,19 @@ impl<'a> Machine<'a> {
 
     /// When the shot would be here, if its source has sent it by `leaves_s`.
     fn arrival_s(&self, site: Site, shot: &Shot, leaves_s: f64) -> Option<f64> {
+        let told_s = if shot.owner.is_some_and(|owner| owner != site) { HANDOVER_S } else { 0.0 };
         match self.must_fetch(site, shot) {
-            true => Some(leaves_s.max(self.fetched_s + self.transfer_s.get(&shot.source)?)),
-            false => Some(0.0),
+            true => {
+                Some(leaves_s.max(self.fetched_s.max(told_s) + self.transfer_s.get(&shot.source)?))
+            }
+            false => Some(told_s),
         }
+    }
+
+    /// For how long the shot would wait here for a slot.
+    fn slack_s(&self, site: Site, shot: &Shot, leaves_s: f64) -> f64 {
+        let times = self.start_s(site, shot, leaves_s).zip(self.arrival_s(site, shot, leaves_s));
+        times.map_or(0.0, |(start_s, arrival_s)| start_s - arrival_s)
     }
 
     fn start_s(&self, site: Site, shot: &Shot, leaves_s: f64) -> Option<f64> {

@@ -249,7 +249,9 @@ impl<'a> Program<'a> {
             let here = computed.iter().filter(|it| it.0 == site);
             terms.extend(here.flat_map(|it| scaled(&it.1, cost / costs[class])));
         }
-        let starts = |slack_s| whole(slots.starts_by(self.deadline_s - slack_s, costs[class]));
+        let starts_by =
+            if self.problem.is_listed { Slots::listed_starts_by } else { Slots::starts_by };
+        let starts = |slack_s| whole(starts_by(slots, self.deadline_s - slack_s, costs[class]));
         let mut chunks = starts(0.0);
         // While the paces are guesses, one site's need of a further round is no reason for the others
         // to take one. So the last round has a price, above that of a chunk's way to an idle slot.

@@ -75,15 +75,25 @@ impl Slots {
     /// unknown when a slot's chunks start, and the count tends to the average: time divided by a
     /// chunk's time.
     pub(crate) fn starts_by(&self, finish_s: f64, cost: f64) -> f64 {
-        let (chunk_s, last_start_s) = (self.chunk_s(cost), finish_s - self.tail_s(cost));
         let spread = self.pace.spread();
-        let starts = self.free.iter().filter(|(_, free_s)| *free_s <= last_start_s);
-        let starts = starts.map(|(count, free_s)| {
-            let rounds = (last_start_s - free_s) / chunk_s;
+        self.starts(finish_s, cost, |rounds| {
             let (whole, fluid) = (rounds.floor() + 1.0, rounds + 0.5);
             let sharpness = (-2.0 * (PI * spread).powi(2) * whole).exp();
-            count * (sharpness * whole + (1.0 - sharpness) * fluid).max(1.0)
-        });
+            sharpness * whole + (1.0 - sharpness) * fluid
+        })
+    }
+
+    /// The same if the chunks go longest first. The short ones then fill nearly all of a slot's time.
+    pub(crate) fn listed_starts_by(&self, finish_s: f64, cost: f64) -> f64 {
+        self.starts(finish_s, cost, |rounds| rounds + 0.9)
+    }
+
+    /// `of_slot` says how many chunks a slot starts, from the rounds that it has until its last start.
+    fn starts(&self, finish_s: f64, cost: f64, of_slot: impl Fn(f64) -> f64) -> f64 {
+        let (chunk_s, last_start_s) = (self.chunk_s(cost), finish_s - self.tail_s(cost));
+        let starts = self.free.iter().filter(|(_, free_s)| *free_s <= last_start_s);
+        let starts = starts
+            .map(|(count, free_s)| count * of_slot((last_start_s - free_s) / chunk_s).max(1.0));
         (starts.sum::<f64>() - self.queued).max(0.0)
     }
 }

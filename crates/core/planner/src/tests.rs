@@ -181,6 +181,7 @@ fn moves_from(first: u64, is_informed: bool) -> Vec<Move> {
     let own = if is_informed { 0..first } else { 0..0 };
     let problem = Problem {
         is_listed: false,
+        move_price: 1.0,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -217,6 +218,7 @@ fn replan(job: &InitialState, is_informed: bool, assigned: ChunkSet) -> Plan {
     sites.get_mut(&site("far")).unwrap().assigned.update(&assigned);
     let problem = Problem {
         is_listed: false,
+        move_price: 1.0,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -246,6 +248,7 @@ fn a_blind_plan_assigns_chunks_that_fill_no_block() {
     let job = job(&[("home", "far", 1e3)], &[("home", 64), ("far", 64)]);
     let problem = Problem {
         is_listed: false,
+        move_price: 1.0,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -324,7 +327,7 @@ fn a_slow_node_marks_nothing_once_the_neighbours_have_run() {
 }
 
 /// Two slots that take a second for an ordinary chunk, and two that take four. The slow site has
-/// all the chunks in its share.
+/// all the chunks in its share, and takes 0.2 s to hand them over.
 fn listed(costs: &[f64]) -> Plan {
     let mut job = job(&[("home", "far", 1e6)], &[("home", 2), ("far", 2)]);
     job.sites.insert(site("far"), (2, pace(4.0)));
@@ -342,6 +345,7 @@ fn listed(costs: &[f64]) -> Plan {
         is_informed: true,
         costs: Costs::from_steps((1..).zip(costs.iter().copied())),
         is_listed: true,
+        move_price: 1.0,
         sites,
     };
     problem.solve(1.0)
@@ -350,10 +354,10 @@ fn listed(costs: &[f64]) -> Plan {
 #[test]
 fn few_chunks_go_longest_first_and_slow_slots_get_only_what_they_end_in_time() {
     let plan = listed(&[1.0, 4.0, 1.0, 4.0]);
-    assert_near(plan.finish_s, 4.0);
+    assert_near(plan.finish_s, 4.2);
     assert_eq!(assigned(&plan, "home"), vec![1..2, 3..4].into());
 
     let plan = listed(&[1.0; 4]);
-    assert_near(plan.finish_s, 2.0);
+    assert_near(plan.finish_s, 2.2);
     assert_eq!(assigned(&plan, "home"), (0..4).into());
 }

@@ -38,9 +38,9 @@ pub const AVERAGING_ROUNDS: u32 = 3;
 /// placed one by one. With more, their differences average out.
 pub const FEW_ROUNDS: u64 = 8;
 
-/// A chunk that is moved by itself causes a partial. Most of those cross while slots still work, so
-/// the job's end is delayed by only this part of a partial's time.
-pub const DELAY_PER_PARTIAL: f64 = 0.3;
+/// Most partials cross while slots still work, so each one delays a job's end by only this part of its
+/// time on the links.
+pub const DELAY_PER_PARTIAL: f64 = 0.5;
 
 /// A time or a rate within this factor of another does not differ from it.
 pub const SLOW: f64 = 1.5;

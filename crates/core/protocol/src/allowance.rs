@@ -1,4 +1,4 @@
-//! What operators allow each user: a weight in the fair shares, and a highest priority.
+//! What operators allow each user: a weight in the fair shares, a highest priority, and a quota.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ pub struct Allowance {
     pub weight: f64,
     /// A job of a higher priority runs at this one.
     pub max_priority: i8,
+    /// What the user may keep on each replica. By default, as much as is left free there.
+    pub quota_bytes: Option<u64>,
 }
 
 /// The parts of an allowance that an operator has set.
@@ -22,6 +24,8 @@ pub struct Allowance {
 pub struct Settings {
     pub weight: Option<f64>,
     pub max_priority: Option<i8>,
+    #[serde(default)]
+    pub quota_bytes: Option<u64>,
 }
 
 /// An operator's change to one allowance.
@@ -47,6 +51,7 @@ impl Settings {
         Self {
             weight: self.weight.or(other.weight),
             max_priority: self.max_priority.or(other.max_priority),
+            quota_bytes: self.quota_bytes.or(other.quota_bytes),
         }
     }
 }
@@ -75,8 +80,12 @@ impl Allowances {
     /// A user's allowance, or the default.
     pub fn of(&self, user: Option<User>) -> Allowance {
         let own = user.and_then(|user| self.by_user.get(&user)).copied().unwrap_or_default();
-        let Settings { weight, max_priority } = own.or(self.default);
-        Allowance { weight: weight.unwrap_or(1.0), max_priority: max_priority.unwrap_or(i8::MAX) }
+        let Settings { weight, max_priority, quota_bytes } = own.or(self.default);
+        Allowance {
+            weight: weight.unwrap_or(1.0),
+            max_priority: max_priority.unwrap_or(i8::MAX),
+            quota_bytes,
+        }
     }
 
     /// Those who have settings of their own.

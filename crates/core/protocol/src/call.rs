@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
+    Chunk, FileId, JobId, PartialId, Peer, Role, Route, Site,
     blocks::Blocks,
     export::Access,
     job::{Blob, ChunkLocation, Output, Survey},
@@ -12,7 +12,7 @@ use gridspan_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cache::{self, Filter, Version},
+    cache::{self, Filter},
     client_api::{HostQuery, Inspection},
     exports::Exports,
     gang::{BaseReader, GangCall, GangId},
@@ -54,9 +54,6 @@ pub enum Call {
     /// Another gateway of the site asks the leader for a [`Carriage`]. It keeps the blocks that pass
     /// through it for as long as the stream stays open.
     Carry { job: JobId, file: FileId },
-    /// Asks for the digest that a range of an exported file has now, which the caller has cached in
-    /// this version.
-    Hash(Read, Version),
     /// Asks the leader of the site that exports one of a job's files for its digest and its terms.
     FileDigest { job: JobId, file: FileId },
     /// Asks a gateway whether a job may use what the node computes with this installation. Answered
@@ -76,8 +73,6 @@ pub enum Call {
     Caches { clear: Option<Filter> },
     /// Asks a site's leader what it could stage of a survey, and then tells it which chunks to.
     Stage { access: Access, survey: Survey },
-    /// Asks a node or a replica for a partial.
-    Partial { job: JobId, partial: PartialId },
     /// Asks a replica what it has of a job that has no result. Answered in bulk with each partial and
     /// its `InputDigest`.
     ListPartials(UnfinishedJob),
@@ -85,7 +80,8 @@ pub enum Call {
     Preview(UnfinishedJob),
     /// Contacts a node that runs a rank of this attempt at a chunk, which answers `()` if it is ready.
     NodeSet { attempt: u64 },
-    /// Hands a replica a partial. It checks and keeps it, and answers `Result<(), UploadFault>`.
+    /// Hands a replica a partial: the answer to a [`Get`] for it follows unasked, which saves a round
+    /// trip. The replica checks and keeps it, and answers `Result<(), UploadFault>`.
     Store { job: JobId, partial: PartialId },
     /// Offers a replica a blob, to keep for `lease` even if no job names it. The replica answers
     /// with a `bool`, whether it has it synced; if not, it takes the bytes and answers again.
@@ -127,6 +123,9 @@ pub enum Call {
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,
+    /// Hands a gateway what a node has measured. Answered once the log has it, with the `Duration` to
+    /// wait before the next.
+    Usage(crate::usage::Batch),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -155,13 +154,9 @@ impl Read {
 /// A chunk that the leader has another gateway fetch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
-    pub id: HoldId,
-    /// How often the leader has asked for it before. Calls may overtake each other.
-    pub attempt: u32,
     pub read: Read,
     /// A gateway of the site that holds it.
     pub from: Peer,
-    pub priority: Priority,
     /// Where it is to be cached too.
     pub placement: Option<cache::Placement>,
 }
@@ -182,11 +177,15 @@ pub struct Carriage {
     /// Those that may have it. Empty for any, even one that joins while the job runs.
     pub sites: BTreeSet<Site>,
     pub route: Route,
+    /// The whole file in its export, if this site's gateways may each read blocks of it there.
+    pub source: Option<Read>,
 }
 
-/// How a fetched chunk reached a gateway: from a cache or over the links, and how compressed.
+/// A chunk that has reached a gateway.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrival {
+    pub id: HoldId,
+    /// Whether it is being cached too.
     pub is_cached: bool,
     /// The bytes that crossed the links, over the chunk's own. Under 1 if it was compressed.
     pub compression_ratio: f64,
@@ -196,7 +195,7 @@ pub struct Arrival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReaderKey(pub u128);
 
-/// Names one chunk that a gateway keeps for its leader. Drawn at random.
+/// Names one blob that a gateway holds for its site. Drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HoldId(pub u128);
 
@@ -254,7 +253,7 @@ impl Call {
             (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => {
                 is_same_site
             }
-            (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
+            (Self::KeepLog { .. } | Self::Usage(_), Node, Gateway) => is_same_site,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
@@ -279,11 +278,9 @@ impl Call {
             (Self::Program(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_), Gateway, Gateway) => is_same_site,
-            (Self::Operate(_), Gateway, Gateway) => caller == callee,
+            (Self::Operate(_) | Self::ClientApi, Gateway, Gateway) => caller == callee,
             (Self::Holdings { host: Some(_), .. }, Node, Gateway | Node) => is_same_site,
             (Self::Holdings { host: None, .. }, Gateway, Gateway) => true,
-            (Self::Hash(..), Gateway, Gateway) => true,
-            (Self::Hash(..), Gateway, Node) => is_same_site,
             (Self::FileDigest { .. } | Self::Stage { .. } | Self::MayKeep(_), Gateway, Gateway) => {
                 true
             }
@@ -298,9 +295,7 @@ impl Call {
             (Self::Caches { clear: Some(Filter::User(name)) }, User, Gateway) => {
                 *name == caller.user()
             }
-            (Self::Partial { .. }, Gateway | Node, Node) => is_same_site,
             (Self::NodeSet { .. } | Self::FolderBlocks(..), Node, Node) => is_same_site,
-            (Self::Partial { .. }, Replica, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
                 true
             }

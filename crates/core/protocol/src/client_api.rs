@@ -11,7 +11,10 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{Blob, Listing, Segment, SiteFile, Split, Survey, Tiling},
+    job::{
+        Blob, Examined, FileQuery, GatherKeys, Hashing, Listing, ListingWriter, SiteFile, Split,
+        Survey,
+    },
     mpi::Printer,
     version::Requires,
 };
@@ -86,10 +89,18 @@ pub struct Inspection {
     pub split: Split,
     /// Whether to pass over a host that does not answer, though it may have some of the files.
     pub skips_silent_hosts: bool,
-    /// Whether to read every chunk, for its digest.
-    pub hashes_chunks: bool,
-    /// For one file, whose digests are then those of these tiles and not of its chunks.
-    pub hashes_tiles: Option<Tiling>,
+    pub hashing: Hashing,
+}
+
+impl Inspection {
+    pub fn new(site: Site, pattern: PathBuf, split: Split) -> Self {
+        Self { site, pattern, split, skips_silent_hosts: false, hashing: Hashing::Nothing }
+    }
+
+    /// Of whatever is now at this file's path, as one chunk and with its digest.
+    pub fn hashing(file: &SiteFile) -> Self {
+        Self { hashing: Hashing::Chunks, ..Self::new(file.site, file.path.clone(), Split::File) }
+    }
 }
 
 /// Links that a user has made, each of which leads to their name. One proves that they may write in
@@ -105,10 +116,31 @@ pub struct Marks {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inspected {
     pub listing: Listing,
-    /// Of each chunk as a kernel would get it, if they were asked for.
+    /// Those that were asked for.
     pub digests: Vec<Digest>,
+    /// Of each file, if it is split by a key that may not come back.
+    pub keys: Vec<GatherKeys>,
     /// What the exports of all these files allow.
     pub rules: Rules,
+}
+
+/// Makes an [`Inspected`], one file after another.
+#[derive(Default)]
+pub struct InspectedWriter {
+    listing: ListingWriter,
+    rest: Inspected,
+}
+
+impl InspectedWriter {
+    pub fn push(&mut self, Examined { input, keys, digests }: Examined) {
+        self.listing.push(&input);
+        self.rest.keys.extend(keys);
+        self.rest.digests.extend(digests);
+    }
+
+    pub fn finish(self, rules: Rules) -> Inspected {
+        Inspected { listing: self.listing.finish(), rules, ..self.rest }
+    }
 }
 
 /// The partials that the replicas keep of a job.
@@ -135,16 +167,8 @@ pub enum HostQuery {
     Rules(PathBuf),
     /// Answered in bulk with whether the host sees all of them.
     Sees(Marks),
-    /// Answered in bulk with an `Input`.
-    Divide(SiteFile, Split),
-    /// Answered in bulk with the `Digest` of the file's bytes.
-    Hash(SiteFile),
-    /// Answered in bulk with the `Digest` of each chunk.
-    HashChunks(Segment),
-    /// The same of each tile.
-    HashTiles(SiteFile, Tiling),
-    /// The same, from a thread of the lowest priority.
-    HashChunksInBackground(Segment),
+    /// Answered in bulk with an `Examined` for each.
+    Files(Vec<FileQuery>),
     /// Answered in bulk with a [`Reply`](gridspan_model::base::Reply), by a host that sees this volume.
     Base { reader: BaseReader, volume: Digest, query: Query },
 }

@@ -17,3 +17,4 @@ pub mod recovery;
 pub mod request;
 pub mod series;
 pub mod thumbnail;
+pub mod usage;

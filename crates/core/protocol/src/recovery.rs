@@ -28,7 +28,7 @@ pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;
 pub struct Installation {
     /// The digest of the installed programs and their libraries. Each site may have its own.
     pub build: Option<Digest>,
-    /// The other files that the kernel's arguments and variables name. All sites must have the same.
+    /// The other files and folders that the kernel's arguments and variables name. All sites must have the same.
     pub files: BTreeMap<PathBuf, Digest>,
 }
 
@@ -93,6 +93,13 @@ pub struct Record {
     /// An input has been touched, so the job verifies its input although it did not set out to.
     #[serde(default)]
     pub is_input_touched: bool,
+    /// A site that exports one of the job's files has had a new leader, and the old one may have
+    /// passed on a part of the file.
+    #[serde(default)]
+    pub has_lost_a_reader: bool,
+    /// What the jobs that it resumes have used.
+    #[serde(default)]
+    pub earlier_core_seconds: u64,
     /// For a job in a series, for as long as the replicas keep its partials for later ones.
     #[serde(default)]
     pub keys: Option<Arc<Keys>>,
@@ -102,6 +109,11 @@ impl Record {
     /// Whether the job is saved only if hashing its input twice gives the bytes that it has used.
     pub fn verifies_input(&self, work: &Divisible) -> bool {
         work.needs.verifies_input || self.is_input_touched
+    }
+
+    /// Whether hosts may have blocks of the file that no digest in the log stands for.
+    pub fn may_be_mixed(&self, file: FileId) -> bool {
+        self.has_lost_a_reader && self.file_digests.iter().all(|&(known, _)| known != file)
     }
 
     /// For the job that takes over this one's partials. It remembers the files and the builds that

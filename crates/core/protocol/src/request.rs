@@ -17,6 +17,7 @@ use crate::{
     exports::{Changes, Exports},
     recovery::{Resumption, Verified},
     series::{Reuse, Series},
+    usage,
 };
 
 /// A request to the scheduler. Every request may be repeated, at any replica. A job is named as its
@@ -56,6 +57,9 @@ pub enum Request {
     AmendExports(Changes),
     /// The same, from the gateway that has read one of a job's exported files and found this in it.
     FileRead(JobId, FileId, Digest),
+    /// The same, for a file whose stamp has moved. It is rejected if nothing shows what an earlier
+    /// leader has passed on of that file.
+    FileTouched(JobId, FileId, Digest),
     /// A gateway asks whether a job may use what a node computes with this installation. A second
     /// build at one site is rejected unless it comes with the builds that the site's nodes have now.
     Installed(JobId, crate::recovery::Installation, Option<std::collections::BTreeSet<Digest>>),
@@ -68,6 +72,12 @@ pub enum Request {
     CancelJob(String, JobId),
     /// As `Remove`, unless the name has passed to a job with another number, which is left alone.
     RemoveJob(String, JobId),
+    /// Has the job removed this long after it ends. `None` is never. Answered with `Confirmed`.
+    Expire(String, Option<Duration>),
+    /// A gateway hands over what its site has measured. Answered with `Confirmed` once the log has it.
+    RecordUsage(Vec<usage::Batch>),
+    /// A user's own, or for a gateway all at its site and of its site's users.
+    Usage(usage::Query),
 }
 
 /// What an operator asks about all users' jobs.
@@ -78,6 +88,12 @@ pub enum Operation {
     /// Cancels one job of a user, or all. Answered with those of them that are still open, which
     /// are the ones over which this operator has no say.
     Cancel { user: User, job: Option<String> },
+    /// Puts one job of a user, or all, off this operator's site. Answered with those jobs.
+    Evict { user: User, job: Option<String> },
+    /// Answered with the jobs that have ended and take room on the replicas, the largest first.
+    Stored(Option<User>),
+    /// Removes those jobs of a user, or with no names all, that have ended. Answered as `Stored` is.
+    Remove { user: User, jobs: Vec<String> },
     /// Changes a user's allowance, or the default.
     Allow { user: Option<User>, change: AllowanceChange },
     /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
@@ -110,6 +126,7 @@ pub enum Response {
     Series(Series),
     Queue(Box<Queue>),
     Changes(gridspan_model::folder::SavedChanges),
+    Usage(usage::Statement),
 }
 
 /// The open jobs, as an operator sees them.
@@ -120,6 +137,8 @@ pub struct Queue {
     /// How many there are in all.
     pub open_jobs: u64,
     pub allowances: Allowances,
+    /// What each user takes on every replica, as quotas count it.
+    pub stored_bytes: BTreeMap<User, u64>,
 }
 
 /// One line of a [`Queue`].
@@ -132,6 +151,14 @@ pub struct QueuedJob {
     pub submitted_at: Duration,
     pub chunks: u64,
     pub computed: u64,
+    /// Only for a job of the operator's own user, or one that has used their site.
+    pub command: Option<String>,
+    /// How many of its chunks or ranks are running at the operator's site.
+    pub running_here: u64,
+    pub stored_bytes: u64,
+    /// It has no result, and the replicas keep its partials.
+    pub is_stopped: bool,
+    pub expires_in: Option<Duration>,
 }
 
 /// All that a user is told about one job.
@@ -147,6 +174,9 @@ pub struct JobStatus {
     pub file_digests: Vec<(FileId, Digest)>,
     pub programs: crate::recovery::Programs,
     pub named_files: crate::recovery::NamedFiles,
+    /// What the sites have reported so far, with that of any job whose work it has resumed.
+    #[serde(default)]
+    pub core_seconds: u64,
     pub job_record: JobRecord,
 }
 

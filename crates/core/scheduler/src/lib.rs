@@ -12,6 +12,7 @@ pub mod gateway;
 pub mod message;
 pub mod reducer;
 pub mod replica;
+pub mod routes;
 pub mod scheduler;
 pub mod shares;
 pub mod tuning;

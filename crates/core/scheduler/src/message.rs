@@ -19,6 +19,8 @@ pub enum Message {
     /// From a replica to the scheduler: its blob store has every blob that the log named up to
     /// here.
     Stored(gridspan_consensus::Index),
+    /// From a replica to the scheduler: this much more time has passed, by its own timer.
+    Elapsed(std::time::Duration),
     /// Between replicas, about the log.
     Consensus(gridspan_consensus::Envelope),
 }

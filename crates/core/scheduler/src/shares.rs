@@ -1,4 +1,4 @@
-//! Fair shares: weighted max-min, by user before job.
+//! Fair shares: weighted max-min, by site before user, and by user before job.
 //!
 //! The scheduler divides the consortium's cores with this, and each site leader its own.
 
@@ -29,23 +29,36 @@ pub struct Demand {
     pub cores: f64,
 }
 
-/// Each job's share of `total` cores. What one job or user cannot use goes to the others.
+/// Each job's share of `total` cores. What one job, user or site cannot use goes to the others.
 pub fn divide(total: f64, demands: &[Demand]) -> Vec<f64> {
-    let mut by_user: BTreeMap<User, Vec<usize>> = BTreeMap::new();
-    for (index, demand) in demands.iter().enumerate() {
-        by_user.entry(demand.user).or_default().push(index);
-    }
-    let tiers = by_user.values().map(|jobs| tiers(jobs.iter().map(|&index| demands[index])));
     let mut shares = vec![0.0; demands.len()];
-    for (jobs, total) in by_user.values().zip(fill(total, &tiers.collect::<Vec<_>>())) {
-        let claims = jobs.iter().map(|&index| {
-            let Demand { entitlement, cores, .. } = demands[index];
-            vec![Tier { weight: boosted(entitlement, entitlement.weight), cores }]
-        });
-        let parts = fill(total, &claims.collect::<Vec<_>>());
-        jobs.iter().zip(parts).for_each(|(&index, part)| shares[index] = part);
+    let all = Vec::from_iter(0..demands.len());
+    for (of_site, total) in among(total, demands, &all, |user| user.site) {
+        for (jobs, total) in among(total, demands, &of_site, |user| user) {
+            let claims = jobs.iter().map(|&index| {
+                let Demand { entitlement, cores, .. } = demands[index];
+                vec![Tier { weight: boosted(entitlement, entitlement.weight), cores }]
+            });
+            let parts = fill(total, &claims.collect::<Vec<_>>());
+            jobs.iter().zip(parts).for_each(|(&index, part)| shares[index] = part);
+        }
     }
     shares
+}
+
+/// Groups some of the jobs, and divides `total` among the groups.
+fn among<K: Ord>(
+    total: f64,
+    demands: &[Demand],
+    jobs: &[usize],
+    group_of: impl Fn(User) -> K,
+) -> Vec<(Vec<usize>, f64)> {
+    let mut groups: BTreeMap<K, Vec<usize>> = BTreeMap::new();
+    jobs.iter()
+        .for_each(|&index| groups.entry(group_of(demands[index].user)).or_default().push(index));
+    let claims = groups.values().map(|jobs| tiers(jobs.iter().map(|&index| demands[index])));
+    let parts = fill(total, &claims.collect::<Vec<_>>());
+    groups.into_values().zip(parts).collect()
 }
 
 /// A claim that grows with the level, by its weight, until it has `cores`.
@@ -54,20 +67,26 @@ struct Tier {
     cores: f64,
 }
 
-/// A priority raises a user's share only as far as jobs of that priority or higher can use it.
+/// A priority or a weight raises a group's share only as far as the jobs that have it can use it.
+/// So a site gains nothing by having more users.
 fn tiers(jobs: impl Iterator<Item = Demand>) -> Vec<Tier> {
-    let mut by_priority: BTreeMap<i8, Tier> = BTreeMap::new();
-    for Demand { entitlement, cores, .. } in jobs {
-        let weight = boosted(entitlement, entitlement.user_weight);
-        by_priority.entry(entitlement.priority).or_insert(Tier { weight, cores: 0.0 }).cores +=
-            cores;
-    }
+    let tier = |Demand { entitlement, cores, .. }| Tier {
+        weight: boosted(entitlement, entitlement.user_weight),
+        cores,
+    };
+    let mut tiers = Vec::from_iter(jobs.map(tier));
+    tiers.sort_by(|first, second| second.weight.total_cmp(&first.weight));
     let mut cores = 0.0;
-    let highest_first = by_priority.into_values().rev().map(|tier| {
+    for tier in &mut tiers {
         cores += tier.cores;
-        Tier { cores, ..tier }
+        tier.cores = cores;
+    }
+    tiers.dedup_by(|later, earlier| {
+        let is_same = later.weight == earlier.weight;
+        earlier.cores = if is_same { later.cores } else { earlier.cores };
+        is_same
     });
-    highest_first.collect()
+    tiers
 }
 
 /// Raises the level until the claims take up `total`. Each claim has what its best tier gives it.
@@ -97,12 +116,21 @@ mod tests {
     #[track_caller]
     fn assert_shares(total: f64, jobs: &[(&str, i8, f64)], expected: &[f64]) {
         let demands = jobs.iter().map(|&(user, priority, cores)| Demand {
-            user: format!("{user}@a").parse().unwrap(),
+            user: user
+                .parse::<gridspan_model::UserName>()
+                .unwrap()
+                .written_at("here".parse().unwrap()),
             entitlement: Entitlement { priority, ..Entitlement::default() },
             cores,
         });
         let shares = divide(total, &demands.collect::<Vec<_>>());
         assert!(shares.iter().zip(expected).all(|(a, b)| (a - b).abs() < 1e-6), "{shares:?}");
+    }
+
+    #[test]
+    fn sites_come_before_users() {
+        let jobs = [("a", 0, 99.0), ("b", 0, 99.0), ("c", 0, 1.0), ("d@far", 0, 99.0)];
+        assert_shares(10.0, &jobs, &[2.0, 2.0, 1.0, 5.0]);
     }
 
     #[test]

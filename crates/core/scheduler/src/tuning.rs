@@ -35,8 +35,12 @@ pub const INPUT_PER_PARTIAL: f64 = 64.0;
 /// cannot be evened out with fewer.
 pub const MOVES_PER_SITE: f64 = 16.0;
 
-/// Reading ahead keeps this much on its way from one source: a gigabit link for 130 ms.
-pub const SPARE_WINDOW_BYTES: u64 = 16 << 20;
+/// A site may have this much on its way to it, however near its sources are: two gigabit links for 130 ms.
+pub const LEAST_WINDOW_BYTES: u64 = 32 << 20;
+
+/// Reading ahead has half of that window, or as much as other fetches if the share is this many times
+/// larger. What is on its way is wasted if the share moves, and only a long one gains from full links.
+pub const SPARE_WINDOWS_IN_SHARE: u64 = 512;
 
 /// A site fetches at full priority what its slots will want within this time: several of the
 /// longest round trips, and enough to ride out a change of route.
@@ -63,6 +67,9 @@ pub const NEGLIGIBLE_BYTES: u64 = 64 << 10;
 
 /// Partials are combined ahead of the end only if that shrinks them to this part of their size.
 pub const WORTH_COMBINING: f64 = 0.6;
+
+/// The same for partials that are in a draft, where combining only frees the disk.
+pub const WORTH_DRAFTING_AGAIN: f64 = 0.25;
 
 /// A reducer copies this many partials at once from one replica: enough to keep a route busy. Those
 /// that it has not yet asked for can still be combined where they are.
@@ -93,6 +100,12 @@ pub const SLOW_ROUND: Duration = Duration::from_secs(1);
 
 /// Time enough for a peer that is alive to answer, and to have been heard a few times.
 pub const ANSWER_TIME: Duration = Duration::from_millis(600);
+
+/// The consortium is idle after so long without a job. A series of jobs leaves shorter gaps.
+pub const IDLE_AFTER: Duration = Duration::from_secs(20);
+
+/// How often gateways report while it is idle. Two reports must fall within [`ANSWER_TIME`].
+pub const IDLE_ROUND: Duration = Duration::from_millis(300);
 
 /// A gateway that has not reported for this long is dead. The fabric mostly notices sooner.
 pub const REPORT_TIMEOUT: Duration = Duration::from_millis(2500);

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{
-    Change, Found, Freed, InodeId, Lock, Logged, Operation, Packed, PieceId, Place, Refusal, Store,
-    Stretch,
+    Change, Found, Freed, InodeId, Lock, Logged, Operation, Packed, PieceId, Place, Recall,
+    Refusal, Store, Stretch, Subject,
 };
 use gridspan_model::{
     folder::{Kind, Modified, RawPath},
@@ -45,6 +45,10 @@ pub enum Request {
         after: Option<RawPath>,
     },
     Submit(Rank, Submission),
+    /// Gives up leases on what the node is about to change, which saves a recall. It has no answer.
+    Release(Vec<Subject>),
+    /// The node has heeded the recall of this number. It has no answer.
+    Confirm(u64),
 }
 
 /// What only the sequencer can do.
@@ -73,7 +77,7 @@ pub enum Submission {
 pub type Answer = Result<Reply, Refusal>;
 
 /// What a request that was not refused gets.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
     Inode(Attributes, Vec<Stretch>),
@@ -105,7 +109,16 @@ pub struct Attributes {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToMount {
     Answer(u64, Answer),
+    /// An answer that comes with leases: on the name that was asked about, and on the inode.
+    Leased(u64, Answer),
+    Recall(Recall),
     Freed(Vec<Freed>),
+}
+
+impl From<Recall> for ToMount {
+    fn from(recall: Recall) -> Self {
+        Self::Recall(recall)
+    }
 }
 
 /// A rank launcher's request for a block. It comes back as a sent file, or as none if it is freed.
@@ -145,6 +158,18 @@ pub enum FromSequencer {
         logged: Option<Logged>,
     },
     Answer(u64, Answer),
+}
+
+impl Request {
+    /// The name whose lease may come with the answer.
+    pub fn place(&self) -> Option<&Place> {
+        match self {
+            Self::LookUp(at) | Self::Submit(_, Submission::Operate(Operation::Make { at, .. })) => {
+                Some(at)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Submission {

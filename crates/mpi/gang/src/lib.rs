@@ -29,7 +29,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridspan_executor::sandbox::Pinned;
-use gridspan_io::{tasks, transfer};
+use gridspan_io::{retry, tasks, transfer};
 use gridspan_model::{
     Digest,
     base::{BLOCK_BYTES, Refusal},

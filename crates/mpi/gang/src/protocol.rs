@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Checkpoints, Contents, Failure, FileSet, TunnelRequest, Waiting},
+    gang::{Contents, Failure, FileSet, TunnelRequest, Waiting},
 };
 use serde::{Deserialize, Serialize};
 
@@ -121,7 +121,8 @@ pub enum FromRankLauncher {
 /// Where a rank has printed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Stream {
-    Output(Checkpoints),
+    /// With how many checkpoints it had taken, unless rank 0 takes them for it.
+    Output(Option<u64>),
     Error,
 }
 

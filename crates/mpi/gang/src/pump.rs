@@ -10,6 +10,8 @@ use tokio::{
     sync::watch,
 };
 
+use crate::site_proxy::Folder;
+
 /// A buffer starts small, since most of a large job's tunnels carry next to nothing.
 const FIRST_BUFFER_BYTES: usize = 2 << 10;
 const LARGEST_BUFFER_BYTES: usize = 256 << 10;
@@ -18,18 +20,18 @@ const LARGEST_BUFFER_BYTES: usize = 256 << 10;
 /// or exited, and is passed on as an orderly end. Trouble on the `remote` side is returned, and is
 /// not passed on: the rank must not conclude from a broken path that its peer has closed.
 ///
-/// Between two sites that share a folder, `known` is this site's clock. Bytes then go in frames, and
+/// Between two sites that share a `folder`, bytes go in frames, and
 /// a frame carries the sender's clock if that has moved. The other site takes it up before a rank
 /// sees the bytes.
 pub async fn pump(
     local: &mut (impl AsyncRead + AsyncWrite + Unpin),
     remote: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    known: Option<&watch::Sender<Clock>>,
+    folder: Option<&Folder>,
 ) -> io::Result<()> {
     let (mut from_local, mut to_local) = tokio::io::split(local);
     let (mut from_remote, mut to_remote) = tokio::io::split(remote);
     let outwards = async {
-        let (mut buffer, mut clock) = (Vec::new(), known.map(watch::Sender::subscribe));
+        let (mut buffer, mut clock) = (Vec::new(), folder.map(|it| it.known.subscribe()));
         clock.iter_mut().for_each(watch::Receiver::mark_changed);
         while let Ok(true) = refill(&mut from_local, &mut buffer).await {
             let framed = clock.as_mut().map(|clock| frame(clock, &buffer));
@@ -39,9 +41,9 @@ pub async fn pump(
     };
     let inwards = async {
         let (mut buffer, mut left, mut is_open) = (Vec::new(), 0, true);
-        while match known {
-            Some(known) => {
-                refill_from_frames(&mut from_remote, &mut buffer, &mut left, known).await?
+        while match folder {
+            Some(folder) => {
+                refill_from_frames(&mut from_remote, &mut buffer, &mut left, folder).await?
             }
             None => refill(&mut from_remote, &mut buffer).await?,
         } {
@@ -66,10 +68,10 @@ async fn refill_from_frames(
     source: &mut (impl AsyncRead + Unpin),
     buffer: &mut Vec<u8>,
     left: &mut u64,
-    known: &watch::Sender<Clock>,
+    folder: &Folder,
 ) -> io::Result<bool> {
     while *left == 0 {
-        let Some(bytes) = read_frame_header(source, known).await? else { return Ok(false) };
+        let Some(bytes) = read_frame_header(source, folder).await? else { return Ok(false) };
         *left = bytes;
     }
     buffer.clear();
@@ -82,7 +84,7 @@ async fn refill_from_frames(
 /// Takes up the frame's clock, and returns the length of its bytes. `None` at the stream's end.
 async fn read_frame_header(
     source: &mut (impl AsyncRead + Unpin),
-    known: &watch::Sender<Clock>,
+    folder: &Folder,
 ) -> io::Result<Option<u64>> {
     let mut header = [0; 8];
     let first = source.read(&mut header).await?;
@@ -92,14 +94,9 @@ async fn read_frame_header(
     source.read_exact(&mut header[first..]).await?;
     let (header, mut stamp) = (u64::from_le_bytes(header), Vec::new());
     if source.take(header & u64::from(u32::MAX)).read_to_end(&mut stamp).await? > 0 {
-        take_up(known, &wire::decode(&stamp)?);
+        folder.hear_of(&wire::decode(&stamp)?).await;
     }
     Ok(Some(header >> 32))
-}
-
-/// This site's ranks may now know all that another site's did.
-pub fn take_up(known: &watch::Sender<Clock>, heard: &Clock) {
-    known.send_if_modified(|known| (!known.covers(heard)).then(|| known.merge(heard)).is_some());
 }
 
 async fn refill(source: &mut (impl AsyncRead + Unpin), buffer: &mut Vec<u8>) -> io::Result<bool> {

@@ -25,6 +25,7 @@ macro_rules! forward {
             #[unsafe(export_name = concat!($prefix, stringify!($name)))]
             unsafe extern "C" fn call($($argument: Word),*) -> c_int {
                 type Call = unsafe extern "C" fn($($argument: Word),*) -> c_int;
+                crate::sync_writes();
                 // SAFETY: the program's arguments go on unchanged, each in the register or stack
                 // slot in which it came.
                 $around(|| unsafe { next!(concat!("PMPI_", stringify!($name)), Call)($($argument),*) })

@@ -84,6 +84,7 @@ fn is_still_open(path: &Path) -> bool {
 }
 
 fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
+    crate::files::close_twin(descriptor);
     let Some(watch) = watch() else { return close() };
     let path = written_through(descriptor).filter(|path| watch.matches(path));
     let code = close();

@@ -3,6 +3,10 @@
 //! The MPIs expect more of a file than NFS gives: they read and rewrite the holes between a rank's
 //! pieces, and `MPI_File_sync` does nothing on a rank that wrote nothing. So whatever they open for
 //! such a file gets `O_DSYNC`, with which the job's folder holds no write back and reads nothing stale.
+//!
+//! That costs a trip to the gateway for each write, and yet no other rank can know of a write before
+//! this one next communicates. So an independent write goes to a **twin** descriptor without the
+//! flag, and every call that may communicate first syncs the twins.
 
 use std::{
     cell::Cell,
@@ -11,6 +15,10 @@ use std::{
     mem::MaybeUninit,
     os::unix::ffi::OsStrExt,
     path::Path,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicI32, Ordering::SeqCst},
+    },
 };
 
 use gridspan_model::mpi::Abi;
@@ -23,7 +31,17 @@ const MPICH_WORLD: Word = 0x4400_0000;
 /// With these a name chooses one of ROMIO's drivers.
 const PREFIXES: [&[u8]; 2] = [b"ufs:", b"nfs:"];
 
-thread_local!(static ADDED_FLAGS: Cell<c_int> = const { Cell::new(0) });
+thread_local! {
+    static ADDED_FLAGS: Cell<c_int> = const { Cell::new(0) };
+    static IS_INDEPENDENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// By descriptor, or 0. A higher descriptor has no twin. There is no lock, since `close` may take none.
+static TWINS: [AtomicI32; 4096] = [const { AtomicI32::new(0) }; _];
+
+/// The twins that have been written since they were synced, and whether there are any.
+static UNSYNCED: Mutex<Vec<c_int>> = Mutex::new(Vec::new());
+static HAS_UNSYNCED: AtomicBool = AtomicBool::new(false);
 
 type Open = unsafe extern "C" fn(Word, *const c_char, c_int, Word, Word) -> c_int;
 
@@ -45,6 +63,7 @@ unsafe extern "C" fn PMPI_File_open(
     info: Word,
     file: Word,
 ) -> c_int {
+    sync_writes();
     // SAFETY: MPI requires the name to be a C string.
     let bytes = unsafe { CStr::from_ptr(name) }.to_bytes();
     let bytes = PREFIXES.iter().find_map(|prefix| bytes.strip_prefix(*prefix)).unwrap_or(bytes);
@@ -93,12 +112,78 @@ macro_rules! add_flags {
         unsafe extern "C" fn $name(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
             type Call = unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int;
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
-            unsafe { next!(stringify!($name), Call)(path, flags | ADDED_FLAGS.get(), mode) }
+            let open = |flags| unsafe { next!(stringify!($name), Call)(path, flags, mode) };
+            let opened = open(flags | ADDED_FLAGS.get());
+            if let Some(twin) = twin_of(opened).filter(|_| ADDED_FLAGS.get() != 0) {
+                let may_write = flags & (libc::O_ACCMODE | libc::O_APPEND);
+                if may_write == libc::O_WRONLY || may_write == libc::O_RDWR {
+                    twin.store(open(libc::O_WRONLY | libc::O_CLOEXEC).max(0), SeqCst);
+                }
+            }
+            opened
         }
     )*};
 }
 
 add_flags! { open open64 }
+
+macro_rules! write_to_twin {
+    ($($name:ident)*) => {$(
+        /// # Safety
+        /// As for the C function of this name. A word stands for each argument after the first.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(descriptor: c_int, b: Word, c: Word, d: Word) -> isize {
+            type Call = unsafe extern "C" fn(c_int, Word, Word, Word) -> isize;
+            // SAFETY: the signature is the C function's, and a twin is the same file.
+            let write = |descriptor| unsafe { next!(stringify!($name), Call)(descriptor, b, c, d) };
+            match twin_of(descriptor).map(|twin| twin.load(SeqCst)) {
+                Some(twin @ 1..) if IS_INDEPENDENT.get() => (write(twin), note_unsynced(twin)).0,
+                _ => write(descriptor),
+            }
+        }
+    )*};
+}
+
+write_to_twin! { pwrite pwrite64 pwritev pwritev64 }
+
+fn twin_of(descriptor: c_int) -> Option<&'static AtomicI32> {
+    TWINS.get(usize::try_from(descriptor).ok()?)
+}
+
+fn note_unsynced(twin: c_int) {
+    let mut unsynced = UNSYNCED.lock().expect("a panic ends the process");
+    if !unsynced.contains(&twin) {
+        unsynced.push(twin);
+        HAS_UNSYNCED.store(true, SeqCst);
+    }
+}
+
+/// Runs a write of this rank alone, within which the MPI tells no other rank that it is done.
+pub fn independently(write: impl FnOnce() -> c_int) -> c_int {
+    IS_INDEPENDENT.set(true);
+    let code = write();
+    IS_INDEPENDENT.set(false);
+    code
+}
+
+/// Comes before anything by which another rank could learn how far this one has got.
+#[inline]
+pub fn sync_writes() {
+    if HAS_UNSYNCED.load(SeqCst) {
+        let mut unsynced = UNSYNCED.lock().expect("a panic ends the process");
+        // SAFETY: it touches no memory. A twin that has been closed was synced by that.
+        unsynced.drain(..).for_each(|twin| _ = unsafe { libc::fsync(twin) });
+        HAS_UNSYNCED.store(false, SeqCst);
+    }
+}
+
+/// The descriptor is about to be closed.
+pub fn close_twin(descriptor: c_int) {
+    if let Some(twin @ 1..) = twin_of(descriptor).map(|twin| twin.swap(0, SeqCst)) {
+        // SAFETY: the signature is the C function's, and nobody else knows the twin.
+        unsafe { next!("close", unsafe extern "C" fn(c_int) -> c_int)(twin) };
+    }
+}
 
 /// # Safety
 /// The communicator is valid.

@@ -39,6 +39,7 @@ use gridspan_rank::{Node, World};
 pub use {
     abi::is,
     calls::yielding,
+    files::{independently, sync_writes},
     waiting::{waiting, without_sleeping},
 };
 

@@ -74,6 +74,7 @@ unsafe extern "C" fn PMPI_Win_create(
             "MPICH 4.0 misplaces a window whose address is not a multiple of 16: align it, or use MPI_Win_allocate",
         );
     }
+    crate::sync_writes();
     // SAFETY: the arguments are the caller's, for the same call.
     on_window(|| unsafe { next!("PMPI_Win_create", Create)(base, bytes, c, d, e, f) })
 }

@@ -20,6 +20,7 @@ mod inter_site;
 mod intra_site;
 mod log;
 mod operator;
+mod other_calls;
 mod process;
 mod requests;
 mod vendor;

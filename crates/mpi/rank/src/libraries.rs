@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_model::folder::ENVIRONMENT_MARKS;
 use gridspan_model::mpi::Abi;
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +53,6 @@ impl fmt::Display for Build {
         write!(f, "{} ({})", self.version, self.details)
     }
 }
-
-/// A virtual or a Conda environment has one of these.
-pub const ENVIRONMENT_MARKS: [&str; 2] = ["pyvenv.cfg", "conda-meta"];
 
 /// The MPI that is installed in the virtual or Conda environment whose `bin` holds `program`. One
 /// MPI may have two ABIs.

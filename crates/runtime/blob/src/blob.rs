@@ -108,7 +108,9 @@ impl Blob {
                         return Err(invalid("a block differs from its earlier copy"));
                     }
                     (Slot::Absent, Some(charge)) => {
-                        charge.lock().unwrap().grow(bytes.len() as u64)?
+                        let mut charge = charge.lock().unwrap();
+                        let unpaid = self.blocks.bytes() - charge.bytes();
+                        charge.grow(unpaid.min(bytes.len() as u64))?
                     }
                     _ => {}
                 }

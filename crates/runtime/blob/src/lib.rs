@@ -17,13 +17,15 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use gridspan_model::blocks::Blocks;
 
+use self::blob::Place;
 pub use self::{
     blob::Blob,
     budget::{Budget, Reservation},
+    disk::DiskThreads,
 };
-use self::{blob::Place, disk::DiskThreads};
 
 /// Blobs that overflow the memory share files of about this size, so that tens of thousands of
 /// chunks do not take as many descriptors.
@@ -43,7 +45,8 @@ pub struct Store {
 /// Where a new blob may lie.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Medium {
-    /// In memory if the budget has room for all of it, and otherwise on the disk.
+    /// In memory if the budget has room for all of it, and otherwise on the disk. Either way it
+    /// is charged in full at once.
     Any,
     /// In a file that small blobs share.
     SharedFile,
@@ -63,20 +66,32 @@ impl Store {
         })
     }
 
-    /// An empty blob. On the disk, each block is charged to the budget as it is written.
+    /// An empty blob. Unless the medium is `Any`, each block is charged as it is written.
     pub async fn create(&self, blocks: Blocks, medium: Medium) -> io::Result<Arc<Blob>> {
         if medium == Medium::Any
             && let Ok(reservation) = self.memory.reserve(blocks.bytes())
         {
             return Ok(Blob::new(self, blocks, Place::Memory { _reservation: reservation }));
         }
+        let is_prepaid = medium == Medium::Any;
+        let charge = self.disk.reserve(if is_prepaid { blocks.bytes() } else { 0 })?;
         let (file, offset) = match medium {
             Medium::Any | Medium::SharedFile => self.share_file(blocks.bytes()).await?,
             Medium::Disk => (self.new_file().await?, 0),
         };
-        let charge = Some(Mutex::new(self.disk.reserve(0)?));
+        let charge = Some(Mutex::new(charge));
         let writer = Mutex::new(Some(file.clone()));
         Ok(Blob::new(self, blocks, Place::File { reader: file, writer, offset, charge }))
+    }
+
+    /// A whole blob of one block.
+    pub async fn insert(&self, bytes: Bytes) -> io::Result<Arc<Blob>> {
+        let length = bytes.len() as u64;
+        let blob = self.create(Blocks::new(length, length.max(1)), Medium::Any).await?;
+        if length > 0 {
+            blob.write(0, bytes).await?;
+        }
+        Ok(blob)
     }
 
     async fn new_file(&self) -> io::Result<Arc<File>> {

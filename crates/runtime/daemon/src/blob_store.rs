@@ -1,75 +1,66 @@
 //! Saves blobs on the replicas, and loads them back.
 
-use std::{collections::BTreeSet, fs::File, io, ops::Range, path::Path, time::Duration};
+use std::{
+    collections::BTreeSet, fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::TryFutureExt;
+use gridspan_blob::Store;
 use gridspan_model::{Peer, Priority, Rate, job::Blob};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
 };
-use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
 use gridspan_transport::{Fabric, wire};
-use tokio::io::AsyncRead;
-use tokio_util::io::StreamReader;
+use tokio::io::{AsyncRead, AsyncWriteExt};
 
 use crate::{
     calls,
-    get::Answer,
-    tasks::in_place,
-    transfer::{INTER_SITE_STALL, send_range, within},
+    get::{self, FIRST_PATIENCE},
+    retry::hedge,
+    transfer::{INTER_SITE_STALL, steps, within},
 };
-
-/// A replica that is silent for this long may be frozen, so another is tried. If all are silent the
-/// links may only be full, so a load waits four times as long in its next round.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
-const LOAD_ROUNDS: u32 = 3;
 
 /// A save that is slower than this, in megabits a second, brings in one more replica.
 const EXPECTED_MBIT: f64 = 100.0;
 
-/// Saves a file that a job is about to name.
-pub async fn save(fabric: &Fabric, replicas: &[Peer], blob: Blob, path: &Path) -> io::Result<()> {
-    save_for(fabric, replicas, blob, path, UPLOAD_LEASE).await
-}
-
-/// Returns once the file is synced on a majority of `replicas`, at two sites or more. A replica
-/// that has it already is sent nothing. They keep it for `lease`, and for as long as the catalog
-/// names it; the others then copy it for themselves.
-pub async fn save_for(
-    fabric: &Fabric,
-    replicas: &[Peer],
+/// Saves a file. The rest is as for [`save`].
+pub async fn save_file(
+    (fabric, store): (&Fabric, &Store),
     blob: Blob,
     path: &Path,
     lease: Duration,
 ) -> io::Result<()> {
-    let file = &in_place(|| File::open(path))?;
-    let start = |peer| async move { (peer, offer(fabric, peer, blob, file, lease).await) };
+    let path = path.to_owned();
+    let file = Arc::new(store.io(|| File::open(path)).await?);
+    let read = |range: Range<u64>| {
+        let (file, mut bytes) = (file.clone(), vec![0; (range.end - range.start) as usize]);
+        store.io(move || file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into()))
+    };
+    save(fabric, blob, lease, read).await
+}
+
+/// Returns once the blob is synced on a majority of the replicas, at two sites or more. A replica
+/// that has it already is sent nothing. They keep it for `lease`, and for as long as the catalog
+/// names it; the others then copy it for themselves. `read` gives each of its [`steps`].
+pub async fn save<F: Future<Output = io::Result<Bytes>>>(
+    fabric: &Fabric,
+    blob: Blob,
+    lease: Duration,
+    read: impl Fn(Range<u64>) -> F,
+) -> io::Result<()> {
+    let replicas = &Vec::from_iter(fabric.config().replicas());
     let patience = FIRST_PATIENCE + Rate::from_mbit(EXPECTED_MBIT).time_for(blob.bytes);
-    let mut untried = nearest_first(fabric, replicas).into_iter();
-    let (mut offers, mut candidates, mut saved) = (FuturesUnordered::new(), Vec::new(), Vec::new());
-    let mut trouble = String::from("there are no replicas");
-    while !is_enough(&saved, replicas) {
-        while !is_enough(&candidates, replicas) {
-            let few = || io::Error::other(format!("too few replicas took the file: {trouble}"));
-            let peer = untried.next().ok_or_else(few)?;
-            candidates.push(peer);
-            offers.push(start(peer));
-        }
-        match tokio::time::timeout(patience, offers.next()).await {
-            Ok(Some((peer, Ok(())))) => saved.push(peer),
-            Ok(Some((peer, Err(error)))) => {
-                candidates.retain(|&other| other != peer);
-                trouble = format!("{peer}: {error}");
-            }
-            Ok(None) => unreachable!("the candidates are enough, and not all have answered"),
-            Err(_) => {
-                offers.extend(untried.next().inspect(|&peer| candidates.push(peer)).map(start))
-            }
-        }
-    }
-    Ok(())
+    let offer = |peer| {
+        let named = move |error| io::Error::other(format!("{peer}: {error}"));
+        offer(fabric, peer, blob, lease, &read).map_err(named)
+    };
+    let saving =
+        hedge(nearest_first(fabric, replicas), patience, |some| is_enough(some, replicas), offer);
+    let too_few = |error| io::Error::other(format!("too few replicas took the file: {error}"));
+    saving.await.map(drop).map_err(too_few)
 }
 
 fn is_enough(holders: &[Peer], replicas: &[Peer]) -> bool {
@@ -77,19 +68,22 @@ fn is_enough(holders: &[Peer], replicas: &[Peer]) -> bool {
     holders.len() > replicas.len() / 2 && sites(holders) >= sites(replicas).min(2)
 }
 
-async fn offer(
+async fn offer<F: Future<Output = io::Result<Bytes>>>(
     fabric: &Fabric,
     to: Peer,
     blob: Blob,
-    file: &File,
     lease: Duration,
+    read: impl Fn(Range<u64>) -> F,
 ) -> io::Result<()> {
     let mut stream =
         calls::call_member(fabric, to, Priority::Urgent, &Call::Save { blob, lease }).await?;
     if within(INTER_SITE_STALL, wire::read(&mut stream)).await? {
         return Ok(());
     }
-    send_range(&mut stream, file, 0..blob.bytes, INTER_SITE_STALL).await?;
+    for step in steps(0..blob.bytes) {
+        within(INTER_SITE_STALL, stream.write_all(&read(step).await?)).await?;
+    }
+    within(INTER_SITE_STALL, stream.flush()).await?;
     let kept: bool = within(INTER_SITE_STALL, wire::read(&mut stream)).await?;
     kept.then_some(()).ok_or_else(|| io::Error::other("it could not keep the bytes"))
 }
@@ -114,60 +108,11 @@ pub fn load_range(
     left: Range<u64>,
     priority: Priority,
 ) -> impl AsyncRead + Send + Unpin + use<> {
-    let (fabric, sources) = (fabric.clone(), nearest_first(fabric, replicas));
-    let load = Load { fabric, sources, blob, left, priority, answer: None, turn: 0, failures: 0 };
-    StreamReader::new(Box::pin(futures::stream::try_unfold(load, |mut load| async {
-        io::Result::Ok(load.next().await?.map(|bytes| (bytes, load)))
-    })))
-}
-
-struct Load {
-    fabric: Fabric,
-    sources: Vec<Peer>,
-    blob: Blob,
-    left: Range<u64>,
-    priority: Priority,
-    answer: Option<Answer>,
-    turn: usize,
-    /// Failed attempts since the last byte arrived.
-    failures: usize,
-}
-
-impl Load {
-    async fn next(&mut self) -> io::Result<Option<Bytes>> {
-        let mut trouble = io::Error::from(io::ErrorKind::NotFound);
-        while !self.left.is_empty() {
-            let round = self.failures.checked_div(self.sources.len()).map(|round| round as u32);
-            let Some(round) = round.filter(|&round| round < LOAD_ROUNDS) else {
-                let why = format!("no replica in reach has a sound copy ({trouble})");
-                return Err(io::Error::other(why));
-            };
-            match within(FIRST_PATIENCE * 4u32.pow(round), self.read()).await {
-                Ok(bytes) => {
-                    (self.left.start, self.failures) = (self.left.start + bytes.len() as u64, 0);
-                    return Ok(Some(bytes));
-                }
-                Err(error) => (trouble, self.answer) = (error, None),
-            }
-            (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
-        }
-        Ok(None)
-    }
-
-    async fn read(&mut self) -> io::Result<Bytes> {
-        let answer = match &mut self.answer {
-            Some(answer) => answer,
-            None => {
-                let source = self.sources[self.turn % self.sources.len()];
-                let (here, bytes) = (self.fabric.peer().site, self.left.end - self.left.start);
-                let route = calls::route_for(&self.fabric, source.site, here, bytes);
-                let stream = self.fabric.open(source, self.priority, route);
-                let get = Get::new(BlobName::Saved(self.blob), self.left.clone());
-                self.answer.insert(Answer::ask(stream, get).await?)
-            }
-        };
-        answer.next().await?.ok_or(io::ErrorKind::UnexpectedEof.into())
-    }
+    let (holders, fabric) = (nearest_first(fabric, replicas), fabric.clone());
+    get::from_any(Get::new(BlobName::Saved(blob), left), holders, move |holder: Peer, bytes| {
+        let route = calls::route_for(&fabric, holder.site, fabric.peer().site, bytes);
+        fabric.open(holder, priority, route)
+    })
 }
 
 /// Those that are sick or out of reach come last.

@@ -4,10 +4,9 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
 
 use futures::TryFutureExt;
 use gridspan_model::{
-    Digest,
     base::{Query, Refusal, Reply},
     export::Rules,
-    job::{Input, Segment, SiteFile, Split, Tiling},
+    job::{Examined, FileQuery},
 };
 use gridspan_protocol::{
     client_api::{ApiError, HostListing, HostQuery, Searched},
@@ -85,17 +84,8 @@ impl FileLister {
                 heartbeat::answer_in_bulk(stream, looking).await
             }
             HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,
-            HostQuery::Divide(file, split) => {
-                heartbeat::answer_in_bulk(stream, self.divide(file, split)).await
-            }
-            HostQuery::HashChunks(segment) => {
-                heartbeat::answer_in_bulk(stream, self.hash_chunks(segment)).await
-            }
-            HostQuery::HashTiles(file, tiling) => {
-                heartbeat::answer_in_bulk(stream, self.hash_tiles(file, tiling)).await
-            }
-            HostQuery::HashChunksInBackground(segment) => {
-                heartbeat::answer_in_bulk(stream, self.hash_chunks_in_background(segment)).await
+            HostQuery::Files(queries) => {
+                heartbeat::answer_in_bulk(stream, self.examine(queries)).await
             }
             HostQuery::Base { reader, volume, query } => {
                 let replying = async {
@@ -107,7 +97,6 @@ impl FileLister {
                 };
                 heartbeat::answer_in_bulk(stream, replying).await
             }
-            HostQuery::Hash(file) => heartbeat::answer_in_bulk(stream, self.hash(file)).await,
         }?;
         stream.shutdown().await
     }
@@ -169,35 +158,11 @@ impl FileLister {
         rules.await.map_err(|error| ApiError::Unavailable(error.to_string()))
     }
 
-    pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
+    pub async fn examine(&self, queries: Vec<FileQuery>) -> Result<Vec<Examined>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash(&file)).await.map_err(ApiError::Invalid)
-    }
-
-    pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
-        let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
-    }
-
-    pub async fn hash_tiles(
-        &self,
-        file: SiteFile,
-        tiling: Tiling,
-    ) -> Result<Vec<Digest>, ApiError> {
-        let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(ApiError::Invalid)
-    }
-
-    pub async fn hash_chunks_in_background(
-        &self,
-        segment: Segment,
-    ) -> Result<Vec<Digest>, ApiError> {
-        let file_source = self.file_source.clone();
-        in_background(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
-    }
-
-    pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Input, ApiError> {
-        let file_source = self.file_source.clone();
-        blocking(move || file_source.divide(file, &split)).await.map_err(ApiError::Invalid)
+        let is_urgent = !matches!(queries[..], [FileQuery::Hash { in_background: true, .. }]);
+        let answer = move |query| file_source.examine(&query).map_err(ApiError::Invalid);
+        let examine = move || queries.into_iter().map(answer).collect();
+        if is_urgent { blocking(examine).await } else { in_background(examine).await }
     }
 }

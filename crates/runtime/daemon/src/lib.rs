@@ -1,7 +1,6 @@
 //! The three roles. Each drives a state machine of `gridspan-scheduler` with real sockets and
 //! files.
 
-mod backoff;
 mod blob_store;
 mod cache;
 mod calls;
@@ -10,10 +9,10 @@ mod file_lister;
 pub mod gateway;
 mod get;
 pub mod health;
+mod meter;
 mod metrics;
 pub mod node;
 mod packing;
-mod partial_files;
 mod reading;
 pub mod replica;
 #[cfg(test)]
@@ -22,4 +21,4 @@ mod scratch;
 mod session;
 mod vitals;
 
-use gridspan_io::{tasks, transfer};
+use gridspan_io::{retry, tasks, transfer};

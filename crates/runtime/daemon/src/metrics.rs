@@ -3,17 +3,18 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use gridspan_model::{Link, LinkTraffic, Peer};
-use gridspan_scheduler::{gateway::Event, replica::Replica};
+use gridspan_protocol::usage::Amounts;
+use gridspan_scheduler::{catalog::Catalog, gateway::Event, replica::Replica};
 use gridspan_transport::Fabric;
 use prometheus::{
-    Gauge, GaugeVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TEXT_FORMAT, TextEncoder,
-    core::Collector,
+    CounterVec, Gauge, GaugeVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TEXT_FORMAT,
+    TextEncoder, core::Collector,
 };
 use tokio::net::TcpListener;
 
@@ -40,6 +41,11 @@ pub struct ReplicaMetrics {
     has_leader: IntGauge,
     caught_up: IntGauge,
     open_jobs: IntGauge,
+    /// In the order of [`Amounts::named`].
+    usage: Vec<CounterVec>,
+    stored: GaugeVec,
+    quota: GaugeVec,
+    accounts_read: Mutex<Instant>,
 }
 
 /// What every member has, which is read when it is asked for.
@@ -102,7 +108,16 @@ impl GatewayMetrics {
 impl ReplicaMetrics {
     pub async fn serve(fabric: &Fabric, data: &Path) -> Result<Self> {
         let registry = Registry::new();
+        let by_user = |name, help| add(&registry, GaugeVec::new(opts(name, help), &["user"]));
+        let usage = Amounts::default().named().map(|(name, _)| {
+            let opts = opts(&format!("{name}_total"), "As `gridspan usage` shows it");
+            add(&registry, CounterVec::new(opts, &["user", "site"]))
+        });
         let metrics = Self {
+            usage: usage.into_iter().collect::<Result<_>>()?,
+            stored: by_user("stored_bytes", "What a user keeps on each replica")?,
+            quota: by_user("quota_bytes", "What a user may keep")?,
+            accounts_read: Mutex::new(Instant::now()),
             leading: gauge(&registry, "scheduler", "Whether this replica is the scheduler")?,
             has_leader: gauge(&registry, "scheduler_known", "Whether it knows of a scheduler")?,
             caught_up: gauge(&registry, "replica_caught_up", "Whether it may vote and answer")?,
@@ -117,7 +132,31 @@ impl ReplicaMetrics {
         self.has_leader.set(replica.leader().is_some().into());
         self.caught_up.set(replica.catalog().is_some().into());
         self.open_jobs
-            .set(replica.catalog().map_or(0, |catalog| catalog.open_jobs().count()) as i64);
+            .set(replica.catalog().map_or(0, |catalog| catalog.unfinished_count()) as i64);
+        let mut read_at = self.accounts_read.lock().unwrap();
+        if let Some(catalog) =
+            replica.catalog().filter(|_| read_at.elapsed() >= Duration::from_secs(1))
+        {
+            *read_at = Instant::now();
+            self.read_accounts(catalog);
+        }
+    }
+
+    fn read_accounts(&self, catalog: &Catalog) {
+        for ((user, site), amounts) in catalog.usage_totals() {
+            for (counters, (_, total)) in self.usage.iter().zip(amounts.named()) {
+                let counter = counters.with_label_values(&[user.to_string(), site.to_string()]);
+                counter.inc_by((total - counter.get()).max(0.0));
+            }
+        }
+        let users = catalog.usage_totals().keys().map(|(user, _)| user.peer());
+        for owner in users.chain(catalog.stored_bytes().map(|(owner, _)| owner)) {
+            let (label, quota) = ([owner.user().to_string()], catalog.allowance(owner).quota_bytes);
+            self.stored.with_label_values(&label).set(catalog.stored_by(owner) as f64);
+            self.quota
+                .with_label_values(&label)
+                .set(quota.map_or(f64::INFINITY, |bytes| bytes as f64));
+        }
     }
 }
 
@@ -131,7 +170,7 @@ impl Page {
             let counters = IntCounterVec::new(opts(name, help), &["from", "to"]);
             anyhow::Ok((add(&registry, counters)?, count))
         };
-        let over_tcp = opts("link_uses_tcp", "Whether UDP does not get through");
+        let over_tcp = opts("link_uses_tcp", "Whether UDP is blocked or throttled");
         let about = opts("member_info", "Who this is, and which version it runs")
             .const_label("member", fabric.peer().to_string())
             .const_label("version", env!("CARGO_PKG_VERSION"));

@@ -7,7 +7,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     cache::{
-        Assignment, Change as CacheChange, DiskUsage, Offer, Room, SiteUsage, Staged, Staging,
+        Assignment, Change as CacheChange, DiskUsage, Listing, Offer, SiteUsage, Staged, Staging,
     },
     call::{Arrival, Call, Carriage, Location},
     client_api::{ApiError, ApiRequest, HostListing, Inspected, KeptWork, Preview},
@@ -25,7 +25,7 @@ gridspan_schema::keep!(messages, Free: Message, ToNode, FromNode, Call, ApiReque
 
 gridspan_schema::keep!(answers, Free:
     Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, Carriage, SourceFault, UploadFault,
-    Health, Overview, Printed, Network, ChunkSet, Piece, Room, SiteUsage, DiskUsage, Offer, Staging,
+    Health, Overview, Printed, Network, ChunkSet, Piece, Listing, SiteUsage, DiskUsage, Offer, Staging,
     Staged, Assignment, Answer, Refusal,
 );
 

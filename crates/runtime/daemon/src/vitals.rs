@@ -1,7 +1,8 @@
 //! Finds the parts of this host that are slow or hung, by giving each a little work.
 //!
 //! One quick probe clears a part, so a moment's load never makes it sick. So does the rest of its
-//! work, if that flows well: a probe is also slow behind a healthy part's long queue.
+//! work, if that flows well: a probe is also slow behind a healthy part's long queue. But a queue
+//! that moves has an end, so a probe that stays in it is hung, however busy others keep the part.
 
 use std::{
     fs::{self, File},
@@ -46,6 +47,10 @@ const LATE_WAKE: Duration = Duration::from_millis(100);
 const TRIAL: Duration = Duration::from_secs(3);
 /// The trial is counted in steps, so that a pause of the whole process counts as one.
 const TRIAL_STEPS: u32 = 6;
+/// The longest that a probe may wait behind other work. One folder can hang on a device that
+/// serves all the others well. A replica's may wait only for one trial, since its log waits in the
+/// same queue, and users give up on a scheduler that is silent for longer.
+const LONGEST_QUEUE: Duration = Duration::from_secs(9);
 /// From one examination of a gateway or a replica to the next.
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -88,6 +93,9 @@ struct Probe {
     turn: Arc<Semaphore>,
     /// How many probes have ended. On a very slow part one may outlast the trial that began it.
     ended: Arc<AtomicU64>,
+    /// When the latest probe began.
+    began: Mutex<Instant>,
+    longest_queue: Duration,
 }
 
 impl Vitals {
@@ -98,7 +106,8 @@ impl Vitals {
             Probe::new(HostPart::Mount, move || probe_mount(&exports), export_bytes_read),
             Probe::new(HostPart::Processor, || Ok(probe_processor()), || 0),
         ];
-        Arc::new(Self(caches.chain([data.into()]).map(Probe::of_disk).chain(others).collect()))
+        let disks = caches.chain([data.into()]).map(|folder| Probe::of_disk(folder).for_role(role));
+        Arc::new(Self(disks.chain(others).collect()))
     }
 
     /// The sick parts, and whether each is hung. It takes a [`TRIAL`] only if there is one.
@@ -157,7 +166,13 @@ impl Probe {
             delivered: Box::new(delivered),
             turn,
             ended: Arc::default(),
+            began: Mutex::new(Instant::now()),
+            longest_queue: LONGEST_QUEUE,
         }
+    }
+
+    fn for_role(self, role: Role) -> Self {
+        Self { longest_queue: if role == Role::Replica { TRIAL } else { LONGEST_QUEUE }, ..self }
     }
 
     /// Its file is made by the first probe that can, since the folder may be missing or full.
@@ -195,12 +210,15 @@ impl Probe {
         }
         let is_hung = self.ended.load(Ordering::Relaxed) == ended_before;
         let delivered = (self.delivered)().saturating_sub(delivered_before);
-        (Rate::of(delivered, began.elapsed()) < SLOW_STORAGE).then_some((self.part, is_hung))
+        let is_busy = Rate::of(delivered, began.elapsed()) >= SLOW_STORAGE;
+        let is_stuck = is_hung && self.began.lock().unwrap().elapsed() >= self.longest_queue;
+        (is_stuck || !is_busy).then_some((self.part, is_hung))
     }
 
     /// A probe that fails counts as quick: the work that meets the same error reports it.
     async fn is_quick(&self) -> bool {
         let turn = self.turn.clone().acquire_owned().await;
+        *self.began.lock().unwrap() = Instant::now();
         let (run, ended) = (self.run.clone(), self.ended.clone());
         let (sender, outcome) = oneshot::channel();
         let probe = move || {
@@ -289,4 +307,24 @@ pub async fn answer(stream: &mut Stream, mut examination: Examination) -> io::Re
         within(INTRA_SITE_STALL, wire::write(stream, &pong)).await?;
     }
     within(INTRA_SITE_STALL, stream.shutdown()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_hangs_is_named_although_its_device_is_busy() {
+        let began = Instant::now();
+        let hang = || loop {
+            thread::park();
+        };
+        let gigabyte_a_second = move || began.elapsed().as_nanos() as u64;
+        let [probe, of_replica] = [Role::Node, Role::Replica]
+            .map(|role| Probe::new(HostPart::Disk, hang, gigabyte_a_second).for_role(role));
+        let first = tokio::join!(probe.trial(), of_replica.trial());
+        assert_eq!(first, (None, Some((HostPart::Disk, true))), "a node's may be waiting its turn");
+        probe.trial().await;
+        assert_eq!(probe.trial().await, Some((HostPart::Disk, true)));
+    }
 }

@@ -29,7 +29,7 @@ pub use self::{
     compiled::CompiledCode,
     disk::is_disk_full,
     long_lived::IdleKernels,
-    process::Printed,
+    process::{Printed, Stopwatch},
     slots::{Slot, Slots},
     task::Task,
 };
@@ -87,6 +87,7 @@ pub struct Prepared {
     pub sandbox: Sandbox,
     compiled: Lease,
     printed: Printed,
+    stopwatch: Stopwatch,
     _slot: Slot,
 }
 
@@ -149,13 +150,20 @@ impl Runner {
         if self.setup.kernel.software != Some(Software::Image) {
             compiled.announce(&mut command);
         }
-        Ok(Prepared { command, sandbox, compiled, printed: task.printed.clone(), _slot: slot })
+        Ok(Prepared {
+            command,
+            sandbox,
+            compiled,
+            printed: task.printed.clone(),
+            stopwatch: task.stopwatch.clone(),
+            _slot: slot,
+        })
     }
 
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, mut sandbox, mut compiled, printed, _slot }: Prepared,
+        Prepared { command, mut sandbox, mut compiled, printed, stopwatch, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -165,7 +173,7 @@ impl Runner {
         let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = printed;
-        let stderr = process.run_to_end(self.setup.kernel.timeout).await;
+        let stderr = stopwatch.time(process.run_to_end(self.setup.kernel.timeout)).await;
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         sandbox.gpu_memory.clear();

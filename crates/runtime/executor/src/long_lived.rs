@@ -95,8 +95,8 @@ impl Runner {
         kernel.process.printed = task.printed.clone();
         // If it has died, the wait below says how.
         let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
-        let done =
-            kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout).await;
+        let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
+        let done = task.stopwatch.time(done).await;
         let (_slot, kernel) = busy.running.take().expect("it was just set");
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;

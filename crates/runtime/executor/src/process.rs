@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::{
@@ -40,6 +40,31 @@ impl Printed {
         let (cut_bytes, end) = &mut *self.0.lock().unwrap();
         end.extend(bytes);
         *cut_bytes += end.drain(..end.len().saturating_sub(LOG_BYTES)).len() as u64;
+    }
+}
+
+/// For how long a kernel has worked on its chunk, without the time to make and clear its sandbox.
+#[derive(Clone, Default)]
+pub struct Stopwatch(Arc<Mutex<Duration>>);
+
+/// Adds its own lifetime to a stopwatch.
+struct Lap<'a>(&'a Stopwatch, Instant);
+
+impl Stopwatch {
+    /// The time counts even if the work is abandoned.
+    pub async fn time<T>(&self, work: impl Future<Output = T>) -> T {
+        let _lap = Lap(self, Instant::now());
+        work.await
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        *self.0.lock().unwrap()
+    }
+}
+
+impl Drop for Lap<'_> {
+    fn drop(&mut self) {
+        *self.0.0.lock().unwrap() += self.1.elapsed();
     }
 }
 

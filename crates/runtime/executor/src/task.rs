@@ -11,7 +11,7 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::Printed;
+use crate::{Printed, Stopwatch};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -20,6 +20,7 @@ pub struct Task {
     pub number: u64,
     pub variables: Vec<(String, String)>,
     pub printed: Printed,
+    pub stopwatch: Stopwatch,
     boxes: Vec<Arc<BoxFile>>,
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
-use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_model::{Peer, Priority, Role, Route, policy::Permit};
 use gridspan_protocol::call::Call;
 use gridspan_transport::{Chain, Fabric, Stream, charter_in, wire};
 use tokio::{
@@ -35,6 +35,8 @@ const MAX_APPLICANTS: usize = 64;
 /// How long a gateway that has just started waits to hear from the others.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
+const TIME_ZONE_ROUND: Duration = Duration::from_secs(60);
+
 /// A gateway's service for enrolment requests and for followers of the membership.
 pub struct EnrolmentService {
     fabric: Fabric,
@@ -62,10 +64,14 @@ impl EnrolmentService {
         let mut issuer = Issuer { credentials, node_settings };
         if issuer.credentials.membership().is_some() {
             issuer.begin()?;
+            issuer.publish_policy(&config.permits)?;
         }
         let issuer = Arc::new(Mutex::new(issuer));
         let heard = follow::start(&fabric, Some(issuer.clone()));
         tokio::spawn(catch_up(issuer.clone().try_lock_owned()?, heard));
+        if !config.permits.is_empty() {
+            tokio::spawn(follow_time_zone(issuer.clone(), config.permits.clone()));
+        }
         let enrolment = Arc::new(Self { fabric, issuer, networks });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
         Ok(enrolment)
@@ -105,6 +111,7 @@ impl EnrolmentService {
                 self.decide(|issuer| issuer.amend(amendment)).await
             }
             EnrolmentRequest::Publish(text) if caller.role == Role::Gateway => {
+                tracing::info!(%caller, "has brought a membership");
                 self.decide(move |issuer| {
                     issuer.credentials.adopt_membership(&text)?;
                     let known = issuer.credentials.membership().expect("it has just adopted one");
@@ -204,6 +211,16 @@ impl EnrolmentService {
     ) -> EnrolmentResult {
         let mut issuer = self.issuer.clone().lock_owned().await;
         in_background(move || decision(&mut issuer)).await
+    }
+}
+
+/// Summer time moves a policy's hours.
+async fn follow_time_zone(issuer: Arc<Mutex<Issuer>>, permits: Vec<Permit>) {
+    loop {
+        tokio::time::sleep(TIME_ZONE_ROUND).await;
+        if let Err(error) = issuer.lock().await.publish_policy(&permits) {
+            tracing::warn!("cannot publish the site's policy: {error:#}");
+        }
     }
 }
 

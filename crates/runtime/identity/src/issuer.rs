@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_model::{
     Peer, Role, Site,
     membership::{Member, MemberPattern, Membership, Order, Revocation, SiteRecord},
+    policy::{Permit, SitePolicy},
 };
 use gridspan_transport::{Chain, Credentials, PublicKey, SignedMembership, Subject};
 
@@ -57,6 +58,22 @@ impl Issuer {
             Some(_) => Ok(()),
             None => amend_record(&self.credentials, |_| {}),
         }
+    }
+
+    /// Publishes the permits in this gateway's settings, if they or its time zone have changed.
+    pub fn publish_policy(&mut self, permits: &[Permit]) -> Result<()> {
+        let utc_offset_s = jiff::Zoned::now().offset().seconds().into();
+        let value = SitePolicy { utc_offset_s, permits: permits.into() };
+        let known = self.known()?;
+        let record = known.record(self.credentials.holder().member());
+        let earlier = record.and_then(|record| record.policy.as_ref());
+        if earlier.map_or(permits.is_empty(), |earlier| earlier.value == value) {
+            return Ok(());
+        }
+        tracing::info!(?permits, "the site has a new policy");
+        amend_record(&self.credentials, |record| {
+            record.policy = Some(Order { version: record.version, value })
+        })
     }
 
     /// Puts back what this gateway once signed and has lost with its disk.

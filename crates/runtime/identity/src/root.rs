@@ -42,6 +42,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         root: None,
         pins: Vec::new(),
         retirements: Vec::new(),
+        policies: Default::default(),
     }
 }
 

@@ -11,8 +11,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::BytesMut;
-use futures::FutureExt;
 use gridspan_protocol::message::CombineFault;
 use gridspan_storage::partial;
 use gridspan_transport::{Stream, wire};
@@ -97,31 +95,6 @@ pub async fn receive_bytes(
         in_place(|| sink.write_all(buffer)).map_err(TransferError::Sink)?;
     }
     Ok(())
-}
-
-/// Passes bytes on until `from` ends in good order.
-pub async fn relay(
-    (from, from_stall): (&mut Stream, Duration),
-    (to, to_stall): (&mut Stream, Duration),
-) -> io::Result<u64> {
-    let mut bytes = 0;
-    loop {
-        let mut block = BytesMut::with_capacity(within(to_stall, to.room()).await?);
-        within(from_stall, from.read_buf(&mut block)).await?;
-        while block.len() < block.capacity()
-            && from.read_buf(&mut block).now_or_never().transpose()?.is_some_and(|read| read > 0)
-        {
-        }
-        if block.is_empty() {
-            return Ok(bytes);
-        } else if block.len() < block.capacity() / 2 {
-            // A mostly empty block is copied: the stream counts only its length against the memory
-            // bound, but would keep all of its capacity.
-            block = BytesMut::from(&block[..]);
-        }
-        bytes += block.len() as u64;
-        within(to_stall, to.put(block)).await?;
-    }
 }
 
 /// Sends back a short burst.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use gridspan_storage::stamp::{self, Change};
 use tar::{Builder, EntryType, Header};
 
 use crate::tree::{Entry, Tree};
@@ -57,8 +58,8 @@ fn append(builder: &mut Builder<impl Write>, name: &Path, entry: &Entry) -> Resu
                 header.set_mtime(before.mtime().max(0) as u64);
             }
             builder.append_data(&mut header, name, (&file).take(before.len()))?;
-            let stamp = |it: &fs::Metadata| (it.len(), it.mtime(), it.mtime_nsec());
-            ensure!(stamp(&file.metadata()?) == stamp(&before), "it changed while it was read");
+            let change = Change::between(stamp::of(&before), stamp::of(&file.metadata()?));
+            ensure!(change != Change::Written, "it changed while it was read");
         }
     }
     Ok(())

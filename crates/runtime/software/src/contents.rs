@@ -6,7 +6,8 @@ use std::{
 };
 
 use gridspan_model::{
-    job::Kernel,
+    Digest, FileId,
+    job::{Divisible, Origin},
     software::{FILE_NAME, Software},
 };
 
@@ -23,12 +24,13 @@ pub struct Contents {
 impl Contents {
     /// Unpacks those of `files` that are archives, unless they are in the host's stores already.
     pub fn unpack(
-        kernel: &Kernel,
+        work: &Divisible,
         files: impl IntoIterator<Item = (String, PathBuf)>,
         host_data: &Path,
         memory: Option<&Memory>,
         wrapper: &[String],
     ) -> io::Result<Self> {
+        let kernel = &work.kernel;
         let mut contents = Self { files: Vec::new(), software: None, unpacked: Vec::new() };
         for (name, mut path) in files {
             let kind = kernel.software.filter(|_| name == FILE_NAME);
@@ -41,7 +43,11 @@ impl Contents {
             if let Some(store) = store {
                 let explain =
                     |it: io::Error| io::Error::new(it.kind(), format!("unpacking `{name}`: {it}"));
-                let unpacked = store.install(&path).map_err(explain)?;
+                let unpacked = match uploaded_software(work).filter(|_| kind.is_some()) {
+                    Some((_, digest)) => store.install_upload(&path, digest),
+                    None => store.install(&path),
+                };
+                let unpacked = unpacked.map_err(explain)?;
                 path = unpacked.path();
                 contents.unpacked.push(unpacked);
             }
@@ -59,4 +65,12 @@ impl Contents {
     pub fn seals(&self) -> impl Iterator<Item = &Seal> {
         self.unpacked.iter().map(|it| &it.seal)
     }
+}
+
+/// The job's software, if it is an archive that was uploaded. A host may still have it unpacked.
+pub fn uploaded_software(work: &Divisible) -> Option<(FileId, Digest)> {
+    let is_archive = matches!(work.kernel.software, Some(Software::Folder | Software::Root));
+    let file = work.file_named(FILE_NAME).filter(|_| is_archive)?;
+    let Origin::Uploaded(blob) = work.file(file).origin else { return None };
+    Some((file, blob.digest))
 }

@@ -28,13 +28,18 @@ const MOST_THREADS: usize = 8;
 #[derive(PartialEq)]
 pub struct Kept(PathBuf);
 
+/// Gridspan's folder in the cache of the user who runs this process.
+pub fn user_cache() -> Option<PathBuf> {
+    let usual = || Some(env::home_dir()?.join(".cache"));
+    Some(env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(usual)?.join("gridspan"))
+}
+
 impl Kept {
     /// `None` if the tree is small or unreadable, or the user has no cache.
     pub fn of(tree: &Tree, root: &Path) -> Option<Self> {
-        let home = || Some(env::home_dir()?.join(".cache"));
-        let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home)?;
+        let cache = user_cache()?;
         let (name, bytes) = fingerprint(tree, root).ok()?;
-        (bytes >= LEAST_BYTES).then(|| Self(cache.join("gridspan/software").join(name)))
+        (bytes >= LEAST_BYTES).then(|| Self(cache.join("software").join(name)))
     }
 
     /// The archive, which another program may evict without harm, and what it needs of a node.

@@ -19,8 +19,9 @@ mod store;
 mod tree;
 mod watch;
 
-pub use contents::Contents;
+pub use contents::{Contents, uploaded_software};
 pub use installed::Installed;
+pub use kept::user_cache;
 pub use pack::{Packed, pack, pack_folder};
 pub use platform::of_this_machine;
 pub use seal::Seal;

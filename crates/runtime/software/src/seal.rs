@@ -18,6 +18,7 @@ use std::{
 };
 
 use gridspan_model::codec;
+use gridspan_storage::stamp::{self, Change};
 use serde::{Deserialize, Serialize};
 
 use crate::{pages::Pages, shared_folder::is_in_memory, watch::Watch};
@@ -49,9 +50,7 @@ struct Entry {
     name: Vec<u8>,
     mode: u32,
     bytes: u64,
-    modified: (i64, i64),
-    /// When its inode last changed, which a new hard link does too.
-    changed: (i64, i64),
+    stamp: u64,
     /// Of each block of a file, of a folder's names, or of a link's target.
     checksums: Vec<u32>,
 }
@@ -60,7 +59,7 @@ impl Seal {
     /// Reads all that is in the folder, and records it beside the folder for the host's other nodes.
     /// `is_right` is asked about the CRC-32 of each file.
     pub fn create(root: &Path, is_right: impl Fn(&Path, u32) -> bool) -> io::Result<Self> {
-        let watch = Watch::over(root).ok();
+        let watch = watch(root);
         let mut entries = Vec::new();
         for found in walkdir::WalkDir::new(root) {
             let found = found?;
@@ -85,7 +84,7 @@ impl Seal {
 
     /// Fails unless the folder has been sealed, and is still as it was then.
     pub fn open(root: &Path) -> io::Result<Self> {
-        let watch = Watch::over(root).ok();
+        let watch = watch(root);
         let (id, entries): (u64, Vec<Entry>) = codec::decode(&fs::read(record_of(root))?)?;
         let mut state = State { pages: map(root, &entries), entries, is_broken: false };
         state.check_stamps(root)?;
@@ -133,12 +132,13 @@ impl State {
     fn check_stamps(&mut self, root: &Path) -> io::Result<()> {
         for entry in &mut self.entries {
             let now = Entry::new("".as_ref(), &entry.path(root).symlink_metadata()?);
-            if (now.mode, now.bytes, now.modified) != (entry.mode, entry.bytes, entry.modified) {
-                return Err(damaged());
-            }
-            if now.changed != entry.changed {
-                entry.require_same(root, 0..entry.blocks(), None)?;
-                entry.changed = now.changed;
+            match Change::between(entry.stamp, now.stamp) {
+                Change::None => {}
+                Change::Touched if now.mode == entry.mode => {
+                    entry.require_same(root, 0..entry.blocks(), None)?;
+                    entry.stamp = now.stamp;
+                }
+                Change::Touched | Change::Written => return Err(damaged()),
             }
         }
         Ok(())
@@ -161,8 +161,7 @@ impl Entry {
             name: name.as_os_str().as_bytes().into(),
             mode: about.mode(),
             bytes: about.len(),
-            modified: (about.mtime(), about.mtime_nsec()),
-            changed: (about.ctime(), about.ctime_nsec()),
+            stamp: stamp::of(about),
             checksums: Vec::new(),
         }
     }
@@ -234,6 +233,16 @@ impl Entry {
         };
         blocks.map(|block| self.block(block)).map(checksum_of).collect()
     }
+}
+
+fn watch(root: &Path) -> Option<Watch> {
+    let watch = Watch::over(root).inspect_err(|error| {
+        if root.exists() {
+            let root = root.display();
+            tracing::warn!(%root, %error, "no inotify watch, so each chunk checks every file's stamp");
+        }
+    });
+    watch.ok()
 }
 
 fn map(root: &Path, entries: &[Entry]) -> Option<Pages> {

@@ -11,12 +11,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_model::Digest;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 
 use crate::{Seal, archive, relocation, shared_folder};
 
 /// Where the files lie in an archive's folder.
 const TREE: &str = "tree";
+
+/// Marks an archive that a user has uploaded. Anybody can name a digest, which must not get them
+/// software that came from somebody's export.
+const UPLOADED: &str = "uploaded";
 
 /// So many unused environments are kept for later jobs: enough for the nightly job's and a few
 /// users' trials.
@@ -73,14 +78,48 @@ impl Store {
     /// Unpacks `archive`, unless it is here and every byte of it is as it was unpacked.
     pub fn install(&self, archive: &Path) -> io::Result<Unpacked> {
         let digest = blake3::Hasher::new().update_reader(File::open(archive)?)?.finalize();
-        // Short, since the path goes into scripts' first lines and into binaries.
-        let name = &digest.to_hex()[..40];
+        let name = &name_of(digest);
         if let Some(store) = self.in_memory(archive, name)
             && let Ok(unpacked) = store.install_as(archive, name)
         {
             return Ok(unpacked);
         }
         self.install_as(archive, name)
+    }
+
+    /// As [`install`](Self::install), for an archive that was uploaded with this digest. Its file may
+    /// be empty if [`has_upload`](Self::has_upload) said so, and this then fails with `NotFound`
+    /// unless what was unpacked is still sound.
+    pub fn install_upload(&self, archive: &Path, digest: Digest) -> io::Result<Unpacked> {
+        if archive.metadata()?.len() > 0 {
+            let unpacked = self.install(archive)?;
+            return File::create(unpacked.claim.entry.join(UPLOADED)).map(|_| unpacked);
+        }
+        let store = self.with_upload(digest).ok_or(io::ErrorKind::NotFound)?;
+        let (claim, _turn) = store.enter(&name_of(digest.0.into()))?;
+        let tree = claim.entry.join(TREE);
+        let seal = Seal::open(&tree).inspect_err(|_| Seal::remove(&tree));
+        Ok(Unpacked {
+            seal: seal.map_err(|why| io::Error::new(io::ErrorKind::NotFound, why))?,
+            claim,
+        })
+    }
+
+    /// Whether an earlier job has left this uploaded archive unpacked here.
+    pub fn has_upload(&self, digest: Digest) -> bool {
+        self.with_upload(digest).is_some()
+    }
+
+    fn with_upload(&self, digest: Digest) -> Option<Self> {
+        self.part_in_memory().into_iter().chain([self.clone()]).find(|store| {
+            let entry = store.folder.join(name_of(digest.0.into()));
+            entry.join(UPLOADED).exists() && Seal::exists(&entry.join(TREE))
+        })
+    }
+
+    fn part_in_memory(&self) -> Option<Self> {
+        let folder = self.memory.as_ref()?.folder.clone();
+        Some(Self { folder, kept: self.kept.min(KEPT_IN_MEMORY), memory: None })
     }
 
     /// The store in memory, if the archive is there already or fits there.
@@ -90,7 +129,7 @@ impl Store {
         let room_bytes = limit_bytes.min(system.f_bavail.saturating_mul(system.f_frsize) / 2);
         let is_suitable = !system.f_flag.contains(StatVfsMountFlags::NOEXEC)
             && (folder.join(name).exists() || archive::fits_in(archive, room_bytes).ok()?);
-        is_suitable.then(|| Self { folder, kept: self.kept.min(KEPT_IN_MEMORY), memory: None })
+        self.part_in_memory().filter(|_| is_suitable)
     }
 
     fn install_as(&self, archive: &Path, name: &str) -> io::Result<Unpacked> {
@@ -128,6 +167,11 @@ impl Store {
         turn.lock()?;
         Ok((Claim { entry: entry.canonicalize()?, lock, store: self.clone() }, turn))
     }
+}
+
+/// Short, since the path goes into scripts' first lines and into binaries.
+fn name_of(digest: blake3::Hash) -> String {
+    digest.to_hex()[..40].into()
 }
 
 impl Unpacked {

@@ -1,27 +1,23 @@
 //! Users' files, which a site reads only under the folders that it exports.
 
 use std::{
-    fs::{self, File, Metadata},
+    fs::{self, File},
     io::{self, ErrorKind},
-    os::{
-        fd::AsRawFd,
-        unix::fs::{MetadataExt, OpenOptionsExt},
-    },
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{
-    export::{self, Rules},
-    job::SiteFile,
-};
+use gridspan_model::export::{self, Rules};
 
 /// Opens a regular file that really lies under an export.
 ///
 /// It takes a handle that cannot read, asks the system where that leads, and only then opens the
 /// handle itself. So no link, even one that is swapped meanwhile, leads out.
 pub fn open(exports: &[PathBuf], path: &Path) -> io::Result<File> {
-    open_under(&Vec::from_iter(exports.iter().flat_map(fs::canonicalize)), path)
-        .map(|(file, _)| file)
+    // Most exports are given by their real paths, and finding one costs more than reading a small file.
+    let given = Vec::from_iter(exports.iter().filter(|export| export.is_absolute()).cloned());
+    let real = || Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    Ok(open_under(&given, path).or_else(|_| open_under(&real(), path))?.0)
 }
 
 /// As [`open`], given the exports' real paths. Also returns the file's.
@@ -76,63 +72,6 @@ pub fn rules_of(export: &Path) -> io::Result<Option<Rules>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(refusal(error.to_string())),
     }
-}
-
-/// Whether a write to a file on this file system changes its times at once, if its pages are clean.
-/// That is not so in memory, beneath an overlay, or where other hosts write too.
-pub fn times_show_writes(file: &File) -> bool {
-    use nix::sys::statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, FsType, fstatfs};
-    const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
-    let local = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC];
-    fstatfs(file).is_ok_and(|it| local.contains(&it.filesystem_type()))
-}
-
-/// Makes the next write through any open mapping of the file change its stamp. Returns false if
-/// somebody is known to have it open for writing, since a write that is under way changes none.
-///
-/// Only the first write to a clean page changes a file's times, so the dirty pages are sent to the
-/// disk. A file system in memory never cleans a page, and another host's pages are out of reach.
-pub fn watch_mappings(file: &File) -> bool {
-    const F_SETSIG: libc::c_int = 10;
-    let descriptor = file.as_raw_fd();
-    // SAFETY: the descriptor is open, and these calls take numbers and touch no memory.
-    unsafe {
-        // A read lease is granted only if nobody has the file open for writing, which spares a
-        // survey that has just been written the wait for the disk. If the lease is broken, Linux
-        // sends SIGURG, which is ignored.
-        let has_no_writer = libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0;
-        let has_writer =
-            !has_no_writer && io::Error::last_os_error().kind() == ErrorKind::WouldBlock;
-        match has_no_writer {
-            true => libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK),
-            false => {
-                let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
-                libc::sync_file_range(descriptor, 0, 0, flags)
-            }
-        };
-        !has_writer
-    }
-}
-
-/// Changes whenever the file does, and is the same on every host that sees the file. The inode
-/// tells apart two files that were written within one tick of the clock.
-///
-/// The lower half leaves out the time of the inode's last change: see [`is_only_touched`].
-pub fn stamp(metadata: &Metadata) -> u64 {
-    let hash = |fields: &[i64]| {
-        let bytes = Vec::from_iter(fields.iter().flat_map(|it| it.to_le_bytes()));
-        u64::from(u32::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0]))
-    };
-    let written = [metadata.ino() as i64, metadata.mtime(), metadata.mtime_nsec()];
-    let changed = [metadata.ctime(), metadata.ctime_nsec()];
-    hash(&[&written[..], &changed].concat()) << 32 | hash(&written)
-}
-
-/// Whether this is the file that was listed, with the same length and time of modification. Only
-/// its bytes can then tell whether it has changed.
-pub fn is_only_touched(listed: &SiteFile, now: &Metadata) -> bool {
-    now.len() == listed.bytes && stamp(now) as u32 == listed.stamp as u32
 }
 
 #[cfg(test)]

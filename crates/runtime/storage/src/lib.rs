@@ -5,6 +5,7 @@ pub mod blob_store;
 pub mod exports;
 pub mod input;
 pub mod partial;
+pub mod stamp;
 pub mod volumes;
 
 use std::{fs::File, io, path::Path};

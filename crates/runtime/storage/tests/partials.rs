@@ -1,9 +1,6 @@
 //! Partials against a reference that keeps one optional value a cell and combines level by level.
 
-use std::{
-    fs,
-    io::{Read, Write},
-};
+use std::{fs, io::Write};
 
 use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, PartialId, Tree,
@@ -102,10 +99,46 @@ fn compute(node: &PartialSet, chunk: u64, bytes: &[u8]) -> gridspan_model::Exten
 fn sent(node: &PartialSet, id: PartialId) -> Vec<u8> {
     let mut bytes = Vec::new();
     match node.outgoing(id).unwrap() {
-        Outgoing::Memory(encoded) => bytes = encoded.pieces().concat(),
-        Outgoing::File(mut file) => drop(file.read_to_end(&mut bytes).unwrap()),
+        Outgoing::Memory(encoded) => bytes = [encoded.body().concat(), encoded.index].concat(),
+        Outgoing::File(file) => {
+            file.read(0..file.body_bytes(), |block| bytes.write_all(block)).unwrap();
+            bytes.extend(file.encoded_index().unwrap());
+        }
     }
     bytes
+}
+
+/// A partial's file, as its body and its index. The trailer begins with the rest of the index's length.
+fn split_file(file: &[u8]) -> (&[u8], &[u8]) {
+    let trailer = file.len() - 12;
+    file.split_at(trailer - u32::from_le_bytes(file[trailer..][..4].try_into().unwrap()) as usize)
+}
+
+fn receive(partials: &Partials, id: PartialId, file: &[u8]) -> Result<(), Error> {
+    let (body, index) = split_file(file);
+    let mut incoming = partials.receive(id, index, body.len() as u64)?;
+    body.chunks(50_000).try_for_each(|step| incoming.append(step))?;
+    partials.adopt(incoming).map(drop)
+}
+
+#[test]
+fn an_arriving_partial_can_be_read_as_far_as_it_is_checked_and_takes_no_block_of_another_attempt() {
+    const BLOCK: usize = 64 << 10;
+    let (leaf, output) = (PartialId::leaf(0), sums(50_000, false));
+    let [first, second] = [1.0f32, 2.0].map(|value| {
+        let (_folder, here) = node(1, output.clone(), 0);
+        compute(&here, 0, &value.to_le_bytes().repeat(50_000));
+        sent(&here, leaf)
+    });
+    let ((body, index), (_folder, replica)) = (split_file(&first), store(1, output));
+    let mut incoming = replica.receive(leaf, index, body.len() as u64).unwrap();
+    incoming.append(&body[..BLOCK + 9]).unwrap();
+    assert_eq!(incoming.checked_bytes(), BLOCK as u64);
+    let mut passed_on = Vec::new();
+    incoming.partial().read(0..BLOCK as u64, |block| passed_on.write_all(block)).unwrap();
+    assert!(passed_on == body[..BLOCK]);
+    assert!(matches!(incoming.append(&second[BLOCK + 9..2 * BLOCK]), Err(Error::Unreadable(_))));
+    assert!(replica.adopt(incoming).is_err() && replica.list().unwrap().is_empty());
 }
 
 fn as_file(bytes: &[u8]) -> Option<Fetched> {
@@ -161,9 +194,7 @@ fn named_results_are_combined_each_in_its_own_way_in_files_and_in_memory() {
         let (root, [a, b, c]) = (Tree::new(3).root(), [0, 1, 2].map(PartialId::leaf));
         here.combine(root, vec![(a, None), (b, fetch(&here, &there, b)), (c, None)]).unwrap();
         let (_folder, replica) = store(3, output);
-        let mut file = replica.scratch().unwrap();
-        file.write_all(&sent(&here, root)).unwrap();
-        replica.adopt(root, file).unwrap();
+        receive(&replica, root, &sent(&here, root)).unwrap();
         assert!(result(&replica, &[root]).unwrap() == expected);
 
         // This cell straddles the first two blocks.
@@ -250,9 +281,31 @@ proptest! {
             }
         }
         let (_folder, reducer) = store(tree.chunks(), output);
-        let mut file = reducer.scratch()?;
-        file.write_all(&sent(&nodes[held[0].1].1, tree.root()))?;
-        reducer.adopt(tree.root(), file)?;
+        receive(&reducer, tree.root(), &sent(&nodes[held[0].1].1, tree.root()))?;
+        prop_assert!(result(&reducer, &[tree.root()])? == reference(outputs));
+    }
+
+    #[test]
+    fn parts_that_are_combined_as_they_come_give_the_reference_in_any_order(
+        (shapes, order) in vec(vec((length(), length()), 0..4), 1..12).prop_flat_map(|shapes| {
+            let order = Just(Vec::from_iter(0..shapes.len())).prop_shuffle();
+            (Just(shapes), order)
+        }),
+        own: prop::sample::Index,
+    ) {
+        let (cells, written, outputs) = kernel_outputs(&shapes);
+        let (tree, output) = (Tree::new(shapes.len() as u64), sums(cells, true));
+        let [(_a, here), (_b, there)] = [(); 2].map(|()| node(tree.chunks(), output.clone(), u64::MAX));
+        let mut parts = Vec::from_iter(shapes.iter().map(|_| None));
+        for chunk in order {
+            let (id, is_own) = (PartialId::leaf(chunk as u64), chunk == own.index(shapes.len()));
+            compute(if is_own { &here } else { &there }, chunk as u64, &written[chunk]);
+            parts[chunk] = Some((id, (!is_own).then(|| fetch(&here, &there, id)).flatten()));
+            parts = here.absorb_siblings(parts);
+        }
+        here.combine(tree.root(), parts.into_iter().flatten().collect())?;
+        let (_folder, reducer) = store(tree.chunks(), output);
+        receive(&reducer, tree.root(), &sent(&here, tree.root()))?;
         prop_assert!(result(&reducer, &[tree.root()])? == reference(outputs));
     }
 
@@ -399,9 +452,7 @@ fn an_output_on_the_disk_is_believed_only_if_it_kept_to_room_that_was_reserved()
 #[test]
 fn a_partial_of_release_0_2_0_is_read() {
     let (_folder, partials) = store(1, sums(4, true));
-    let mut file = partials.scratch().unwrap();
-    file.write_all(include_bytes!("0.2.0/partial")).unwrap();
-    partials.adopt(PartialId::leaf(0), file).unwrap();
+    receive(&partials, PartialId::leaf(0), include_bytes!("0.2.0/partial")).unwrap();
     let expected = [0.0, 1.5, 2.5, 0.0].map(f32::to_le_bytes).concat();
     assert_eq!(result(&partials, &[PartialId::leaf(0)]).unwrap(), expected);
 }

@@ -27,8 +27,8 @@ fn find(export: &TempDir, pattern: &str) -> Result<String, String> {
     let file_source =
         FileSource { site: "north".parse().unwrap(), exports: vec![export.path().into()] };
     let name = |path: &Path| path.strip_prefix(export).unwrap().display().to_string();
-    let names: Vec<_> =
-        file_source.find(Path::new(pattern))?.iter().map(|it| name(&it.path)).collect();
+    let found = file_source.list(export.path(), Path::new(pattern))?.listing;
+    let names: Vec<_> = found.segments().map(|it| name(&it.unwrap().input.file.path)).collect();
     Ok(names.join(" "))
 }
 

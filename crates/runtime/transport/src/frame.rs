@@ -37,6 +37,8 @@ pub enum Header {
     Padding,
     Advert(Arc<Advert>),
     Routed(Path, Body),
+    /// The sender's bulk is leaving QUIC, and only the end that dialled can open lanes for it.
+    NeedsLanes,
 }
 
 /// What a routed frame carries to its target.

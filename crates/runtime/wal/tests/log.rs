@@ -5,7 +5,7 @@ use gridspan_model::{Peer, Role, Time, version::ProtocolVersion};
 use gridspan_wal::{Found, LogFile};
 use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Sum(u64);
 
 impl Machine for Sum {

@@ -21,6 +21,8 @@ const COUNTED_BYTES: u64 = 1 << 20;
 pub struct Row<'a> {
     case: &'a Case,
     bound_seconds: f64,
+    /// The letters of the forms that were timed.
+    forms: &'a str,
     ours: Runs,
     stock: Option<Runs>,
 }
@@ -34,12 +36,14 @@ pub fn cases() -> Vec<Case> {
     sized.flat_map(|call| SIZES.map(|bytes| case(call, bytes))).chain(bare).collect()
 }
 
-/// With ranks in site order. `runs` are Gridspan's and the stock MPI's, which may be none.
+/// With ranks in site order. `runs` are Gridspan's and the stock MPI's, which may be none. The
+/// stock MPI is timed in the first two of the `forms`.
 pub fn time(
     options: Options,
     mpi: Abi,
     cases: &[Case],
     [runs, stock_runs]: [u32; 2],
+    all_forms: &str,
     mut report: impl FnMut(Row),
 ) -> Result<()> {
     let mut stock = Vec::new();
@@ -47,16 +51,22 @@ pub fn time(
         let (_root, lab, program) = start(options.clone(), Contender::StockMpi, Abi::OpenMpi)?;
         for case in cases {
             let mpirun = launcher(&lab, Contender::StockMpi, RankOrder::Site, &program)?;
-            stock.push(measure(&lab, mpirun, case, stock_runs, forms(case, "bn"))?);
+            stock.push(measure(
+                &lab,
+                mpirun,
+                case,
+                stock_runs,
+                forms(case, &all_forms[..all_forms.len().min(2)]),
+            )?);
         }
     }
     let (_root, lab, program) = start(options, Contender::Gridspan, mpi)?;
     let mut stock = stock.into_iter();
     for case in cases {
         let mpirun = launcher(&lab, Contender::Gridspan, RankOrder::Site, &program)?;
-        let ours = measure(&lab, mpirun, case, runs, forms(case, "bnpc"))?;
+        let ours = measure(&lab, mpirun, case, runs, forms(case, all_forms))?;
         let bound_seconds = bound::seconds(&lab.options().topology, case);
-        report(Row { case, bound_seconds, ours, stock: stock.next() });
+        report(Row { case, bound_seconds, forms: all_forms, ours, stock: stock.next() });
     }
     Ok(())
 }
@@ -87,8 +97,11 @@ impl Row<'_> {
     /// The worst site's and form's median.
     fn bytes_over_blocking(&self) -> Option<f64> {
         let entered = |form| -> Option<BTreeMap<Site, f64>> {
-            let runs =
-                Vec::from_iter(of_form(&self.ours.bytes_in_call, forms(self.case, "bnpc"), form)?);
+            let runs = Vec::from_iter(of_form(
+                &self.ours.bytes_in_call,
+                forms(self.case, self.forms),
+                form,
+            )?);
             let into = |site: &Site| (*site, median(runs.iter().map(|run| run[site] as f64)));
             Some(runs[0].keys().map(into).collect())
         };
@@ -100,8 +113,9 @@ impl Row<'_> {
 
 impl fmt::Display for Row<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let ours = |form| self.seconds(Some(&self.ours), "bnpc", form);
-        let stock = |form| self.seconds(self.stock.as_ref(), "bn", form);
+        let ours = |form| self.seconds(Some(&self.ours), self.forms, form);
+        let stock =
+            |form| self.seconds(self.stock.as_ref(), &self.forms[..self.forms.len().min(2)], form);
         let hidden = ours('c').zip(ours('n')).map(|(left, alone)| 1.0 - left / alone);
         let slowest = self.ours.seconds.iter().copied().reduce(f64::max);
         write!(f, "| {} | {} |", self.case.call, self.case.bytes)?;

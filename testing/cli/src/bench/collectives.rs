@@ -29,6 +29,9 @@ pub struct Command {
     /// By default every call, at three sizes
     #[arg(long)]
     every_call: bool,
+    /// With --every-call, time only the blocking forms
+    #[arg(long, requires = "every_call")]
+    blocking: bool,
     /// Divide each site's nodes, and so its ranks, by this
     #[arg(long, value_name = "M", default_value_t = 50, value_parser = value_parser!(u32).range(1..))]
     thin: u32,
@@ -62,7 +65,8 @@ impl Command {
         if self.every_call {
             println!("{}", every_call::Row::HEADING);
             let (options, runs) = (self.hosts.options(topology)?, [self.runs, self.stock_mpi]);
-            return every_call::time(options, ours, &cases, runs, |row| println!("{row}"));
+            let forms = if self.blocking { "b" } else { "bnpc" };
+            return every_call::time(options, ours, &cases, runs, forms, |row| println!("{row}"));
         }
         println!("{}", Row::HEADING);
         for (contender, mpi, runs) in [

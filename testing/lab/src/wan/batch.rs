@@ -45,6 +45,11 @@ impl Batch {
         self.ip()[9] == UDP
     }
 
+    /// The source's port and the destination's.
+    pub(super) fn ports(&self) -> Option<[u8; 4]> {
+        self.ip().get(self.ip_header_bytes()..)?.first_chunk().copied()
+    }
+
     fn ip_header_bytes(&self) -> usize {
         usize::from(self.ip()[0] & 0xf) * 4
     }

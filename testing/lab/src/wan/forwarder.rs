@@ -2,17 +2,20 @@
 
 use std::{
     collections::BTreeMap,
+    net::Ipv4Addr,
     ops::Range,
     rc::Rc,
     thread,
     time::{Duration, Instant},
 };
 
+use gridspan_model::Rate;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
     Edge, Wan,
     batch::{self, Batch},
+    jitter::Jitter,
     pipe::{LEAST_QUEUE, Pipe},
 };
 use crate::layout::{is_gateway, site_index};
@@ -22,6 +25,8 @@ use crate::layout::{is_gateway, site_index};
 const ROUND: Duration = Duration::from_micros(200);
 /// Reading stops after this many batches, so that a flood cannot hold up deliveries.
 const MOST_READS_A_ROUND: usize = 256;
+/// A firewall that limits UDP lets this many batches of a flow pass: enough for QUIC's handshake.
+const FREE_UDP_BATCHES: u32 = 8;
 
 pub(super) struct Forwarder<'a> {
     wan: &'a Wan,
@@ -29,6 +34,10 @@ pub(super) struct Forwarder<'a> {
     outbound: Pipe,
     /// By the index of the destination.
     links: Vec<Pipe>,
+    jitters: Vec<Jitter>,
+    udp_policers: Vec<Pipe>,
+    /// How many batches each UDP flow has sent, while UDP is limited.
+    udp_flows: BTreeMap<([Ipv4Addr; 2], Option<[u8; 4]>), u32>,
     /// By the time at which each is due, and then by arrival. Bounded by the links' queues.
     in_flight: BTreeMap<(Instant, u64), Flight>,
     arrivals: u64,
@@ -50,6 +59,9 @@ impl<'a> Forwarder<'a> {
             here: &wan.sites[site],
             outbound: Pipe::default(),
             links: vec![Pipe::default(); wan.sites.len()],
+            jitters: vec![Jitter::new(wan.jitter); wan.sites.len()],
+            udp_policers: vec![Pipe::default(); wan.sites.len()],
+            udp_flows: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             arrivals: 0,
             random: SmallRng::from_os_rng(),
@@ -76,10 +88,23 @@ impl<'a> Forwarder<'a> {
             let Some(batch) = Batch::parse(bytes) else { continue };
             let Some(destination) = self.destination(&batch) else { continue };
             let (now, packets) = (Instant::now(), 0..batch.packets());
+            let limit = self.udp_limit(&batch);
             let flight = Flight { batch: batch.into(), packets, destination, past_uplink: false };
-            self.pass(flight, |this, bytes| this.cross(now, bytes, destination));
+            self.pass(flight, |this, bytes| {
+                if let Some(limit) = limit {
+                    this.udp_policers[destination].admit(now, bytes, limit, LEAST_QUEUE)?;
+                }
+                this.cross(now, bytes, destination)
+            });
         }
         MOST_READS_A_ROUND
+    }
+
+    fn udp_limit(&mut self, batch: &Batch) -> Option<Rate> {
+        let limit = self.wan.udp_limit.filter(|_| batch.is_udp())?;
+        let batches = self.udp_flows.entry((batch.addresses(), batch.ports())).or_default();
+        *batches = batches.saturating_add(1);
+        (*batches > FREE_UDP_BATCHES).then_some(limit)
     }
 
     fn destination(&self, batch: &Batch) -> Option<usize> {
@@ -120,7 +145,7 @@ impl<'a> Forwarder<'a> {
         // Only now, so that what a full link drops takes nothing from the site's other links.
         self.outbound = outbound;
         let lost = self.random.random_bool(wire.lane.loss_percent / 100.0);
-        (!lost).then_some(time + wire.delay)
+        (!lost).then(|| self.jitters[destination].delay(time + wire.delay, &mut self.random))
     }
 
     fn deliver_due(&mut self) -> usize {

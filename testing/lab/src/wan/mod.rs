@@ -7,6 +7,7 @@
 
 mod batch;
 mod forwarder;
+mod jitter;
 mod pipe;
 mod tun;
 
@@ -37,6 +38,9 @@ pub(crate) struct Wan {
     /// At each site.
     gateways: u32,
     block_udp: bool,
+    udp_limit: Option<Rate>,
+    /// The most in each direction.
+    jitter: Duration,
 }
 
 /// Where one site meets the wide area.
@@ -104,6 +108,8 @@ impl Wan {
             open: options.open,
             gateways: options.topology.gateways.count,
             block_udp: options.block_udp,
+            udp_limit: options.udp_mbit.map(Rate::from_mbit),
+            jitter: Duration::from_millis(options.jitter_ms.into()) / 2,
         });
         for (index, site) in sites.iter().enumerate() {
             let wan = wan.clone();

@@ -13,7 +13,7 @@ use std::{
 
 use gridspan_checkers::{Answer, Call, ClientCall, Inspection, State};
 use gridspan_model::{
-    JobId, Peer, Priority, Role,
+    JobId, Peer, Priority,
     job::{Blob, JobSpec, Work},
     status::{JobRecord, Outcome},
 };
@@ -76,8 +76,9 @@ impl Clients {
 
 /// A job called `bob.night` is Bob's, and one with no dot in its name is Alice's.
 pub fn user(world: &World, job: &str) -> Peer {
-    let name = job.split_once('.').map_or("alice", |(user, _)| user).parse().expect("a word");
-    Peer { site: world.topology.sites[0].name, role: Role::User, name }
+    let name = job.split_once('.').map_or("alice", |(user, _)| user);
+    let name: gridspan_model::UserName = name.parse().expect("a user's name");
+    name.written_at(world.topology.sites[0].name).peer()
 }
 
 /// What the user calls a job, which stays the same when it is resumed.

@@ -64,6 +64,12 @@ pub struct View {
     pages: Vec<(Chunk, Page)>,
 }
 
+impl Ready {
+    pub fn is_in_store(self) -> bool {
+        self.holder.is_some() && self.cached_at.is_none()
+    }
+}
+
 impl View {
     pub fn of(job: &SimulatedJob) -> Self {
         let manifest = &job.work.survey.manifest;
@@ -121,7 +127,12 @@ impl CacheDisk {
     }
 
     fn put(&mut self, put: Put, digest: Digest) {
-        if self.index.reserve(put.key, put.bytes, &put.placement.in_use) {
+        let in_use = &put.placement.in_use;
+        let protected = |index: &Index| index.used_bytes() - index.room(in_use).evictable_bytes;
+        let replaced = self.index.get(put.key).map_or(0, |it| cache::charge(it.bytes));
+        let before = protected(&self.index);
+        if self.index.reserve(put.key, put.bytes, in_use) {
+            assert!(protected(&self.index) + replaced >= before, "a survey in use was evicted");
             self.index.release(put.bytes);
             self.index.apply(put.entry(digest));
             self.lost.remove(&digest);
@@ -178,6 +189,7 @@ impl World {
             else {
                 continue;
             };
+            disk.index.assert_consistent();
             let chunks = 0..if disk.index.count() > 0 { job.work.chunks() } else { 0 };
             let keys = chunks.map(|chunk| (chunk, Key::of(&view.locate(chunk))));
             let found = keys.filter_map(|(chunk, key)| {

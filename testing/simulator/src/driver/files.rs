@@ -76,6 +76,16 @@ struct Preparation {
     earliest: Duration,
 }
 
+impl Broadcasting {
+    /// No request is leaked or forgotten, and no block is stored twice.
+    fn assert_consistent(&self) {
+        self.fetcher.assert_consistent();
+        assert!(self.fetcher.requests().all(|request| self.requests.contains_key(&request)));
+        assert_eq!(self.fetcher.requests().count(), self.requests.len(), "a request has leaked");
+        assert!(self.arrivals.len() <= self.blocks.count());
+    }
+}
+
 impl Hosts {
     pub fn new(nodes_per_host: u32) -> Self {
         let (of_node, copies, waiting, sending_until, stuck) = Default::default();
@@ -257,6 +267,7 @@ impl World {
                 }
             }
         }
+        self.broadcasting(gateway, job).expect("it is open").assert_consistent();
         self.announce_blocks(gateway, job);
         self.report_tiled_chunks(gateway, job);
     }
@@ -345,8 +356,9 @@ impl World {
         let broadcasting = self.broadcasting(gateway, job).expect("its streams are closed with it");
         broadcasting.requests.remove(&(provider, block));
         if has_arrived {
+            // It may come twice before the other request is cancelled.
+            broadcasting.arrivals.extend((!broadcasting.fetcher.has(block)).then_some(block));
             broadcasting.fetcher.arrived(now, Some(provider), block);
-            broadcasting.arrivals.push(block);
         } else {
             broadcasting.fetcher.failed(now, provider, block);
         }

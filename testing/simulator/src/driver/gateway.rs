@@ -2,14 +2,18 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
+use gridspan_model::{
+    Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role, Route,
+};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_scheduler::{
     gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault},
     message::Message,
+    routes::route_for,
 };
 
 use super::{
+    arrivals::Arrival,
     cache::{Ready, View},
     files::Broadcasting,
     intra_site::{INTRA_SITE_STALL, Session, incarnation_at},
@@ -157,6 +161,9 @@ impl World {
             Effect::Warm(warming) => self.warm(incarnation, warming),
             Effect::Broadcast(job) => self.broadcast_files(incarnation, job),
             Effect::Fetch { job, chunk, via, from, priority } => {
+                if priority == Priority::Background {
+                    self.assert_within_budget(incarnation, job);
+                }
                 self.fetch(incarnation, job, chunk, [via, from], priority)
             }
             Effect::Raise { job, chunk, priority } => {
@@ -193,6 +200,19 @@ impl World {
                     self.close_stream(stream);
                 }
             }
+        }
+    }
+
+    /// A site reads ahead only while its store has room, apart from what its slots are loading and
+    /// the few chunks from each source that it always may have.
+    fn assert_within_budget(&mut self, leader: Incarnation, job: JobId) {
+        let slots = self.topology.sites[self.processes[leader.pid].site].total_slots();
+        let (budget_bytes, sites) = (self.buffer_bytes, self.topology.sites.len() as u64);
+        let open = self.open_job(leader, job);
+        let room = budget_bytes / open.job.work.mean_chunk_bytes().max(1) + 2 * (slots + sites);
+        if open.chunks.len() as u64 > room {
+            let held = open.chunks.values().filter(|ready| ready.is_in_store()).count() as u64;
+            assert!(held <= room, "{held} chunks are in a store that has room for {room}");
         }
     }
 
@@ -253,13 +273,16 @@ impl World {
     fn upload(&mut self, upload: Upload, to: Peer, bytes: u64, value: Partial) {
         let Upload { via: gateway, job, partial, stream, .. } = upload;
         let replica = self.processes[self.members[&to]].incarnation;
+        let here = &self.processes[gateway.pid];
+        let route = route_for(&self.net.view(here.site), here.peer.site, to.site, bytes);
         let transfer = Transfer {
             priority: priority_of_partial(bytes),
             from: gateway,
             to: replica,
-            direct: false,
+            direct: route == Route::Direct,
         };
-        self.send_on_stream(stream, transfer, bytes, move |world, whole| {
+        let arrival = Arrival::new((job, partial), bytes, value.clone());
+        self.carry_partial((stream, transfer), arrival, None, move |world, whole| {
             let undelivered =
                 move |world: &mut Self| world.uploaded(upload, Err(UploadFault::Undelivered));
             if !(whole && world.is_alive(replica)) {

@@ -1,5 +1,6 @@
 //! Stand-ins for the daemons: they carry out the state machines' effects in virtual time.
 
+mod arrivals;
 mod blob_store;
 mod cache;
 mod disk;

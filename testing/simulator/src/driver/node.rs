@@ -61,9 +61,14 @@ struct Combine {
     node: Incarnation,
     job: JobId,
     target: PartialId,
+    /// The next to be fetched last.
     missing: Vec<Part>,
+    /// In the order in which the leader has listed them.
     found: Vec<(PartialId, Option<Partial>)>,
-    bytes: u64,
+    /// Fetched parts are combined as they come, up to the first that is the node's own.
+    busy_until: Duration,
+    /// Of the parts from that one on.
+    later_bytes: u64,
 }
 
 impl NodeDriver {
@@ -180,13 +185,18 @@ impl World {
                 number.inspect(|&number| self.totals.end_kernel(number, self.now));
             }
             Effect::Combine { job, target, parts } => {
+                let (found, mut missing) =
+                    (parts.iter().map(|it| (it.partial, None)).collect(), parts);
+                missing.sort_by_key(|part| std::cmp::Reverse(part.partial.level));
+                let (busy_until, later_bytes) = Default::default();
                 self.combine(Combine {
                     node,
                     job,
                     target,
-                    missing: parts,
-                    found: Vec::new(),
-                    bytes: 0,
+                    missing,
+                    found,
+                    busy_until,
+                    later_bytes,
                 });
             }
             Effect::Discard { job, partial } => {
@@ -365,7 +375,8 @@ impl World {
     fn combine(&mut self, mut combine: Combine) {
         let Combine { node, job, .. } = combine;
         let Some(Part { partial, from }) = combine.missing.pop() else {
-            let time = COMBINE_RATE.time_for(combine.bytes);
+            let time = combine.busy_until.saturating_sub(self.now)
+                + COMBINE_RATE.time_for(combine.later_bytes);
             return self.later(node, time, move |world| world.combined(combine));
         };
         let holder = from.map_or(node, incarnation_at);
@@ -378,8 +389,16 @@ impl World {
             read,
             move |world, found| {
                 let (bytes, value) = found.unzip();
-                combine.bytes += bytes.unwrap_or(0);
-                combine.found.insert(0, (partial, value));
+                let bytes = bytes.unwrap_or(0);
+                match holder == node || combine.later_bytes > 0 {
+                    true => combine.later_bytes += bytes,
+                    false => {
+                        combine.busy_until =
+                            combine.busy_until.max(world.now) + COMBINE_RATE.time_for(bytes)
+                    }
+                }
+                combine.found.iter_mut().find(|it| it.0 == partial).expect("it is listed").1 =
+                    value;
                 world.combine(combine);
             },
         );

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{ChunkSet, Extent, JobId, PartialId, Peer, Priority};
+use gridspan_model::{ChunkSet, Extent, HostPart, JobId, PartialId, Peer, Priority};
 use gridspan_nemesis::Phase;
 use gridspan_protocol::message::CombineFault;
 use gridspan_scheduler::{
@@ -15,8 +15,8 @@ use gridspan_scheduler::{
     replica::{self, Collection},
 };
 
-use super::{COMBINE_RATE, WRITE_RATE};
-use crate::{job::Partial, process::Incarnation, world::World};
+use super::{COMBINE_RATE, WRITE_RATE, arrivals::Arrival};
+use crate::{job::Partial, net::Transfer, process::Incarnation, world::World};
 
 /// What a job's draft has been made from. Only the time that it saves is simulated.
 #[derive(Default)]
@@ -170,27 +170,42 @@ impl World {
         from: Peer,
         priority: Priority,
     ) {
-        let read = move |world: &mut Self, source: Incarnation| {
-            let found = world.read_partial(source, job, partial);
-            let is_open = world.replica(source).jobs.contains_key(&job);
-            if is_open && found.as_ref().is_none_or(|(_, value)| !value.sound) {
-                world.tell_reducer(source, Event::Damaged { job, partial });
-            }
-            found.map(|(extent, value)| (extent.bytes, (extent.bytes, value)))
-        };
-        let stream = self.download(
-            (incarnation, self.members[&from], priority),
-            read,
-            move |world, found| {
+        let stream = self.open_stream();
+        let end = move |world: &mut Self, found: Option<Arrival>| {
+            world.within(incarnation, move |world| {
+                if !world.close_stream(stream) {
+                    return;
+                }
                 world.replica(incarnation).pulls.remove(&(job, partial));
-                if found.is_none_or(|(bytes, value)| {
+                if found.is_none_or(|Arrival { bytes, value, .. }| {
                     world.totals.copies.add(bytes);
                     world.take_partial(incarnation, job, partial, value).is_err()
                 }) {
                     world.tell_reducer(incarnation, Event::PullFailed { job, partial });
                 }
-            },
-        );
+            })
+        };
+        self.call(incarnation, self.members[&from], move |world, source| {
+            let Some(source) = source else { return end(world, None) };
+            let whole = world.read_partial(source, job, partial);
+            let upstream = world.replica(source).arriving.get(&(job, partial));
+            let upstream = upstream.filter(|_| whole.is_none()).map(|(_, it)| it.clone());
+            let found = whole.map(|(extent, value)| (extent.bytes, value));
+            let found = found.or(upstream.clone().map(|it| (it.bytes, it.value)));
+            let Some((bytes, value)) = found.filter(|(_, value)| value.sound) else {
+                world.tell_reducer(source, Event::Damaged { job, partial });
+                let delay = world.route(source.pid, incarnation.pid).unwrap_or_default();
+                return world.after(delay, move |world| end(world, None));
+            };
+            let arrival = Arrival::new((job, partial), bytes, value);
+            let transfer = Transfer { priority, from: source, to: incarnation, direct: false };
+            world.use_part(source, HostPart::Disk, bytes, move |world| {
+                let found = arrival.clone();
+                world.carry_partial((stream, transfer), arrival, upstream, move |world, whole| {
+                    end(world, whole.then_some(found))
+                })
+            });
+        });
         self.replica(incarnation)
             .pulls
             .insert((job, partial), stream)

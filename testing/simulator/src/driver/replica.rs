@@ -17,7 +17,7 @@ use gridspan_scheduler::{
 };
 use rand::Rng;
 
-use super::{Disk, SYNC_TIME, reducer::Draft};
+use super::{Disk, SYNC_TIME, arrivals::Arrival, reducer::Draft};
 use crate::{
     job::SimulatedJob,
     net::StreamId,
@@ -38,6 +38,7 @@ pub struct ReplicaDriver {
     pub replica: Replica,
     pub(super) jobs: BTreeMap<JobId, Rc<SimulatedJob>>,
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
+    pub(super) arriving: BTreeMap<(JobId, PartialId), (StreamId, Arrival)>,
     pub(super) drafts: BTreeMap<JobId, Draft>,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
@@ -85,6 +86,7 @@ impl World {
             root: None,
             pins: Vec::new(),
             retirements: Vec::new(),
+            policies: Default::default(),
         }
     }
 
@@ -95,9 +97,15 @@ impl World {
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
         let replica =
             Replica::new(self.clock(incarnation), Start { me, listed, disk, trust_disk, seed });
-        let (jobs, pulls, drafts, writes) = Default::default();
-        self.processes[incarnation.pid].program =
-            Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, drafts, writes }));
+        let (jobs, pulls, arriving, drafts, writes) = Default::default();
+        self.processes[incarnation.pid].program = Program::Replica(Box::new(ReplicaDriver {
+            replica,
+            jobs,
+            pulls,
+            arriving,
+            drafts,
+            writes,
+        }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));
             for blob in world.disk(incarnation).blob_store.keys().copied().collect::<Vec<_>>() {
@@ -152,6 +160,10 @@ impl World {
                 }
                 Effect::Collect(jobs) => self.collect(incarnation, jobs),
                 Effect::Reducer(effect) => self.serve_reducer(incarnation, effect),
+                // Long enough for entries to be appended and applied meanwhile.
+                Effect::Compact(compaction) => self.later(incarnation, TICK * 10, move |world| {
+                    world.tell_replica(incarnation, Event::Compacted(compaction.run()))
+                }),
                 Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }

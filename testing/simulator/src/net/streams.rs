@@ -82,6 +82,13 @@ impl World {
         true
     }
 
+    /// The bytes that an open stream has yet to send.
+    pub fn unsent_bytes(&self, id: StreamId) -> Option<u64> {
+        let transfer = self.net.streams.open.get(&id)?;
+        let queued = transfer.and_then(|it| self.net.streams.flows.get(&it)?.queue.get(&id));
+        Some(queued.map_or(0, |(bytes, _)| bytes.ceil() as u64))
+    }
+
     /// Takes the step if the far end dies while the stream is waiting for its answer.
     pub fn on_death_of(
         &mut self,

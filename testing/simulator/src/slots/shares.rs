@@ -1,4 +1,4 @@
-//! Shares, by user before job.
+//! Shares, by site before user, and by user before job.
 
 use super::*;
 
@@ -44,4 +44,17 @@ fn a_thousand_queued_jobs_fill_the_slots_and_get_one_users_share() {
     let during = world.observe(10.0, 30.0);
     let [ada, bob] = ["ada", "bob"].map(|user| world.mean_running(user, &during));
     assert!((0.9..1.1).contains(&(ada / bob)) && ada + bob > 0.95 * 48.0, "{ada} and {bob}");
+}
+
+#[test]
+fn a_site_gains_nothing_by_having_more_names() {
+    for (nodes, slots) in [([2, 2, 2], 1), ([4, 4, 4], 16)] {
+        let mut world = consortium(&nodes, slots);
+        for user in ["many0", "many1", "many2", "many3", "one@b"] {
+            job(&format!("{user}.night"), ENDLESS, 1.0).leave(&mut world);
+        }
+        let during = world.observe(15.0, 60.0);
+        let [many, one] = ["many", "one"].map(|users| world.mean_running(users, &during));
+        assert!((0.9..1.1).contains(&(many / one)), "{many} against {one}");
+    }
 }

@@ -56,6 +56,30 @@ fn programs_leave_the_same_files_as_on_one_machine() {
         let differences = across_sites(&lab, name, "").differences(&on_one_machine(name));
         assert!(differences.is_empty(), "{name}: {differences:#?}");
     }
+    software_that_is_read_ahead_is_never_stale(&lab);
+}
+
+/// The second job finds the first one's files in its site's cache. During each, the user changes a file
+/// that has been fetched ahead and is never read, which must not fail it.
+fn software_that_is_read_ahead_is_never_stale(lab: &TestLab) {
+    lab.run(
+        HOME,
+        "mkdir -p env/lib/deep; cd env; touch pyvenv.cfg; seq 9 | split -l1 -a1 - lib/deep/",
+    );
+    let (unread, gate) = ("env/lib/deep/i", lab.shared().join("changed").display().to_string());
+    for round in ["1", "2"] {
+        let said = lab.run(
+            HOME,
+            &format!(
+                "echo {round} >env/lib/deep/c; rm -f {gate}
+                 timeout 120 gridspan mpirun -n 1 --sites west sh -c 'cat env/lib/deep/[a-c] | xargs
+                     until [ -e {gate} ]; do sleep 0.05; done' >said &
+                 until grep -qs . said; do sleep 0.05; done
+                 echo more >>{unread}; touch {gate}; wait $! && cat said && rm said"
+            ),
+        );
+        assert_eq!(said, format!("1 2 {round}\n"));
+    }
 }
 
 /// The file is too short for any node to be out of its parent's reach, however they are timed.

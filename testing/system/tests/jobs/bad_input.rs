@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::{EIGHT, Workstation, traces::Kind};
+use crate::{BINARY, EIGHT, Workstation, failure, traces::Kind};
 
 #[test]
 fn bad_arguments_and_files_get_one_line_and_leave_no_job_or_output() {
@@ -199,4 +199,29 @@ fn a_glob_that_has_lost_files_since_the_last_job_gets_a_warning_that_names_them(
     let warning = said.lines().find(|line| line.starts_with("warning")).expect(&said);
     assert!(["lost 2", "/shot2", "/shot4"].iter().all(|it| warning.contains(it)), "{said}");
     assert!(!run("true").contains("warning"));
+    let local = "gridspan run --local -i 'shot*' --split file --reduce concat -- cat 2>&1";
+    let said = workstation.run(&format!("rm shot5; {local}"));
+    assert!(said.contains("lost 1") && said.contains("/shot5"), "{said}");
+}
+
+#[test]
+fn a_local_job_outlasts_a_touch_of_its_files_and_not_a_write_whose_time_is_put_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |change: &str| {
+        let script = format!(
+            "printf ab | tee survey >model
+             {BINARY} run --local -j 1 -i survey --split bytes:1 -b m=model --reduce concat -- \
+             sh -c \"cd $PWD; [ \\$GRIDSPAN_CHUNK = 1 ] || {{ {change}; }}\""
+        );
+        std::process::Command::new("sh")
+            .args(["-c", &script])
+            .current_dir(&folder)
+            .output()
+            .unwrap()
+    };
+    failure("chmod", &run("chmod g+w survey model; ln survey backup"), 0, &[]);
+    for name in ["survey", "model"] {
+        let forge = format!("touch -r {name} date; printf c 1<>{name}; touch -r date {name}");
+        failure(&forge, &run(&forge), 1, &[&format!("{name}: it has changed")]);
+    }
 }

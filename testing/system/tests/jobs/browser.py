@@ -62,7 +62,7 @@ def is_whole():
 def shows_the_sites():
     assert count(".site") == count(".link") == count(".lane") == 3
     says(".slow", r"chunk 2 took")
-    says("#slowest", r"chunk \d\s+\d.* s\s+(north|east|west)\s+10\.\d\.0\.\d")
+    says("#slowest", r"chunk \d( \(eight\))?\s+\d.* s\s+(north|east|west)\s+10\.\d\.0\.\d")
     says("#use", r"(?s)(\d+ of 2\s+[\d.]+ [MGT]B of [\d.]+ [MGT]B.*){3}")
     says("#caches", r"model \(2 MB\)")
     assert not browser.get_log("browser"), "a script failed"

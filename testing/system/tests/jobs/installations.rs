@@ -1,6 +1,10 @@
 //! What a kernel uses from outside its job: installed programs, and files that its arguments name.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::PathBuf,
+};
 
 use gridspan_lab::testing::{THREE_SITES, TestLab};
 use tempfile::TempDir;
@@ -92,6 +96,23 @@ fn a_file_that_an_argument_names_must_be_the_same_for_every_chunk() {
     fs::write(it.path("velocity"), "old").unwrap();
     it.workstation.run("gridspan resume job");
     it.expect_only_the_old();
+}
+
+#[test]
+fn a_folder_that_an_argument_names_must_be_the_same_at_every_site() {
+    let it = Installed::new();
+    let (workstation, models) = (&it.workstation, it.path("models"));
+    fs::create_dir_all(models.join("deep")).unwrap();
+    fs::write(models.join("deep/velocity"), "new").unwrap();
+    let job = format!(
+        "--tasks 24 --reduce concat -- sh -c 'sleep .3; cat $0/deep/velocity' {}",
+        models.display()
+    );
+    workstation.expect(&job, &b"new".repeat(24));
+
+    // This link leads to other bytes on each host.
+    symlink("/sys/class/net/eth0/address", models.join("deep/own")).unwrap();
+    workstation.fails(&format!("gridspan run {job}"), 1, &["/models ", "differs between"]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Following one shot: its name, its log, and a copy of it to debug.
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, wait_until};
 
 use crate::{EIGHT, Workstation, traces::Kind};
 
@@ -17,6 +17,14 @@ fn a_kernel_and_its_messages_know_the_file_and_the_gather() {
             workstation.fails(&bad, 1, &["chunk 3 failed", "line7, fldr 103: the kernel exited"]);
         }
     }
+    // Also in what the scheduler says, which knows only numbers.
+    let kernel = r"[ $GRIDSPAN_CHUNK = 1 ] && printf \\377\\377\\377\\377";
+    let job = "-i line7 --split segy:fldr --chunks 1,3 --reduce sum:f32 --cells 1 --skip-failed 1";
+    let labels = ["wrote a NaN (line7, fldr 101)", "3\n  chunk 3 (line7, fldr 103)"];
+    for flag in ["--id nan", "--local"] {
+        workstation.fails(&format!("gridspan run {flag} {job} -- sh -c '{kernel}'"), 5, &labels);
+    }
+    assert!(workstation.run("gridspan logs nan --chunk 1").contains("chunk 1 (line7, fldr 101)"));
 }
 
 #[test]
@@ -77,7 +85,9 @@ fn a_chunk_that_is_brought_here_gives_the_output_that_it_gave_there() {
 
 #[test]
 fn a_result_says_what_it_was_made_from() {
-    let workstation = Workstation::new();
+    let workstation = Workstation::on(
+        &THREE_SITES.replace(r#""west",  nodes = 2"#, r#""west", nodes = 2, slots = 4"#),
+    );
     let run = |id, model| {
         workstation.write("model", model);
         let job =
@@ -95,4 +105,12 @@ fn a_result_says_what_it_was_made_from() {
     assert!(first["input"].is_string() && first["input"] == edited["input"], "{first}");
     workstation.write("eight", "abcdefgX");
     assert_ne!(run("other", "fast")["input"], first["input"]);
+
+    workstation.run(
+        "gridspan run --id whole --tasks 1 --cpus all --sites west --reduce concat -- sleep 2",
+    );
+    wait_until("all four cores of its node are counted", || {
+        let made_from = &workstation.json("gridspan status whole --json")["made_from"];
+        made_from["core_hours"].as_f64().unwrap() * 3600.0 > 7.0
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, site};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
 use crate::{BINARY, EIGHT, Workstation};
 
@@ -72,6 +72,45 @@ fn software_is_unpacked_once_a_host_even_for_a_later_job() {
     assert!(packed.starts_with("a ") && run(":") == packed, "{packed}");
     assert!(run("truncate -s 20 cache/gridspan/software/*/archive").starts_with("a "));
     assert!(run("printf b >big/table").starts_with("b "));
+}
+
+#[test]
+fn a_host_does_not_fetch_software_that_it_has_unpacked_unless_that_is_damaged() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir tool; printf good >tool/table");
+    let (lab, gate) = (&workstation.lab, workstation.gate());
+    let hosts = lab.options().hosts_at(site("west"));
+    let archive_sizes = || {
+        let jobs =
+            hosts.iter().flat_map(|host| fs::read_dir(lab.folder().host_data(host).join("jobs")));
+        let archives = jobs.flatten().flatten().map(|job| job.path().join("ready/0/software"));
+        Vec::from_iter(archives.flat_map(fs::metadata).map(|about| about.len()))
+    };
+    let places = workstation.outside("places");
+    let script = format!(
+        "echo {{software}} >>{}; until [ -e {} ]; do sleep .05; done; cat {{software}}/table",
+        places.display(),
+        gate.display()
+    );
+    let run = |id: &str| {
+        let job = format!("{EIGHT} --sites west --software tool -- sh -c '{script}'");
+        workstation.run(&format!("gridspan submit --id {id} {job}"));
+        wait_until("both hosts are ready", || archive_sizes().len() == 2);
+        let sizes = archive_sizes();
+        workstation.open_gate();
+        let result = format!("gridspan wait {id} >&2; gridspan fetch {id} -o out; cat out");
+        assert_eq!(workstation.run(&result), "good".repeat(8));
+        fs::remove_file(&gate).unwrap();
+        wait_until("the copies are gone", || archive_sizes().is_empty());
+        sizes
+    };
+    let whole = run("first");
+    assert!(!whole.contains(&0));
+    assert_eq!(run("second"), [0, 0]);
+    for place in fs::read_to_string(&places).unwrap().lines() {
+        fs::write(format!("{place}/table"), "evil").unwrap();
+    }
+    assert!(run("third").contains(&whole[0]));
 }
 
 #[test]
@@ -251,7 +290,7 @@ fn survive_damage(workstation: &Workstation, is_in_memory: bool) {
     workstation
         .run(&format!("gridspan submit --id rot {EIGHT} --software tool -- sh -c '{script}'"));
     let read = || fs::read_to_string(&places).unwrap_or_default();
-    gridspan_lab::testing::wait_until("kernels run", || read().ends_with('\n'));
+    wait_until("kernels run", || read().ends_with('\n'));
     for place in read().lines() {
         assert_eq!(place.starts_with("/dev/shm/"), is_in_memory, "{place}");
         fs::write(format!("{place}/table"), "evil").unwrap();
@@ -261,4 +300,10 @@ fn survive_damage(workstation: &Workstation, is_in_memory: bool) {
         workstation.run("gridspan wait rot >&2; gridspan fetch rot -o out; cat out"),
         "good".repeat(8)
     );
+
+    // A later job does not fetch the archive at first, and must once it finds the damage.
+    read().lines().for_each(|place| fs::write(format!("{place}/table"), "evil").unwrap());
+    let later =
+        format!("gridspan run {EIGHT} --software tool -o out -- sh -c '{script}' >&2; cat out");
+    assert_eq!(workstation.run(&later), "good".repeat(8));
 }

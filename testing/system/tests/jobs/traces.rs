@@ -57,7 +57,7 @@ impl Kind {
     }
 
     /// Each gather begins one cdp after the last, as a moving spread's do.
-    fn moving_survey(self) -> Vec<u8> {
+    pub fn moving_survey(self) -> Vec<u8> {
         let mut file = self.survey();
         let first = if self == Self::Su { 0 } else { 3600 };
         for (number, trace) in (0..).zip(file[first..].chunks_mut(TRACE_BYTES)) {
@@ -184,4 +184,19 @@ fn traces_at_different_positions_are_not_summed_and_an_unsorted_key_is_refused()
     }
     let allowed = "-i line --split su:cdp:unsorted --reduce concat -- echo";
     workstation.expect(allowed, &[b'\n'; (GATHERS * TRACES) as usize]);
+
+    // Each file is sorted by cdp, and has a part of the gathers that its neighbours have.
+    let split = format!("split -d -b {} line shot", TRACES as usize * TRACE_BYTES);
+    workstation.run(&format!("{split}; cp shot00 again"));
+    for flag in ["", "--local"] {
+        let run = format!("gridspan run {flag} --reduce concat");
+        let words = ["cdp 2 is in both ", "/shot00 and ", "/shot01", "cdp:per-file"];
+        workstation.fails(&format!("{run} -i 'shot*' --split su:cdp -- echo"), 2, &words);
+        workstation.fails(&format!("{run} -i shot00 shot01 --split su:cdp -- echo"), 2, &words);
+        let allowed =
+            workstation.run(&format!("{run} -i 'shot*' --split su:cdp:per-file -- echo 2>&1"));
+        assert!(!allowed.contains("warning"), "{allowed}");
+        let shots = workstation.run(&format!("{run} -i line again --split su:fldr -- echo 2>&1"));
+        assert!(shots.contains("warning: fldr 100 is in both"), "{shots}");
+    }
 }

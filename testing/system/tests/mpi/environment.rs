@@ -30,6 +30,11 @@ fn variables_reach_ranks_but_are_no_part_of_the_job(run: &dyn Fn(&str) -> String
         run("API_TOKEN=given gridspan mpirun -n 1 -x API_TOKEN printenv API_TOKEN"),
         "given\n"
     );
+    let read = "-n 1 --sites east sh -c 'cat ~/.solverrc 2>/dev/null || echo default' 2>&1";
+    let said = run(&format!("echo tight >~/.solverrc; gridspan mpirun {read}"));
+    assert!(said.contains("`--share ~/.solverrc`") && said.ends_with("default\n"), "{said}");
+    let said = run(&format!("gridspan mpirun --share ~/.solverrc {read}; rm ~/.solverrc"));
+    assert!(!said.contains(".solverrc") && said.ends_with("tight\n"), "{said}");
 }
 
 fn a_program_on_the_path_runs_or_is_refused(run: &dyn Fn(&str) -> String) {

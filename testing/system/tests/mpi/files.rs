@@ -2,9 +2,12 @@
 
 use std::{fs, thread, time::Duration};
 
-use gridspan_lab::testing::{site, wait_until};
+use gridspan_lab::{
+    Options,
+    testing::{THREE_SITES, TestLab, site, wait_until},
+};
 
-use crate::{User, signal};
+use crate::{BINARY, User, signal};
 
 /// The start of a script whose first incarnation does `action` and is then killed.
 pub fn at_first(action: &str) -> String {
@@ -84,6 +87,33 @@ fn a_rank_never_finds_other_bytes_in_the_place_of_a_named_file_outside_the_folde
         );
         user.run(&format!("echo {table} > where"));
         user.fails(&job, 1, "table is another file at east");
+    }
+}
+
+/// Ranks cannot write these files, so any change is somebody else's.
+#[test]
+fn a_named_file_outside_the_folder_is_one_version_for_the_whole_job() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let readable = |options: &mut Options| options.readable.push(folder.path().into());
+    let user = User { lab: TestLab::up_with(BINARY, THREE_SITES, readable), at: "north" };
+    let model = folder.path().join("model");
+    let script = "echo; until grep -qs old ${0#in=}; do sleep 0.05; done
+                  : >$GRIDSPAN_CHECKPOINT/state; until grep -qs new ${0#in=}; do sleep 0.05; done";
+    let arguments = format!(
+        "-n 2 --sites east --checkpoint-each state sh -c '{script}' in={}",
+        model.display()
+    );
+    // The first job is submitted before the file is there, and the second after.
+    for (id, words) in [("absent", "differs between the job's nodes"), ("had", "is another file")] {
+        let mut job = user.start(id, &arguments);
+        job.wait_for_lines(2);
+        fs::write(folder.path().join("draft"), "old").unwrap();
+        fs::rename(folder.path().join("draft"), &model).unwrap();
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+        fs::write(&model, "new").unwrap();
+        job.expect_exit(1);
+        assert!(user.read(&format!("{id}.err")).contains(words), "{id}");
+        fs::write(&model, "old").unwrap();
     }
 }
 

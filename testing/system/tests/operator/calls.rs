@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use gridspan_identity::Invitation;
 use gridspan_model::{
-    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority,
+    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
     version::Requires,
 };
 use gridspan_protocol::{
     allowance::AllowanceChange,
-    cache::{self, Filter, Version},
+    cache::{self, Filter},
     call::{Call, Hold, HoldId, HostPlace, Read, ReaderKey, UnfinishedJob},
     client_api::{HostQuery, Inspection},
     gang::{Console, GangCall, GangId},
@@ -41,15 +41,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let chunk = gridspan_model::job::ChunkLocation { file, header_bytes: 0, range: 0..1 };
     let access = gridspan_model::export::Access::new(user.user(), &Default::default());
     let read = Read { chunk, access: access.into() };
-    let split = Split::File;
-    let inspection = Inspection {
-        site,
-        pattern: "*".into(),
-        split,
-        skips_silent_hosts: true,
-        hashes_chunks: false,
-        hashes_tiles: None,
-    };
+    let inspection = Inspection::new(site, "*".into(), Split::File);
     let unfinished = UnfinishedJob { job, chunks: 1, output: gridspan_model::job::Output::Concat };
     let host = HostPlace { address: hello.address, place: 0 };
     let file = |from| BlobName::File { job, file: FileId(0), from };
@@ -67,7 +59,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::ForgetHost("host".into()), "g>g"),
         (Call::Operate(Operation::List(None)), "g>g"),
         (Call::MayKeep("/data".into()), "*g>g"),
-        (Call::ClientApi, "*u>g"),
+        (Call::ClientApi, "g>g *u>g"),
         (Call::Inspect(inspection), "*g>g"),
         (Call::HostQuery(HostQuery::Find("*".into(), [].into())), "g>n g>g"),
         (Call::Chunk { job, chunk: 0 }, "n>g"),
@@ -76,22 +68,11 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Get(Get::new(file(None), 0..1)), "*g>g g>n n>g n>n"),
         (Call::Get(Get::new(file(Some(user)), 0..1)), "g>g"),
         (Call::Get(read.clone().into()), "*g>g g>n n>g n>n"),
-        (
-            Call::Hold(Hold {
-                id: HoldId(1),
-                attempt: 0,
-                read: read.clone(),
-                from: user,
-                priority: Priority::Normal,
-                placement: None,
-            }),
-            "g>g",
-        ),
-        (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
+        (Call::Hold(Hold { read, from: user, placement: None }), "g>g"),
+        (Call::Get(Get::new(BlobName::Held(HoldId(1)), 0..1)), "g>g n>g"),
         (Call::Carry { job, file: FileId(0) }, "g>g"),
         (Call::Upload { job, partial, from: "127.0.0.1:1".parse().unwrap(), to: user }, "g>g"),
         (Call::Echo, "g>n g>g"),
-        (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),
         (Call::FileDigest { job, file: FileId(0) }, "*g>g"),
         (Call::Get(Get::new(BlobName::Cached(blob.digest), 0..1)), "g>g g>n n>g n>n"),
         (Call::Cache(cache::Request::Usage { clear: None }), "g>g g>n"),
@@ -100,7 +81,8 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Caches { clear: None }, "g>g r>g n>g *u>g"),
         (Call::Caches { clear: Some(Filter::All) }, "g>g"),
         (Call::Caches { clear: Some(Filter::User("other@a".parse().unwrap())) }, "g>g"),
-        (Call::Partial { job, partial }, "g>n n>n *r>r"),
+        (Call::Get(Get::whole(BlobName::Partial { job, partial })), "g>n n>n *r>r"),
+        (Call::Get(Get::whole(BlobName::Cells { job, partial })), "n>n"),
         (Call::FolderBlocks(Requires, ReaderKey(1)), "n>n"),
         (Call::ListPartials(unfinished.clone()), "*g>r"),
         (Call::Preview(unfinished), "*g>r"),

@@ -1,6 +1,6 @@
 //! Links that lose packets, block UDP or nearly stop, and what an operator is told of them.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
@@ -24,8 +24,31 @@ fn metric(lab: &TestLab, name: &str) -> f64 {
     of("gateway0") + of("gateway1")
 }
 
+/// At 1 Mb/s the copy would take longer than a test may wait.
 #[test]
-fn metrics_count_what_a_lossy_link_carries_and_loses() {
+fn a_firewall_that_drops_or_throttles_udp_after_the_handshake_stops_no_site_and_is_named() {
+    for udp_mbit in [0.0, 1.0] {
+        let lab = TestLab::up_with(BINARY, THREE_SITES, |it| it.udp_mbit = Some(udp_mbit));
+        copy(&lab, 40_000_000);
+        let doctor = lab.attempt("east", "gridspan doctor");
+        assert!(said(&doctor).contains("is dropped or throttled"), "{}", said(&doctor));
+        assert_eq!(doctor.status.code(), Some(1));
+        assert!(metric(&lab, "link_uses_tcp") >= 2.0);
+    }
+}
+
+/// Heartbeats and reports once came to 14 kB/s for each direction of a link, and sometimes far more.
+fn assert_links_fall_quiet(lab: &TestLab) {
+    let carried = || lab.bytes().unwrap().iter().map(|link| link.bytes).sum::<u64>();
+    wait_until("six directions carry under 7 kB/s each", || {
+        let before = carried();
+        thread::sleep(Duration::from_secs(2));
+        carried() - before < 2 * 6 * 7000
+    });
+}
+
+#[test]
+fn metrics_count_what_a_lossy_link_carries_and_loses_and_then_it_falls_quiet() {
     let lossy = THREE_SITES.replace("rtt_ms", "loss_percent = 2, rtt_ms");
     let lab = TestLab::up_with(BINARY, &lossy, |options| options.mtu = 1500);
     copy(&lab, 20_000_000);
@@ -39,6 +62,7 @@ fn metrics_count_what_a_lossy_link_carries_and_loses() {
         (0.85..1.0).contains(&(arrived / carried()))
     });
     assert!(metric(&lab, "link_resent_bytes_total") > 0.015 * carried());
+    assert_links_fall_quiet(&lab);
 }
 
 #[test]

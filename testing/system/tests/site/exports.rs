@@ -76,6 +76,41 @@ fn an_input_whose_stamp_moves_is_hashed_and_fails_its_job_only_if_its_bytes_have
 }
 
 #[test]
+fn a_broadcast_file_whose_stamp_moves_fails_its_job_only_if_its_bytes_have_changed() {
+    let world = World::new(ONE_BUSY_SITE);
+    let model = noise(1 << 20).repeat(200);
+    fs::write(world.exported("model"), &model).unwrap();
+    let job = "-i letters --split bytes:8 --reduce concat -b m=model";
+    let expected = world.lab.run("north", "cksum <model").repeat(2);
+    // While it is being read.
+    let touch = "for mode in 664 644 664; do chmod $mode model; sleep .05; done";
+    world
+        .lab
+        .run("north", &format!("gridspan submit --id read {job} -- sh -c 'cksum <{{m}}'; {touch}"));
+    assert_eq!(world.result("read"), expected.as_bytes());
+
+    // Before a new leader reads it again.
+    let forge =
+        "touch -r model date; printf forged | dd of=model conv=notrunc; touch -r date model";
+    for (id, script) in [("linked", "ln model backup"), ("forged", forge)] {
+        let kernel = format!("cd $OUTSIDE; touch {id}; until [ -e {id}.go ]; do sleep .02; done");
+        world.submit(id, job, &format!("{kernel}; cksum <{{m}}"));
+        wait_until("the log has the model's digest", || {
+            let status = world.lab.run("north", &format!("gridspan status {id} --json"));
+            status.contains(r#""m":""#)
+        });
+        world.lab.run("north", script);
+        world.lab.event(r#"{ do = "kill", what = "leader", site = "north", for_s = 1 }"#);
+        if id == "forged" {
+            assert!(world.failure(id).contains("`m`: it has changed"));
+        } else {
+            fs::write(world.outside("linked.go"), "").unwrap();
+            assert_eq!(world.result(id), expected.as_bytes());
+        }
+    }
+}
+
+#[test]
 fn chunks_larger_than_a_gateways_memory_pass_through_its_disk() {
     const MEMORY_BYTES: u64 = 96 << 20;
     let world = World::new(ONE_BUSY_SITE);

@@ -82,6 +82,9 @@ fn a_leader_whose_mount_hangs_gives_way() {
     let fault = "what = 'leader', site = 'north', part = 'mount', mbit = 0";
     world.leader_gives_way(world.make_sick(fault, "has a hung mount"));
     world.job_ends_right();
+    // The site's other hosts find a new job's files.
+    world.submit("again", "-i survey --split bytes:262144 --reduce concat", "cat");
+    assert!(world.result("again") == fs::read(world.exported("survey")).unwrap());
 }
 
 #[test]
@@ -111,6 +114,8 @@ fn compute_hosts_with_a_hung_disk_or_a_slow_cable_are_named() {
     let world = with_a_job(THREE_SITES);
     world.make_sick("what = 'host', site = 'east', part = 'disk', mbit = 0", "has a hung disk");
     let fault = "what = 'host', site = 'west', part = 'cable', mbit = 50";
+    world.make_sick(fault, "has a slow network cable");
+    let fault = "what = 'replica', site = 'east', part = 'cable', mbit = 20";
     world.make_sick(fault, "has a slow network cable");
     world.job_ends_right();
 }

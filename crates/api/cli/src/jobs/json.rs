@@ -56,13 +56,14 @@ fn made_from(status: &JobStatus, work: &Divisible) -> Value {
         "files": BTreeMap::from_iter(files),
         "builds": BTreeMap::from_iter(builds),
         "sites": Vec::from_iter(progress.sites.iter().filter(|it| it.chunks > 0).map(|it| it.site)),
-        "core_hours": core_hours(status, work),
+        "core_hours": estimated_core_seconds(status, work).max(status.core_seconds as f64) / 3600.0,
     })
 }
 
-/// An estimate, from each site's pace and the chunks' mean cost. `None` if a chunk takes a whole node.
-fn core_hours(status: &JobStatus, work: &Divisible) -> Option<f64> {
-    let Cpus::Count(cores) = work.needs.cpus else { return None };
+/// From each site's pace and the chunks' mean cost. It stands in while the sites' own accounts, which
+/// come a little later than the result, say less.
+fn estimated_core_seconds(status: &JobStatus, work: &Divisible) -> f64 {
+    let cores = if let Cpus::Count(cores) = work.needs.cpus { cores.get() } else { 1 };
     let (record, chunks) = (&status.job_record, work.chunks());
     let cost = record
         .measurements
@@ -70,8 +71,8 @@ fn core_hours(status: &JobStatus, work: &Divisible) -> Option<f64> {
         .map(|it| it.costs.total(std::iter::once(0..chunks)) / chunks as f64);
     let sites = record.progress.sites.iter();
     let chunks_s: f64 = sites.map(|it| it.chunks as f64 * it.chunk_s.unwrap_or(0.0)).sum();
-    let cores = f64::from(cores.get()) * f64::from(work.needs.nodes.get());
-    Some(chunks_s * cost.unwrap_or(1.0) * cores / 3600.0)
+    let cores = f64::from(cores) * f64::from(work.needs.nodes.get());
+    chunks_s * cost.unwrap_or(1.0) * cores
 }
 
 pub fn submitted(submitted: &Submitted) -> Value {

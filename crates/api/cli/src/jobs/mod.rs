@@ -9,6 +9,7 @@ mod progress;
 mod run;
 mod stage;
 mod text;
+mod usage;
 
 use std::{num::NonZeroU32, path::PathBuf, process::ExitCode, time::Duration};
 
@@ -123,10 +124,33 @@ pub enum Command {
         #[command(flatten)]
         picture: dashboard::Choice,
     },
+    /// Show the core and GPU time, wide-area bytes and storage that your jobs have used at each site.
+    /// From a gateway's home: all at that site, and of its users
+    #[command(after_help = usage::EXAMPLES)]
+    Usage(usage::Usage),
     /// Stop a job
     Cancel(JobArguments),
-    /// Forget a job that has ended: free its id, and drop its result or the work that is kept
-    Remove(JobArguments),
+    /// Forget jobs that have ended: free their ids, and drop their results or the work that is kept
+    Remove {
+        #[arg(required = true)]
+        ids: Vec<String>,
+        #[command(flatten)]
+        common: CommonOptions,
+    },
+    /// Have a job removed some time after it ends. By default only a stopped job is, after 30 days
+    #[command(
+        after_help = "Examples:\n  gridspan expire monday --after 7days\n  gridspan expire monday --never"
+    )]
+    Expire {
+        #[command(flatten)]
+        job: JobArguments,
+        /// Counted from its end, or from now if it has ended
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, required_unless_present = "never")]
+        after: Option<Duration>,
+        /// Keep it until it is removed
+        #[arg(long, conflicts_with = "after")]
+        never: bool,
+    },
 }
 
 /// The arguments of `gridspan run` and `gridspan submit`.
@@ -235,8 +259,10 @@ impl Command {
                 job.common.report(serde_json::json!({ "id": job.id, "run": script }), text);
                 Ok(())
             }
+            Self::Usage(usage) => usage.run().await,
             Self::Cancel(job) => cancel(&job).await,
-            Self::Remove(job) => job.common.client()?.remove(&job.id).await,
+            Self::Remove { ids, common } => remove(&ids, &common).await,
+            Self::Expire { job, after, .. } => job.common.client()?.expire(&job.id, after).await,
         }
     }
 }
@@ -247,7 +273,8 @@ fn report_error(error: &Error) -> u8 {
 }
 
 async fn status(id: &str, common: &CommonOptions) -> Result<(), Error> {
-    let status = common.client()?.status(id).await?;
+    let client = common.client()?;
+    let status = client.labelled(client.status(id).await?).await;
     common.report(json::job(&status), || text::job(&status));
     Ok(())
 }
@@ -260,7 +287,7 @@ async fn overview(common: &CommonOptions) -> Result<(), Error> {
 
 async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     let client = job.common.client()?;
-    let status = client.status(&job.id).await?;
+    let status = client.labelled(client.status(&job.id).await?).await;
     client.check_output_path(&status, &path).await?;
     let shares_folder = matches!(&status.spec.work, Work::Mpi(work) if work.folder.is_some());
     // Also for a program that has failed.
@@ -299,7 +326,7 @@ async fn fetch_partial(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
 
 async fn logs(job: &JobArguments) -> Result<(), Error> {
     let client = job.common.client()?;
-    let status = client.job_record(&job.id).await?;
+    let status = client.labelled(client.job_record(&job.id).await?).await;
     let mut json = json::logs(&status);
     if matches!(status.spec.work, Work::Mpi(_)) && job.common.json {
         let streams = std::cell::RefCell::new([Vec::new(), Vec::new()]);
@@ -321,9 +348,25 @@ async fn logs(job: &JobArguments) -> Result<(), Error> {
 }
 
 async fn chunk_logs(job: &JobArguments, chunk: u64) -> Result<(), Error> {
-    let logs = job.common.client()?.chunk_logs(&job.id, chunk).await?;
-    job.common.report(serde_json::json!(logs), || text::chunk_logs(chunk, &logs));
+    let client = job.common.client()?;
+    let (logs, name) =
+        tokio::try_join!(client.chunk_logs(&job.id, chunk), client.name_of(&job.id, chunk))?;
+    job.common.report(serde_json::json!(logs), || text::chunk_logs(&name, &logs));
     Ok(())
+}
+
+/// Removes all that it can, and then reports what it could not.
+async fn remove(ids: &[String], common: &CommonOptions) -> Result<(), Error> {
+    let client = common.client()?;
+    let mut outcome = Ok(());
+    for id in ids {
+        if let Err(error) = client.remove(id).await
+            && let Err(earlier) = std::mem::replace(&mut outcome, Err(error))
+        {
+            report_error(&earlier);
+        }
+    }
+    outcome
 }
 
 async fn cancel(job: &JobArguments) -> Result<(), Error> {

@@ -63,6 +63,13 @@ impl Command {
                 "gridspan: these variables look secret, so ranks get them only by -x: {names}"
             );
         }
+        if let unseen @ [first, ..] = &self.options.unseen_settings()[..] {
+            let names = unseen.join(", ~/");
+            eprintln!(
+                "gridspan: ranks do not see your settings in ~/{names}. If the program needs one, add \
+                 it as in `--share ~/{first}`"
+            );
+        }
         let mut mark = client.mark_directory(id)?;
         let submitted = client
             .submit_work(id, self.priority, client.describe_mpi(&self.options, &mut mark))
@@ -142,6 +149,17 @@ async fn next_signal() -> i32 {
     tokio::select! {
         number = listen(libc::SIGINT) => number,
         number = listen(libc::SIGTERM) => number,
+        number = listen(libc::SIGHUP), if !is_ignored(libc::SIGHUP) => number,
+    }
+}
+
+/// As `nohup` arranges. Listening for the signal would undo that.
+fn is_ignored(signal: i32) -> bool {
+    let mut action = std::mem::MaybeUninit::<libc::sigaction>::zeroed();
+    // SAFETY: the call only fills in `action`, for which zeros are valid too.
+    unsafe {
+        libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr());
+        action.assume_init().sa_sigaction == libc::SIG_IGN
     }
 }
 

@@ -154,7 +154,7 @@ async fn state_of_cluster(
     Ok(InitialState {
         sites: sites.collect::<Result<_, Error>>()?,
         network: open_links(&cluster.network, &work.sources(), work.needs.may_relay).into_owned(),
-        chunk_bytes: work.mean_chunk_bytes(),
+        chunk_bytes: work.sent_chunk_bytes(),
         output_bytes,
         returned_bytes: work.output.returned_bytes(output_bytes, work.chunks()),
         sources: work.sources(),

@@ -136,21 +136,13 @@ pub async fn locally(
     let started = Instant::now();
     let mut output = open_output(&job)?;
     let _results = local::fetch_results(&mut job, || common.client()).await?;
-    let local = LocalJob::new(&job)?;
+    let local = LocalJob::new(&job, common.home.as_deref())?;
+    local.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let progress = || {
-        let (chunks, computed) = (local.chunks(), local.computed());
+        let progress = local.progress();
         let elapsed_s = started.elapsed().as_secs_f64();
-        let forecast_s = (computed > 0).then(|| elapsed_s * chunks as f64 / computed as f64);
-        let (first_nan, skipped) = (local.first_nan(), local.skipped());
-        Progress {
-            chunks,
-            computed,
-            elapsed_s,
-            forecast_s,
-            first_nan,
-            skipped,
-            ..Progress::default()
-        }
+        let part = progress.computed as f64 / progress.chunks as f64;
+        Progress { elapsed_s, forecast_s: (part > 0.0).then(|| elapsed_s / part), ..progress }
     };
     let work = async {
         match &mut output {

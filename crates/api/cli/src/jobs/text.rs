@@ -4,7 +4,7 @@ use gridspan_client::{ClusterStatus, JobStatus};
 use gridspan_model::{
     job::{Blob, Work},
     mpi::MpiProgress,
-    status::{NoteKind, Outcome, Progress, Stall, list_chunks},
+    status::{NoteKind, Outcome, Progress, Stall},
 };
 use indicatif::DecimalBytes;
 
@@ -23,9 +23,8 @@ pub fn job(status: &JobStatus) -> String {
     };
     let (id, state) = (&status.spec.name, state(status.outcome.as_ref()));
     let Progress { computed, chunks, saved, .. } = progress;
-    let skipped = &progress.skipped;
-    let skipped =
-        (!skipped.is_empty()).then(|| format!("skipped chunks: {}", list_chunks(skipped)));
+    let skipped = (!progress.skipped.is_empty())
+        .then(|| format!("skipped chunks: {}", progress.list_skipped()));
     let detail: String = detail.iter().chain(&skipped).map(|line| format!("{line}\n")).collect();
     if let Some(mpi) = &progress.mpi {
         return format!("job {id}: {state}, {}{detail}", ranks(mpi));
@@ -54,7 +53,7 @@ pub fn sites(progress: &Progress) -> String {
         [site.site.to_string(), site.slots.to_string(), site.chunks.to_string(), last]
     });
     let set_aside = progress.sites.iter().filter_map(|site| {
-        Some(format!("\n{} is set aside for this job: {}", site.site, site.set_aside.as_ref()?))
+        Some(format!("{} is set aside for this job: {}\n", site.site, site.set_aside.as_ref()?))
     });
     table(["site", "slots", "chunks", "last chunk at"], rows) + &set_aside.collect::<String>()
 }
@@ -134,10 +133,12 @@ pub fn logs(status: &JobStatus) -> String {
         text += &format!("{:>9.1} s  {site:12} {}\n", note.at_s, note.text.trim_end());
     }
     let shown = status.job_record.notes.iter().filter(|note| note.kind == NoteKind::Output).count();
-    if (1..status.job_record.progress.computed).contains(&(shown as u64)) {
+    let is_running = status.outcome.is_none() && status.spec.work.divisible().is_some();
+    if is_running || (1..status.job_record.progress.computed).contains(&(shown as u64)) {
         let id = &status.spec.name;
         text += &format!(
-            "other chunks' messages may be left out: `gridspan logs {id} --chunk N` shows any\n"
+            "other chunks' messages may be left out: `gridspan logs {id} --chunk N` shows any, also \
+             while it runs\n"
         );
     }
     text += &warning(&status.job_record.progress);
@@ -147,10 +148,10 @@ pub fn logs(status: &JobStatus) -> String {
     text
 }
 
-pub fn chunk_logs(chunk: u64, logs: &gridspan_client::ChunkLogs) -> String {
+pub fn chunk_logs(chunk: &str, logs: &gridspan_client::ChunkLogs) -> String {
     let mut text = String::new();
     for log in &logs.attempts {
-        text += &format!("--- chunk {chunk} on {} at {}", log.node.ip(), log.site);
+        text += &format!("--- {chunk} on {} at {}", log.node.ip(), log.site);
         if log.cut_bytes > 0 {
             text += &format!("; its first {} bytes are cut", log.cut_bytes);
         }
@@ -158,7 +159,7 @@ pub fn chunk_logs(chunk: u64, logs: &gridspan_client::ChunkLogs) -> String {
     }
     if logs.attempts.is_empty() {
         text += &format!(
-            "--- chunk {chunk} has printed nothing, unless its site's gateway has restarted since\n"
+            "--- {chunk} has printed nothing, unless its site's gateway has restarted since\n"
         );
     }
     for gateway in &logs.missing_at {

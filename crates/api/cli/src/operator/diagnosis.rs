@@ -132,7 +132,7 @@ impl Diagnosis {
             if let Some(why) = &member.mount_failure {
                 let trouble = format!("an MPI job's folder cannot be mounted at {{who}}: {why}");
                 let remedy = "allow the nodes' account user namespaces and /dev/fuse: as root, \
-                              `modprobe fuse; chmod 666 /dev/fuse` (see docs/guide/mpi-folder.md)";
+                              `modprobe fuse; chmod 666 /dev/fuse` (see docs/reference/mpi-folder.md)";
                 self.about(member, Severity::Warning, trouble, remedy.into());
             }
             if !member.unenforced.is_empty() {
@@ -164,6 +164,9 @@ impl Diagnosis {
         for member in members {
             for (trouble, remedy) in limits::of(member, network) {
                 self.about(member, Severity::Warning, trouble, remedy);
+            }
+            if let Some((trouble, remedy)) = limits::throttled_udp(member) {
+                self.about(member, Severity::Problem, trouble, remedy);
             }
         }
     }

@@ -29,7 +29,11 @@ pub fn of(member: &Health, network: &Network) -> Vec<Limit> {
 
 fn transport(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {
     let is_wide = |to| network.link(member.peer.site, to).is_some();
-    let over_tcp = || host.links.iter().filter(|(to, link)| link.uses_tcp && is_wide(**to));
+    let over_tcp = || {
+        host.links
+            .iter()
+            .filter(|(to, link)| link.uses_tcp && !link.udp_is_throttled && is_wide(**to))
+    };
     let sites: Vec<String> = over_tcp().map(|(to, _)| to.to_string()).collect();
     let mut trouble = format!("UDP does not get through from {{who}} to {}", sites.join(", "));
     let mut remedy = "let UDP through to the gateways' TCP port, at both ends, and take out any \
@@ -43,6 +47,21 @@ fn transport(member: &Health, host: &GatewayHealth, network: &Network) -> Option
         trouble += ", so TCP carries those links, and resends more";
     }
     (!sites.is_empty()).then_some((trouble, remedy))
+}
+
+/// Unlike the limits this is a problem: a firewall does what its operator can hardly have meant,
+/// and each new trial of UDP slows the link for some seconds.
+pub fn throttled_udp(member: &Health) -> Option<Limit> {
+    let links = member.gateway.as_ref()?.links.iter().filter(|(_, link)| link.udp_is_throttled);
+    let sites: Vec<String> = links.map(|(to, _)| to.to_string()).collect();
+    let trouble = format!(
+        "UDP from {{who}} to {} is dropped or throttled after QUIC's handshake, so TCP carries \
+         those links",
+        sites.join(", ")
+    );
+    let remedy = "let UDP through to the gateways' TCP port unthrottled, at both ends; or put \
+                  `udp = false` in the gateways' gridspan.toml";
+    (!sites.is_empty()).then(|| (trouble, remedy.into()))
 }
 
 fn buffers(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {

@@ -61,7 +61,7 @@ pub enum Command {
     /// Stop waiting for the inputs of a host at this site that is gone for good
     #[command(after_help = "Example:\n  gridspan forget node17")]
     Forget(members::Forget),
-    /// List and cancel all users' jobs, set users' weights and cap their priorities
+    /// List, evict, cancel and remove users' jobs, and set users' weights, priorities and quotas
     #[command(subcommand, after_help = queue::EXAMPLES)]
     Queue(queue::Queue),
     /// Show what each site's cache holds, or clear it

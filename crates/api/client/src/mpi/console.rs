@@ -130,7 +130,7 @@ impl Client {
             } else if !error.is_transient() {
                 return Err(error);
             }
-            self.back_off().await;
+            self.back_off(&error).await;
         }
         terminal.write_error.get().cloned().map_or(Ok(status), Err)
     }
@@ -164,8 +164,8 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
     async fn serve(&self, gang: GangId, gateway: Peer, has_input: bool) {
         let mut live = self.live.subscribe();
         let send_input = async {
-            while has_input && self.send_input(gang, gateway).await.is_err() {
-                self.client.back_off().await;
+            while has_input && let Err(error) = self.send_input(gang, gateway).await {
+                self.client.back_off(&error).await;
             }
         };
         let send_input = async {
@@ -182,11 +182,11 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
 
     async fn print_all(&self, gang: GangId, gateway: Peer) {
         let mut last_attempts = 0..LAST_ATTEMPTS;
-        while self.print(gang, gateway).await.is_err() {
+        while let Err(error) = self.print(gang, gateway).await {
             if *self.live.borrow() > gang.incarnation.0 && last_attempts.next().is_none() {
                 break;
             }
-            self.client.back_off().await;
+            self.client.back_off(&error).await;
         }
     }
 
@@ -222,7 +222,7 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
         let mark = marks.entry(printer).or_default();
         let written = match (printed.kind, &self.rollback) {
             (RecordKind::Mark, _) => {
-                *mark = printed.bytes.first_chunk().copied().map(u64::from_le_bytes);
+                *mark = Checkpoints::decode(&printed.bytes);
                 Ok(())
             }
             _ if self.write_error.get().is_some() => Ok(()),

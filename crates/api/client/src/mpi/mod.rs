@@ -11,6 +11,7 @@ mod own_software;
 mod printed;
 mod programs;
 mod rollback;
+mod settings;
 mod sharing;
 mod variables;
 

@@ -10,29 +10,30 @@ use std::{
 use gridspan_model::{Digest, job::Blob, mpi::Pin};
 use gridspan_storage::{
     base::{Followed, Working},
-    exports,
+    stamp,
 };
 
-use crate::environment::{is_own, parts};
+use crate::environment::{environment_of, is_own, parts};
 
 /// A program that names a file here means that of the machine on which it runs.
 const EACH_MACHINES_OWN: [&str; 6] = ["/proc", "/sys", "/etc", "/run", "/dev/fd", "/dev/stdin"];
 
-/// Every readable file that one of the words, or a part of one, names and that ranks would look for
-/// on their own node, by its full path. The system's programs are left out, since each site may have
-/// its own build. `roots` are the folders that the ranks share, if any.
-pub fn pin_files(
-    words: &[String],
-    sent: &BTreeSet<PathBuf>,
-    roots: &[PathBuf],
-) -> BTreeMap<PathBuf, Pin> {
+/// Every place that one of the words, or a part of one, names and where ranks would look on their
+/// own node, by its full path. `roots` are the folders that the ranks share, if any.
+pub fn places(words: &[String], sent: &BTreeSet<PathBuf>, roots: &[PathBuf]) -> BTreeSet<PathBuf> {
     let is_sent = |path: &Path| sent.contains(path);
     let named = words.iter().filter(|word| !is_sent(word.as_ref())).flat_map(|word| parts(word));
     let is_each_machines = |path: &Path| EACH_MACHINES_OWN.iter().any(|it| path.starts_with(it));
     let named = named.filter(|it| !is_sent(it) && !is_each_machines(it));
     let mut places = BTreeSet::from_iter(named.flat_map(|path| places_on_a_node(path, roots)));
     places.retain(|it| !is_each_machines(it));
-    places.into_iter().filter_map(|path| pin(&path).map(|pin| (path, pin))).collect()
+    places
+}
+
+/// The user's own files at these places. The system's programs are left out, since each site may
+/// have its own build.
+pub fn pin_files(places: &BTreeSet<PathBuf>) -> BTreeMap<PathBuf, Pin> {
+    places.iter().filter_map(|path| Some((path.clone(), pin(path)?))).collect()
 }
 
 /// Where a rank that opens this path may find its own node's file. A relative path leads out of a
@@ -64,8 +65,10 @@ pub fn is_shared(path: &Path, roots: &[PathBuf]) -> bool {
 pub fn is_shared_program(path: &Path, roots: &[PathBuf]) -> bool {
     let folder = path.parent().and_then(|folder| folder.canonicalize().ok());
     let is_installed = |real: PathBuf| !real.parent().is_some_and(is_own);
-    folder.is_some_and(|folder| is_shared(&folder, roots))
-        && path.canonicalize().is_ok_and(is_installed)
+    folder.is_some_and(|folder| {
+        is_shared(&folder, roots)
+            && (environment_of(&folder).is_some() || path.canonicalize().is_ok_and(is_installed))
+    })
 }
 
 /// Digests of the named files in the shared folder, under their relative names. They tell a retry
@@ -91,5 +94,5 @@ fn pin(path: &Path) -> Option<Pin> {
     let mut hasher = blake3::Hasher::new();
     hasher.update_reader(File::open(path).ok()?).ok()?;
     let blob = Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() };
-    Some(Pin { blob, inode: found.ino(), stamp: exports::stamp(&found) })
+    Some(Pin { blob, inode: found.ino(), stamp: stamp::of(&found) })
 }

@@ -26,6 +26,7 @@ use gridspan_storage::{base::Working, input::FileSource};
 use super::{
     DirectoryMarker, named, own_software,
     programs::{Segment, exported},
+    settings,
     sharing::{SharingOptions, seen_by_ranks},
     variables::Variables,
 };
@@ -175,13 +176,15 @@ impl Client {
             in_place =
                 Some(self.describe_in_place(&folder, &directory, (ranks, &needs), mark).await?);
         }
-        let (sent, working) = (paths.clone(), Working::of(&directory, mark.name.as_deref()));
+        let working = Working::of(&directory, mark.name.as_deref());
+        let named = named::places(&words, &paths, &roots);
         let pinning = move || {
-            let mut pins = named::pin_files(&words, &sent, &roots);
+            let mut pins = named::pin_files(&named);
             pins.extend(named::pin_shared(&shared, &working));
-            pins
+            (pins, named)
         };
-        let pins = tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
+        let (pins, named) =
+            tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
         let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
         let on = options.checkpoint_on.clone().map(Trigger::On);
         Ok(Work::Mpi(Arc::new(Mpi {
@@ -211,6 +214,7 @@ impl Client {
             programs: Since(programs),
             inherited,
             in_place,
+            named,
         })))
     }
 
@@ -266,6 +270,12 @@ impl MpiOptions {
     /// The names of the user's variables that the ranks do not get, unless `-x` names them.
     pub fn withheld(&self) -> Vec<String> {
         Variables::of_user(&self.exported().unwrap_or_default()).withheld
+    }
+
+    /// The files of settings in the user's home that the ranks do not see, unless `--share` names them.
+    pub fn unseen_settings(&self) -> Vec<String> {
+        let shared = [&self.sharing.share[..], &[".".into()]].concat();
+        env::home_dir().map(|home| settings::unseen_settings(&home, &shared)).unwrap_or_default()
     }
 }
 

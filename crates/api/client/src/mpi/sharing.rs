@@ -28,7 +28,7 @@ const MAX_COPIED_FILES: u64 = 100_000;
 pub struct SharingOptions {
     /// Share this file or folder too, on the same terms as your working folder
     #[arg(long, value_name = "PATH")]
-    share: Vec<PathBuf>,
+    pub share: Vec<PathBuf>,
     /// Stay at your site, and work directly in its file system. Your files are then not saved on the
     /// replicas, and not restored by a restart
     #[arg(long)]
@@ -120,8 +120,7 @@ impl Client {
         let named =
             Vec::from_iter(marks.folders.iter().map(|it| it.display().to_string())).join(" and ");
         let request = ApiRequest::BlindHosts(marks, needs.clone());
-        let (blind, slots): (BlindHosts, u32) =
-            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
+        let (blind, slots): (BlindHosts, u32) = self.ask(&request).await?;
         if slots < ranks && blind.slots > 0 {
             return Err(Error::Invalid(format!(
                 "--in-place: the nodes of {} that see {named} have {slots} slots, and {ranks} are \

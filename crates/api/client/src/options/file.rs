@@ -1,169 +1,125 @@
 //! A job as a TOML file. Its keys are the options' names, and its paths are relative to it.
+//!
+//! The file is turned into the words of a command line, so [`JobOptions`] alone says which options
+//! there are.
 
-use std::{
-    collections::BTreeMap,
-    num::NonZeroU32,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, path::Path};
 
-use serde::Deserialize;
+use toml::{Spanned, Table, Value};
 
-use super::{JobOptions, NeedsOptions, values};
+use super::{JobOptions, values};
 use crate::{Error, environment::NO_SOFTWARE};
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
-struct JobFile {
-    input: Option<Words>,
-    split: Option<String>,
-    tasks: Option<u64>,
-    chunks: Option<Chunks>,
-    broadcast: BTreeMap<String, String>,
-    crop: BTreeMap<String, String>,
-    incremental: Option<String>,
-    software: Option<PathBuf>,
-    nodes: Option<NonZeroU32>,
-    reduce: Option<String>,
-    cells: Option<u64>,
-    result: Option<Words>,
-    windows: bool,
-    output: Option<String>,
-    id: Option<String>,
-    chunk_timeout: Option<Time>,
-    skip_failed: Option<u64>,
-    priority: Option<i8>,
-    costs: Option<PathBuf>,
-    env: BTreeMap<String, String>,
-    long_lived: bool,
-    warm: bool,
-    cpus: Option<Amount>,
-    gpus: Option<f64>,
-    mem: Option<Amount>,
-    sites: Option<Words>,
-    require: Option<Words>,
-    kernel: Vec<String>,
-}
+/// The values of each option that is given, by its name. A flag has none.
+type Settings = BTreeMap<String, Vec<String>>;
 
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "expected a string, or a list of strings")]
-enum Words {
-    One(String),
-    Many(Vec<String>),
-}
+/// The values of these are `NAME=VALUE`. The command line replaces only those of the same names.
+const NAMED: [&str; 3] = ["broadcast", "crop", "env"];
 
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "expected seconds, or a time such as \"10m\"")]
-enum Time {
-    Seconds(f64),
-    Text(String),
-}
-
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "expected a number, or a string such as \"all\" or \"8GB\"")]
-enum Amount {
-    Number(u64),
-    Text(String),
-}
-
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "expected a list of numbers, or a string such as \"0-9,40\"")]
-enum Chunks {
-    Numbers(Vec<u64>),
-    Text(String),
-}
-
-impl Words {
-    fn list(words: Option<Self>) -> Vec<String> {
-        match words {
-            Some(Self::One(word)) => vec![word],
-            Some(Self::Many(words)) => words,
-            None => Vec::new(),
-        }
-    }
-}
-
-impl Amount {
-    fn text(self) -> String {
-        match self {
-            Self::Number(number) => number.to_string(),
-            Self::Text(text) => text,
-        }
-    }
-}
+const KERNEL: &str = "kernel";
 
 impl JobOptions {
     pub fn from_file(path: &Path) -> Result<Self, Error> {
-        if path.extension().is_none_or(|extension| extension != "toml") {
-            return Err(Error::in_file(path, "not a .toml job file; a kernel goes after `--`"));
+        Self { file: Some(path.into()), ..Self::default() }.with_file()
+    }
+
+    /// Adds what the job's file says, wherever these options do not say otherwise.
+    pub(super) fn with_file(self) -> Result<Self, Error> {
+        let Some(path) = &self.file else { return Ok(self) };
+        let mut settings = read(path)?;
+        for (key, value) in Table::try_from(&self).map_err(|error| Error::in_file(path, error))? {
+            let Some(given) = texts(&key, value).map_err(Error::Invalid)? else { continue };
+            let name = |entry: &str| entry.split('=').next().map(str::to_owned);
+            let is_named = NAMED.contains(&&*key);
+            let own = settings.entry(key).or_default();
+            own.retain(|old| is_named && given.iter().all(|new| name(new) != name(old)));
+            own.extend(given);
         }
-        let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
-        let file: JobFile = toml::from_str(&text).map_err(|error| {
-            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            let line = before.matches('\n').count() + 1;
-            Error::Invalid(format!("{}:{line}: {}", path.display(), error.message()))
-        })?;
-        Ok(file.options(path.parent().unwrap_or(Path::new(""))))
+        Self::from_words(words(settings))
     }
 }
 
-impl JobFile {
-    fn options(mut self, folder: &Path) -> JobOptions {
-        let beside = |path: String| match values::site_prefix(&path) {
-            Some(_) => path,
-            None => folder.join(path).to_string_lossy().into_owned(),
-        };
-        if let Some(program) = self.kernel.first_mut().filter(|program| program.contains('/')) {
-            *program = beside(std::mem::take(program));
-        }
-        let input = Words::list(self.input);
-        let broadcast =
-            self.broadcast.into_iter().map(|(name, it)| format!("{name}={}", beside(it)));
-        let crop = self.crop.into_iter().map(|(name, text)| match text.match_indices(':').nth(1) {
-            Some((at, _)) => {
-                format!("{name}={}:{}", &text[..at], folder.join(&text[at + 1..]).display())
-            }
-            None => format!("{name}={text}"),
-        });
-        JobOptions {
-            crop: crop.collect(),
-            incremental: self.incremental,
-            file: None,
-            input: input.into_iter().map(beside).collect(),
-            split: self.split,
-            tasks: self.tasks,
-            chunks: self.chunks.map(|chunks| match chunks {
-                Chunks::Numbers(all) => Vec::from_iter(all.iter().map(u64::to_string)).join(","),
-                Chunks::Text(text) => text,
-            }),
-            broadcast: broadcast.collect(),
-            software: self
-                .software
-                .map(|path| if path == *NO_SOFTWARE { path } else { folder.join(path) }),
-            nodes: self.nodes,
-            reduce: self.reduce,
-            cells: self.cells,
-            result: Words::list(self.result),
-            windows: self.windows,
-            output: self.output.map(|path| beside(path).into()),
-            id: self.id,
-            chunk_timeout: self.chunk_timeout.map(|time| match time {
-                Time::Seconds(seconds) => seconds.to_string(),
-                Time::Text(text) => text,
-            }),
-            skip_failed: self.skip_failed,
-            priority: self.priority,
-            costs: self.costs.map(|path| folder.join(path)),
-            env: self.env.into_iter().map(|(name, value)| format!("{name}={value}")).collect(),
-            long_lived: self.long_lived,
-            warm: self.warm,
-            needs: NeedsOptions {
-                cpus: self.cpus.map(Amount::text),
-                gpus: self.gpus,
-                mem: self.mem.map(Amount::text),
-                sites: Words::list(self.sites),
-                require: Words::list(self.require),
-            },
-            kernel: self.kernel,
-        }
+fn read(path: &Path) -> Result<Settings, Error> {
+    if path.extension().is_none_or(|extension| extension != "toml") {
+        return Err(Error::in_file(path, "not a .toml job file; a kernel goes after `--`"));
     }
+    let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
+    let at = |offset: usize, why: &dyn std::fmt::Display| {
+        let line = text.get(..offset).unwrap_or_default().matches('\n').count() + 1;
+        Error::Invalid(format!("{}:{line}: {why}", path.display()))
+    };
+    let table: BTreeMap<Spanned<String>, Value> = toml::from_str(&text)
+        .map_err(|error| at(error.span().unwrap_or_default().start, &error.message()))?;
+    let command = JobOptions::command();
+    let known =
+        Vec::from_iter(command.get_arguments().filter_map(|it| it.get_long()).chain([KERNEL]));
+    let mut settings = Settings::new();
+    for (key, value) in table {
+        let (offset, key) = (key.span().start, key.into_inner());
+        if !known.contains(&&*key) {
+            let why = format!("unknown field `{key}`, expected one of {}", known.join(", "));
+            return Err(at(offset, &why));
+        }
+        let Some(values) = texts(&key, value).map_err(|why| at(offset, &why))? else { continue };
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let values = (0..).zip(values).map(|(place, value)| beside(folder, &key, place, value));
+        let setting = Settings::from([(key.clone(), values.collect())]);
+        JobOptions::from_words(words(setting.clone())).map_err(|why| at(offset, &why))?;
+        settings.extend(setting);
+    }
+    Ok(settings)
+}
+
+/// An option's values as they are written on a command line. `None` if it is not given.
+fn texts(key: &str, value: Value) -> Result<Option<Vec<String>>, String> {
+    let text = |value| match value {
+        Value::String(text) => Ok(text),
+        Value::Integer(_) | Value::Float(_) => Ok(value.to_string()),
+        other => {
+            Err(format!("{key}: expected a string or a number, not this {}", other.type_str()))
+        }
+    };
+    let texts: Vec<_> = match value {
+        Value::Boolean(is_on) => return Ok(is_on.then(Vec::new)),
+        Value::Array(values) => values.into_iter().map(text).collect::<Result<_, _>>()?,
+        _ if key == KERNEL => return Err("kernel: give a list of words".into()),
+        Value::Table(table) if NAMED.contains(&key) => {
+            let entries =
+                table.into_iter().map(|(name, value)| Ok(format!("{name}={}", text(value)?)));
+            entries.collect::<Result<_, String>>()?
+        }
+        value => vec![text(value)?],
+    };
+    Ok(if key == "chunks" {
+        Some(vec![texts.join(",")])
+    } else {
+        Some(texts).filter(|it| !it.is_empty())
+    })
+}
+
+/// Makes the path in a value relative to the file's `folder`. `place` counts the option's values.
+fn beside(folder: &Path, key: &str, place: usize, value: String) -> String {
+    let path_start = match key {
+        "input" | "output" | "costs" => Some(0),
+        "software" if value != NO_SOFTWARE => Some(0),
+        "broadcast" => value.find('=').map(|at| at + 1),
+        "crop" => value.match_indices(':').nth(1).map(|(at, _)| at + 1),
+        KERNEL if place == 0 && value.contains('/') => Some(0),
+        _ => None,
+    };
+    match path_start.map(|start| value.split_at(start)) {
+        Some((before, path)) if values::site_prefix(path).is_none() => {
+            format!("{before}{}", folder.join(path).display())
+        }
+        _ => value,
+    }
+}
+
+fn words(mut settings: Settings) -> Vec<String> {
+    let kernel = settings.remove(KERNEL).unwrap_or_default();
+    let options = settings.into_iter().flat_map(|(key, values)| match values.is_empty() {
+        true => vec![format!("--{key}")],
+        false => values.iter().map(|value| format!("--{key}={value}")).collect(),
+    });
+    options.chain(["--".into()]).chain(kernel).collect()
 }

@@ -21,12 +21,15 @@ pub(crate) use values::{site_prefix, variable};
 use crate::Error;
 
 /// The options of a divisible job, as the user wrote them. [`check`](Self::check) validates them.
-#[derive(Args, Clone, Debug, Default)]
+#[derive(Args, Clone, Debug, Default, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
 pub struct JobOptions {
     /// A TOML file with these same options; those given here take precedence
     #[arg(value_name = "JOB.toml")]
+    #[serde(skip)]
     pub file: Option<PathBuf>,
-    /// Files to divide, in order; globs are expanded at the site, which is yours by default
+    /// Files to divide, in order; globs are expanded at the site, which is yours by default. Or
+    /// job:ID or job:ID/RESULT, for a saved result
     #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
     pub input: Vec<String>,
     /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather), traces:N, or file
@@ -98,6 +101,7 @@ pub struct JobOptions {
     #[arg(long)]
     pub warm: bool,
     #[command(flatten)]
+    #[serde(flatten)]
     pub needs: NeedsOptions,
     /// The program to run on each chunk. One named by a path is sent to the nodes
     #[arg(last = true, value_name = "KERNEL")]
@@ -107,8 +111,8 @@ pub struct JobOptions {
 impl JobOptions {
     /// From the words that would follow `gridspan submit`.
     pub fn from_words(words: impl IntoIterator<Item = String>) -> Result<Self, Error> {
-        let command = Self::augment_args(clap::Command::new("job").no_binary_name(true));
-        let parsed = command.try_get_matches_from(words).and_then(|it| Self::from_arg_matches(&it));
+        let parsed =
+            Self::command().try_get_matches_from(words).and_then(|it| Self::from_arg_matches(&it));
         parsed.map_err(|error| {
             let text = error.to_string();
             Error::Invalid(text.lines().next().unwrap_or_default().replacen("error: ", "", 1))
@@ -125,50 +129,7 @@ impl JobOptions {
         job::inputs(&self.with_file()?)
     }
 
-    fn with_file(self) -> Result<Self, Error> {
-        match &self.file {
-            Some(path) => Ok(Self::from_file(path)?.overridden_by(self)),
-            None => Ok(self),
-        }
+    fn command() -> clap::Command {
+        Self::augment_args(clap::Command::new("job").no_binary_name(true))
     }
-
-    fn overridden_by(self, other: Self) -> Self {
-        let either =
-            |own: Vec<String>, other: Vec<String>| if other.is_empty() { own } else { other };
-        Self {
-            file: None,
-            input: either(self.input, other.input),
-            split: other.split.or(self.split),
-            tasks: other.tasks.or(self.tasks),
-            chunks: other.chunks.or(self.chunks),
-            broadcast: merged(self.broadcast, other.broadcast),
-            crop: merged(self.crop, other.crop),
-            incremental: other.incremental.or(self.incremental),
-            software: other.software.or(self.software),
-            nodes: other.nodes.or(self.nodes),
-            reduce: other.reduce.or(self.reduce),
-            cells: other.cells.or(self.cells),
-            result: either(self.result, other.result),
-            windows: other.windows || self.windows,
-            output: other.output.or(self.output),
-            id: other.id.or(self.id),
-            chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
-            skip_failed: other.skip_failed.or(self.skip_failed),
-            priority: other.priority.or(self.priority),
-            costs: other.costs.or(self.costs),
-            env: merged(self.env, other.env),
-            long_lived: other.long_lived || self.long_lived,
-            warm: other.warm || self.warm,
-            needs: self.needs.overridden_by(other.needs),
-            kernel: either(self.kernel, other.kernel),
-        }
-    }
-}
-
-/// Lists of `NAME=VALUE`, in which the later list wins.
-fn merged(mut earlier: Vec<String>, later: Vec<String>) -> Vec<String> {
-    let name = |entry: &str| entry.split('=').next().map(str::to_owned);
-    earlier.retain(|old| later.iter().all(|new| name(new) != name(old)));
-    earlier.extend(later);
-    earlier
 }

@@ -9,7 +9,7 @@ use crate::Error;
 
 /// The options for resources and placement, as the user wrote them. [`check`](Self::check)
 /// validates them.
-#[derive(clap::Args, Clone, Debug, Default)]
+#[derive(clap::Args, Clone, Debug, Default, serde::Serialize)]
 pub struct NeedsOptions {
     /// The cores that each chunk or rank takes: a number, or `all` of its node's [default: 1]
     #[arg(long, value_name = "N|all")]
@@ -52,17 +52,6 @@ impl NeedsOptions {
 
     pub(crate) fn sites_in_order(&self) -> Result<Vec<Site>, Error> {
         each("--sites", &self.sites, name)
-    }
-
-    pub(super) fn overridden_by(self, other: Self) -> Self {
-        let either = |own, other: Vec<String>| if other.is_empty() { own } else { other };
-        Self {
-            cpus: other.cpus.or(self.cpus),
-            gpus: other.gpus.or(self.gpus),
-            mem: other.mem.or(self.mem),
-            sites: either(self.sites, other.sites),
-            require: either(self.require, other.require),
-        }
     }
 }
 

@@ -34,6 +34,10 @@ pub struct Running<M> {
     raft: RawNode<Durable>,
     machine: M,
     applied: Index,
+    /// Of the commands that have been applied since the snapshot.
+    applied_bytes: usize,
+    /// A snapshot is being made.
+    is_compacting: bool,
     /// As of the last entry applied.
     members: Members,
     caught_up: bool,
@@ -52,8 +56,10 @@ impl<M: Machine> Running<M> {
     pub fn new(durable: Durable, context: &Context) -> Self {
         let applied = durable.header.committed;
         let mut machine: M = restore(&durable.log.snapshot.state);
+        let mut applied_bytes = 0;
         for entry in durable.log.entries.iter().filter(|entry| entry.position.index <= applied) {
             if let Payload::Command(command) = &entry.payload {
+                applied_bytes += command.0.len();
                 apply(&mut machine, command);
             }
         }
@@ -71,6 +77,8 @@ impl<M: Machine> Running<M> {
             raft: RawNode::new(&config, durable, &logger).expect("the configuration is valid"),
             machine,
             applied,
+            applied_bytes,
+            is_compacting: false,
             members,
             caught_up: false,
             heard: BTreeMap::new(),
@@ -214,10 +222,12 @@ fn is_from_a_leader(kind: MessageType) -> bool {
 // Bytes of a newer version never get this far: the message or the file that held them was refused.
 // Skipping others that cannot be read would leave this replica's state unlike the rest.
 fn restore<M: Machine>(Encoded(state): &Encoded) -> M {
-    match state[..] {
+    let mut machine = match state[..] {
         [] => M::default(),
         _ => codec::decode(state).expect("a replica wrote the snapshot"),
-    }
+    };
+    machine.restored();
+    machine
 }
 
 fn apply<M: Machine>(machine: &mut M, Encoded(command): &Encoded) {

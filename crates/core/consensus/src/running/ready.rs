@@ -1,5 +1,7 @@
 //! Turns what Raft has decided into writes, messages and applied commands.
 
+use std::sync::Arc;
+
 use gridspan_model::codec::Encoded;
 use gridspan_model::planted::Bug;
 use raft::{
@@ -9,17 +11,21 @@ use raft::{
 
 use super::{Running, apply, restore};
 use crate::{
-    Machine,
+    Compaction, Machine,
     durable::{Entry, Log, Payload, Position, Snapshot, Write},
     members::Identity,
     message::{Body, RaftMessage},
     node::{Confirmation, Context},
 };
 
-/// The log is compacted at this many applied entries or bytes. A night is a handful of entries, and
-/// a snapshot rewrites the whole state.
+/// The log is compacted at this many applied entries or bytes. A night is a handful of entries.
 const COMPACT_ENTRIES: usize = if cfg!(test) { 8 } else { 128 };
 const COMPACT_BYTES: usize = 16 << 20;
+
+/// A snapshot rewrites the whole state. So a large one also waits until the entries are this part of it,
+/// which keeps an entry's share of that work the same however large the state grows.
+const PARTS_OF_SNAPSHOT: usize = 2;
+const SMALL_SNAPSHOT_BYTES: usize = 1 << 20;
 
 impl<M: Machine> Running<M> {
     pub fn advance(&mut self, context: &mut Context) {
@@ -67,8 +73,8 @@ impl<M: Machine> Running<M> {
             self.group_by_site();
         }
         committed.iter().for_each(|entry| self.apply_entry(Entry::from_raft(entry)));
-        if !committed.is_empty() && self.should_compact() {
-            self.compact(context);
+        if !committed.is_empty() {
+            self.compact_if_due(context);
         }
     }
 
@@ -84,6 +90,7 @@ impl<M: Machine> Running<M> {
             let snapshot = Snapshot::from_raft(ready.snapshot());
             (self.machine, self.members) = (restore(&snapshot.state), snapshot.members.clone());
             self.applied = snapshot.position.index;
+            self.applied_bytes = 0;
             durable.log = Log { snapshot, entries };
             context.outbox.persist(context.now, Write::Replace(durable.clone()));
         } else if ready.must_sync() {
@@ -115,7 +122,10 @@ impl<M: Machine> Running<M> {
     fn apply_entry(&mut self, entry: Entry) {
         self.applied = entry.position.index;
         match entry.payload {
-            Payload::Command(command) => apply(&mut self.machine, &command),
+            Payload::Command(command) => {
+                self.applied_bytes += command.0.len();
+                apply(&mut self.machine, &command);
+            }
             Payload::Change(change) => {
                 if self.raft.apply_conf_change(&self.members.change_to_raft(change)).is_ok() {
                     self.members.apply(change);
@@ -125,26 +135,43 @@ impl<M: Machine> Running<M> {
         }
     }
 
-    fn should_compact(&self) -> bool {
+    fn compact_if_due(&mut self, context: &mut Context) {
         let log = &self.durable().log;
-        let applied = &log.entries[..log.entries.len() - log.after(self.applied()).len()];
-        let bytes = |entry: &Entry| match &entry.payload {
-            Payload::Command(command) => command.0.len(),
-            Payload::Change(_) => 0,
-        };
+        let applied = log.entries.len() - log.after(self.applied()).len();
+        let least_bytes =
+            log.snapshot.state.0.len().saturating_sub(SMALL_SNAPSHOT_BYTES) / PARTS_OF_SNAPSHOT;
+        let is_long = applied >= COMPACT_ENTRIES || self.applied_bytes >= COMPACT_BYTES;
         let is_new = |member| log.snapshot.members.peer_of(member).is_none();
-        applied.len() >= COMPACT_ENTRIES
-            || applied.iter().map(bytes).sum::<usize>() >= COMPACT_BYTES
-            || self.members.identities().any(is_new)
+        // A new member can begin only from a snapshot that names it, and Raft asks for that at once.
+        if self.members.identities().any(is_new) {
+            let snapshot = self.begin_compaction().run();
+            self.compact(context, snapshot);
+        } else if is_long && self.applied_bytes >= least_bytes && !self.is_compacting {
+            context.outbox.compact(self.begin_compaction());
+        }
     }
 
-    fn compact(&mut self, context: &mut Context) {
+    fn begin_compaction(&mut self) -> Compaction {
+        self.applied_bytes = 0;
+        self.is_compacting = true;
         let index = self.applied();
+        let term = self.durable().log.term_at(index).expect("an applied entry is in the log");
+        let (members, machine) = (self.members.clone(), self.machine.for_snapshot());
+        Compaction(Arc::new(move || Snapshot {
+            position: Position { term, index },
+            members: members.clone(),
+            state: Encoded::of(&machine),
+        }))
+    }
+
+    /// Does nothing if a later snapshot has come meanwhile, or the replica has had to begin again.
+    pub fn compact(&mut self, context: &mut Context, snapshot: Snapshot) {
+        self.is_compacting = false;
+        let (applied, index) = (self.applied(), snapshot.position.index);
         let durable = self.raft.mut_store();
-        let term = durable.log.term_at(index).expect("an applied entry is in the log");
-        let (members, state) = (self.members.clone(), Encoded::of(&self.machine));
-        let snapshot = Snapshot { position: Position { term, index }, members, state };
-        durable.log = Log { snapshot, entries: durable.log.after(index).to_vec() };
-        context.outbox.persist(context.now, Write::Replace(durable.clone()));
+        if durable.log.snapshot.position.index < index && index <= applied {
+            durable.log = Log { snapshot, entries: durable.log.after(index).to_vec() };
+            context.outbox.persist(context.now, Write::Replace(durable.clone()));
+        }
     }
 }

@@ -26,7 +26,7 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 ];
 
 /// A state machine that appends each command to a list.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct List(pub Vec<u64>);
 
 impl Machine for List {
@@ -45,6 +45,8 @@ pub struct Host {
     pub paused: bool,
     pub disk_hangs: bool,
     unsynced: VecDeque<(u64, WriteNumber, Write)>,
+    /// It is handed back with the next write that is synced, perhaps to a later process.
+    compaction: Option<crate::Compaction>,
 }
 
 /// Replicas on a simulated network.
@@ -234,7 +236,9 @@ impl World {
         let working = !host.paused && !host.disk_hangs;
         if let Some((_, number, write)) = host.unsynced.pop_front_if(|w| working && w.0 <= now_ms) {
             write.apply_to(&mut host.disk);
+            let snapshot = host.compaction.take().map(crate::Compaction::run);
             self.handle(n, Event::Persisted(number));
+            snapshot.into_iter().for_each(|snapshot| self.handle(n, Event::Compacted(snapshot)));
         }
     }
 
@@ -250,6 +254,7 @@ impl World {
         while let Some(effect) = self.hosts[from].process.as_mut().and_then(Consensus::poll) {
             match effect {
                 Effect::Send(to, envelope) => self.send(from, host_of(to), envelope),
+                Effect::Compact(compaction) => self.hosts[from].compaction = Some(compaction),
                 Effect::Persist(number, write) => {
                     let due =
                         self.now_ms + self.random.random_range(1..if self.rough { 60 } else { 5 });

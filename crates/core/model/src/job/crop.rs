@@ -46,6 +46,7 @@ pub struct Boxes {
 }
 
 /// Bytes that are consecutive in two layouts of the same cells.
+#[derive(Clone, Copy)]
 pub struct Row {
     pub from: u64,
     pub to: u64,
@@ -55,8 +56,10 @@ pub struct Row {
 impl Tiling {
     pub const MOST_AXES: usize = 8;
 
-    /// A tile to be sent is worth a request of its own from this size on.
-    const LEAST_SENT_BYTES: u64 = 64 << 10;
+    /// Each tile that is sent costs a request, and several hosts a few tenths of a millisecond. So an
+    /// array is cut into no more than this many, until they have the larger of the two sizes.
+    const FEW_TILES: u64 = 2048;
+    const LEAST_SENT_BYTES: [u64; 2] = [64 << 10, 512 << 10];
     /// About as many tiles as an array is cut into, so that a list of them stays short.
     const TILES: u64 = 1 << 14;
     /// Each of a tile's rows is a read of its own from the user's file. So the rows of a large array
@@ -66,7 +69,9 @@ impl Tiling {
 
     /// The tiles in which the array is sent.
     pub fn new(cell_bytes: u64, shape: Vec<u64>) -> Self {
-        Self::with_tiles_of(Self::LEAST_SENT_BYTES, cell_bytes, shape)
+        let bytes = shape.iter().copied().fold(cell_bytes, u64::saturating_mul);
+        let [small, large] = Self::LEAST_SENT_BYTES;
+        Self::with_tiles_of((bytes / Self::FEW_TILES).clamp(small, large), cell_bytes, shape)
     }
 
     /// The same array in tiles that may be as small as a cell, to tell where it has changed.
@@ -140,6 +145,14 @@ impl Tiling {
         let array = Vec::from_iter(self.shape.iter().map(|&side| 0..side));
         let frame = self.frame_of(tile);
         runs(&overlap(&frame, &array), &array, &frame, self.cell_bytes)
+    }
+
+    /// The tile and some neighbours, whose rows lie between its own in the user's file. There are at
+    /// most `most`, and each of them has the same group.
+    pub fn group_of(&self, tile: u64, most: u64) -> Range<u64> {
+        let (slab, most) = (cells(&self.grid()[1..]), most.max(1));
+        let first = tile - tile % slab % most;
+        first..(first + most).min((tile / slab + 1) * slab)
     }
 
     /// One tile's bytes. `read` fills a buffer from an offset in the user's file.

@@ -1,17 +1,21 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
 mod crop;
+mod examine;
 mod growth;
 mod listing;
 mod results;
+mod saved;
 mod survey;
 
 use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 pub use crop::*;
+pub use examine::*;
 pub use growth::Growth;
 pub use listing::*;
 pub use results::*;
+pub use saved::SavedInput;
 use serde::{Deserialize, Serialize};
 pub use survey::*;
 
@@ -232,6 +236,26 @@ pub struct Source {
 }
 
 impl Work {
+    pub fn needs(&self) -> &Needs {
+        match self {
+            Self::Divisible(work) => &work.needs,
+            Self::Mpi(work) => &work.needs,
+        }
+    }
+
+    pub fn allows_site(&self, site: Site) -> bool {
+        let is_listed = |work: &Mpi| work.sites.is_empty() || work.sites.contains(&site);
+        self.needs().allows_site(site) && !matches!(self, Self::Mpi(work) if !is_listed(work))
+    }
+
+    /// For operators, who answer for what runs on their nodes.
+    pub fn command_line(&self) -> String {
+        match self {
+            Self::Divisible(work) => work.kernel.command_line(),
+            Self::Mpi(work) => work.command.join(" "),
+        }
+    }
+
     pub fn divisible(&self) -> Option<&Arc<Divisible>> {
         if let Self::Divisible(work) = self { Some(work) } else { None }
     }
@@ -255,6 +279,11 @@ impl Origin {
 }
 
 impl Kernel {
+    pub fn command_line(&self) -> String {
+        let (Program::Installed(program) | Program::Sent(program)) = &self.program;
+        [std::slice::from_ref(program), &self.arguments].concat().join(" ")
+    }
+
     /// A program on the nodes' `PATH`, with no arguments, that is started for each chunk.
     pub fn installed(name: &str) -> Self {
         Self {
@@ -297,7 +326,7 @@ impl Divisible {
         self.exported_files().max_by_key(|file| file.bytes).map(|file| file.site)
     }
 
-    fn exported_files(&self) -> impl Iterator<Item = &SiteFile> {
+    pub fn exported_files(&self) -> impl Iterator<Item = &SiteFile> {
         self.files.iter().filter_map(|file| match &file.origin {
             Origin::Exported(file) => Some(file),
             Origin::Uploaded(_) => None,
@@ -310,6 +339,11 @@ impl Divisible {
 
     pub fn mean_chunk_bytes(&self) -> u64 {
         (self.survey.bytes() / self.chunks()).max(1)
+    }
+
+    /// What a chunk costs the links if another site than its holder computes it. It is never zero.
+    pub fn sent_chunk_bytes(&self) -> u64 {
+        if self.survey.is_everywhere() { 1 } else { self.mean_chunk_bytes() }
     }
 
     /// Whether the rules of its exports let its input and files get to `site` over these links.
@@ -373,7 +407,7 @@ impl Divisible {
             Origin::Uploaded(blob) => Some(blob),
             Origin::Exported(_) => None,
         });
-        uploaded.chain(self.survey.manifest.stored())
+        uploaded.chain(self.survey.manifest.stored()).chain(self.survey.saved.iter().copied())
     }
 
     pub fn sources(&self) -> Vec<Source> {

@@ -4,11 +4,11 @@
 //! small one rides in the description. A large one is a blob on the replicas, of which each site
 //! reads the table and the pages of its own share.
 
-use std::{ops::Range, path::PathBuf};
+use std::{collections::BTreeSet, ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Input, Listing, Malformed, Page, Source, Split, TraceFormat};
+use super::{Blob, Input, Listing, Malformed, Page, SavedInput, Source, Split, TraceFormat};
 use crate::{Chunk, ChunkSet, Digest, Site, version::Since};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
@@ -34,6 +34,12 @@ pub struct Survey {
     /// The key of [`Split::Gathers`], so that a node can tell which gather a chunk is.
     #[serde(default)]
     pub gathers: Option<(TraceFormat, String)>,
+    /// The results of other jobs that are among its inputs. The replicas keep them for this job too.
+    #[serde(default)]
+    pub saved: BTreeSet<Blob>,
+    /// It has no other inputs than those, so each site reads its chunks from the nearest replica.
+    #[serde(default)]
+    pub is_on_replicas: bool,
 }
 
 /// Chosen chunks of an input. The scheduler and the combine tree count them from 0, while kernels
@@ -94,10 +100,16 @@ impl Survey {
     /// The survey, and its manifest's bytes, which must be saved unless they are inline.
     pub fn new(listing: &Listing, selection: &Selection) -> Result<(Self, Vec<u8>), Malformed> {
         let (mut stretches, mut sizes) = (Vec::<Stretch>::new(), Vec::new());
+        let mut saved = BTreeSet::new();
+        let mut has_files = false;
         for bytes in &listing.pages {
             let page = Page::decode(bytes)?;
             sizes.push((page.count(), bytes.len() as u64));
             for segment in page.segments() {
+                match SavedInput::at(&segment.input.file.path) {
+                    Some(input) => _ = saved.insert(input.blob),
+                    None => has_files = true,
+                }
                 let site = segment.input.file.site;
                 if stretches.last().is_none_or(|last| last.site != site) {
                     stretches.push(Stretch { site, chunks: 0, bytes: 0 });
@@ -124,6 +136,8 @@ impl Survey {
                     Split::Gathers(format, key) => Some((*format, key.clone())),
                     _ => None,
                 },
+                is_on_replicas: !has_files && !saved.is_empty(),
+                saved,
             },
             bytes,
         ))
@@ -144,9 +158,14 @@ impl Survey {
         self.stretches.iter().map(|stretch| stretch.bytes).fold(0, u64::saturating_add)
     }
 
+    /// Whether every site gets its chunks without the site that is listed for them.
+    pub fn is_everywhere(&self) -> bool {
+        *self.has_no_input || self.is_on_replicas
+    }
+
     /// The sites whose files are read. One may come several times.
     pub fn holders(&self) -> impl Iterator<Item = Site> {
-        self.stretches.iter().filter(|_| !*self.has_no_input).map(|stretch| stretch.site)
+        self.stretches.iter().filter(|_| !self.is_everywhere()).map(|stretch| stretch.site)
     }
 
     /// The number by which kernels and users know a chunk of the job.
@@ -180,10 +199,10 @@ impl Survey {
         self.subset.as_ref().map_or(self.chunks(), |subset| subset.of)
     }
 
-    /// Where `site` gets its chunks. Tasks need nothing from another.
+    /// Where `site` gets its chunks.
     pub fn sources_for(&self, site: Site) -> Vec<Source> {
         let own = || vec![Source { site, chunks: (0..self.chunks()).into() }];
-        if *self.has_no_input { own() } else { self.sources() }
+        if self.is_everywhere() { own() } else { self.sources() }
     }
 
     pub fn sources(&self) -> Vec<Source> {

@@ -73,12 +73,36 @@ pub struct Entry {
     pub chunk: Chunk,
 }
 
-/// A chunk of a cached survey, for comparison with a new survey that may be a copy of that one.
+/// An entry, as its host lists it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CachedChunk {
-    pub chunk: Chunk,
+pub struct Listed {
     pub key: Key,
-    pub digest: Digest,
+    pub version: Version,
+    pub dataset: DatasetId,
+    /// Its number in the dataset.
+    pub chunk: Chunk,
+}
+
+/// Which of a host's entries to list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Selection {
+    Nothing,
+    All,
+    Files(Vec<FileKey>),
+    /// The jobs' files of this length.
+    Length(u64),
+    Datasets(Vec<DatasetId>),
+    /// A few entries from each of the latest other surveys of this one's size.
+    Alike(Dataset),
+}
+
+/// A host's answer to a [`Request::List`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub room: Room,
+    pub entries: Vec<Listed>,
+    /// For [`Selection::Alike`], those that the entries belong to.
+    pub datasets: Vec<Dataset>,
 }
 
 /// Names a [`Dataset`].
@@ -170,29 +194,18 @@ pub struct DatasetUsage {
     pub bytes: u64,
 }
 
-/// What one host of a site asks of another's cache.
+/// What a gateway asks of a cache host of its site. Each is answered in bulk, after heartbeats.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with a [`Room`], and then with `Vec<(Key, Version)>` until one is empty: the entries
-    /// of these files, or of all.
-    List { files: Option<Vec<FileKey>>, in_use: Vec<DatasetId> },
-    /// Answered with the versions of the cached files of this length, and their keys.
-    Files { bytes: u64 },
-    /// A job is about to use these entries, so they now belong to its dataset, under these numbers.
-    /// Answered with `()`.
-    Use(Dataset, Vec<(Key, Chunk)>),
-    /// Answered with the latest other surveys of this one's size, each with a few [`CachedChunk`]s.
-    Similar(Dataset),
-    /// Answered with `Vec<CachedChunk>` until one is empty: all the entries of these surveys.
-    Members(Vec<DatasetId>),
+    /// Makes the changes, and is then answered with a [`Listing`].
+    List { changes: Vec<Change>, selection: Selection, in_use: Vec<DatasetId> },
     /// The bytes to be put have been found to equal this entry's, which they replace. Answered with `()`.
-    Rename(CachedChunk, Put),
-    /// Another host of the site has these entries too. Answered with `()`.
-    Remove(Vec<Key>),
-    /// Answered, after heartbeats, with the entry's version if its bytes have just been found sound.
+    Rename(Listed, Put),
+    /// Answered with the entry's version if its bytes have just been found sound.
     Check(Key),
-    /// Answered with whether there is room; then the bytes follow, and whether they were kept.
-    Put(Put),
+    /// Has the host pull a blob that the caller holds. Answered with whether it had room, or with why
+    /// it failed.
+    Put(Put, crate::call::HoldId),
     /// Answered with a `Vec<DiskUsage>`, after clearing if there is a filter.
     Usage { clear: Option<Filter> },
 }
@@ -284,6 +297,17 @@ impl Put {
     }
 }
 
+impl std::iter::Sum for Listing {
+    fn sum<I: Iterator<Item = Self>>(listings: I) -> Self {
+        listings.fold(Self::default(), |mut sum, listing| {
+            sum.room = [sum.room, listing.room].into_iter().sum();
+            sum.entries.extend(listing.entries);
+            sum.datasets.extend(listing.datasets);
+            sum
+        })
+    }
+}
+
 impl std::iter::Sum for Room {
     fn sum<I: Iterator<Item = Self>>(rooms: I) -> Self {
         rooms.fold(Self::default(), |sum, room| Self {
@@ -302,6 +326,7 @@ pub fn charge(bytes: u64) -> u64 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     Add(Key, Entry, Dataset),
+    /// A job is about to use these entries, so they now belong to its dataset, under these numbers.
     Use(Dataset, Vec<(Key, Chunk)>),
     Remove(Key),
 }

@@ -101,12 +101,44 @@ pub enum RecordKind {
     Error,
     /// A [`Receipt`], encoded.
     Input,
-    /// The [`Checkpoints`] of the ranks whose output follows, as eight bytes or none.
+    /// The [`Checkpoints`] of the ranks whose output follows, encoded.
     Mark,
 }
 
-/// How many checkpoints a rank had taken when it printed something. `None` if it takes none itself.
-pub type Checkpoints = Option<u64>;
+/// Where among the checkpoints a rank was when it printed something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Checkpoints {
+    /// It had taken so many itself.
+    Own(u64),
+    /// Rank 0 takes them for it. When the row reached its site, that had `listed` its output for one
+    /// checkpoint, and could have `heard` of a later one.
+    Rank0s { listed: u64, heard: u64 },
+}
+
+impl Checkpoints {
+    /// The numbers, in eight bytes each.
+    pub fn encode(self) -> Vec<u8> {
+        match self {
+            Self::Own(taken) => taken.to_le_bytes().into(),
+            Self::Rank0s { listed, heard } => [listed, heard].map(u64::to_le_bytes).concat(),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        match Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes))[..] {
+            [taken] => Self::Own(taken),
+            [listed, heard] => Self::Rank0s { listed, heard },
+            _ => Self::default(),
+        }
+    }
+}
+
+/// Nothing is known.
+impl Default for Checkpoints {
+    fn default() -> Self {
+        Self::Rank0s { listed: 0, heard: 0 }
+    }
+}
 
 /// A record that rank 0 was given these bytes of standard input, or with no bytes its end. It
 /// precedes whatever the rank printed in answer, so `mpirun` can tell whether saved output came

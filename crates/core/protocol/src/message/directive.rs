@@ -54,6 +54,10 @@ pub struct JobDirective {
     pub spec: Option<Arc<JobSpec>>,
     /// The job's claim on slots, against the other jobs'.
     pub entitlement: Entitlement,
+    /// The site's operator has put the job off its nodes: stop its kernels, and start no more.
+    pub is_evicted: bool,
+    /// What the site's own policy allows it.
+    pub core_limit: Option<CoreLimit>,
     /// What the site must get onto the replicas, lowest first. `None` from
     /// a new scheduler that has yet to learn the shares: carry on.
     pub share: Option<ChunkSet>,
@@ -84,6 +88,14 @@ pub struct JobDirective {
     pub clearance: Clearance,
     #[serde(default)]
     pub check: Option<Check>,
+}
+
+/// The most cores that all the jobs under one of a site's permits may use together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoreLimit {
+    /// Its place in the site's list.
+    pub permit: usize,
+    pub cores: u64,
 }
 
 /// The weights and the priority that decide a job's fair share.

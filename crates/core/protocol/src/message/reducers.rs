@@ -25,6 +25,8 @@ pub type Holdings = BTreeMap<JobId, Holding>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
     pub partials: Vec<PartialId>,
+    /// Large ones whose blocks are coming in. It passes those on, but does not yet hold the partial.
+    pub arriving: Vec<PartialId>,
     /// The size of the smallest that it has had.
     pub least_bytes: Option<u64>,
     /// The result, once it is synced to this replica's disk.
@@ -42,6 +44,8 @@ pub struct Holding {
     pub failure: Option<String>,
     /// Why this replica's disk did not take the result. It keeps trying.
     pub disk_trouble: Option<String>,
+    /// What its partials take together.
+    pub bytes: u64,
 }
 
 /// A smaller partial or result is made, and crosses any link, in a moment.

@@ -12,8 +12,8 @@ use std::{
 use gridspan_model::Digest;
 
 use gridspan_protocol::cache::{
-    CachedChunk, Change, Dataset, DatasetId, DatasetUsage, Entry, Export, FileKey, Filter, Key,
-    Kind, Put, Room, Version, charge,
+    Change, Dataset, DatasetId, DatasetUsage, Entry, Export, Filter, Key, Kind, Listed, Listing,
+    Put, Room, Selection, charge,
 };
 
 /// A new survey may be a copy of a cached one. This many of the latest surveys of its size are
@@ -76,46 +76,49 @@ impl Index {
         self.objects.keys().copied()
     }
 
-    /// The entries of these files, or of all.
-    pub fn list(&self, files: Option<&[FileKey]>) -> Vec<(Key, Version)> {
-        let version = |(&key, (entry, _)): (&Key, &(Entry, _))| (key, entry.version);
-        match files {
-            Some(all) => {
-                all.iter().flat_map(|it| self.entries.range(it.keys())).map(version).collect()
+    pub fn list(&self, selection: &Selection, in_use: &[DatasetId]) -> Listing {
+        let mut datasets = Vec::new();
+        let keys: Vec<&Key> = match selection {
+            Selection::Nothing => Vec::new(),
+            Selection::All => self.entries.keys().collect(),
+            Selection::Files(files) => {
+                files.iter().flat_map(|it| self.entries.range(it.keys())).map(|it| it.0).collect()
             }
-            None => self.entries.iter().map(version).collect(),
+            Selection::Length(bytes) => {
+                let files = self.datasets.values().filter(|it| it.dataset.kind == Kind::File);
+                let keys = files.flat_map(|it| &it.keys);
+                keys.filter(|&key| self.entries[key].0.bytes == *bytes).collect()
+            }
+            Selection::Datasets(ids) => {
+                ids.iter().filter_map(|id| self.datasets.get(id)).flat_map(|it| &it.keys).collect()
+            }
+            Selection::Alike(new) => {
+                let is_alike = |Members { dataset, .. }: &&Members| {
+                    dataset.kind == Kind::Survey && dataset.id != new.id && dataset.size == new.size
+                };
+                let alike = self.oldest_first().into_iter().rev().filter(is_alike).take(MOST_ALIKE);
+                datasets.extend(alike.clone().map(|it| it.dataset.clone()));
+                alike.flat_map(|it| samples(it.keys.iter())).collect()
+            }
+        };
+        let listed = |&key| {
+            let (Entry { version, chunk, .. }, dataset) = self.entries[&key];
+            Listed { key, version, dataset, chunk }
+        };
+        Listing {
+            room: self.room(in_use),
+            entries: keys.into_iter().map(listed).collect(),
+            datasets,
         }
     }
 
-    /// The jobs' files of this length.
-    pub fn files(&self, bytes: u64) -> Vec<(Key, Version)> {
-        let files = self.datasets.values().filter(|it| it.dataset.kind == Kind::File);
-        let entries = files.flat_map(|it| &it.keys).map(|&key| (key, &self.entries[&key].0));
-        entries.filter(|(_, it)| it.bytes == bytes).map(|(key, it)| (key, it.version)).collect()
-    }
-
-    /// The latest other surveys of this one's size, each with a few of its entries.
-    pub fn alike(&self, dataset: &Dataset) -> Vec<(Dataset, Vec<CachedChunk>)> {
-        let latest = self.oldest_first().into_iter().rev().map(|it| &it.dataset);
-        let others = latest.filter(|it| it.kind == Kind::Survey && it.id != dataset.id);
-        let alike = others.filter(|it| it.size == dataset.size).take(MOST_ALIKE);
-        alike.map(|it| (it.clone(), samples(self.members(it.id).into_iter()).collect())).collect()
-    }
-
-    pub fn members(&self, id: DatasetId) -> Vec<CachedChunk> {
-        let member = |&key| {
-            let Entry { chunk, version, .. } = self.entries[&key].0;
-            CachedChunk { chunk, key, digest: version.digest }
-        };
-        self.datasets.get(&id).into_iter().flat_map(|it| &it.keys).map(member).collect()
-    }
-
     /// Gives the bytes of `old` to `put`'s entry, unless they have been replaced meanwhile.
-    pub fn rename(&mut self, old: CachedChunk, put: &Put) {
-        let is_same = |it: &Entry| (it.version.digest, it.bytes) == (old.digest, put.bytes);
-        if self.get(old.key).is_some_and(is_same) {
+    pub fn rename(&mut self, old: Listed, put: &Put) {
+        let digest = old.version.digest;
+        if self.get(old.key).is_some_and(|it| (it.version.digest, it.bytes) == (digest, put.bytes))
+        {
             self.apply(Change::Remove(old.key));
-            self.apply(put.entry(old.digest));
+            self.apply(put.entry(digest));
         }
     }
 
@@ -248,6 +251,16 @@ impl Index {
         })
     }
 
+    /// Panics unless its counts agree with its entries, and it keeps to its quota.
+    pub fn assert_consistent(&self) {
+        let objects = self.entries.values().map(|(it, _)| (it.version.digest, charge(it.bytes)));
+        let objects = BTreeMap::from_iter(objects);
+        assert!(objects.keys().eq(self.objects.keys()), "an object has leaked or is missing");
+        assert_eq!(objects.values().sum::<u64>(), self.used_bytes);
+        assert!(self.used_bytes + self.reserved_bytes <= self.quota_bytes, "over the quota");
+        assert_eq!(self.datasets.values().map(|it| it.keys.len()).sum::<usize>(), self.count());
+    }
+
     fn oldest_first(&self) -> Vec<&Members> {
         let mut datasets: Vec<_> = self.datasets.values().collect();
         datasets.sort_by_key(|it| it.last_use);
@@ -310,7 +323,7 @@ pub fn samples<T>(all: impl ExactSizeIterator<Item = T>) -> impl Iterator<Item =
 #[cfg(test)]
 mod tests {
     use super::*;
-    use gridspan_protocol::cache::LEAST_BYTES;
+    use gridspan_protocol::cache::{FileKey, LEAST_BYTES, Version};
 
     fn dataset(survey: u8) -> Dataset {
         let (id, user) = (DatasetId(survey.into()), "ada@a".parse().unwrap());
@@ -323,8 +336,8 @@ mod tests {
 
     /// Reads a survey from front to back as a job does, and returns how many chunks were there.
     fn scan(index: &mut Index, survey: u8, chunks: u8) -> usize {
-        let hits: Vec<Key> =
-            index.list(Some(&[FileKey([survey; 24])])).iter().map(|it| it.0).collect();
+        let listing = index.list(&Selection::Files(vec![FileKey([survey; 24])]), &[]);
+        let hits = Vec::from_iter(listing.entries.iter().map(|it| it.key));
         index.apply(Change::Use(dataset(survey), hits.iter().map(|&it| (it, it.start)).collect()));
         for chunk in (0..chunks).filter(|&chunk| !hits.contains(&key(survey, chunk))) {
             if index.reserve(key(survey, chunk), LEAST_BYTES, &[dataset(survey).id]) {
@@ -336,7 +349,7 @@ mod tests {
                 let entry = Entry { version, bytes: LEAST_BYTES, export, chunk: chunk.into() };
                 index.apply(Change::Add(key(survey, chunk), entry, dataset(survey)));
             }
-            assert!(index.used_bytes() <= index.quota_bytes());
+            index.assert_consistent();
         }
         hits.len()
     }
@@ -370,7 +383,8 @@ mod tests {
         for changes in [index.history().collect(), index.take_changes().0] {
             let mut copy = Index::new(100 * LEAST_BYTES, 90);
             changes.into_iter().for_each(|change| copy.apply(change));
-            assert_eq!((copy.usage(), copy.list(None)), (index.usage(), index.list(None)));
+            let all = |index: &Index| (index.usage(), index.list(&Selection::All, &[]));
+            assert_eq!(all(&copy), all(&index));
         }
     }
 

@@ -38,10 +38,14 @@ impl Entry {
 }
 
 impl Catalog {
+    pub(crate) fn jobs_with_blocks(&self) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {
+        self.entries(&self.index.with_blocks)
+    }
+
     /// The latest first.
     pub(crate) fn series(&self, user: Peer, name: &str) -> Vec<Earlier> {
         let is_offered = |entry: &Entry| {
-            entry.belongs_to(user)
+            entry.spec.owner == user
                 && entry.blocks_kept_for() == Some(name)
                 && entry.has_sound_blocks()
         };
@@ -49,7 +53,11 @@ impl Catalog {
             let (name, skipped) = (entry.spec.name.clone(), entry.kept.skipped.clone());
             Some(Earlier { job, name, keys: entry.kept.keys.clone()?, skipped })
         };
-        self.jobs().rev().filter(|(_, entry)| is_offered(entry)).filter_map(describe).collect()
+        self.jobs_with_blocks()
+            .rev()
+            .filter(|(_, entry)| is_offered(entry))
+            .filter_map(describe)
+            .collect()
     }
 
     /// A job inherits only from its own user's series, whatever its client asks for.
@@ -75,7 +83,10 @@ impl Catalog {
         let Some(user) = ended.map(|entry| entry.spec.owner) else { return };
         // Each series' name, and how many more of its jobs may keep their blocks.
         let mut series: Vec<(String, usize)> = Vec::new();
-        for entry in self.jobs.values_mut().rev().filter(|entry| entry.belongs_to(user)) {
+        let mut superseded = Vec::new();
+        for (job, entry) in
+            self.jobs_with_blocks().rev().filter(|(_, entry)| entry.spec.owner == user)
+        {
             let Some(name) = entry.blocks_kept_for() else { continue };
             let place = series.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
                 series.push((name.into(), JOBS_A_SERIES));
@@ -83,10 +94,11 @@ impl Catalog {
             });
             let room = &mut series[place].1;
             if *room == 0 || place >= SERIES_A_USER {
-                entry.kept.keys = None;
+                superseded.push(job);
             } else {
                 *room = if entry.resumable().is_some() { *room - 1 } else { 0 };
             }
         }
+        superseded.into_iter().for_each(|job| self.edit(job, |entry| entry.kept.keys = None));
     }
 }

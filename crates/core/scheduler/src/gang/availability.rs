@@ -52,7 +52,7 @@ impl AvailabilityTable {
         let gateways = view.network.reachable.iter().filter(|peer| peer.role == Role::Gateway);
         let mut reachable: Vec<Site> = gateways.map(|gateway| gateway.site).collect();
         reachable.dedup();
-        reachable.retain(|site| !view.draining.contains(site));
+        reachable.retain(|&site| !view.is_closed(site, job));
         let has_ended = |job: JobId| view.catalog.job(job).is_none_or(|it| it.ending.is_some());
         let mut found = FreeSlots::default();
         for &site in if sites.is_empty() { &reachable } else { sites } {
@@ -64,6 +64,15 @@ impl AvailabilityTable {
             // Blind hosts are taken to be free, so the leader surely finds this many on others.
             let blind = work.in_place.as_ref().map_or(0, |terms| terms.blind.slots);
             let free = free.saturating_sub(blind);
+            let each = availability
+                .groups
+                .iter()
+                .map(|group| needs.on(group.resources.capacity).cores)
+                .max();
+            let allowed = view.core_limit(site, job).map_or(u32::MAX, |limit| {
+                u32::try_from(limit.cores).unwrap_or(u32::MAX) / each.unwrap_or(1)
+            });
+            let free = free.min(allowed);
             found.offers.extend(reachable.contains(&site).then_some((leader, free)));
             found.slots += availability.slots(needs, |_| true).saturating_sub(blind);
             found.is_changing |= availability.holders().any(has_ended);

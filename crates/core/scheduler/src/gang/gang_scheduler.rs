@@ -9,13 +9,15 @@ use crate::{
     View,
     catalog::{Catalog, Command},
 };
-use gridspan_protocol::gang::{Availability, GangDirective, Report};
+use gridspan_protocol::gang::{Availability, GangCommand, GangDirective, GangId, Report};
 
 /// Queues MPI jobs, places them on sites and supervises them.
 #[derive(Default)]
 pub struct GangScheduler {
     availabilities: AvailabilityTable,
     jobs: BTreeMap<JobId, GangJob>,
+    /// As of the last call of [`take_news`](Self::take_news).
+    phases: Vec<(GangId, Option<GangCommand>)>,
 }
 
 impl GangScheduler {
@@ -44,6 +46,13 @@ impl GangScheduler {
             .collect()
     }
 
+    /// Whether a gang has begun, is over or has taken a step towards its end. A user waits for those,
+    /// so the gateways are told at once. Checkpoints keep to the rounds, which bounds their rate.
+    pub fn take_news(&mut self) -> bool {
+        let phases = Vec::from_iter(self.jobs.values().filter_map(GangJob::phase));
+        std::mem::replace(&mut self.phases, phases) != self.phases
+    }
+
     /// Returns the commands to propose. `is_outranked` says whether a job of some priority must
     /// leave the free slots to divisible jobs.
     pub fn advance(
@@ -68,7 +77,7 @@ impl GangScheduler {
 
     fn follow(&mut self, now: Time, view: View) {
         self.jobs.retain(|&id, _| view.catalog.job(id).is_some_and(|entry| entry.ending.is_none()));
-        for (id, entry) in view.catalog.jobs().filter(|(_, entry)| entry.ending.is_none()) {
+        for (id, entry) in view.catalog.active_entries() {
             if let Work::Mpi(work) = &entry.spec.work {
                 let new = || GangJob::new(now, id, entry.spec.clone(), work.clone());
                 self.jobs.entry(id).or_insert_with(new).follow(now, view.wall_clock, &entry.gang);

@@ -19,7 +19,7 @@ const MAX_FILES: usize = 50_000;
 pub struct LiveIncarnation {
     work: Arc<Mpi>,
     sites: BTreeMap<Peer, Member>,
-    command: Option<GangCommand>,
+    pub command: Option<GangCommand>,
 }
 
 struct Member {

@@ -21,7 +21,7 @@ use crate::{
     catalog::{Command, Ending},
 };
 use gridspan_protocol::gang::{
-    FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
+    FileSet, GangCommand, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
 };
 
 /// Faults often come together. A restart waits this long, so that it is not placed on a node that
@@ -91,6 +91,19 @@ impl GangJob {
 
     pub fn is_taking_slots(&self) -> bool {
         self.run.as_ref().is_some_and(|(_, run)| !run.is_placed())
+    }
+
+    /// The live gang, and its command unless that is about a checkpoint.
+    pub fn phase(&self) -> Option<(GangId, Option<GangCommand>)> {
+        let (incarnation, run) = self.run.as_ref()?;
+        let is_ending = |command: &GangCommand| {
+            use {
+                FileSet::Checkpoint,
+                GangCommand::{List, Store},
+            };
+            !matches!(command, List(Checkpoint(_)) | Store(Checkpoint(_)))
+        };
+        Some((GangId { job: self.id, incarnation: *incarnation }, run.command.filter(is_ending)))
     }
 
     pub fn handle_report(
@@ -220,7 +233,13 @@ impl GangJob {
         let dead =
             silent.iter().find(|&&gateway| availabilities.has_died(now, view, self.id, gateway));
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
-        Some(match halt.or_else(|| run.next_verdict(now, record))? {
+        let parts = record.live().into_iter().flat_map(|(_, live)| &live.parts);
+        let evicted =
+            parts.map(|part| part.gateway.site).find(|&site| view.has_evicted(site, self.id));
+        let eviction = |site| {
+            Verdict::Commit(Step::Halt(format!("the operator of {site} has put it off its nodes")))
+        };
+        Some(match halt.or(evicted.map(eviction)).or_else(|| run.next_verdict(now, record))? {
             Verdict::Commit(step) => {
                 Command::Gang(gang, self.sealing.vet(now, view, record, step)?)
             }

@@ -70,6 +70,7 @@ impl Consortium {
             programs: Default::default(),
             inherited: Default::default(),
             in_place: None,
+            named: Default::default(),
         }));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {
@@ -119,6 +120,7 @@ impl Consortium {
             voters: &[replica],
             copies: &copies,
             draining: &Default::default(),
+            policies: &Default::default(),
             wall_clock: self.now.0,
         };
         let commands = self.gang_scheduler.advance(self.now, view, |_| false);

@@ -31,7 +31,7 @@ pub use interface::*;
 use leader::Leader;
 use warming::Warmer;
 
-use crate::tuning::ROUND;
+use crate::tuning::{IDLE_AFTER, IDLE_ROUND, ROUND};
 use crate::{bounds::Bounded, gang::SiteAgent, message::Message};
 use gridspan_protocol::{
     gang,
@@ -52,6 +52,8 @@ pub struct Gateway {
     applied: Serial,
     version: Option<ProtocolVersion>,
     next_report: Time,
+    /// When the consortium last had an open job, or a new scheduler.
+    busy_at: Time,
     leader: Option<Leader>,
     site_agent: SiteAgent,
     warmer: Warmer,
@@ -69,6 +71,7 @@ impl Gateway {
             applied: Serial::default(),
             version: None,
             next_report: Time::default(),
+            busy_at: Time::default(),
             leader: None,
             site_agent: SiteAgent::default(),
             warmer: Warmer::default(),
@@ -123,7 +126,12 @@ impl Gateway {
                     .into_iter()
                     .for_each(|(id, effect)| self.site.emit(Effect::Gang(id, effect)));
             }
-            Event::Gang(gang, status) => self.site_agent.note(*gang, status.clone()),
+            Event::Gang(gang, status) => {
+                // The user waits for each step of a job's end.
+                self.next_report =
+                    if status.finished || status.stopped { now } else { self.next_report };
+                self.site_agent.note(*gang, status.clone());
+            }
             Event::Message { from, message: Message::Directive(directive) } => {
                 if from.role != Role::Replica || directive.serial <= self.applied {
                     return;
@@ -183,6 +191,13 @@ impl Gateway {
     fn note_leadership(&mut self, scheduler: Peer, directive: &Directive) {
         if self.scheduler.replace(scheduler) != Some(scheduler) {
             self.next_report = self.site.now;
+            self.busy_at = self.site.now;
+        }
+        if !directive.open.is_empty() {
+            if self.is_idle() {
+                self.next_report = self.next_report.min(self.site.now + TICK);
+            }
+            self.busy_at = self.site.now;
         }
         self.applied = directive.serial;
         self.version = Some(directive.version);
@@ -208,9 +223,14 @@ impl Gateway {
         site.effects.extend(effects.into_iter().map(|(gang, effect)| Effect::Gang(gang, effect)));
     }
 
+    fn is_idle(&self) -> bool {
+        self.site.now - self.busy_at > IDLE_AFTER
+    }
+
     fn report(&mut self) {
         let Some(scheduler) = self.scheduler else { return };
-        (self.next_report, self.site.has_news) = (self.site.now + ROUND, false);
+        let interval = if self.is_idle() { IDLE_ROUND } else { ROUND };
+        (self.next_report, self.site.has_news) = (self.site.now + interval, false);
         let mut report = Report { serial: self.applied, ..Report::default() };
         report.gangs.gangs = self.site_agent.report();
         if let Some(leader) = &mut self.leader {

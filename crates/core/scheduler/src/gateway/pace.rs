@@ -69,8 +69,8 @@ pub struct PaceMeter {
     /// To be reported: the finished chunks once, and the overrunning samples while they last.
     timings: Vec<Timing>,
     overrunning: Vec<Timing>,
-    /// The samples and the first chunks, each with the time that it was judged by.
-    judged: Vec<(Finished, Duration)>,
+    /// The timings of the finished samples.
+    samples: Vec<Timing>,
     reports: u64,
 }
 
@@ -79,7 +79,7 @@ pub struct Ages {
     /// One in every `stride`.
     some: Vec<(NodeId, Chunk, Duration)>,
     /// All that are samples.
-    samples: Vec<(NodeId, Chunk, Duration)>,
+    samples: Vec<(Chunk, Duration)>,
     stride: usize,
     count: usize,
 }
@@ -94,8 +94,6 @@ impl Ages {
 
 #[derive(Clone, Copy)]
 struct Finished {
-    /// Its node's own time, if earlier chunks had shown the node to be slow.
-    slow_node: Option<Duration>,
     chunk: Chunk,
     took: Duration,
     is_sample: bool,
@@ -127,12 +125,7 @@ impl PaceMeter {
 
     pub fn record(&mut self, node: NodeId, chunk: Chunk, took: Duration, is_backup: bool) {
         let is_sample = self.is_sample(chunk);
-        let finished = Finished {
-            slow_node: self.slow_node(node),
-            chunk,
-            took: took.max(SHORTEST),
-            is_sample,
-        };
+        let finished = Finished { chunk, took: took.max(SHORTEST), is_sample };
         let unit = self.per_unit(chunk, finished.took);
         self.finished += 1;
         self.times.iter_mut().for_each(|times| times.push((chunk, finished.took)));
@@ -174,7 +167,7 @@ impl PaceMeter {
     /// Adds a running chunk to `ages`.
     pub fn note_age(&self, ages: &mut Ages, node: NodeId, chunk: Chunk, age: Duration) {
         if self.is_sample(chunk) {
-            ages.samples.push((node, chunk, age));
+            ages.samples.push((chunk, age));
         }
         if ages.count.is_multiple_of(ages.stride) {
             ages.some.push((node, chunk, age));
@@ -201,8 +194,7 @@ impl PaceMeter {
         ages.resize(ages.len().max((slots as usize / stride).min(2 * SLICE)), Duration::ZERO);
         self.median_running = quantile(&mut ages, 0.5).unwrap_or_default();
 
-        self.began_at_cost =
-            samples.iter().map(|&(_, chunk, _)| (chunk, self.cost(chunk))).collect();
+        self.began_at_cost = samples.iter().map(|&(chunk, _)| (chunk, self.cost(chunk))).collect();
         if is_known {
             self.judge_finished();
             self.judge_running(&samples);
@@ -255,43 +247,26 @@ impl PaceMeter {
             Some((0..STEPS).fold(with_mean(earlier.unwrap_or(finished).mean), step));
     }
 
-    /// Turns times into costs, by the pace of the slots that took them.
+    /// Turns times into costs. A slow node's sample then seems costly, but the neighbouring chunks soon
+    /// correct that, whereas a costly stretch that is missed would run last.
     fn judge_finished(&mut self) {
         let Some(ordinary) = self.ordinary() else { return };
-        // A site that began in a costly stretch measured too slow a pace, so its first chunks are
-        // judged again. Only early in the job: later, a faster pace means that the site has
-        // changed.
-        let is_young = self.finished <= 2 * u64::from(AVERAGING_ROUNDS) * self.slots;
-        let misjudged = self.judged.extract_if(.., |(_, by)| is_young && is_outlier(*by, ordinary));
-        let misjudged = misjudged.map(|(finished, _)| Finished { is_sample: true, ..finished });
-        let fresh: Vec<_> = misjudged.chain(self.unjudged.drain(..)).collect();
-        for finished in fresh {
-            let by = self.yardstick(finished.chunk, finished.slow_node, ordinary);
-            self.timings.push(finished.timing(by));
-            let is_early = self.finished <= u64::from(AVERAGING_ROUNDS) * self.slots;
-            if (finished.is_sample || is_early) && self.judged.len() < WINDOW[1] as usize {
-                self.judged.push((finished, by));
+        for finished in self.unjudged.drain(..) {
+            self.timings.push(finished.timing(ordinary));
+            if finished.is_sample && self.samples.len() < WINDOW[1] as usize {
+                self.samples.push(finished.timing(ordinary));
             }
         }
     }
 
-    fn judge_running(&mut self, samples: &[(NodeId, Chunk, Duration)]) {
+    fn judge_running(&mut self, samples: &[(Chunk, Duration)]) {
         let Some(ordinary) = self.ordinary() else { return };
-        let running = samples.iter().filter_map(|&(node, chunk, age)| {
-            let by = self.yardstick(chunk, self.slow_node(node), ordinary);
-            let timing = Finished { slow_node: None, chunk, took: age, is_sample: true }.timing(by);
-            (is_outlier(age, by) && chunk.is_multiple_of(self.spacing))
+        let running = samples.iter().filter_map(|&(chunk, age)| {
+            let timing = Finished { chunk, took: age, is_sample: true }.timing(ordinary);
+            (is_outlier(age, ordinary) && chunk.is_multiple_of(self.spacing))
                 .then_some(Timing { is_running: true, ..timing })
         });
         self.overrunning = running.take(WINDOW[1] as usize).collect();
-    }
-
-    /// The time by which a chunk's own is divided to give its cost: a slow node's time, or else the
-    /// site's. An early sample is always compared with the site's, since its node may seem slow
-    /// only because its last chunk was costly. If that overstates the cost, the neighbouring chunks
-    /// soon correct it; but a costly stretch that is missed would run last.
-    fn yardstick(&self, chunk: Chunk, slow_node: Option<Duration>, ordinary: Duration) -> Duration {
-        slow_node.filter(|_| !self.estimate.is_early(chunk)).unwrap_or(ordinary)
     }
 
     /// An ordinary chunk's time, even if most of the latest chunks were costlier than was known.
@@ -340,8 +315,7 @@ impl PaceMeter {
         report.timings = std::mem::take(&mut self.timings);
         report.timings.extend(&self.overrunning);
         if self.reports.is_multiple_of(REPEAT_EVERY) {
-            let samples = self.judged.iter().filter(|(finished, _)| finished.is_sample);
-            report.timings.extend(samples.map(|&(finished, by)| finished.timing(by)));
+            report.timings.extend(&self.samples);
         }
         (report.pace, report.running_for) =
             (self.pace().filter(|_| self.is_known), self.median_running);
@@ -380,7 +354,7 @@ impl PaceMeter {
     }
 
     /// The node's own time, if it is far above the site's.
-    pub fn slow_node(&self, node: NodeId) -> Option<Duration> {
+    fn slow_node(&self, node: NodeId) -> Option<Duration> {
         let limit = self.median? * OUTLIER;
         self.of_node.get(&node).copied().filter(|&unit| unit > limit)
     }
@@ -396,9 +370,12 @@ impl PaceMeter {
     }
 
     /// How much longer a chunk that the node has been at for `age` will take, if any has ended.
+    /// A slow node's own time comes from a few chunks, so it is given the margin of a slow one.
     pub fn time_left(&self, node: NodeId, chunk: Chunk, age: Duration) -> Option<Duration> {
         let pace = self.first_round_pace.or(self.pace)?;
-        let slowness = self.slow_node(node).map_or(1.0, |unit| unit.div_duration_f64(pace.mean));
+        let margin = pace.slow.div_duration_f64(pace.mean);
+        let slowness =
+            self.slow_node(node).map_or(1.0, |it| margin * it.div_duration_f64(pace.mean));
         Some(pace.scaled(slowness * self.cost(chunk)).time_left(age))
     }
 }

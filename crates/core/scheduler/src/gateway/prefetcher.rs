@@ -15,8 +15,8 @@ use gridspan_protocol::estimate::Estimate;
 
 use super::{Effect, context::Context};
 use crate::tuning::{
-    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, OVERHEAD, RETRY_DELAY,
-    SPARE_WINDOW_BYTES, TOLERANCE,
+    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LEAST_WINDOW_BYTES, LOOKAHEAD_S, OVERHEAD,
+    RETRY_DELAY, SPARE_WINDOWS_IN_SHARE, TOLERANCE,
 };
 
 /// Each fetch is a stream with state at both ends; tiny chunks must not open thousands.
@@ -228,21 +228,26 @@ impl Prefetcher {
         // A relayed route has two links and their queues. More would only fill the source's memory.
         let round_trip =
             cx.site.network.links.iter().map(|it| it.round_trip).max().unwrap_or_default();
-        let needed_bytes = inbound
+        let window_bytes = inbound
             .bytes_in(round_trip.saturating_mul(2).saturating_add(JITTER))
-            .max(2 * SPARE_WINDOW_BYTES)
+            .max(LEAST_WINDOW_BYTES)
             .max(demand.chunk_bytes.saturating_mul(2 * LEAST_BUFFERED));
-        let [window, in_flight] =
-            [SPARE_WINDOW_BYTES, needed_bytes].map(|it| demand.paced(it, inbound));
+        let share_bytes = total.saturating_mul(demand.chunk_bytes);
+        let spare_bytes =
+            (share_bytes / SPARE_WINDOWS_IN_SHARE).clamp(LEAST_WINDOW_BYTES / 2, window_bytes);
+        let [window, spare_window] =
+            [window_bytes, spare_bytes].map(|it| demand.paced(it, inbound));
 
-        let ahead =
-            ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
+        // What may yet move to another site is not read ahead: a part of its last few rounds.
+        let may_move = (total.min(FEW_ROUNDS * demand.slots) as f64 * TOLERANCE).ceil() as u64;
+        let ahead = (total - may_move).max(demand.slots + demand.idle_slots);
         for queue in self.queues.iter_mut().filter(|it| now >= it.paused_until && it.weight > 0) {
             let is_local = queue.is_cached || queue.source == me.site;
             let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
             let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
-            let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));
-            let in_flight = if is_local { MOST_FETCHES } else { part(in_flight) };
+            let [soon, ahead, room] =
+                [demand.soon(), ahead, self.room].map(|chunks| part(chunks.min(self.room)));
+            let in_flight = if is_local { MOST_FETCHES } else { part(window) };
             if demand.has_files || is_local {
                 let needed = queue.needed_next(waiting, &self.kept, soon, in_flight);
                 queue.start_fetches(cx, from, needed, Priority::Normal);
@@ -254,7 +259,10 @@ impl Prefetcher {
                 let next = absent.filter(|chunk| !queue.spare.contains(chunk));
                 // Needed chunks count too, or each one that is raised would let another fetch begin.
                 let under_way = queue.spare.len() + queue.needed.count() as usize;
-                let next = next.take((window as usize).saturating_sub(under_way)).collect();
+                // Chunks that were read ahead earlier may have fallen back in the order since.
+                let here = self.kept.shared_with(&queue.chunks).count();
+                let room = spare_window.min(room.saturating_sub(here)) as usize;
+                let next = next.take(room.saturating_sub(under_way)).collect();
                 queue.start_fetches(cx, from, next, Priority::Background);
             }
         }

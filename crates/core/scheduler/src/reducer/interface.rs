@@ -21,11 +21,13 @@ pub enum Event {
         partial: PartialId,
         extent: Extent,
     },
+    /// The partials whose blocks are now coming in, and can be passed on. It replaces the last list.
+    Arriving(Vec<(JobId, PartialId)>),
     PullFailed {
         job: JobId,
         partial: PartialId,
     },
-    /// A partial failed its checksum while being served.
+    /// A partial was missing when it was to be served, or failed its checksum.
     Damaged {
         job: JobId,
         partial: PartialId,

@@ -64,6 +64,7 @@ impl Context<'_> {
 impl Inventory {
     fn new(tree: Tree, mut holding: Holding) -> Self {
         holding.partials.retain(|&id| tree.has(id));
+        holding.arriving.retain(|&id| tree.has(id));
         let spans = holding.partials.iter().map(|&id| tree.span(id));
         Self { chunks: spans.chain(holding.skipped.within(0..tree.chunks())).collect(), holding }
     }
@@ -104,14 +105,21 @@ impl Reducer {
             Event::Stored { job, partial, extent } => match partial_sets.get_mut(&job) {
                 Some(partial_set) => partial_set.store(partial, extent),
                 // The job has ended, and its folder is left alone or goes as a whole.
-                None if job < view.catalog.next_job() => {}
+                None if view.catalog.has_ended(job) => {}
                 // The job's entry has yet to arrive. Its site sends the partial again.
                 None => self.outputs.push_back(Output::Effect(Effect::Discard { job, partial })),
             },
             Event::PullFailed { job, partial } => {
                 with(partial_sets, job, |s| s.pull_failed(now, partial))
             }
-            Event::Damaged { job, partial } => with(partial_sets, job, |s| s.damaged(partial)),
+            Event::Arriving(all) => partial_sets.iter_mut().for_each(|(job, partial_set)| {
+                partial_set.note_arriving(all.iter().filter(|it| it.0 == *job).map(|it| it.1))
+            }),
+            // One that was only on offer may be missing, and on its way again.
+            Event::Damaged { job, partial } => {
+                let holder = partial_sets.get_mut(&job).filter(|it| it.ids().contains(&partial));
+                holder.into_iter().for_each(|it| it.damaged(partial))
+            }
             Event::Combined { job, target, outcome } => {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
             }

@@ -1,6 +1,6 @@
 //! One job's partials on one replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{
     Chunk, ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Time, Tree,
@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 
 use super::{Context, Effect, Inventory, pulls::Pulls};
-use crate::tuning::{FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
+use crate::tuning::{FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING, WORTH_DRAFTING_AGAIN};
 use gridspan_protocol::{
     message::{CombineFault, Holding, LARGE_BYTES, is_dense},
     recovery,
@@ -30,6 +30,8 @@ pub struct PartialSet {
     pub(super) growth: Growth,
     /// By first chunk. No chunk is in two of them.
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
+    /// Those whose blocks are coming in, and can be passed on.
+    arriving: BTreeSet<PartialId>,
     /// Files to remove, once nothing can be reading them.
     obsolete: Vec<PartialId>,
     pulls: Pulls,
@@ -69,6 +71,7 @@ impl PartialSet {
             least_bytes: None,
             growth: Growth::UNLIMITED,
             partials: BTreeMap::new(),
+            arriving: BTreeSet::new(),
             obsolete: Vec::new(),
             pulls: Pulls::new(me, job, tree),
             combining: false,
@@ -104,7 +107,12 @@ impl PartialSet {
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
         Holding {
             partials: self.ids(),
+            arriving: self.arriving.iter().copied().collect(),
             least_bytes: self.least_bytes,
+            bytes: self
+                .partials
+                .values()
+                .fold(0, |sum, (_, extent)| sum.saturating_add(extent.bytes)),
             result,
             left_out,
             skipped: self.skipped.clone(),
@@ -119,7 +127,13 @@ impl PartialSet {
         std::mem::take(&mut self.changed)
     }
 
-    fn ids(&self) -> Vec<PartialId> {
+    pub fn note_arriving(&mut self, arriving: impl Iterator<Item = PartialId>) {
+        let arriving = arriving.filter(|&id| self.tree.has(id)).collect();
+        self.changed |= self.arriving != arriving;
+        self.arriving = arriving;
+    }
+
+    pub fn ids(&self) -> Vec<PartialId> {
         self.partials.values().map(|(id, _)| *id).collect()
     }
 
@@ -215,11 +229,13 @@ impl PartialSet {
         }
         let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
         let accounted = held.clone().with(&self.skipped);
+        let mut expected = accounted.clone();
+        expected.extend(self.arriving.iter().map(|&id| self.tree.span(id)));
         let is_reducer = reducers.needed.contains(&self.me) || reducers.reserve == Some(self.me);
         let collector = context.collector(self.result_bytes);
         if self.is_salvaging {
             effects.extend(
-                is_reducer.then(|| self.pulls.advance(context, accounted)).into_iter().flatten(),
+                is_reducer.then(|| self.pulls.advance(context, expected)).into_iter().flatten(),
             );
         } else if self.result.is_some() {
             effects.extend(self.adopt_first_result(inventories));
@@ -233,7 +249,7 @@ impl PartialSet {
             }
             effects.extend(self.combine(held, &[]));
         } else if is_reducer {
-            effects.extend(self.pulls.advance(context, accounted));
+            effects.extend(self.pulls.advance(context, expected));
             let is_copying = |peer| reducers.needed.contains(peer) && collector.is_none();
             let copying = inventories.iter().filter(|(peer, _)| is_copying(peer));
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
@@ -285,11 +301,15 @@ impl PartialSet {
         Effect::Finish { job: self.job, parts, left_out }
     }
 
-    fn draft(&mut self) -> Option<Effect> {
+    fn has_draft(&self) -> bool {
         let is_large = self.result_bytes.is_some_and(|bytes| bytes >= LARGE_BYTES);
         let is_sparse = self.least_bytes.is_some_and(|it| !is_dense(it, self.result_bytes));
-        let is_useful = is_large && is_sparse && !self.is_draft_refused;
-        (is_useful && self.is_draft_stale && !self.drafting && !self.combining).then_some(())?;
+        is_large && is_sparse && !self.is_draft_refused
+    }
+
+    fn draft(&mut self) -> Option<Effect> {
+        (self.has_draft() && self.is_draft_stale && !self.drafting && !self.combining)
+            .then_some(())?;
         (self.drafting, self.is_draft_stale) = (true, false);
         Some(Effect::Draft { job: self.job, parts: self.ids() })
     }
@@ -333,11 +353,15 @@ impl PartialSet {
         let apart: f64 = parts.iter().map(|part| cells(part)).sum();
         let together: ChunkSet = parts.iter().map(|(_, extent)| extent.cells.clone()).collect();
         let together = together.count() as f64;
-        let copies_no_more = |theirs: &&ChunkSet| {
+        let to_copy = |theirs: &&ChunkSet| {
             let lacking = parts.iter().filter(|(id, _)| !theirs.covers(&self.tree.span(*id)));
-            lacking.map(|part| cells(part)).reduce(|a, b| a + b).is_none_or(|it| together <= it)
+            lacking.map(|part| cells(part)).reduce(|a, b| a + b)
         };
-        (parts.len() >= MOST_PARTS || together <= WORTH_COMBINING * apart)
-            && reducers.iter().all(copies_no_more)
+        let to_copy = Vec::from_iter(reducers.iter().filter_map(to_copy));
+        // A draft has the parts' sum already, and would make all their tiles again.
+        let is_only_for_room = self.has_draft() && to_copy.is_empty();
+        let worth = if is_only_for_room { WORTH_DRAFTING_AGAIN } else { WORTH_COMBINING };
+        (parts.len() >= MOST_PARTS || together <= worth * apart)
+            && to_copy.iter().all(|&cells| together <= cells)
     }
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Time, Tree};
-use gridspan_protocol::message::priority_of_partial;
+use gridspan_protocol::message::{Holding, priority_of_partial};
 
 use super::{Context, Effect, Inventory};
-use crate::tuning::{BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
+use crate::routes::has_busy_links;
+use crate::tuning::{LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
 
 /// Enough to keep several links busy when a new reducer catches up.
 const MOST_PULLS: usize = 8;
@@ -57,11 +58,14 @@ impl Pulls {
         let earlier = inventories.iter().filter(|(peer, _)| ahead.contains(peer));
         for (from, inventory) in self.offers(context) {
             let is_congested = self.is_congested(network, from);
-            for &partial in &inventory.holding.partials {
+            let Holding { partials, arriving, .. } = &inventory.holding;
+            for &partial in partials.iter().chain(arriving) {
                 let span = self.tree.span(partial);
-                let my_turn =
-                    || !is_congested || earlier.clone().all(|(_, c)| c.chunks.covers(&span));
-                if self.has_room(from) && !expected.covers(&span) && my_turn() {
+                let is_theirs = |it: &Inventory| {
+                    it.chunks.covers(&span) || it.holding.arriving.contains(&partial)
+                };
+                let my_turn = || !is_congested || earlier.clone().all(|(_, it)| is_theirs(it));
+                if self.has_room(from, inventory) && !expected.covers(&span) && my_turn() {
                     expected.insert(span);
                     self.under_way.insert(partial, (from, priority));
                     effects.push(Effect::Pull { job: self.job, partial, from, priority });
@@ -98,8 +102,11 @@ impl Pulls {
         Some(Effect::Pull { job: self.job, partial, from: collector, priority })
     }
 
-    fn has_room(&self, source: Peer) -> bool {
-        let from_source = self.under_way.values().filter(|(from, _)| *from == source);
+    /// Copies of partials that are still arriving at the source may leave its links idle.
+    fn has_room(&self, source: Peer, inventory: &Inventory) -> bool {
+        let from_source = self.under_way.iter().filter(|(partial, (from, _))| {
+            *from == source && !inventory.holding.arriving.contains(partial)
+        });
         self.under_way.len() < MOST_PULLS && from_source.count() < PULLS_PER_SOURCE
     }
 
@@ -120,9 +127,6 @@ impl Pulls {
 
     /// Whether the peer is at another site, whose outgoing links are busy.
     fn is_congested(&self, network: &Network, peer: Peer) -> bool {
-        let links = network.links.iter().filter(|link| link.from == peer.site);
-        let used: f64 = links.map(|link| link.used.bytes_per_second).sum();
-        peer.site != self.me.site
-            && used > BUSY_LINKS * network.outbound(peer.site).bytes_per_second
+        peer.site != self.me.site && has_busy_links(network, peer.site)
     }
 }

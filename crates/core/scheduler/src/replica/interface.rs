@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_consensus::{Write, WriteNumber};
+use gridspan_consensus::{Compaction, Snapshot, Write, WriteNumber};
 use gridspan_model::{JobId, Network, Peer, job::Divisible, membership::Membership};
 
 use super::scrubber;
@@ -55,6 +55,8 @@ pub enum Event {
     BlobStore(scrubber::Event),
     /// Ends a `Plan`.
     Planned(Answers),
+    /// Ends a `Compact`.
+    Compacted(Snapshot),
 }
 
 /// What a replica asks its driver to do.
@@ -75,6 +77,8 @@ pub enum Effect {
     BlobStore(scrubber::Effect),
     /// Answer these on another thread, since that may take longer than an election.
     Plan(Questions),
+    /// Likewise.
+    Compact(Compaction),
 }
 
 /// The jobs whose partials a replica holds.
@@ -85,7 +89,7 @@ pub struct Collection {
     /// What some of them take over from other jobs' folders, as they are opened.
     pub inheritances: BTreeMap<JobId, Arc<Inheritance>>,
     /// Those that may be resumed. `None` while the replica does not know, and so removes nothing.
-    pub stopped: Option<BTreeSet<JobId>>,
+    pub stopped: Option<Arc<BTreeSet<JobId>>>,
     /// Those that are done, and whose partials the next job of their series may reuse. They can be
     /// computed again, so a replica that is short of room drops them.
     pub reusable: BTreeSet<JobId>,
@@ -98,10 +102,8 @@ impl Collection {
             collection.open.insert(job, work.clone());
             collection.inheritances.extend(entry.kept.inheritance.clone().map(|it| (job, it)));
         }
-        let reusable = catalog.jobs().filter(|(_, entry)| entry.blocks_kept_for().is_some());
-        collection.reusable = reusable.map(|(job, _)| job).collect();
-        let stopped = catalog.jobs().filter(|(_, entry)| entry.resumable().is_some());
-        Self { stopped: Some(stopped.map(|(job, _)| job).collect()), ..collection }
+        collection.reusable = catalog.jobs_with_blocks().map(|(job, _)| job).collect();
+        Self { stopped: Some(catalog.stopped_jobs().clone()), ..collection }
     }
 
     pub(super) fn has_the_jobs_of(&self, other: &Self) -> bool {

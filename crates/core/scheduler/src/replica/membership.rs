@@ -9,7 +9,7 @@ use gridspan_model::{Peer, Role, Time, version::Requires};
 use super::{Effect, Replica, operations::cancellation};
 use crate::{catalog::Command, message::Message};
 
-/// Nothing here is urgent, and each round looks at every open job and every blob.
+/// Nothing here is urgent.
 const INTERVAL: Duration = Duration::from_millis(500);
 
 impl Replica {
@@ -21,6 +21,7 @@ impl Replica {
         self.report_copies();
         self.retire_dismissed();
         self.cancel_revoked();
+        self.count_time(INTERVAL);
     }
 
     /// A leader of an earlier release's log does nothing else until this has been applied.
@@ -58,7 +59,8 @@ impl Replica {
     fn cancel_revoked(&mut self) {
         let (Some(membership), Some(lead)) = (&self.membership, &self.lead) else { return };
         let Some((catalog, _)) = self.log.state() else { return };
-        let jobs = catalog.open_jobs().filter(|(_, spec)| membership.is_revoked(spec.owner));
+        let revoked = catalog.busy_users().filter(|&user| membership.is_revoked(user));
+        let jobs = revoked.flat_map(|user| catalog.unfinished_jobs_of(user));
         let why = "cancelled, because its owner has been revoked".to_owned();
         if let Some(command) = cancellation(&lead.scheduler, jobs.map(|(job, _)| job), why) {
             self.log.propose(&command);

@@ -1,7 +1,9 @@
 //! A whole replica: the log, the catalog that it builds, the reducer and the blob store's scrubber,
 //! and on the leader the scheduler and the users' requests.
 
+mod expiry;
 mod interface;
+mod lines;
 mod membership;
 mod operations;
 mod requests;
@@ -15,14 +17,14 @@ mod validate;
 mod watchdog;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{Durable, Start, Write, WriteNumber, objection_to_retiring};
-use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
+use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership, policy::SitePolicy};
 pub use interface::*;
 pub(crate) use validate::validate_divisible;
 pub use validate::validate_survey;
@@ -62,8 +64,11 @@ struct Environment {
     voters: Vec<Peer>,
     copies: Copies,
     members: Vec<Peer>,
+    /// Those that the charter lists.
+    sites: Vec<Site>,
     rooms: Rooms,
     draining: BTreeSet<Site>,
+    policies: BTreeMap<Site, SitePolicy>,
     wall_clock: Duration,
 }
 
@@ -74,6 +79,10 @@ struct LeaderState {
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
     unproposed: VecDeque<Command>,
     has_proposed_takeover: bool,
+    /// The entry that last took jobs out of their lines.
+    last_activation: Index,
+    /// The time that each replica has counted since the catalog's clock last moved.
+    counted: BTreeMap<Peer, Duration>,
     requests: Requests,
     watchdog: Watchdog,
 }
@@ -88,6 +97,7 @@ impl Environment {
             voters,
             copies,
             draining,
+            policies: &self.policies,
             wall_clock: *wall_clock,
         })
     }
@@ -113,16 +123,35 @@ impl Replica {
     }
 
     pub fn handle(&mut self, now: Time, event: Event) {
+        self.handle_all(now, [event]);
+    }
+
+    /// The scheduler looks at every active job each time that it runs. It runs once for all of these,
+    /// so a replica that has fallen behind catches up instead of falling further.
+    pub fn handle_all(&mut self, now: Time, events: impl IntoIterator<Item = Event>) {
+        for event in events {
+            self.take(now, event);
+            self.follow_log(now);
+        }
+        self.settle(now);
+    }
+
+    fn take(&mut self, now: Time, event: Event) {
         match event {
             Event::Tick { network, wall_clock } => self.tick(now, network, wall_clock),
             Event::Room(bytes) => self.announce_room(bytes),
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
+                self.environment.policies = membership.policies.clone();
+                self.environment.sites = membership.sites.iter().map(|site| site.name).collect();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
                 self.membership = Some(membership);
             }
             Event::Message { from, message } => self.receive(now, from, message),
             Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
+            Event::Compacted(snapshot) => {
+                self.log.handle(now, consensus::Event::Compacted(snapshot))
+            }
             Event::Request { ticket, user, request } => match &mut self.lead {
                 Some(lead) => lead.requests.add(ticket, user, request),
                 None => self.refuse(ticket),
@@ -142,7 +171,6 @@ impl Replica {
             }
             Event::BlobStore(event) => self.scrubber.handle(now, event),
         }
-        self.settle(now);
     }
 
     pub fn poll(&mut self) -> Option<Effect> {
@@ -168,9 +196,10 @@ impl Replica {
         (self.environment.network, self.environment.wall_clock) = (network, wall_clock);
         self.follow_log(now);
         self.tell_reducer(now, reducer::Event::Tick);
-        if self.reducer.is_some() {
-            self.scrubber.advance(now, self.log.leader().is_some());
+        if let Some((catalog, _)) = self.log.state() {
+            self.scrubber.advance(now, catalog, self.log.leader().is_some());
             self.apply_membership(now);
+            self.activate_jobs();
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
             let progress = |(job, _)| Some((job, &lead.scheduler.job_record(job)?.progress));
@@ -198,6 +227,9 @@ impl Replica {
                 }
             }
             (Message::Room(bytes), Role::Replica) => _ = self.environment.rooms.insert(from, bytes),
+            (Message::Elapsed(time), Role::Replica) => {
+                self.lead.iter_mut().for_each(|lead| _ = lead.count(from, time));
+            }
             (Message::Stored(index), Role::Replica) => self.environment.copies.record(from, index),
             (message, Role::Replica) => {
                 self.tell_reducer(now, reducer::Event::Message { from, message })
@@ -225,6 +257,7 @@ impl Replica {
         self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
             consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
+            consensus::Effect::Compact(compaction) => Effect::Compact(compaction),
         }));
         while let Some(output) = self.reducer.as_mut().and_then(Reducer::poll) {
             self.effects.push_back(match output {
@@ -272,6 +305,8 @@ impl Replica {
             scheduler: Scheduler::new(now, term),
             unproposed: VecDeque::new(),
             has_proposed_takeover: false,
+            last_activation: 0,
+            counted: BTreeMap::new(),
             requests: Requests::default(),
             watchdog: Watchdog::default(),
         });

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
-    Digest, FileId, JobId, Peer, Role, Site, Time,
+    Cpus, Digest, FileId, JobId, Peer, Role, Site, Time,
     job::{JobSpec, NamedFile, Origin, Work},
     status::Outcome,
     version::Requires,
@@ -16,7 +16,7 @@ use super::{
     operations::{self, Next},
     responses::LeaderView,
     retry::difference,
-    room::{require_room, require_two_sites},
+    room::{needed_bytes, require_quota, require_room, require_two_sites},
     validate::{validate, validate_reuse},
 };
 use crate::catalog::{Catalog, Command, Ending, Entry};
@@ -45,6 +45,14 @@ pub struct Requests {
     open: BTreeMap<Ticket, Open>,
     /// When the latest confirmation that succeeded was asked for.
     confirmed_at: Option<Time>,
+    proposed_jobs: Vec<ProposedJob>,
+}
+
+/// A new job that is not in the catalog yet, and already counts in its user's quota.
+struct ProposedJob {
+    index: Index,
+    owner: Peer,
+    bytes: u64,
 }
 
 struct Open {
@@ -100,16 +108,33 @@ impl Requests {
 impl Replica {
     pub(super) fn serve_requests(&mut self, now: Time) {
         let Some(lead) = &mut self.lead else { return };
-        let Requests { open, confirmed_at } = &mut lead.requests;
+        let Requests { open, confirmed_at, proposed_jobs } = &mut lead.requests;
         let (me, scheduler, network) = (self.me, &lead.scheduler, &self.environment.network);
         let authority = self.membership.as_ref().map(|membership| membership.authority);
         let membership = self.membership.as_deref();
         let (watchdog, copies) = (&lead.watchdog, &self.environment.copies);
-        let known =
-            LeaderView { now, me, scheduler, network, watchdog, authority, membership, copies };
+        let known = LeaderView {
+            environment: &self.environment,
+            now,
+            me,
+            scheduler,
+            network,
+            watchdog,
+            authority,
+            membership,
+            copies,
+        };
         let environment = &self.environment;
-        let mut pass =
-            Pass { now, log: &mut self.log, known, environment, confirmed_at, confirmation: None };
+        proposed_jobs.retain(|job| job.index > self.log.applied());
+        let mut pass = Pass {
+            now,
+            log: &mut self.log,
+            known,
+            environment,
+            confirmed_at,
+            proposed_jobs,
+            confirmation: None,
+        };
         open.retain(|&ticket, open| {
             loop {
                 let (response, last) = match pass.step(open) {
@@ -138,6 +163,7 @@ struct Pass<'a> {
     known: LeaderView<'a>,
     environment: &'a Environment,
     confirmed_at: &'a mut Option<Time>,
+    proposed_jobs: &'a mut Vec<ProposedJob>,
     /// The one confirmation that serves all that are new in this pass.
     confirmation: Option<Confirmation>,
 }
@@ -158,7 +184,9 @@ impl Pass<'_> {
             // The command has been applied, so serving the request again now gives its answer.
             Stage::Proposed(index) if self.log.applied() >= index => match open.request {
                 Request::Remove(_) | Request::RemoveJob(..) => Step::End(Response::Removed),
-                Request::AmendExports(_) => Step::End(Response::Confirmed),
+                Request::AmendExports(_) | Request::RecordUsage(_) => {
+                    Step::End(Response::Confirmed)
+                }
                 _ => self.act(open),
             },
             Stage::Watching { job, next_update } => self.watch(job, next_update),
@@ -220,10 +248,18 @@ impl Pass<'_> {
                     Next::Respond(response) => Step::End(response),
                 };
             }
-            Request::Exports | Request::AmendExports(_) if open.user.role != Role::Gateway => {
+            Request::Exports | Request::AmendExports(_) | Request::RecordUsage(_)
+                if open.user.role != Role::Gateway =>
+            {
                 return Step::End(Response::Rejected(
-                    "only a gateway may ask about exports".into(),
+                    "only a gateway may speak for its site".into(),
                 ));
+            }
+            Request::RecordUsage(batches) => {
+                return self.propose(Command::Usage(open.user.site, batches.clone()));
+            }
+            Request::Usage(query) => {
+                return Step::End(Response::Usage(self.catalog().statement(open.user, query)));
             }
             Request::Exports => {
                 let exports = self.catalog().exports().of(open.user.site);
@@ -236,8 +272,23 @@ impl Pass<'_> {
             Request::InputVerified(job, verdict) => {
                 return self.input_verified(open.user, *job, verdict);
             }
-            &Request::FileRead(job, file, digest) => {
+            &Request::FileTouched(job, file, _)
+                if self.catalog().job(job).is_some_and(|it| it.kept.may_be_mixed(file)) =>
+            {
+                return Step::End(Response::Rejected("an earlier leader has begun it".into()));
+            }
+            &Request::FileRead(job, file, digest) | &Request::FileTouched(job, file, digest) => {
                 return self.file_read(open.user, job, file, digest);
+            }
+            Request::Status(name) | Request::JobRecord(name) if open.user.role == Role::Gateway => {
+                let is_whole = matches!(open.request, Request::JobRecord(_));
+                return Step::End(operations::show(
+                    &self.known,
+                    self.catalog(),
+                    open.user.site,
+                    name,
+                    is_whole,
+                ));
             }
             Request::JobRecord(name) => (name, true),
             Request::Status(name)
@@ -245,6 +296,7 @@ impl Pass<'_> {
             | Request::Cancel(name)
             | Request::CancelJob(name, _)
             | Request::RemoveJob(name, _)
+            | Request::Expire(name, _)
             | Request::Outputs(name)
             | Request::Printed(name)
             | Request::Changes(name)
@@ -260,6 +312,13 @@ impl Pass<'_> {
             (Request::Cancel(_), false) => self.cancel(job),
             (&Request::CancelJob(.., meant), false) if meant == job => self.cancel(job),
             (&Request::RemoveJob(.., meant), _) if meant != job => Step::End(Response::Removed),
+            (Request::Expire(_, time), _) => {
+                let time = time.unwrap_or(Duration::MAX);
+                match self.catalog().job(job).is_some_and(|entry| entry.keep_for == Some(time)) {
+                    true => Step::End(Response::Confirmed),
+                    false => self.propose(Command::KeepFor(job, time)),
+                }
+            }
             (Request::Outputs(_), true) => {
                 let outputs = self.catalog().job(job).and_then(|entry| entry.gang.outputs.clone());
                 Step::End(Response::Outputs(outputs.unwrap_or_default()))
@@ -273,7 +332,10 @@ impl Pass<'_> {
                 Step::End(Response::Printed(printed.unwrap_or_default()))
             }
             (Request::Remove(_) | Request::RemoveJob(..), true) => {
-                self.propose(Command::Remove(job))
+                self.propose(Command::RemoveAll {
+                    jobs: vec![job],
+                    wall_clock: self.environment.wall_clock,
+                })
             }
             (Request::Remove(_) | Request::RemoveJob(..), false) => {
                 Step::End(Response::Rejected(format!("job {name} has not ended: cancel it first")))
@@ -334,13 +396,54 @@ impl Pass<'_> {
     fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>, command: Command) -> Step {
         let catalog = self.catalog();
         let Some(job) = catalog.named(spec.owner, &spec.name) else {
-            return self.admit(open, &spec.work, command);
+            let Environment { voters, rooms, .. } = self.environment;
+            let fits = |proposed_bytes| require_quota(catalog, spec, proposed_bytes, voters, rooms);
+            if let Err(why) = fits(0).and_then(|()| self.require_a_permit(spec)) {
+                return Step::End(Response::Rejected(why));
+            }
+            // It waits and is judged again, since one of those may be an earlier attempt at this job.
+            let proposed = self.proposed_jobs.iter().filter(|job| job.owner == spec.owner);
+            if fits(proposed.map(|job| job.bytes).fold(0, u64::saturating_add)).is_err() {
+                return Step::Stay;
+            }
+            let step = self.admit(open, &spec.work, command);
+            if let Step::Enter(Stage::Proposed(index)) = step {
+                self.proposed_jobs.push(ProposedJob {
+                    index,
+                    owner: spec.owner,
+                    bytes: needed_bytes(&spec.work),
+                });
+            }
+            return step;
         };
         let earlier = &catalog.job(job).expect("it has the name").spec.work;
         Step::End(match difference(earlier, &spec.work) {
             None => self.known.job(catalog, job, false),
             Some(what) => Response::Rejected(different_job(&spec.name, &what)),
         })
+    }
+
+    /// Refuses a job for which its sites' policies will not allow enough cores at any hour.
+    fn require_a_permit(&self, spec: &JobSpec) -> Result<(), String> {
+        let Environment { sites, policies, .. } = self.environment;
+        let (user, needs) = (spec.owner.user(), spec.work.needs());
+        let sites = Vec::from_iter(sites.iter().filter(|&&site| spec.work.allows_site(site)));
+        let wanted = if let Work::Mpi(work) = &spec.work { work.ranks } else { 1 };
+        let cores_each = match needs.cpus {
+            Cpus::Count(count) => u64::from(count.get()) * u64::from(needs.nodes.get()),
+            Cpus::All => 1,
+        };
+        let cores_at =
+            |site| policies.get(site).map_or(u64::MAX, |policy| policy.most_cores(user, *site));
+        let slots =
+            sites.iter().map(|&site| cores_at(site) / cores_each).fold(0, u64::saturating_add);
+        if sites.is_empty() || slots >= wanted.into() {
+            return Ok(());
+        }
+        let sites = Vec::from_iter(sites.iter().map(ToString::to_string)).join(", ");
+        Err(format!(
+            "the policies of {sites} do not let {user} have the cores that this job needs: ask their operators"
+        ))
     }
 
     fn resume(&mut self, open: &Open, resumption: &Resumption) -> Step {

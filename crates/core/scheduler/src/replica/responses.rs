@@ -7,10 +7,11 @@ use gridspan_model::{
     ChunkSet, Digest, JobId, Network, Peer, Role, Site, Time,
     job::Survey,
     membership::Membership,
+    policy::SitePolicy,
     status::{JobRecord, Outcome, Progress},
 };
 
-use super::watchdog::Watchdog;
+use super::{Environment, watchdog::Watchdog};
 use crate::copies::Copies;
 use crate::{
     catalog::{Catalog, Entry},
@@ -30,10 +31,11 @@ pub struct LeaderView<'a> {
     pub scheduler: &'a Scheduler,
     pub network: &'a Network,
     pub watchdog: &'a Watchdog,
-    /// The gateway that holds the authority's key.
+    /// The gateway whose operator gives the orders that hold at every site.
     pub authority: Option<Peer>,
     pub membership: Option<&'a Membership>,
     pub(super) copies: &'a Copies,
+    pub(super) environment: &'a Environment,
 }
 
 impl LeaderView<'_> {
@@ -54,6 +56,7 @@ impl LeaderView<'_> {
             file_digests,
             named_files: entry.kept.named_files.clone(),
             programs,
+            core_seconds: entry.core_seconds(),
             job_record,
         }))
     }
@@ -68,7 +71,7 @@ impl LeaderView<'_> {
             slots: self.scheduler.cores(leader.site),
             busy: self.scheduler.has_share(leader.site) || has_ranks(catalog, leader.site),
         };
-        let own = catalog.jobs().rev().filter(|(_, entry)| entry.belongs_to(user));
+        let own = catalog.jobs_of(user).rev();
         let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
@@ -92,7 +95,7 @@ impl LeaderView<'_> {
             network: self.network.clone(),
             jobs,
             stalled: self.stalled(catalog, user),
-            open_jobs: catalog.open_jobs().count() as u64,
+            open_jobs: catalog.unfinished_count(),
         }))
     }
 
@@ -115,7 +118,12 @@ impl LeaderView<'_> {
 
     fn progress(&self, job: JobId, entry: &Entry) -> Progress {
         let Some(JobRecord { progress, .. }) = self.job_record(job, entry) else {
-            return Progress::default();
+            return Progress {
+                chunks: entry.divisible().map_or(0, |work| work.chunks()),
+                waiting_for: entry.is_in_line.then(|| "its user's earlier jobs".into()),
+                is_queued: entry.is_in_line,
+                ..Progress::default()
+            };
         };
         let stall = self.watchdog.stall(self.now, job, progress).filter(|_| entry.ending.is_none());
         let skipped = match entry.ending.as_ref().map(|ending| &ending.outcome) {
@@ -129,7 +137,24 @@ impl LeaderView<'_> {
         let survey = survey(entry);
         let skipped = survey.map(|it| it.numbers_of(&skipped)).unwrap_or_default();
         let first_nan = survey.zip(progress.first_nan).map(|(it, chunk)| it.number_of(chunk));
-        Progress { stall, computed, saved, skipped, first_nan, ..progress.clone() }
+        let waiting_for = self.why_shut_out(entry).or_else(|| progress.waiting_for.clone());
+        Progress { waiting_for, stall, computed, saved, skipped, first_nan, ..progress.clone() }
+    }
+
+    /// Says so if every site at which the job could run is closed to it just now.
+    fn why_shut_out(&self, entry: &Entry) -> Option<String> {
+        let Environment { sites, policies, wall_clock, .. } = self.environment;
+        let user = entry.spec.owner.user();
+        let is_closed = |site: Site| {
+            let lacks_permit =
+                |policy: &SitePolicy| policy.permit(user, site, *wall_clock).is_none();
+            entry.evicted_from.contains(&site) || policies.get(&site).is_some_and(lacks_permit)
+        };
+        let mut sites =
+            sites.iter().copied().filter(|&site| entry.spec.work.allows_site(site)).peekable();
+        (entry.ending.is_none() && sites.peek().is_some() && sites.all(is_closed)).then(|| {
+            "its sites do not let it run at this hour, or their operators have put it off".into()
+        })
     }
 
     /// The stalled jobs, alarms first. Only a gateway may ask, and it shows each user their own.
@@ -146,7 +171,7 @@ impl LeaderView<'_> {
         stalled
     }
 
-    fn job_record<'a>(&'a self, job: JobId, entry: &'a Entry) -> Option<&'a JobRecord> {
+    pub fn job_record<'a>(&'a self, job: JobId, entry: &'a Entry) -> Option<&'a JobRecord> {
         entry
             .ending
             .as_ref()

@@ -51,6 +51,7 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
         return Some(format!("{} has changed", path.display()));
     }
     now.pins.clone_from(&earlier.pins);
+    now.named.clone_from(&earlier.named);
     now.inherited.clone_from(&earlier.inherited);
     // Hosts come and go, and their exports with them.
     if let (Some(now), Some(earlier)) = (&mut *now.folder, &*earlier.folder) {

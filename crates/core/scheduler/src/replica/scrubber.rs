@@ -9,7 +9,7 @@ use std::{
 use gridspan_consensus::Index;
 use gridspan_model::{JobId, Rate, Time, job::Blob};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Cursor};
 
 /// How long an upload is kept for the job that is about to name it. A blob that is found at a start
 /// gets the same, since it may be one.
@@ -30,7 +30,11 @@ const DROP_AFTER: Duration = Duration::from_secs(5);
 const SCRUB_MBIT: f64 = 16.0;
 const SCRUB_AGE: Duration = Duration::from_secs(30);
 
-/// Nothing here is urgent, and a pass looks at every blob.
+/// A small blob counts as this large, since it costs a seek. Otherwise a long history of small
+/// results would keep the disk busy.
+const SCRUB_LEAST_BYTES: u64 = 64 << 10;
+
+/// Nothing here is urgent.
 const PASS_EVERY: Duration = Duration::from_millis(250);
 
 /// What the blob store tells the scrubber.
@@ -60,18 +64,23 @@ pub enum Effect {
     Drop(Blob),
 }
 
+/// No step looks at every blob, unless the catalog has been replaced.
 #[derive(Default)]
 pub(super) struct Scrubber {
     /// Each with the entry of the log from which on it may have been named.
     named: BTreeMap<Blob, Index>,
+    cursor: Cursor,
     /// Results that the scheduler may be counting on, though the catalog does not name them yet.
     made: BTreeSet<(JobId, Blob)>,
-    /// Kept, but not repaired: the files of checkpoints that are being stored, and reusable
-    /// uploads.
-    spared: BTreeSet<Blob>,
     held: BTreeMap<Blob, Held>,
-    /// When to try next.
-    missing: BTreeMap<Blob, Time>,
+    /// Those that are held and not named.
+    loose: BTreeSet<Blob>,
+    /// Those that are held and not known to be damaged, by when they were last checked.
+    scrub_order: BTreeSet<(Option<Time>, Blob)>,
+    /// Those that are named, and missing or damaged, by the entry that named them.
+    lacking: BTreeSet<(Index, Blob)>,
+    /// When to try to repair each. An item whose blob is no longer lacking is dropped in its turn.
+    repair_order: BTreeSet<(Time, Blob)>,
     repairing: BTreeSet<Blob>,
     applied: Index,
     scrubbing: bool,
@@ -91,16 +100,20 @@ impl Scrubber {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Found(blob) => {
-                self.held.entry(blob).or_default().keep_until = now + UPLOAD_LEASE
+                let held = self.held.get(&blob).copied().unwrap_or_default();
+                self.set_held(blob, Some(Held { keep_until: now + UPLOAD_LEASE, ..held }));
             }
             Event::Leased(blob, lease) => self.hold(now, blob, lease),
             Event::Lost(blob) => {
-                self.held.entry(blob).and_modify(|held| held.damaged = true);
-                self.missing.insert(blob, now);
+                self.set_held(
+                    blob,
+                    self.held.get(&blob).map(|&held| Held { damaged: true, ..held }),
+                );
+                self.repair_order.insert((now, blob));
             }
             Event::Repaired { blob, sound } => {
                 self.repairing.remove(&blob);
-                self.missing.insert(blob, now + REPAIR_AFTER);
+                self.repair_order.insert((now + REPAIR_AFTER, blob));
                 if sound {
                     self.hold(now, blob, DROP_AFTER);
                 }
@@ -108,7 +121,8 @@ impl Scrubber {
             }
             Event::Scrubbed(blob) => {
                 self.scrubbing = false;
-                self.held.entry(blob).and_modify(|held| held.checked_at = Some(now));
+                let held = self.held.get(&blob).map(|&held| Held { checked_at: Some(now), ..held });
+                self.set_held(blob, held);
                 self.scrub(now);
             }
         }
@@ -121,40 +135,61 @@ impl Scrubber {
 
     pub fn follow(&mut self, now: Time, catalog: &Catalog, applied: Index) {
         let first_new = applied.min(self.applied + 1);
-        let since = |blob| (blob, self.named.get(&blob).copied().unwrap_or(first_new));
-        self.named = catalog.blobs().into_iter().map(since).collect();
         self.applied = applied;
-        self.spared = catalog.reusable_uploads();
-        self.spared.extend(catalog.jobs().flat_map(|(_, entry)| entry.gang.drafted()));
-        self.made.retain(|&(job, _)| catalog.job(job).is_some_and(|entry| entry.ending.is_none()));
-        for &blob in self.named.keys().filter(|blob| lacks(&self.held, blob)) {
-            self.missing.entry(blob).or_insert(now + REPAIR_AFTER);
+        let changed = catalog.blobs_changed_since(&mut self.cursor);
+        let all = || self.named.keys().copied().chain(catalog.blobs()).collect();
+        for blob in changed.unwrap_or_else(all) {
+            let mut held = self.held.get(&blob).copied();
+            match (self.named.get(&blob).copied(), catalog.names(&blob)) {
+                (None, true) => {
+                    self.named.insert(blob, first_new);
+                    if held.is_none_or(|held| held.damaged) {
+                        self.repair_order.insert((now + REPAIR_AFTER, blob));
+                    }
+                }
+                (Some(since), false) => {
+                    self.named.remove(&blob);
+                    self.lacking.remove(&(since, blob));
+                    held.iter_mut()
+                        .for_each(|held| held.keep_until = held.keep_until.max(now + DROP_AFTER));
+                }
+                _ => {}
+            }
+            self.set_held(blob, held);
         }
+        self.made.retain(|&(job, _)| catalog.job(job).is_some_and(|entry| entry.ending.is_none()));
     }
 
-    pub fn advance(&mut self, now: Time, in_touch: bool) {
+    pub fn advance(&mut self, now: Time, catalog: &Catalog, in_touch: bool) {
         if now < self.next_pass {
             return;
         }
         // A process that was frozen has an old catalog, whatever leader it remembers.
         let current = in_touch && now - self.next_pass < PASS_EVERY;
         self.next_pass = now + PASS_EVERY;
-        for (blob, held) in &mut self.held {
-            let is_listed = self.named.contains_key(blob) || self.spared.contains(blob);
-            if !current || is_listed || self.made.iter().any(|(_, b)| b == blob) {
+        // Kept, but not repaired: reusable uploads, and the files of checkpoints that are being stored.
+        let mut spared = catalog.reusable_uploads();
+        spared.extend(catalog.active_entries().flat_map(|(_, entry)| entry.gang.drafted()));
+        spared.extend(self.made.iter().map(|&(_, result)| result));
+        let mut expired = Vec::new();
+        for blob in &self.loose {
+            let held = self.held.get_mut(blob).expect("a loose blob is held");
+            if !current || spared.contains(blob) {
                 held.keep_until = held.keep_until.max(now + DROP_AFTER);
             }
+            expired.extend((held.keep_until <= now).then_some(*blob));
         }
-        let expired = self.held.extract_if(.., |_, held| held.keep_until <= now);
-        self.effects.extend(expired.map(|(blob, _)| Effect::Drop(blob)));
+        for blob in expired {
+            self.set_held(blob, None);
+            self.effects.push_back(Effect::Drop(blob));
+        }
         self.repair(now);
         self.scrub(now);
     }
 
     /// The blob store has every blob that the log had named by this entry, and still names.
     pub fn stored_through(&self) -> Index {
-        let lacking = self.named.iter().filter(|(blob, _)| lacks(&self.held, blob));
-        lacking.map(|(_, since)| since.saturating_sub(1)).min().unwrap_or(self.applied)
+        self.lacking.first().map_or(self.applied, |(since, _)| since.saturating_sub(1))
     }
 
     pub fn poll(&mut self) -> Option<Effect> {
@@ -162,34 +197,50 @@ impl Scrubber {
     }
 
     fn hold(&mut self, now: Time, blob: Blob, lease: Duration) {
-        let held = self.held.entry(blob).or_default();
-        let keep_until = held.keep_until.max(now + lease);
-        *held = Held { keep_until, checked_at: Some(now), damaged: false };
+        let earlier = self.held.get(&blob).copied().unwrap_or_default();
+        let keep_until = earlier.keep_until.max(now + lease);
+        self.set_held(blob, Some(Held { keep_until, checked_at: Some(now), damaged: false }));
+    }
+
+    /// Records what is on the disk, and puts the blob in the right sets.
+    fn set_held(&mut self, blob: Blob, held: Option<Held>) {
+        let earlier = match held {
+            Some(held) => self.held.insert(blob, held),
+            None => self.held.remove(&blob),
+        };
+        self.scrub_order.remove(&(earlier.and_then(|earlier| earlier.checked_at), blob));
+        let sound = held.filter(|held| !held.damaged);
+        self.scrub_order.extend(sound.map(|sound| (sound.checked_at, blob)));
+        self.loose.remove(&blob);
+        match (self.named.get(&blob), sound) {
+            (None, _) => self.loose.extend(held.map(|_| blob)),
+            (Some(&since), None) => _ = self.lacking.insert((since, blob)),
+            (Some(&since), Some(_)) => _ = self.lacking.remove(&(since, blob)),
+        }
     }
 
     fn repair(&mut self, now: Time) {
-        self.missing.retain(|blob, _| self.named.contains_key(blob) && lacks(&self.held, blob));
-        for (&blob, _) in self.missing.iter().filter(|&(_, &due)| due <= now) {
-            if self.repairing.len() < REPAIRS_AT_ONCE && self.repairing.insert(blob) {
+        while self.repairing.len() < REPAIRS_AT_ONCE
+            && let Some(&(due, blob)) = self.repair_order.first()
+            && due <= now
+        {
+            self.repair_order.pop_first();
+            let is_lacking =
+                self.named.get(&blob).is_some_and(|&since| self.lacking.contains(&(since, blob)));
+            if is_lacking && self.repairing.insert(blob) {
                 self.effects.push_back(Effect::Repair(blob));
             }
         }
     }
 
     fn scrub(&mut self, now: Time) {
-        let sound = self.held.iter().filter(|(_, held)| !held.damaged);
-        let Some((&blob, held)) = sound.min_by_key(|(_, held)| held.checked_at) else {
-            return;
-        };
-        let due = held.checked_at.is_none_or(|at| now >= self.next_scrub.max(at + SCRUB_AGE));
+        let Some(&(checked_at, blob)) = self.scrub_order.first() else { return };
+        let due = checked_at.is_none_or(|at| now >= self.next_scrub.max(at + SCRUB_AGE));
         if due && !self.scrubbing {
             self.scrubbing = true;
-            self.next_scrub = now + Rate::from_mbit(SCRUB_MBIT).time_for(blob.bytes);
+            self.next_scrub =
+                now + Rate::from_mbit(SCRUB_MBIT).time_for(blob.bytes.max(SCRUB_LEAST_BYTES));
             self.effects.push_back(Effect::Scrub(blob));
         }
     }
-}
-
-fn lacks(held: &BTreeMap<Blob, Held>, blob: &Blob) -> bool {
-    held.get(blob).is_none_or(|held| held.damaged)
 }

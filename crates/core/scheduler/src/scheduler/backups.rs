@@ -13,7 +13,6 @@ use std::{
 
 use gridspan_model::{Chunk, Network, Site, Time, cost::scaled, planted::Bug};
 use gridspan_planner::max_flow;
-use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, share::Share};
 use crate::tuning::{FAR_SOONER, JITTER, LONG_WAIT, SLICE};
@@ -29,7 +28,8 @@ struct Openings {
     transfer: BTreeMap<Site, Duration>,
     /// The chunks that the links must bring here first.
     queued: u64,
-    /// From the decision until the site could start a chunk, and from its end until it is saved.
+    /// From the decision until the site could start a chunk, and from its end until it is saved. A
+    /// copy that wins travels alone, and also splits the block that it came from.
     overhead: Duration,
 }
 
@@ -114,16 +114,12 @@ impl ScheduledJob {
             let time = max_flow(network, source.site, site).time_for(self.chunk_bytes);
             (source.site, if site == source.site { Duration::ZERO } else { time })
         });
-        // A copy that wins travels alone, and cuts the block that it came from into a partial for
-        // each halving of a round.
-        let pieces =
-            if self.output_bytes() < LARGE_BYTES { 0 } else { report.slots.max(1).ilog2() };
         Openings {
             free,
             transfer: transfer.collect(),
             queued: waiting.without(&report.buffered).count(),
             overhead: (JITTER + self.readiness(network, site, share))
-                .saturating_add(share.saving_time.saturating_mul(2 + pieces)),
+                .saturating_add(share.saving_time.saturating_mul(2)),
         }
     }
 

@@ -75,11 +75,12 @@ impl Share {
 impl ScheduledJob {
     /// Takes the shares of the sites that are at fault, and says so once others have done better.
     pub(super) fn set_sites_aside(&mut self, view: View) {
+        let job = self.job();
         let any_proven = self.shares.values().any(|share| share.record() == Record::Proven);
         let mut notes = Vec::new();
         for (&site, share) in &mut self.shares {
             let is_odd = matches!(share.standing, Standing::Odd(_));
-            if is_odd || view.draining.contains(&site) || !self.work.may_reach(view.network, site) {
+            if is_odd || view.is_closed(site, job) || !self.work.may_reach(view.network, site) {
                 share.drain();
                 self.ledger.drain(site);
                 self.failures.able.remove(&site);

@@ -11,9 +11,6 @@ use crate::tuning::{
     INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
 };
 
-/// How many of each site's paces are kept. The next job starts from their median.
-const MOST_PACES: usize = 256;
-
 /// Work is saved once a day even over a link that is all but cut.
 const LONGEST_INTERVAL_S: f64 = 86_400.0;
 
@@ -54,10 +51,6 @@ impl ScheduledJob {
         }
         for (&site, share) in &mut self.shares {
             share.queue.update(&self.ledger.share(site));
-            share.paces.extend(share.report.pace);
-            if share.paces.len() > MOST_PACES {
-                share.paces = share.paces.iter().copied().step_by(2).collect();
-            }
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
         let slots = |(site, share)| (site, self.slots_at(now, &network, site, share, fraction));
@@ -65,6 +58,7 @@ impl ScheduledJob {
             is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
         let problem = Problem {
             is_listed,
+            move_price: self.move_price(),
             network: network.clone().into_owned(),
             link_share: fraction,
             chunk_bytes: self.sent_bytes(),
@@ -86,7 +80,6 @@ impl ScheduledJob {
         view: View,
         asked_at: Time,
         mut plan: Plan,
-        is_listed: bool,
     ) -> bool {
         let unstarted = self.ledger.unstarted();
         let is_able =
@@ -95,10 +88,11 @@ impl ScheduledJob {
             unstarted.within(it.chunks.clone()).map(move |chunks| Move { chunks, ..it })
         });
         let mut moves = moves.collect();
-        self.confirm_moves(now, &mut moves);
         (self.plan, self.planned_at) = (plan, asked_at);
-        let mut moves = if is_listed { moves } else { self.ration_moves(moves) };
+        self.confirm_moves(now, &mut moves);
         self.back_off_moves(now, self.least_guess, &mut moves);
+        let moved = moves.iter().filter(|it| it.from.is_some()).map(|it| it.chunks.clone());
+        self.moved_blocks += self.tree.subtrees(&moved.collect()).len() as u64;
         let any_move = !moves.is_empty();
         for Move { from, to, chunks } in moves {
             if let Some(from) = from {

@@ -21,12 +21,12 @@ use super::{
     inheritance::Inherited,
     job_history::JobHistory,
     ledger::Ledger,
+    moves::FruitlessMoves,
     planning::{Answer, Question},
     reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
     stalls::Stall,
-    thrashing::FruitlessMoves,
 };
 use crate::tuning::{ABSENCE, SLICE};
 use crate::{View, reducer::Inventory};
@@ -122,7 +122,7 @@ impl ScheduledJob {
             spec: spec.clone(),
             tree: work.tree(),
             sources: work.sources(),
-            chunk_bytes: work.mean_chunk_bytes(),
+            chunk_bytes: work.sent_chunk_bytes(),
 
             shares: BTreeMap::new(),
             ledger: Ledger::new(work.chunks()),
@@ -283,7 +283,7 @@ impl ScheduledJob {
         self.ledger.note_replicas(&anywhere, &at_two_sites);
         self.ledger.saved().ranges().for_each(|range| self.preempted.forget(range));
         self.plan_is_stale |=
-            self.inherited.gives_up(now, &anywhere) && self.ledger.stop_awaiting();
+            self.inherited.gives_up(now, &anywhere) && self.ledger.release(&self.inherited.all);
         let whole = inventories
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
@@ -339,9 +339,7 @@ impl ScheduledJob {
     pub(super) fn handle_answer(&mut self, now: Time, view: View, answer: Answer) -> bool {
         let asked_at = self.asked_at.take().expect("only questions are answered");
         let has_news = match answer {
-            Answer::Shares { plan, is_listed } => {
-                self.follow_plan(now, view, asked_at, plan, is_listed)
-            }
+            Answer::Shares(plan) => self.follow_plan(now, view, asked_at, plan),
             Answer::Caches(caches) => self.best_caches.replace(caches).is_none(),
         };
         if has_news {
@@ -373,10 +371,16 @@ impl ScheduledJob {
             }
         }
         let elapsed_s = self.elapsed_s(view);
+        let time_left = Duration::from_secs_f64(self.plan.finish_s);
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
             if share.present && !present {
                 self.ledger.lose(site);
+                share.awaited = share.report.started.clone().with(&share.report.buffered);
+                self.ledger.hold_back(&share.awaited);
+            }
+            if present || !share.is_worth_awaiting(now, time_left, &self.learner.estimate().costs) {
+                self.plan_is_stale |= self.ledger.release(&std::mem::take(&mut share.awaited));
             }
             self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
             self.job_history.note_presence(elapsed_s, site, share.present);
@@ -390,6 +394,8 @@ impl ScheduledJob {
             job: self.job,
             is_stopped: false,
             is_input_touched: false,
+            core_limit: None,
+            is_evicted: false,
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),

@@ -174,6 +174,7 @@ impl ScheduledJob {
         let sites =
             self.shares.iter().map(|(&site, share)| self.site_progress(site, share, forecast_s));
         let progress = Progress {
+            labels: <_>::default(),
             mpi: None,
             reused: self.reused(),
             chunks: self.tree.chunks(),

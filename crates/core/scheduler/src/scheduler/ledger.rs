@@ -8,8 +8,8 @@
 //!
 //! A chunk goes back to `Assigned` if its site loses it, and to `Unassigned` if that site or the
 //! replicas that had it are lost. Plans move only chunks that nobody has started, and whoever starts
-//! a chunk first has it, wherever it was meant to go. An inherited chunk begins as `Awaited`, and
-//! becomes `Kept` or else `Unassigned`.
+//! a chunk first has it, wherever it was meant to go. A chunk is `Awaited` while work
+//! on it may yet turn up: an earlier job's, or that of a site which is out of reach.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use gridspan_model::{Chunk, ChunkSet, Site};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum State {
-    /// Inherited from an earlier job, while the replicas check its partial.
+    /// Kept out of the plans for a while.
     Awaited,
     Unassigned,
     Assigned(Site),
@@ -147,14 +147,14 @@ impl Ledger {
         (0..self.chunks).into()
     }
 
-    /// Keeps these chunks out of all plans, until the replicas have them.
-    pub fn await_inherited(&mut self, chunks: &ChunkSet) {
+    /// Keeps these chunks out of all plans, until a site or a replica has them or they are released.
+    pub fn hold_back(&mut self, chunks: &ChunkSet) {
         self.change(chunks, |state| (state == State::Unassigned).then_some(State::Awaited));
     }
 
     /// Returns whether any chunk was still awaited.
-    pub fn stop_awaiting(&mut self) -> bool {
-        self.change(&self.all(), |state| (state == State::Awaited).then_some(State::Unassigned))
+    pub fn release(&mut self, chunks: &ChunkSet) -> bool {
+        self.change(chunks, |state| (state == State::Awaited).then_some(State::Unassigned))
     }
 
     /// Follows a plan. Chunks that have started since it was asked for stay where they are.

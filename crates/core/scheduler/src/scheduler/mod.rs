@@ -17,6 +17,7 @@ mod inheritance;
 mod job;
 mod job_history;
 mod ledger;
+mod moves;
 mod paces;
 mod planning;
 mod reducers;
@@ -25,8 +26,6 @@ mod share;
 mod sites;
 mod skips;
 mod stalls;
-mod stealing;
-mod thrashing;
 mod verification;
 mod warming;
 
@@ -44,7 +43,7 @@ use job::ScheduledJob;
 pub use planning::{Answers, Questions};
 use sites::Sites;
 
-use crate::tuning::{REPORT_TIMEOUT, ROUND};
+use crate::tuning::{IDLE_AFTER, REPORT_TIMEOUT, ROUND, SLOW_ROUND};
 use crate::{
     View,
     catalog::{Catalog, Command},
@@ -71,6 +70,11 @@ pub(crate) struct Scheduler {
     last_round: Time,
     next_round: Time,
     next_credits: Time,
+    /// When there last was a job or other news for the gateways, and when they were last told.
+    busy_at: Time,
+    directed_at: Time,
+    /// How many members were in reach then.
+    directed_members: usize,
     sites: Sites,
     selection: reducers::ReducerSelection,
     jobs: BTreeMap<JobId, ScheduledJob>,
@@ -90,6 +94,9 @@ impl Scheduler {
             first_own_job: None,
             last_round: now,
             next_round: now,
+            busy_at: now,
+            directed_at: now,
+            directed_members: 0,
             next_credits: now + credits::INTERVAL,
             sites: Sites::new(now),
             selection: reducers::ReducerSelection::default(),
@@ -183,6 +190,7 @@ impl Scheduler {
             above.any(|run| run.can_use_slots(view, &self.sites))
         };
         let steps = self.gangs.advance(now, view, is_outranked);
+        let has_gang_news = self.gangs.take_news();
         self.effects.extend(steps.into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.elect(now, view).into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.count_nodes(now, view.catalog).map(Effect::Propose));
@@ -196,6 +204,19 @@ impl Scheduler {
             let salvaged =
                 self.salvages.advance(now, view, reducer, &self.selection.reducers.needed);
             self.effects.extend(salvaged.into_iter().map(Effect::Propose));
+            let members = view.network.reachable.len();
+            let has_jobs = view.catalog.open_jobs().next().is_some()
+                || view.catalog.salvaging_jobs().next().is_some();
+            if std::mem::replace(&mut self.directed_members, members) != members || news || has_jobs
+            {
+                self.busy_at = now;
+            }
+            // An idle consortium's directives only repeat each other.
+            if now - self.busy_at < IDLE_AFTER || now - self.directed_at >= SLOW_ROUND {
+                self.directed_at = now;
+                self.direct(now, view);
+            }
+        } else if has_gang_news {
             self.direct(now, view);
         }
     }
@@ -222,7 +243,7 @@ impl Scheduler {
                     job < first_own_job,
                 );
                 run.inherited = inheritance::Inherited::new(now, entry);
-                run.ledger.await_inherited(&run.inherited.all);
+                run.ledger.hold_back(&run.inherited.all);
                 let earlier = entry.kept.inheritance.as_ref().map(|it| it.from);
                 run.failures.has_waited_in_vain = earlier
                     .is_some_and(|it| self.waited_in_vain.contains(&it))
@@ -321,10 +342,12 @@ impl Scheduler {
         let leads = leadership.is_some_and(|leadership| leadership.gateway == gateway);
         let jobs = self.jobs.values().filter(|run| leads && run.is_admitted());
         let directives = jobs.map(|run| {
-            let mut directive =
-                run.directive_for(gateway.site, self.sites.needs_spec(now, gateway, run.job()));
+            let (site, job) = (gateway.site, run.job());
+            let mut directive = run.directive_for(site, self.sites.needs_spec(now, gateway, job));
             directive.is_input_touched =
-                view.catalog.job(run.job()).is_some_and(|it| it.kept.is_input_touched);
+                view.catalog.job(job).is_some_and(|it| it.kept.is_input_touched);
+            directive.core_limit = view.core_limit(site, job);
+            directive.is_evicted = view.has_evicted(site, job);
             directive
         });
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();

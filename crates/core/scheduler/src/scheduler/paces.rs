@@ -6,6 +6,7 @@ use gridspan_model::{
     Site,
     cost::{Costs, Measurements, Pace},
 };
+use gridspan_planner::speeds;
 use gridspan_protocol::message::Straggler;
 
 use super::{job::ScheduledJob, share::Share};
@@ -15,13 +16,6 @@ impl Share {
     /// What its own chunks have shown, if any has ended.
     fn measured_pace(&self) -> Option<Pace> {
         self.report.pace.or(self.report.early_pace)
-    }
-
-    /// The median of its paces at the job's plans. With few rounds the last is the best informed.
-    fn usual_pace(&self, has_few_rounds: bool) -> Option<Pace> {
-        let mut paces = if has_few_rounds { Vec::new() } else { self.paces.clone() };
-        paces.sort_by_key(|pace| pace.mean);
-        paces.get(paces.len() / 2).copied().or(self.measured_pace())
     }
 }
 
@@ -108,13 +102,20 @@ impl ScheduledJob {
     /// Every site's pace, also where the site was left idle or its chunks were overtaken.
     fn paces_to_remember(&self) -> BTreeMap<Site, Pace> {
         let mut paces = self.earlier.as_ref().map(|it| it.paces.clone()).unwrap_or_default();
-        let measured = self
-            .shares
-            .iter()
-            .filter_map(|(&site, share)| Some((site, share.usual_pace(self.has_few_rounds())?)));
-        paces.extend(measured);
+        paces
+            .extend(self.shares.iter().filter_map(|(&site, it)| Some((site, it.measured_pace()?))));
         if !self.has_few_rounds() {
             return paces;
+        }
+        // In a single round a slow site ends only its short chunks, so their times would flatter it.
+        if self.tree.chunks() > self.slots() {
+            let times = self.shares.iter().flat_map(|(&site, share)| {
+                share.times.iter().map(move |(&chunk, &took)| (chunk, site, took))
+            });
+            let mut times = Vec::from_iter(times);
+            times.sort();
+            let means = speeds::paces(&times, &self.learner.estimate().costs);
+            paces.extend(means.into_iter().map(|(site, mean)| (site, Pace { mean, slow: mean })));
         }
         // Where most chunks were overtaken, each has its cost from the site that ended it, and so
         // shows how slow this one is at least. But it may only have hung, and must not be shut out.

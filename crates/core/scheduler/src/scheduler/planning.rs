@@ -33,7 +33,7 @@ pub(super) enum Question {
 
 #[derive(Clone, Debug)]
 pub(super) enum Answer {
-    Shares { plan: Plan, is_listed: bool },
+    Shares(Plan),
     Caches(BTreeMap<Site, ChunkSet>),
 }
 
@@ -41,9 +41,7 @@ impl Questions {
     /// It may take seconds.
     pub fn answer(self) -> Answers {
         let answer = |question| match question {
-            Question::Shares { problem, guess_s } => {
-                Answer::Shares { plan: problem.solve(guess_s), is_listed: problem.is_listed }
-            }
+            Question::Shares { problem, guess_s } => Answer::Shares(problem.solve(guess_s)),
             Question::Caches(next_job) => Answer::Caches(next_job.best_caches()),
         };
         let of_jobs = self.of_jobs.into_iter().map(|(job, question)| (job, answer(question)));
@@ -55,7 +53,7 @@ impl Answers {
     /// The work that the plans took, in the planner's units. The simulator charges time for it.
     pub fn effort(&self) -> f64 {
         let efforts = self.of_jobs.iter().map(|(_, answer)| match answer {
-            Answer::Shares { plan, .. } => plan.effort,
+            Answer::Shares(plan) => plan.effort,
             Answer::Caches(_) => 0.0,
         });
         efforts.sum()

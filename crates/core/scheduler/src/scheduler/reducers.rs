@@ -8,7 +8,7 @@ use std::{
 use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
 
 use crate::tuning::SLOW;
-use crate::{View, reducer::Inventory};
+use crate::{View, reducer::Inventory, routes::has_busy_links};
 use gridspan_protocol::message::Reducers;
 
 /// How often the flows from the sites to the replicas are worked out again.
@@ -27,6 +27,8 @@ pub struct ReducerSelection {
     flows: BTreeMap<(Site, Site), Rate>,
     /// From each site to each other.
     round_trips: BTreeMap<Site, BTreeMap<Site, Duration>>,
+    /// The replicas' sites whose links are full, such as the survey's.
+    busy_sites: BTreeSet<Site>,
     next_flows: Time,
     /// It is remembered while a save is stuck.
     collector: Option<Peer>,
@@ -47,6 +49,8 @@ impl ReducerSelection {
             self.next_flows = now + FLOW_INTERVAL;
             let flow =
                 |(from, to)| ((from, to), gridspan_planner::max_flow(view.network, from, to));
+            let sites = view.voters.iter().map(|voter| voter.site);
+            self.busy_sites = sites.filter(|&site| has_busy_links(view.network, site)).collect();
             self.flows = pairs.map(flow).collect();
             self.round_trips = senders.map(|site| (site, view.network.round_trips(site))).collect();
         }
@@ -83,12 +87,14 @@ impl ReducerSelection {
     }
 
     /// The reducers in the order in which `site` should try them with partials of this size: its
-    /// own, and then by how soon all would have a copy. The nearest may have a thin way out.
+    /// own, and then by how soon all would have a copy. The nearest may have a thin way out. One
+    /// whose links are full comes last, since passing the partials on would hold up its chunks.
     pub fn for_site(&self, site: Site, bytes: u64) -> Reducers {
         let mut reducers = self.reducers.clone();
         reducers.needed.sort_by_key(|first| {
             let spreading = self.spreading_time(first, &self.reducers.needed, bytes);
-            (first.site != site, self.transfer_time(site, first, bytes) + spreading)
+            let time = self.transfer_time(site, first, bytes) + spreading;
+            (first.site != site, self.busy_sites.contains(&first.site), time)
         });
         reducers
     }

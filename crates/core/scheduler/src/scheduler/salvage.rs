@@ -61,7 +61,12 @@ impl Salvages {
                 && now >= salvage.next_proposal
             {
                 salvage.next_proposal = now + SLOW_ROUND;
-                commands.push(Command::Salvaged { job, chunks: anywhere.count() });
+                let bytes = inventories.iter().map(|(_, inventory)| inventory.holding.bytes).max();
+                commands.push(Command::Salvaged {
+                    job,
+                    chunks: anywhere.count(),
+                    bytes: bytes.unwrap_or(0),
+                });
             }
             self.0.insert(job, salvage);
         }

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Chunk, ChunkSet, Time, cost::Pace};
+use gridspan_model::{Chunk, ChunkSet, Time, cost::Costs};
 use gridspan_planner::ChunkQueue;
 use gridspan_protocol::message::{Clearance, JobReport, Outputs};
 
 use super::cross_check::Standing;
+use crate::tuning::AVERAGING_ROUNDS;
 
 /// One site's part in one job.
 #[derive(Default)]
@@ -26,8 +27,8 @@ pub struct Share {
     pub least_early_chunks: u64,
     /// Since when every plan has wanted to take chunks from it.
     pub late_since: Option<Time>,
-    /// Its pace at each of the plans, thinned.
-    pub paces: Vec<Pace>,
+    /// While it is out of reach: the chunks that it had started or fetched, which no other site gets yet.
+    pub awaited: ChunkSet,
     /// How long each of its chunks took, in a job of few.
     pub times: BTreeMap<Chunk, Duration>,
     /// How old each of its stragglers was last seen to be, in such a job.
@@ -48,6 +49,16 @@ impl Share {
     /// How many chunks its nodes are running or have queued. An absent site's count as lost.
     pub fn dispatched(&self) -> u64 {
         if self.present { self.report.dispatched } else { 0 }
+    }
+
+    /// A site that is cut off goes on computing, and the other sites lose nothing by doing other chunks
+    /// first. So it is awaited until it has been away for as long as the job has left, or until its
+    /// costliest chunk would fall into the job's last rounds.
+    pub fn is_worth_awaiting(&self, now: Time, time_left: Duration, costs: &Costs) -> bool {
+        let stretches = self.awaited.ranges().flat_map(|range| costs.within(range));
+        let cost = stretches.map(|(_, cost)| cost).fold(0.0, f64::max);
+        let last_rounds = self.report.pace.map(|pace| pace.scaled(cost).slow * AVERAGING_ROUNDS);
+        last_rounds.is_some_and(|time| time.max(now - self.reported_at) < time_left)
     }
 
     /// Leaves the plan no slots to count on.
@@ -71,7 +82,7 @@ impl Share {
 
     /// Forgets the site's work, and how fast it seemed.
     pub fn drop_work(&mut self) {
-        (self.outputs, self.computed, self.paces) = Default::default();
+        (self.outputs, self.computed) = Default::default();
         self.times.clear();
         strike_work(&mut self.report);
     }

@@ -20,7 +20,7 @@ impl ScheduledJob {
     /// A job is stalled if it runs nothing because its input or its files cannot be had. One that
     /// only waits for its turn is not.
     pub(super) fn note_stall(&mut self, now: Time, site_cores: &BTreeMap<Site, u64>) {
-        self.move_tasks_to_a_live_site(site_cores);
+        self.move_source_to_a_live_site(site_cores);
         let mut lost = self.sources.iter().filter(|source| !site_cores.contains_key(&source.site));
         let lost =
             lost.find(|source| !source.chunks.shared_with(&self.ledger.unstarted()).is_empty());
@@ -42,9 +42,9 @@ impl ScheduledJob {
                 && sites.have_nodes_for(view, &self.work.needs)
     }
 
-    /// The plan wants a source for every chunk. For tasks with no input, any site will do.
-    fn move_tasks_to_a_live_site(&mut self, site_cores: &BTreeMap<Site, u64>) {
-        if *self.work.survey.has_no_input
+    /// The plan wants a source for every chunk. For tasks or a saved result, any site will do.
+    fn move_source_to_a_live_site(&mut self, site_cores: &BTreeMap<Site, u64>) {
+        if self.work.survey.is_everywhere()
             && let Some(&live) = site_cores.keys().next()
         {
             let lost = self.sources.iter_mut().filter(|it| !site_cores.contains_key(&it.site));

@@ -30,7 +30,7 @@ pub(super) fn judge(
     if let Some(why) = &kept.misfit {
         return Verdict::Changed(why.clone());
     }
-    if !kept.verifies_input(work) || *work.survey.has_no_input || Bug::StaleCache.is_planted() {
+    if !kept.verifies_input(work) || work.survey.is_everywhere() || Bug::StaleCache.is_planted() {
         return Verdict::Sound;
     }
     if let Some(site) = work.survey.holders().find(|site| !kept.verified.contains_key(site)) {

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -67,27 +67,6 @@ pub async fn fetch_files(
         fetched.push(FetchedFile { place, path: copy, blob: file.blob });
     }
     Ok((words, fetched))
-}
-
-/// A file that was not sent may be missing here, which a program notices. It may not be another
-/// file.
-pub async fn require_users_files(launcher: &RankLauncher) -> Result<()> {
-    let work = &launcher.spec.work;
-    let is_at_home = work.origin().is_none_or(|site| site == launcher.site());
-    for (path, pin) in work.pins.iter().filter(|(path, _)| path.is_absolute()) {
-        let Ok(found) = launcher.view()?.resolve(path) else { continue };
-        let Ok(metadata) = found.metadata() else { continue };
-        // Ranks on other nodes may be writing to it already.
-        let is_users_own = metadata.ino() == pin.inode
-            && (is_at_home || gridspan_storage::exports::stamp(&metadata) == pin.stamp);
-        ensure!(
-            is_users_own || holds(found, pin.blob).await,
-            "{} is another file at {} than yours: leave that site out with --sites",
-            path.display(),
-            launcher.site()
-        );
-    }
-    Ok(())
 }
 
 async fn holds(path: PathBuf, blob: Blob) -> bool {

@@ -7,6 +7,7 @@ mod fetched;
 mod folder;
 mod in_place;
 mod listing;
+mod named;
 mod node;
 #[cfg(feature = "planted")]
 mod planted;
@@ -86,6 +87,7 @@ struct RankLauncher {
     software: OnceLock<BackgroundDrop<Unpacked>>,
     /// The shared folder, once it is being mounted.
     folder: OnceLock<Arc<folder::Folder>>,
+    named: named::Named,
     flushes: Flushes,
     /// What each rank has said in `MPI_Finalize`.
     waiting: Mutex<BTreeMap<Rank, Waiting>>,
@@ -207,6 +209,7 @@ impl RankLauncher {
             fetched: OnceLock::new(),
             software: OnceLock::new(),
             folder: OnceLock::new(),
+            named: <_>::default(),
             flushes: Flushes::default(),
             waiting: Mutex::default(),
             input: sync::SetOnce::new(),

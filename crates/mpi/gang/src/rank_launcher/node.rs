@@ -8,10 +8,11 @@ use gridspan_executor::{
     sandbox::{Isolation, Policy},
 };
 use gridspan_launcher::Interconnect;
-use gridspan_model::{Capacity, Site, User, ports::Ports};
+use gridspan_model::{Capacity, JobId, Site, User, ports::Ports};
 use gridspan_protocol::{
     call::{Call, Machine},
     message::Hello,
+    recovery::Installation,
 };
 use gridspan_software::Store;
 use gridspan_transport::Stream;
@@ -47,6 +48,9 @@ pub trait Services: Send + Sync {
     /// The host's unpacked software.
     fn software(&self) -> Store;
 
+    /// Whether the log lets the job use these files. It waits for as long as nobody answers.
+    fn admit(&self, job: JobId, found: Installation) -> BoxFuture<'_, bool>;
+
     fn readers(&self) -> &Readers;
 
     /// Stops the kernels that wait for work, where those could reach the ranks.
@@ -54,6 +58,9 @@ pub trait Services: Send + Sync {
 
     /// Whether a full disk explains this error, or any failure of a program just now.
     fn is_disk_full<'a>(&'a self, error: Option<&'a anyhow::Error>) -> BoxFuture<'a, bool>;
+
+    /// Books this much of the node to the job, until the future is dropped.
+    fn count_time(&self, job: JobId, held: Capacity) -> BoxFuture<'static, ()>;
 
     /// The node takes no work until its disk has room.
     fn cordon(&self);

@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use gridspan_model::mpi::Abi;
-use gridspan_rank::libraries::{ENVIRONMENT_MARKS, library_of_environment};
+use gridspan_model::{folder::ENVIRONMENT_MARKS, mpi::Abi};
+use gridspan_rank::libraries::library_of_environment;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{RankLauncher, folder::Resolved};

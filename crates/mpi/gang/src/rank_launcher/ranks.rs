@@ -125,6 +125,9 @@ async fn run_ranks<'a>(
         tasks.push(supervise(launcher, rank, process));
         launcher.spawn(answering);
     }
+    let count_time = |_| launcher.node.services.count_time(launcher.gang.job, launcher.demand());
+    let counting = futures::future::join_all((0..launcher.spec.slots).map(count_time));
+    let counting = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(counting));
     let stages = launcher.spec.ranks.keys().map(|&rank| (rank, Stage::Started)).collect();
     let mut ranks = LocalRanks { launcher, stages, waiting: VecDeque::new(), absent: None };
     while ranks.stages.values().any(|&stage| stage != Stage::Exited) {
@@ -142,6 +145,7 @@ async fn run_ranks<'a>(
         }
         ranks.check_all_called_init().await;
     }
+    drop(counting);
     launcher.publish_files().await;
     let waiting = lock(&launcher.waiting).values().copied().sum();
     launcher.say(FromRankLauncher::Finished(waiting)).await;

@@ -22,6 +22,7 @@ use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 use super::{
     RankLauncher,
     listing::{Files, files_under},
+    named::{self, Stage},
     private,
 };
 use crate::{
@@ -143,6 +144,8 @@ async fn contents(launcher: &Arc<RankLauncher>, file_set: FileSet) -> Result<Con
         FileSet::Checkpoint(number) => list_checkpoint(&launcher.snapshots, number)?,
         FileSet::Outputs | FileSet::Printed => Folders::new(),
     };
+    let stage = if file_set == FileSet::Outputs { Stage::Ended } else { Stage::Running };
+    named::check(launcher, stage).await?;
     let inspected = launcher.clone();
     let unsaved = spawn_blocking(move || private::unsaved(&inspected)).await?;
     let (mut contents, spec) =

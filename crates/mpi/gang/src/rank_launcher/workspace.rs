@@ -26,9 +26,10 @@ use tokio::task::spawn_blocking;
 
 use super::{
     RankLauncher,
-    fetched::{fetch_files, link, require_users_files, restore_checkpoint},
+    fetched::{fetch_files, link, restore_checkpoint},
     folder::Folder,
     in_place,
+    named::{self, Stage},
     private::PrivateFolders,
     program::Program,
     service,
@@ -85,7 +86,14 @@ impl Workspace {
         let first = *launcher.spec.ranks.keys().next().context("a rank launcher has no ranks")?;
         let directory = directory_of(launcher, first);
         let (mut words, fetched) = fetch_files(launcher, &directory).await?;
-        require_users_files(launcher).await?;
+        named::check(launcher, Stage::Starting).await?;
+        // A job that is bound to fail should not run until its first checkpoint.
+        let checking = launcher.clone();
+        launcher.spawn(async move {
+            if let Err(error) = named::check(&checking, Stage::Running).await {
+                checking.give_up(error).await;
+            }
+        });
         restore_checkpoint(launcher).await?;
         let mut environment = environment(launcher)?;
         if work.folder.as_ref().is_some_and(|folder| !folder.is_copied()) {

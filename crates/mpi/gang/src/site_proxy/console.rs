@@ -38,7 +38,15 @@ pub struct Terminal {
     extent: watch::Sender<Extent>,
     /// The stream's latest mark.
     mark: std::sync::Mutex<Checkpoints>,
+    pub(super) progress: std::sync::Mutex<Progress>,
     pub(super) input: input::Input,
+}
+
+/// The latest checkpoints that this site has listed, and that its ranks have taken.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub listed: u64,
+    pub taken: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,8 +58,8 @@ struct Extent {
 impl Terminal {
     pub fn new(folder: &Path) -> io::Result<Self> {
         let spool = tempfile::tempfile_in(folder)?;
-        let (segments, listing, extent, mark, input) = Default::default();
-        Ok(Self { spool, segments, listing, extent, mark, input })
+        let (segments, listing, extent, mark, progress, input) = Default::default();
+        Ok(Self { spool, segments, listing, extent, mark, progress, input })
     }
 
     fn append(&self, record: &[u8]) -> io::Result<()> {
@@ -69,8 +77,7 @@ impl Terminal {
     fn append_output(&self, taken: Checkpoints, bytes: &[u8]) -> io::Result<()> {
         let mut mark = lock(&self.mark);
         if *mark != taken {
-            let number = Vec::from_iter(taken.into_iter().flat_map(u64::to_le_bytes));
-            self.append(&Printed::encode(RecordKind::Mark, &number))?;
+            self.append(&Printed::encode(RecordKind::Mark, &taken.encode()))?;
             *mark = taken;
         }
         self.append(&Printed::encode(RecordKind::Output, bytes))
@@ -122,7 +129,10 @@ impl SiteProxy {
     /// Output is never dropped: too much of it fails the job, and a disk's fault restarts it.
     pub(super) fn print(&self, node: NodeId, stream: protocol::Stream, bytes: &[u8]) {
         let appended = match stream {
-            protocol::Stream::Output(taken) => self.terminal.append_output(taken, bytes),
+            protocol::Stream::Output(taken) => {
+                let taken = taken.map_or_else(|| self.rank_0s_checkpoints(), Checkpoints::Own);
+                self.terminal.append_output(taken, bytes)
+            }
             protocol::Stream::Error => {
                 self.terminal.append(&Printed::encode(RecordKind::Error, bytes))
             }
@@ -134,6 +144,12 @@ impl SiteProxy {
         let message = format!("the ranks at {} have printed over 4 GiB", self.me().site);
         let failure = Failure { at: Duration::ZERO, exit_code: 1, message };
         self.note(Event::Said(node, FromRankLauncher::Failed(failure)));
+    }
+
+    fn rank_0s_checkpoints(&self) -> Checkpoints {
+        let Progress { listed, taken } = *lock(&self.terminal.progress);
+        let heard = self.folder.as_ref().map_or(taken, |folder| folder.points_heard_of());
+        Checkpoints::Rank0s { listed, heard: heard.max(listed) }
     }
 
     pub(super) fn note_input(&self, receipt: Receipt) -> io::Result<()> {

@@ -14,7 +14,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::{SiteProxy, event::Event};
-use crate::{protocol::Contribution, pump::take_up};
+use crate::protocol::Contribution;
 
 /// The open fences of a gang, with the contributions that have reached this site.
 pub struct Fences {
@@ -98,7 +98,9 @@ pub async fn receive(proxy: &SiteProxy, from: Peer, mut stream: Stream) -> io::R
     loop {
         match wire::read::<Contribution>(&mut stream).await {
             Ok(contribution) => {
-                proxy.folder.iter().for_each(|it| take_up(&it.known, &contribution.clock));
+                if let Some(folder) = &proxy.folder {
+                    folder.hear_of(&contribution.clock).await;
+                }
                 proxy.note(Event::Shared(from, contribution))
             }
             Err(error) => break proxy.lose_path(from, Err(error)),

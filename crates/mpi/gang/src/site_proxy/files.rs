@@ -15,18 +15,17 @@ use tempfile::NamedTempFile;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::{self, Semaphore},
+    time::Instant,
 };
 
 use super::{SiteProxy, event::Event, folder};
-use crate::{lock, mux::Channel, protocol::ChannelToLauncher, transfer};
+use crate::{lock, mux::Channel, protocol::ChannelToLauncher, retry::retry_if, transfer};
 
 /// Enough to hide the round trips when there are many small files.
 const FILES_AT_ONCE: usize = 64;
 
 /// The log names the files before they are stored. This only covers a replica that lags behind it.
 const LEASE: Duration = Duration::from_secs(10);
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A rank launcher that is frozen is given up by its heartbeat, not here.
 const NO_LIMIT: Duration = Duration::MAX;
@@ -123,6 +122,9 @@ pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Conten
         tokio::task::spawn_blocking(move || reader.terminal.list(reader.services.scratch()));
     proxy.note(match segments.await.map_err(io::Error::other).flatten() {
         Ok(segments) => {
+            if let FileSet::Checkpoint(number) = file_set {
+                lock(&proxy.terminal.progress).listed = number;
+            }
             contents.printed.insert((proxy.gang.incarnation, proxy.me().site), segments);
             Event::Listed(file_set, contents)
         }
@@ -187,12 +189,9 @@ where
     F: Future<Output = io::Result<T>>,
 {
     let mut first_failure = None;
-    loop {
-        let outcome = attempt().await;
-        let failing_for = first_failure.get_or_insert_with(tokio::time::Instant::now).elapsed();
-        if outcome.is_ok() || failing_for > proxy.launch.work.outage_limit + RECOVERY_TIME {
-            return outcome;
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
+    let is_patient = |_: &io::Error| {
+        let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
+        failing_for <= proxy.launch.work.outage_limit + RECOVERY_TIME
+    };
+    retry_if(attempt, is_patient).await
 }

@@ -28,6 +28,7 @@ use gridspan_transport::Stream;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::folder::Folder;
 pub use self::services::{Cache, CachedBlock, Services};
 use self::{base::Base, console::Terminal, event::Event, spool::Spool};
 use super::{
@@ -87,6 +88,8 @@ impl SiteProxies {
     ) {
         let (events, inbox) = mpsc::unbounded_channel();
         let earlier = self.0.borrow().values().rfind(|it| it.gang.job == gang.job).cloned();
+        let (user, command) = (launch.owner.user(), launch.work.command.join(" "));
+        tracing::info!(job = %gang.job, %user, command, slots = nodes.len(), "a job's ranks start here");
         let proxy = SiteProxy::new(services.clone(), gang, launch, nodes, events).map(Arc::new);
         if let Ok(proxy) = &proxy {
             base::start(proxy, earlier.as_deref());

@@ -14,6 +14,7 @@ use tokio::{
 
 use super::{SiteProxy, event::Event, files, folder, tunnel};
 use crate::{
+    lock,
     mux::{self, Channel, Incoming},
     protocol::{ChannelToProxy, FromRankLauncher, HEARTBEAT, LaunchSpec, ToRankLauncher},
     transfer::within,
@@ -89,6 +90,10 @@ async fn control(proxy: &SiteProxy, node: NodeId, channel: &mut Channel) -> io::
             match within(patience, wire::read(&mut reader)).await? {
                 FromRankLauncher::Heartbeat => {}
                 FromRankLauncher::Printed { stream, bytes } => proxy.print(node, stream, &bytes),
+                FromRankLauncher::Taken(number) => {
+                    lock(&proxy.terminal.progress).taken = number;
+                    proxy.note(Event::Said(node, FromRankLauncher::Taken(number)))
+                }
                 message => proxy.note(Event::Said(node, message)),
             }
         }

@@ -40,6 +40,9 @@ pub trait Services: Send + Sync {
         lease: Duration,
     ) -> BoxFuture<'a, io::Result<()>>;
 
+    /// Books to the job so many bytes that have come from another site.
+    fn count_wide_area(&self, job: JobId, bytes: u64);
+
     /// Passes the site's status on to the gang scheduler.
     fn report(&self, gang: GangId, status: GangStatus) -> BoxFuture<'_, ()>;
 

@@ -45,7 +45,8 @@ pub async fn deliver(
 }
 
 async fn carry(proxy: &SiteProxy, local: &mut Channel, remote: &mut Stream) -> io::Result<()> {
-    pump(local, remote, proxy.folder.as_ref().map(|it| &it.known)).await
+    let count = |bytes: &[u8]| proxy.services.count_wide_area(proxy.gang.job, bytes.len() as u64);
+    pump(local, &mut tokio_util::io::InspectReader::new(remote, count), proxy.folder.as_ref()).await
 }
 
 /// The rank's end stays open until the job is halted, or the rank would fail as if by its own

@@ -12,27 +12,27 @@ use std::{
     time::Duration,
 };
 
-use gridspan_blob::{Budget, Reservation};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use gridspan_blob::{Budget, DiskThreads, Reservation};
 use gridspan_model::{
-    Digest,
+    Digest, Peer, Priority,
     config::{CacheDisk, Config},
 };
-use gridspan_protocol::cache::{Change, Key, Put, Request, Room, Version};
-use gridspan_transport::{Stream, heartbeat, wire};
-use serde::{Serialize, de::DeserializeOwned};
+use gridspan_protocol::{
+    cache::{Listing, Put, Request},
+    call::{HoldId, Machine},
+    get::{BlobName, Get},
+};
+use gridspan_scheduler::cache::Index;
+use gridspan_transport::{Fabric, Stream, heartbeat::answer_in_bulk};
 use tokio::{
-    io::AsyncReadExt,
     sync::{Notify, watch},
     time::sleep,
 };
 
 use self::disk::Disk;
-pub use self::disk::Writer;
-use crate::{
-    get::{self, Refusal},
-    tasks::blocking,
-    transfer::{self, INTRA_SITE_STALL, within},
-};
+use crate::get::{self, Connections, Refusal};
 
 /// How often a folder that could not be opened is tried again, and a full disk noticed.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
@@ -44,14 +44,14 @@ const MEMORY_BYTES_AN_ENTRY: u64 = 4096;
 /// A fifth of the store's budget, which by default is half of the free disk.
 const PARTS_OF_BUDGET: u64 = 5;
 
-/// Entries that are listed or moved in one message.
-pub const ENTRIES_A_MESSAGE: usize = 8192;
-
 /// The cache folders that this process has.
 pub struct Cache {
     /// `None` until they have first been opened.
     disks: watch::Receiver<Option<Vec<Arc<Disk>>>>,
     folders: Vec<PathBuf>,
+    /// Not the store's, since a cache disk may hang while the data folder is well.
+    threads: Arc<DiskThreads>,
+    connections: Connections,
     /// Asks for the next round of maintenance at once.
     maintenance_due: Arc<Notify>,
     /// Told just before entries are cleared on request.
@@ -89,15 +89,28 @@ impl Cache {
         budget.reserve(budget.total_bytes / PARTS_OF_BUDGET)
     }
 
-    pub fn start(disks: &[CacheDisk], data: &Path, memory_bytes: u64) -> Self {
+    pub fn start(
+        disks: &[CacheDisk],
+        data: &Path,
+        fabric: &Fabric,
+        memory_bytes: u64,
+    ) -> io::Result<Self> {
         let folders: Vec<_> = disks.iter().map(|disk| folder_of(disk, data)).collect();
         let wanted =
             folders.iter().cloned().zip(disks.iter().map(CacheDisk::quota_bytes)).collect();
         let most_entries = (memory_bytes / MEMORY_BYTES_AN_ENTRY) as usize / disks.len().max(1);
         let (sender, disks) = watch::channel(None);
         let maintenance_due = Arc::<Notify>::default();
-        tokio::spawn(maintain(wanted, most_entries, sender, maintenance_due.clone()));
-        Self { disks, folders, maintenance_due, cleared: Arc::default() }
+        let threads = Arc::new(DiskThreads::new()?);
+        tokio::spawn(maintain(
+            wanted,
+            most_entries,
+            threads.clone(),
+            sender,
+            maintenance_due.clone(),
+        ));
+        let connections = Connections::new(fabric);
+        Ok(Self { disks, folders, threads, connections, maintenance_due, cleared: Arc::default() })
     }
 
     pub fn folders(&self) -> &[PathBuf] {
@@ -110,7 +123,14 @@ impl Cache {
     ) -> T {
         let mut disks = self.disks.clone();
         let disks = disks.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        blocking(move || act(&disks.unwrap_or_default())).await
+        self.threads.run(move || act(&disks.unwrap_or_default())).await
+    }
+
+    async fn with_each_index<T: Send + 'static>(
+        &self,
+        act: impl Fn(&mut Index) -> T + Send + 'static,
+    ) -> Vec<T> {
+        self.with_disks(move |disks| disks.iter().map(|disk| disk.with(&act)).collect()).await
     }
 
     /// Otherwise a job that begins just after a folder was removed would leave nothing cached.
@@ -124,57 +144,36 @@ impl Cache {
     }
 
     /// Answers one request. The stream may carry another call afterwards.
-    pub async fn serve(&self, request: Request, stream: &mut Stream) -> io::Result<()> {
+    pub async fn serve(
+        &self,
+        caller: Peer,
+        request: Request,
+        stream: &mut Stream,
+    ) -> io::Result<()> {
         match request {
-            Request::List { files, in_use } => {
-                self.remake_removed_folders().await;
-                let listing = self.with_disks(move |disks| {
-                    let room: Room = disks.iter().map(|it| it.with(|it| it.room(&in_use))).sum();
-                    let lists = disks.iter().flat_map(|it| it.with(|it| it.list(files.as_deref())));
-                    (room, lists.collect::<Vec<(Key, Version)>>())
-                });
-                let (room, entries) = listing.await;
-                reply(stream, &room).await?;
-                send_list(stream, &entries).await
-            }
-            Request::Files { bytes } => {
-                let files = self.with_disks(move |disks| {
-                    Vec::from_iter(disks.iter().flat_map(|it| it.with(|it| it.files(bytes))))
-                });
-                reply(stream, &files.await).await
-            }
-            Request::Use(dataset, keys) => {
-                let change = Change::Use(dataset, keys);
-                let apply = move |disk: &Arc<Disk>| disk.with(|it| it.apply(change.clone()));
-                reply(stream, &self.with_disks(|disks| disks.iter().for_each(apply)).await).await
-            }
-            Request::Similar(dataset) => {
-                let alike = move |disk: &Arc<Disk>| disk.with(|it| it.alike(&dataset));
-                let all = self.with_disks(|disks| Vec::from_iter(disks.iter().flat_map(alike)));
-                reply(stream, &all.await).await
-            }
-            Request::Members(ids) => {
-                let members = move |disk: &Arc<Disk>| {
-                    disk.with(|it| Vec::from_iter(ids.iter().flat_map(|&id| it.members(id))))
+            Request::List { changes, selection, in_use } => {
+                let list = move |index: &mut Index| {
+                    changes.iter().for_each(|change| index.apply(change.clone()));
+                    index.list(&selection, &in_use)
                 };
-                let all = self.with_disks(|it| Vec::from_iter(it.iter().flat_map(members))).await;
-                send_list(stream, &all).await
+                let listing = async {
+                    self.remake_removed_folders().await;
+                    self.with_each_index(list).await.into_iter().sum::<Listing>()
+                };
+                answer_in_bulk(stream, listing).await
             }
             Request::Rename(old, put) => {
-                let rename = move |disk: &Arc<Disk>| disk.with(|it| it.rename(old, &put));
-                reply(stream, &self.with_disks(|disks| disks.iter().for_each(rename)).await).await
-            }
-            Request::Remove(keys) => {
-                let remove = move |disk: &Arc<Disk>| {
-                    disk.with(|it| keys.iter().for_each(|&key| it.apply(Change::Remove(key))));
-                };
-                reply(stream, &self.with_disks(|disks| disks.iter().for_each(remove)).await).await
+                let rename = self.with_each_index(move |index| index.rename(old, &put));
+                answer_in_bulk(stream, async { drop(rename.await) }).await
             }
             Request::Check(key) => {
                 let check = self.with_disks(move |disks| disks.iter().find_map(|it| it.check(key)));
-                heartbeat::answer(stream, check).await
+                answer_in_bulk(stream, check).await
             }
-            Request::Put(put) => self.receive(put, stream).await,
+            Request::Put(put, id) => {
+                let pull = async { self.pull(put, caller, id).await.map_err(|it| it.to_string()) };
+                answer_in_bulk(stream, pull).await
+            }
             Request::Usage { clear } => {
                 clear.iter().for_each(|_| self.cleared.notify_one());
                 let usage = self.with_disks(move |disks| {
@@ -183,7 +182,7 @@ impl Cache {
                     }
                     Vec::from_iter(disks.iter().map(|disk| disk.usage()))
                 });
-                heartbeat::answer(stream, usage).await
+                answer_in_bulk(stream, usage).await
             }
         }
     }
@@ -205,58 +204,40 @@ impl Cache {
                 return Ok(());
             }
             let next = move || reader.step(&mut step).map(|is_last| (reader, step, is_last));
-            (reader, step, is_last) = blocking(next).await?;
+            (reader, step, is_last) = self.threads.run(next).await?;
         }
     }
 
-    /// Begins an entry on the disk that has it already, or else on the one with most room. `None`
-    /// if none has room.
-    pub async fn begin(&self, put: Put) -> Option<Writer> {
-        self.with_disks(move |disks| {
+    async fn pull(&self, put: Put, from: Peer, id: HoldId) -> io::Result<bool> {
+        let get = Get::new(BlobName::Held(id), 0..put.bytes);
+        let answer = self.connections.get(Machine::Gateway(from), Priority::Normal, get).await?;
+        let steps = stream::try_unfold(answer, |mut answer| async {
+            Ok(answer.next().await?.map(|bytes| (bytes, answer)))
+        });
+        self.put(put, steps).await
+    }
+
+    /// Writes an entry to the disk that has it already, or else to the one with most room. False if
+    /// none has room.
+    pub async fn put(
+        &self,
+        put: Put,
+        steps: impl futures::Stream<Item = io::Result<Bytes>>,
+    ) -> io::Result<bool> {
+        let begin = self.with_disks(move |disks| {
             let mut disks = disks.to_vec();
             disks.sort_by_cached_key(|disk| {
                 disk.with(|index| (index.get(put.key).is_some(), index.room(&[]).free_bytes))
             });
             disks.iter().rev().find_map(|disk| disk.begin(&put))
-        })
-        .await
+        });
+        let Some(writer) = begin.await else { return Ok(false) };
+        let written = steps.try_fold(writer, |mut writer, bytes| {
+            self.threads.run(move || writer.append(&bytes).map(|()| writer))
+        });
+        let writer = written.await?;
+        self.threads.run(|| writer.finish()).await.map(|()| true)
     }
-
-    async fn receive(&self, put: Put, stream: &mut Stream) -> io::Result<()> {
-        let (bytes, writer) = (put.bytes, self.begin(put).await);
-        reply(stream, &writer.is_some()).await?;
-        let (Some(mut writer), mut buffer) = (writer, Vec::new()) else { return Ok(()) };
-        for step in transfer::steps(0..bytes) {
-            buffer.resize((step.end - step.start) as usize, 0);
-            within(INTRA_SITE_STALL, stream.read_exact(&mut buffer)).await?;
-            (writer, buffer) =
-                blocking(|| writer.append(&buffer).map(|()| (writer, buffer))).await?;
-        }
-        reply(stream, &blocking(|| writer.finish()).await.is_ok()).await
-    }
-}
-
-/// A list of any length travels in several messages, of which the last is empty.
-async fn send_list(stream: &mut Stream, all: &[impl Serialize]) -> io::Result<()> {
-    for some in all.chunks(ENTRIES_A_MESSAGE).chain([&[][..]]) {
-        reply(stream, &some).await?;
-    }
-    Ok(())
-}
-
-pub async fn receive_list<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<Vec<T>> {
-    let mut all = Vec::new();
-    loop {
-        let more: Vec<T> = within(INTRA_SITE_STALL, wire::read(stream)).await?;
-        if more.is_empty() {
-            return Ok(all);
-        }
-        all.extend(more);
-    }
-}
-
-async fn reply(stream: &mut Stream, answer: &impl Serialize) -> io::Result<()> {
-    within(INTRA_SITE_STALL, wire::write(stream, answer)).await
 }
 
 /// A disk that names no folder lies in `data`.
@@ -269,6 +250,7 @@ fn folder_of(disk: &CacheDisk, data: &Path) -> PathBuf {
 async fn maintain(
     wanted: Vec<(PathBuf, Option<u64>)>,
     most_entries: usize,
+    threads: Arc<DiskThreads>,
     sender: watch::Sender<Option<Vec<Arc<Disk>>>>,
     due: Arc<Notify>,
 ) {
@@ -290,7 +272,7 @@ async fn maintain(
             }
             disks
         };
-        sender.send_replace(Some(blocking(round).await));
+        sender.send_replace(Some(threads.run(round).await));
         if is_off {
             return sender.closed().await;
         }

@@ -185,6 +185,8 @@ async fn visit(context: Arc<Context>, neighbour: Neighbour, address: Option<Sock
     if record.confirm(HostPart::NodeNetwork, is_cut_off).is_some() {
         record.sick.push((HostPart::NodeNetwork, true));
     }
+    // A visit that could not tell does not end a suspicion. On a busy processor most cannot.
+    let Some(has_slow_cable) = has_slow_cable else { return };
     // A quick ping to somebody else since then shows that this end is not the slow one.
     let slow_since = record.confirm(HostPart::Cable, has_slow_cable);
     if slow_since.is_some() && last_quick_ping > slow_since {
@@ -201,12 +203,12 @@ impl Record {
     }
 }
 
-/// Returns the neighbour's answer, and whether the way to it is slow.
+/// Returns the neighbour's answer, and whether the way to it is slow, if that can be told.
 async fn examine(
     context: &Context,
     neighbour: Neighbour,
     address: Option<SocketAddr>,
-) -> io::Result<(Examination, bool)> {
+) -> io::Result<(Examination, Option<bool>)> {
     let fabric = &context.fabric;
     let call = async {
         match (neighbour, address) {
@@ -227,41 +229,47 @@ async fn examine(
     let mut stream = within(DIAL_TIME, call).await?;
     let examination: Examination = within(2 * INTRA_SITE_STALL, wire::read(&mut stream)).await?;
     let is_starved = examination.sick.iter().any(|&(part, _)| part == HostPart::Processor);
-    let is_slow = !is_starved && is_slow(&context.checkups, &mut stream).await?;
+    let is_slow =
+        if is_starved { Some(false) } else { is_slow(&context.checkups, &mut stream).await? };
     within(INTRA_SITE_STALL, stream.shutdown()).await?;
     Ok((examination, is_slow))
 }
 
 /// Whether every ping is slow, and not because the far end's cable is busy with faster work.
-async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<bool> {
+/// `None` if this gateway has no recent proof that its own cable is quick.
+async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<Option<bool>> {
     let state = || checkups.0.lock().unwrap();
     if state().no_ping_before.is_some_and(|time| Instant::now() < time) {
-        return Ok(false);
+        return Ok(None);
     }
     let (ping, limit) = (vec![0; PROBE_BYTES], SLOW_CABLE.time_for(PROBE_BYTES as u64));
     let mut pongs = Vec::new();
     for _ in 0..PINGS {
         let began = Instant::now();
-        within(INTRA_SITE_STALL, stream.write_all(&ping)).await?;
-        within(INTRA_SITE_STALL, stream.flush()).await?;
+        // The first byte goes alone. The overlay hands over whole segments, which would hide the
+        // time that the rest takes.
+        for part in [&ping[..1], &ping[1..]] {
+            within(INTRA_SITE_STALL, stream.write_all(part)).await?;
+            within(INTRA_SITE_STALL, stream.flush()).await?;
+        }
         let pong: Pong = within(INTRA_SITE_STALL, wire::read(stream)).await?;
         let now = Instant::now();
         pongs.push((now, pong));
         if now - began < limit {
             state().last_quick_ping = Some(now);
-            return Ok(false);
+            return Ok(Some(false));
         }
         if state().last_quick_ping.is_none_or(|time| now - time > 2 * PERIOD) {
             let rest = INTRA_SITE_STALL.min(pong.spread.saturating_mul(REST_PER_PING));
             state().no_ping_before = Some(now + rest);
-            return Ok(false);
+            return Ok(None);
         }
         if pongs.iter().filter(|(_, pong)| pong.spread < limit).count() == TIGHT_PINGS {
-            return Ok(false);
+            return Ok(Some(false));
         }
         sleep(PING_INTERVAL).await;
     }
     let [(began, first), (ended, last)] = [pongs[0], pongs[PINGS - 1]];
     let bytes = |way: usize| last.interface_bytes[way].saturating_sub(first.interface_bytes[way]);
-    Ok(Rate::of(bytes(0).max(bytes(1)), ended - began) < SLOW_CABLE)
+    Ok(Some(Rate::of(bytes(0).max(bytes(1)), ended - began) < SLOW_CABLE))
 }

@@ -194,6 +194,8 @@ impl Driver {
                 context.metrics.leading.set(epoch.is_some().into());
             }
             Effect::Open { job: id, work, owner } => {
+                let command = work.kernel.command_line();
+                tracing::info!(job = %id, user = %owner.user(), command, "a job is offered to this site");
                 let job = Arc::new(GatewayJob::new(&context, id, work, owner));
                 self.tasks.start((id, Task::Cache), follow_cache(context.clone(), job.clone()));
                 let verify = verify_input(context.clone(), job.clone());
@@ -215,7 +217,9 @@ impl Driver {
                 let task = task.map(move |outcome| Event::Fetched { job, chunk, outcome });
                 self.tasks.start((job, Task::Fetch(chunk)), task);
             }
-            Effect::Raise { job, chunk, priority } => fetch::raise(&self.job(job), chunk, priority),
+            Effect::Raise { job, chunk, priority } => {
+                self.job(job).chunks.lock().unwrap().get(&chunk).inspect(|it| it.raise(priority));
+            }
             Effect::Release { job, chunk } => {
                 self.tasks.stop((job, Task::Fetch(chunk)));
                 self.job(job).chunks.lock().unwrap().remove(&chunk);
@@ -230,6 +234,7 @@ impl Driver {
                 self.warming.start((), cache::warm(context, warming).map(|()| Event::Warmed));
             }
             Effect::Close(job) => {
+                context.meter.job_ended();
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 context.jobs.send_modify(|jobs| drop(jobs.remove(&job)));
             }

@@ -9,22 +9,28 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use gridspan_model::{Peer, Priority, Rate, Role, Site};
+use gridspan_model::{
+    Peer, Priority, Rate, Role, Site,
+    job::{Examined, FileQuery, SavedInput},
+};
 use gridspan_protocol::{
-    cache::Version,
-    call::{Call, Machine, Read},
-    get::Get,
+    cache::Terms,
+    call::{Machine, Read},
+    client_api::{ApiError, HostQuery},
+    get::{Form, Get},
     recovery::TOUCHED,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::{Stream, heartbeat};
+use gridspan_transport::Stream;
 use tokio::time::timeout;
 
-use super::Context;
+use super::{Context, peers::ask_host, saved_input};
 use crate::{
     get::{self, Answer, Refusal},
-    reading::{self, Hashed, OpenRange, fatal, out_of_reach},
+    reading::{self, OpenRange, fatal},
+    tasks::blocking,
     transfer::INTRA_SITE_STALL,
 };
 
@@ -66,6 +72,12 @@ enum Reader {
     Other(Machine),
 }
 
+/// A read that has been accepted.
+enum Opened {
+    Here(OpenRange),
+    Elsewhere(Machine, Answer),
+}
+
 impl ReaderCache {
     fn known_reader(&self, request: &Read) -> Option<Reader> {
         self.readers.lock().unwrap().get(&(request.file.path.clone(), request.file.stamp)).copied()
@@ -85,47 +97,87 @@ pub async fn serve(
     context: &Context,
     caller: Peer,
     request: Read,
-    mut is_packed: bool,
+    mut form: Form,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    if is_searching(context, caller) {
-        return reading::serve_here(&context.home, &request, is_packed, stream).await;
+    if let Some(saved) = SavedInput::at(&request.file.path) {
+        return saved_input::serve(context, saved, request, form, stream).await;
     }
-    let _permit = context.read_limiter.wait(caller, stream.priority()).await;
-    is_packed |= will_queue(context, caller.site, request.bytes());
-    let here = match OpenRange::open(&context.home, &request).await {
-        Ok(opened) => {
-            context.readers.remember(&request, Reader::Here);
-            return opened.serve(is_packed, stream).await;
+    if is_searching(context, caller) {
+        return reading::serve_here(&context.home, &request, form, stream).await;
+    }
+    // A digest takes no room on the links, and its hosts limit their own hashing.
+    let mut _permit = None;
+    if !matches!(form, Form::Digest(_)) {
+        _permit = Some(context.read_limiter.wait(caller, stream.priority()).await);
+        if will_queue(context, caller.site, request.bytes()) {
+            form = Form::Packed;
         }
-        Err(refusal) => refusal,
-    };
-    let get = Get { is_packed, ..request.clone().into() };
-    match elsewhere(context, &request, here, |machine| ask(context, machine, get.clone())).await {
-        Ok((_, answer)) => answer.relay(stream).await,
+    }
+    match open(context, &request, form).await {
+        Ok(Opened::Here(opened)) => opened.serve(form, stream).await,
+        Ok(Opened::Elsewhere(_, answer)) => answer.relay(stream).await,
         Err(refusal) => get::refuse(stream, refusal).await,
     }
 }
 
-/// Answers [`Call::Hash`].
-pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Version) -> Hashed {
-    let here = match OpenRange::hash(&context.home, &request, cached).await {
-        Err(refusal) if !is_searching(context, caller) => refusal,
-        Err(refusal) => return Err(refusal),
-        Ok(hashed) => {
-            context.readers.remember(&request, Reader::Here);
-            return Ok(hashed);
+/// Reads a range that has no headers, for this gateway itself.
+pub async fn read(
+    context: &Context,
+    request: &Read,
+) -> Result<(Bytes, Option<Terms>), SourceFault> {
+    let (start, length) = (request.range.start, request.bytes());
+    match open(context, request, Form::Plain).await.map_err(|it| as_fault(it, request))? {
+        Opened::Here(opened) => {
+            blocking(move || {
+                let mut bytes = vec![0; length as usize];
+                opened.read_at(&mut bytes, start)?;
+                Ok((bytes.into(), Some(opened.terms)))
+            })
+            .await
         }
+        Opened::Elsewhere(_, mut answer) => {
+            Ok((answer.take(length).await?, answer.terms().cloned()))
+        }
+    }
+}
+
+/// Which of the site's other machines can read the file, unless this one can.
+pub async fn find_reader(
+    context: &Context,
+    request: &Read,
+) -> Result<Option<Machine>, SourceFault> {
+    if SavedInput::at(&request.file.path).is_some() {
+        return Ok(None);
+    }
+    match open(context, &request.with_range(0..0), Form::Plain).await {
+        Ok(Opened::Here(_)) => Ok(None),
+        Ok(Opened::Elsewhere(machine, _)) => Ok(Some(machine)),
+        Err(refusal) => Err(as_fault(refusal, request)),
+    }
+}
+
+fn as_fault(refusal: Refusal, request: &Read) -> SourceFault {
+    refusal.into_fault(&Get::from(request.clone()).name)
+}
+
+/// Puts the queries to a machine that can read their files, which by default is this one. It gives
+/// an answer for each. A saved result is asked about by itself.
+pub async fn examine(
+    context: &Context,
+    reader: Option<Machine>,
+    queries: Vec<FileQuery>,
+) -> Result<Vec<Examined>, ApiError> {
+    let count = queries.len();
+    let answers: Vec<_> = match (reader, &queries[..]) {
+        (_, [query]) if let Some(saved) = SavedInput::at(&query.file().path) => {
+            vec![saved_input::examine(context, saved, query.clone()).await?]
+        }
+        (Some(host), _) => ask_host(context, host, HostQuery::Files(queries)).await?,
+        (None, _) => context.file_lister.examine(queries).await?,
     };
-    let (request, call) = (&request, &Call::Hash(request.clone(), cached));
-    let ask = |machine| async move {
-        let asking = async {
-            heartbeat::listen::<Hashed>(&mut context.call(machine, Priority::Normal, call).await?)
-                .await
-        };
-        asking.await.map_err(|error| out_of_reach(&request.file, error))?
-    };
-    elsewhere(context, request, here, ask).await.map(|(_, hashed)| hashed)
+    let short = || ApiError::Unavailable("a host has left out some of the input".into());
+    (answers.len() == count).then_some(answers).ok_or_else(short)
 }
 
 /// Another gateway of this site asks the nodes itself, if this one does not see the file.
@@ -147,38 +199,29 @@ fn will_queue(context: &Context, to: Site, bytes: u64) -> bool {
     wait >= LONG_BACKLOG || network.is_congested(here, to)
 }
 
-/// Which of the site's other machines can read the file, unless this one can.
-pub async fn find_reader(
-    context: &Context,
-    request: &Read,
-) -> Result<Option<Machine>, SourceFault> {
-    let nothing = request.with_range(0..0);
-    let Err(here) = OpenRange::open(&context.home, &nothing).await else {
-        context.readers.remember(request, Reader::Here);
-        return Ok(None);
-    };
-    let get = Get::from(nothing);
-    let found = elsewhere(context, request, here, |machine| ask(context, machine, get.clone()));
-    found.await.map(|(machine, _)| Some(machine)).map_err(|refusal| refusal.into_fault(&get.name))
-}
-
 /// Hosts may have different files at one path, so this gateway's refusal is not final.
-async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
-    context: &Context,
-    request: &Read,
-    here: Refusal,
-    ask: impl Fn(Machine) -> F,
-) -> Result<(Machine, T), Refusal> {
+async fn open(context: &Context, request: &Read, form: Form) -> Result<Opened, Refusal> {
+    let here = match OpenRange::open(&context.home, request).await {
+        Ok(opened) => {
+            context.readers.remember(request, Reader::Here);
+            return Ok(Opened::Here(opened));
+        }
+        Err(refusal) => refusal,
+    };
+    let ask = |machine| async move {
+        let answer = ask(context, machine, Get { form, ..request.clone().into() }).await?;
+        Ok(Opened::Elsewhere(machine, answer))
+    };
     let known = context.readers.known_reader(request);
     let refusal = match known {
         None | Some(Reader::Here) => here,
         Some(Reader::Other(machine)) => match ask(machine).await {
-            Ok(answer) => return Ok((machine, answer)),
+            Ok(opened) => return Ok(opened),
             Err(refusal) => refusal,
         },
     };
     match (search(context, request, known).await, refusal) {
-        (Some(machine), _) => Ok((machine, ask(machine).await?)),
+        (Some(machine), _) => ask(machine).await,
         (None, Refusal::Missing) if known.is_some() => {
             Err(fatal(&request.file, "it has been removed since the job was submitted").into())
         }

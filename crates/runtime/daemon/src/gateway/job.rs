@@ -2,23 +2,23 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex, OnceLock, atomic::AtomicU32},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use gridspan_model::{
-    Chunk, ChunkSet, Digest, FileId, JobId, Peer, Priority,
+    Chunk, ChunkSet, Digest, FileId, JobId, Peer,
     export::Access,
     job::{Boxes, Divisible},
 };
-use gridspan_protocol::{
-    cache::Terms,
-    call::{HoldId, Location, Machine},
-};
+use gridspan_protocol::cache::Terms;
 use tokio::sync::{OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, broadcast::SharedFile, cache::SurveyCache, manifest::ManifestReader};
+use super::{
+    Context, broadcast::SharedFile, cache::SurveyCache, exported_file::ExportedFile,
+    fetch::TrackedChunk, manifest::ManifestReader,
+};
 
 /// A running mean of compression is over about this many chunks.
 const CHUNKS_AVERAGED: f64 = 16.0;
@@ -34,6 +34,7 @@ pub struct GatewayJob {
     pub boxes: OnceCell<Vec<Boxes>>,
     /// The digests of the files that this site exports, once it has read them.
     pub digests: watch::Sender<HashMap<FileId, (Digest, Terms)>>,
+    pub exported: HashMap<FileId, ExportedFile>,
     /// A chunk has its place from when its fetch begins, so a fetch that is stopped leaves nothing.
     pub chunks: Mutex<HashMap<Chunk, Arc<TrackedChunk>>>,
     /// The chunks of this site's own files that have been fetched before, and the others that have
@@ -49,25 +50,6 @@ pub struct GatewayJob {
     pub files: watch::Sender<HashMap<FileId, SharedFile>>,
 }
 
-/// One chunk, from its first fetch until it is released. It is fetched again if a fetch fails.
-pub struct TrackedChunk {
-    pub id: HoldId,
-    pub attempts: AtomicU32,
-    /// The priority of its fetch, which the leader may raise.
-    pub priority: watch::Sender<Priority>,
-    /// The host that had it cached at the first attempt, which forgets a version that has changed.
-    pub cached_at: OnceLock<Machine>,
-    /// Empty until the chunk can be had.
-    pub place: OnceLock<ChunkPlace>,
-}
-
-/// Where a chunk is, as the leader knows it.
-pub struct ChunkPlace {
-    pub location: Location,
-    /// What keeps it in a gateway's store: a handle here, or a stream that stays open to another.
-    pub _pin: Option<Box<dyn Send + Sync>>,
-}
-
 impl GatewayJob {
     pub fn new(context: &Context, id: JobId, work: Arc<Divisible>, owner: Peer) -> Self {
         let access = Access::new(owner.user(), &work.needs);
@@ -77,6 +59,7 @@ impl GatewayJob {
         let time_left = Mutex::new(Duration::MAX);
         Self {
             time_left,
+            exported: ExportedFile::all_of(&work),
             id,
             work,
             owner,

@@ -2,12 +2,12 @@
 
 mod base;
 mod broadcast;
-mod buffer;
 mod cache;
 mod checkups;
 mod chunk_logs;
 mod client_api;
 mod driver;
+mod exported_file;
 mod exports;
 mod fetch;
 mod holds;
@@ -21,10 +21,12 @@ mod programs;
 mod proxy_services;
 mod read_limit;
 mod relay;
+mod saved_input;
 mod serve;
 mod session;
 mod throughput;
 mod upload;
+mod usage;
 mod verification;
 
 use std::{
@@ -37,7 +39,7 @@ use std::{
 use gridspan_blob::Store;
 use gridspan_gang::site_proxy::SiteProxies;
 use gridspan_identity::EnrolmentService;
-use gridspan_model::{JobId, Peer, Priority, Role, Site};
+use gridspan_model::{HostPart, JobId, Peer, Priority, Role, SickHost, SickPart, Site};
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_scheduler::gateway::Gateway;
 use gridspan_transport::{Fabric, Home, Stream};
@@ -70,6 +72,8 @@ pub struct Context {
     folder_clients: base::Clients,
     enrolment: Arc<EnrolmentService>,
     metrics: metrics::GatewayMetrics,
+    meter: Arc<crate::meter::Meter>,
+    usage: mpsc::Sender<usage::Waiting>,
     scheduler: watch::Sender<Option<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     hosts: Hosts,
@@ -100,13 +104,16 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE) as u64;
     let store = scratch::open_store(&home.config, &data, memory.chunks_bytes())?;
     let _cache_room = Cache::reserve_room(&mut cache_disks, &home.config, &store.disk)?;
-    let cache = Cache::start(&cache_disks, &folder, memory.bytes);
+    let cache = Cache::start(&cache_disks, &folder, &fabric, memory.bytes)?;
     let disk_bytes = (store.disk.free_bytes() as f64 * BUFFER_SHARE) as u64;
     let gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
+    let (usage, batches) = mpsc::channel(usage::BATCHES_AN_ENTRY);
     let context = Arc::new(Context {
+        meter: Arc::default(),
+        usage,
         enrolment: EnrolmentService::open(fabric.clone(), inbox.applicants).await?,
         metrics: metrics::GatewayMetrics::serve(&fabric, &data).await?,
         connections: Connections::new(&fabric),
@@ -134,6 +141,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     });
     tokio::spawn(cache::follow_withdrawals(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
+    tokio::spawn(usage::keep_recording(context.clone(), batches));
     tokio::spawn(throughput::measure(context.clone()));
     tokio::spawn(checkups::visit_all(context.clone()));
     let visitor = context.clone();
@@ -174,6 +182,19 @@ impl Context {
     fn other_machines(&self) -> Vec<Machine> {
         let nodes = self.hosts.addresses().into_iter().map(Machine::Node);
         self.partners().into_iter().map(Machine::Gateway).chain(nodes).collect()
+    }
+
+    /// What the site's gateways have found wrong with this part of the machine.
+    fn sickness(&self, machine: Machine, part: HostPart) -> Option<SickPart> {
+        let is_it = |sick: &&SickPart| match (machine, &sick.host) {
+            _ if sick.part != part => false,
+            (Machine::Gateway(gateway), SickHost::Member(member)) => gateway == *member,
+            (Machine::Node(node), SickHost::Compute { id, .. }) => {
+                self.hosts.host_at(node) == Some(*id)
+            }
+            _ => false,
+        };
+        self.fabric.network().sick.0.iter().find(is_it).cloned()
     }
 
     async fn call(&self, machine: Machine, priority: Priority, call: &Call) -> io::Result<Stream> {

@@ -1,6 +1,6 @@
 //! Finds another site's gateway, and asks this site's hosts about their files.
 
-use gridspan_model::{Peer, Priority, Role, Site};
+use gridspan_model::{HostPart, Peer, Priority, Role, Site};
 use gridspan_protocol::{
     call::{Call, Machine},
     client_api::{ApiError, HostQuery},
@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 
 use super::Context;
-use crate::transfer::within;
+use crate::{retry::retry, transfer::within};
 
 /// The site's leader if it is in reach, and otherwise any of its gateways that is.
 pub fn gateway_of(context: &Context, site: Site) -> Option<Peer> {
@@ -32,7 +32,23 @@ pub async fn ask_host<T: DeserializeOwned>(
         let calling = context.call(host, Priority::Interactive, &call);
         heartbeat::listen_in_bulk(&mut within(heartbeat::SILENCE, calling).await?).await
     };
-    asking.await.map_err(|error| {
+    let silent = |error| {
         ApiError::Unavailable(format!("a host that has the input does not answer: {error}"))
-    })?
+    };
+    unless_hung(context, host, async { asking.await.map_err(silent)? }).await
+}
+
+/// A host whose mount hangs still sends heartbeats, so it counts as down once that is known.
+pub async fn unless_hung<T>(
+    context: &Context,
+    host: Machine,
+    answer: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let hung = retry(|| async {
+        context.sickness(host, HostPart::Mount).filter(|sick| sick.is_hung).ok_or(())
+    });
+    tokio::select! {
+        answer = answer => answer,
+        sick = hung => Err(ApiError::Unavailable(sick.to_string())),
+    }
 }

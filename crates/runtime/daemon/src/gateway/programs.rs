@@ -53,6 +53,8 @@ pub async fn admit(context: &Context, report: Report) -> Option<bool> {
     let ask = || async {
         if record(is_change.then(BTreeSet::new)).await {
             return Ok(true);
+        } else if found.build.is_none() {
+            return Ok(false);
         }
         // The site has run another build. That is in order if some of its nodes still have it.
         let Some(job) = context.job(*job) else { return Err(()) };

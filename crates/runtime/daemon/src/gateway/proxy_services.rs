@@ -40,9 +40,11 @@ impl Services for Context {
         path: &'a Path,
         lease: Duration,
     ) -> BoxFuture<'a, io::Result<()>> {
-        let replicas = Vec::from_iter(self.fabric.config().replicas());
-        async move { blob_store::save_for(&self.fabric, &replicas, blob, path, lease).await }
-            .boxed()
+        blob_store::save_file((&self.fabric, &self.store), blob, path, lease).boxed()
+    }
+
+    fn count_wide_area(&self, job: JobId, bytes: u64) {
+        self.meter.count_wide_area(job, bytes);
     }
 
     fn report(&self, gang: GangId, status: GangStatus) -> BoxFuture<'_, ()> {

@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use tokio::io::AsyncWrite;
 
 use super::Context;
-use crate::{backoff::Backoff, transfer::within};
+use crate::{retry::retry, transfer::within};
 
 /// The timeout for a frozen scheduler that nobody replaces. A commit takes a few round trips.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -62,17 +62,17 @@ pub async fn ask(context: &Context, user: Peer, request: Request) -> Response {
 /// Makes a request in this gateway's own name, until the log has it or will never take it. Returns
 /// whether the log has it.
 pub async fn record(context: &Context, request: Request) -> bool {
-    let mut backoff = Backoff::default();
-    loop {
+    retry(|| async {
         match ask(context, context.fabric.peer(), request.clone()).await {
-            Response::Confirmed => return true,
+            Response::Confirmed => Ok(true),
             Response::Rejected(why) => {
                 tracing::warn!(why, "the log has refused a request");
-                return false;
+                Ok(false)
             }
-            _ => backoff.pause().await,
+            _ => Err(()),
         }
-    }
+    })
+    .await
 }
 
 async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Option<Exchange>) {

@@ -2,12 +2,12 @@
 
 use std::{io, sync::Arc};
 
-use gridspan_model::{Peer, Role};
+use gridspan_model::Peer;
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
     health::Examination,
-    request::Request,
+    request::{Operation, Request},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
@@ -29,9 +29,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
     // A connection inside the site carries one request after another, and a stream on the overlay one.
     loop {
         match call {
-            Call::Cache(request) if caller.role == Role::Node => {
-                context.cache.here.serve(request, &mut stream).await?
-            }
+            Call::Cache(request) => context.cache.here.serve(caller, request, &mut stream).await?,
             Call::Chunk { job, chunk } => {
                 let location = fetch::locate(&context, job, chunk);
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &location)).await?
@@ -39,6 +37,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             Call::KeepLog { job, chunk, log } => {
                 chunk_logs::keep(&context, (job, chunk), log).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
+            }
+            Call::Usage(batch) => {
+                let pause = super::usage::record(&context, batch).await?;
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &pause)).await?
             }
             Call::Get(get) => give(&context, caller, get, &mut stream).await?,
             _ => break,
@@ -55,8 +57,14 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             let (_, heard) = tokio::join!(context.hosts.withdraw(empty), calls::reply(stream, &()));
             heard
         }
-        Call::ForgetHost(host) => calls::reply(stream, &hosts::forget(&context, &host).await).await,
+        Call::ForgetHost(host) => {
+            tracing::info!(host, "the operator has given an order to forget a host");
+            calls::reply(stream, &hosts::forget(&context, &host).await).await
+        }
         Call::Operate(operation) => {
+            if !matches!(operation, Operation::List(_) | Operation::Stored(_)) {
+                tracing::info!(?operation, "the operator has given an order");
+            }
             let response = relay::ask(&context, me, Request::Operate(operation)).await;
             calls::reply(stream, &response).await
         }
@@ -71,9 +79,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             heartbeat::answer_in_bulk(&mut stream, chunk_logs::here(&context, job, chunk)).await?;
             stream.shutdown().await
         }
-        Call::Hash(request, cached) => {
-            calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
-        }
         Call::Installed { job, found, is_change } => {
             calls::reply_after(stream, programs::admit(&context, (job, found, is_change))).await
         }
@@ -83,18 +88,17 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::FileDigest { job, file } => {
             calls::reply_after(stream, broadcast::digest_here(&context, job, file)).await
         }
-        Call::Cache(request) => {
-            context.cache.here.serve(request, &mut stream).await?;
-            stream.shutdown().await
-        }
         Call::SiteCache { clear } => {
+            clear
+                .iter()
+                .for_each(|what| tracing::info!(%caller, ?what, "an order to clear the cache"));
             calls::reply_after(stream, cache::usage_here(&context, clear)).await
         }
         Call::Caches { clear } => {
             calls::reply_after(stream, cache::usage_everywhere(&context, caller, clear)).await
         }
         Call::Stage { access, survey } => cache::stage_here(&context, access, survey, stream).await,
-        Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
+        Call::Hold(hold) => holds::serve(&context, caller, hold, stream).await,
         Call::Upload { job, partial, from, to } => {
             upload::serve(&context, upload::Upload { job, partial, from, to }, stream).await
         }
@@ -131,10 +135,10 @@ async fn give(
     stream: &mut Stream,
 ) -> io::Result<()> {
     if let Some(request) = get.as_read() {
-        return exports::serve(context, caller, request, get.is_packed, stream).await;
+        return exports::serve(context, caller, request, get.form, stream).await;
     }
     match get.name {
-        BlobName::Chunk(id) => get::send_blob(stream, &get, context.holds.get(id).as_deref()).await,
+        BlobName::Held(id) => get::send_blob(stream, &get, context.holds.get(id).as_deref()).await,
         BlobName::File { job, file, from } => {
             broadcast::give(context, caller, (job, file, from), &get, stream).await
         }

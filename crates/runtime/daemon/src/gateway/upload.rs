@@ -3,7 +3,11 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use gridspan_model::{JobId, PartialId, Peer, Priority};
-use gridspan_protocol::{call::Call, message::priority_of_partial};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    get::{BlobName, Get},
+    message::priority_of_partial,
+};
 use gridspan_scheduler::gateway::UploadFault;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncReadExt;
@@ -11,7 +15,7 @@ use tokio::io::AsyncReadExt;
 use super::Context;
 use crate::{
     calls,
-    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, within},
+    transfer::{INTER_SITE_STALL, within},
 };
 
 /// A partial, the node that has it, and the replica that is to get it.
@@ -48,38 +52,26 @@ pub async fn serve(context: &Context, upload: Upload, mut stream: Stream) -> io:
 
 async fn upload_here(context: &Context, upload: Upload) -> Result<(), UploadFault> {
     let Upload { job, partial, from, to } = upload;
-    carry(context, upload).await.unwrap_or_else(|broken| {
-        tracing::info!(%job, %partial, %from, %to, ?broken, "cannot upload a partial");
-        Err(match broken {
-            TransferError::Source(_) => UploadFault::Unreadable,
-            TransferError::Sink(_) => UploadFault::Undelivered,
-        })
-    })
-}
-
-/// Returns the replica's answer.
-async fn carry(
-    context: &Context,
-    Upload { job, partial, from, to }: Upload,
-) -> Result<Result<(), UploadFault>, TransferError> {
-    let node = calls::call_node(&context.fabric, from, &Call::Partial { job, partial }).await;
-    let mut node = node.map_err(TransferError::Source)?;
-    let bytes = transfer::receive_length(&mut node, INTRA_SITE_STALL)
-        .await
-        .map_err(TransferError::Source)?;
-    let begin = async {
-        let route = calls::route_for(&context.fabric, context.fabric.peer().site, to.site, bytes);
-        let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
-        wire::write(&mut replica, &Call::Store { job, partial }).await?;
-        wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
+    let get = Get::whole(BlobName::Partial { job, partial });
+    let answer = context.connections.get(Machine::Node(from), Priority::Normal, get).await;
+    let answer = answer.map_err(|error| {
+        tracing::info!(%job, %partial, %from, ?error, "cannot read a partial");
+        UploadFault::Unreadable
+    })?;
+    let (fabric, bytes) = (&context.fabric, answer.bytes());
+    let carry = async {
+        let route = calls::route_for(fabric, fabric.peer().site, to.site, bytes);
+        let mut replica = fabric.open(to, priority_of_partial(bytes), route)?;
+        within(INTER_SITE_STALL, wire::write(&mut replica, &Call::Store { job, partial })).await?;
+        answer.relay(&mut replica).await?;
+        if to.site != fabric.peer().site {
+            context.meter.count_wide_area(job, bytes);
+        }
+        within(INTER_SITE_STALL, wire::read(&mut replica)).await
     };
-    let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;
-    // The node may give up while the wide area is slow. Only a new attempt shows that it is at
-    // fault.
-    let relayed =
-        transfer::relay((&mut node, INTRA_SITE_STALL), (&mut replica, INTER_SITE_STALL)).await;
-    if relayed.map_err(TransferError::Sink)? != bytes {
-        return Err(TransferError::Source(io::ErrorKind::UnexpectedEof.into()));
-    }
-    within(INTER_SITE_STALL, wire::read(&mut replica)).await.map_err(TransferError::Sink)
+    // If the node has broken off, only a new attempt shows that it is at fault.
+    carry.await.unwrap_or_else(|error| {
+        tracing::info!(%job, %partial, %from, %to, %error, "cannot upload a partial");
+        Err(UploadFault::Undelivered)
+    })
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
+use gridspan_blob::Blob;
 use gridspan_protocol::{
     cache::Terms,
     call::Call,
@@ -59,9 +60,28 @@ impl Answer {
         get: Get,
         keeper: Option<Keeper>,
     ) -> io::Result<Result<Self, Refusal>> {
-        let (name, stall) = (get.name.clone(), stall_of(&stream));
-        within(stall, wire::write(&mut stream, &Call::Get(get))).await?;
-        let response: Response = within(stall, wire::read(&mut stream)).await?;
+        let name = get.name.clone();
+        within(stall_of(&stream), wire::write(&mut stream, &Call::Get(get))).await?;
+        Self::hear(stream, name, keeper).await
+    }
+
+    /// An answer that its holder sends unasked.
+    pub async fn unasked(stream: Stream, name: BlobName) -> Result<Self, SourceFault> {
+        let response = Self::hear(stream, name.clone(), None).await;
+        response.map_err(|error| out_of_reach(&name, error))?.map_err(|it| it.into_fault(&name))
+    }
+
+    /// For a reply to the holder. `None` if the stream is kept for other requests.
+    pub fn into_stream(self) -> Option<Stream> {
+        self.stream
+    }
+
+    async fn hear(
+        mut stream: Stream,
+        name: BlobName,
+        keeper: Option<Keeper>,
+    ) -> io::Result<Result<Self, Refusal>> {
+        let response: Response = within(stall_of(&stream), wire::read(&mut stream)).await?;
         Ok(response.map(|head| {
             let mut answer = Self {
                 stream: Some(stream),
@@ -104,13 +124,18 @@ impl Answer {
         Ok(Some(unpacked.map_err(|error| out_of_reach(&self.name, error))?.into()))
     }
 
+    /// The next bytes, up to `most`.
+    pub async fn up_to(&mut self, most: usize) -> Result<Bytes, SourceFault> {
+        let bytes = self.next().await?;
+        self.unread = bytes.ok_or_else(|| out_of_reach(&self.name, "the answer is short"))?;
+        Ok(self.unread.split_to(self.unread.len().min(most)))
+    }
+
     /// Exactly `count` more bytes.
     pub async fn take(&mut self, count: u64) -> Result<Bytes, SourceFault> {
         let (count, mut all) = (count as usize, BytesMut::new());
         while all.len() < count {
-            let bytes = self.next().await?;
-            self.unread = bytes.ok_or_else(|| out_of_reach(&self.name, "the answer is short"))?;
-            let bytes = self.unread.split_to(self.unread.len().min(count - all.len()));
+            let bytes = self.up_to(count - all.len()).await?;
             if bytes.len() == count {
                 return Ok(bytes);
             }
@@ -118,6 +143,18 @@ impl Answer {
             all.extend_from_slice(&bytes);
         }
         Ok(all.freeze())
+    }
+
+    /// Writes the whole answer into an empty blob of its length. No block may take over `stall`.
+    pub async fn fill(&mut self, blob: &Blob, stall: Duration) -> Result<(), SourceFault> {
+        for block in blob.blocks().all() {
+            let range = blob.blocks().range(block);
+            let bytes = tokio::time::timeout(stall, self.take(range.end - range.start)).await;
+            let bytes = bytes.map_err(|late| out_of_reach(&self.name, late))??;
+            let no_room = |error| out_of_reach(&self.name, format!("no room for it: {error}"));
+            blob.write(block, bytes).await.map_err(no_room)?;
+        }
+        Ok(())
     }
 
     /// Passes the whole answer on, with its steps as they are.
@@ -149,7 +186,8 @@ impl Answer {
 
     fn release_if_over(&mut self) {
         if self.left_bytes == 0
-            && let Some((keeper, stream)) = self.keeper.take().zip(self.stream.take())
+            && let Some(keeper) = self.keeper.take()
+            && let Some(stream) = self.stream.take()
         {
             keeper.keep(stream);
         }
@@ -158,7 +196,11 @@ impl Answer {
 
 async fn read_step(stream: &mut Stream, most_bytes: u64) -> io::Result<Result<Step, SourceFault>> {
     let stall = stall_of(stream);
-    let (length, packed_from) = match within(stall, stream.read_u32_le()).await? {
+    let mut mark = PACKED;
+    while mark == PACKED {
+        mark = within(stall, stream.read_u32_le()).await?;
+    }
+    let (length, packed_from) = match mark {
         0 => return within(stall, wire::read(stream)).await.map(Err),
         length @ ..PACKED => (length as usize, None),
         marked => {

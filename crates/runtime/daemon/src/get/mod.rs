@@ -4,12 +4,15 @@
 //! cannot go on, because a file has changed or a block is damaged, sends a length of zero and a
 //! fault instead. So no doubtful byte ever leaves, and the sound ones before it still arrive.
 //!
-//! A step may be compressed. Its length then has the top bit set, and its true length follows.
+//! A step may be compressed. Its length then has the top bit set, and its true length follows. The top
+//! bit alone is a heartbeat, from a holder that is still working on the next step.
 //!
 //! A connection inside a site carries one request after another.
 
 mod answer;
 mod connections;
+pub mod partial;
+mod resuming;
 mod send;
 
 use std::time::Duration;
@@ -21,7 +24,10 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     answer::Answer,
     connections::Connections,
-    send::{accept, refuse, send_blob, send_fault, send_step, step_frame},
+    resuming::{FIRST_PATIENCE, from_any},
+    send::{
+        accept, refuse, send_blob, send_fault, send_pieces, send_step, step_frame, while_working,
+    },
 };
 
 /// The first answer to a request.

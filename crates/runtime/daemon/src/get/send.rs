@@ -10,7 +10,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{Head, LENGTH_BYTES, PACKED, PATIENCE, Refusal, Response, out_of_reach};
-use crate::transfer::{STEP_BYTES, within};
+use crate::transfer::{INTRA_SITE_STALL, STEP_BYTES, within};
 
 /// Says that so many bytes follow.
 pub async fn accept(stream: &mut Stream, bytes: u64, terms: Option<Terms>) -> io::Result<()> {
@@ -27,6 +27,18 @@ pub async fn send_fault(stream: &mut Stream, fault: &SourceFault) -> io::Result<
     within(PATIENCE, wire::write(stream, fault)).await
 }
 
+/// Sends heartbeats in place of steps until the work is done.
+pub async fn while_working<T>(stream: &mut Stream, work: impl Future<Output = T>) -> io::Result<T> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        if let Ok(outcome) = tokio::time::timeout(INTRA_SITE_STALL / 8, &mut work).await {
+            return Ok(outcome);
+        }
+        within(PATIENCE, stream.write_u32_le(PACKED)).await?;
+        within(PATIENCE, stream.flush()).await?;
+    }
+}
+
 /// One step as it travels. `packed_from` is the true length of bytes that are compressed.
 pub fn step_frame(bytes: &[u8], packed_from: Option<usize>) -> BytesMut {
     let mut frame = BytesMut::with_capacity(2 * LENGTH_BYTES + bytes.len());
@@ -39,12 +51,29 @@ pub fn step_frame(bytes: &[u8], packed_from: Option<usize>) -> BytesMut {
 }
 
 /// Sends the next bytes of an answer, in steps for which the stream has room.
-pub async fn send_step(stream: &mut Stream, mut bytes: &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
+pub async fn send_step(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    send_pieces(stream, &[bytes]).await
+}
+
+/// The same for bytes that lie in many places. Short pieces share a step.
+pub async fn send_pieces(stream: &mut Stream, pieces: &[&[u8]]) -> io::Result<()> {
+    let mut left: usize = pieces.iter().map(|piece| piece.len()).sum();
+    let (mut pieces, mut piece) = (pieces.iter(), &[][..]);
+    while left > 0 {
         let room = within(PATIENCE, stream.room()).await? - LENGTH_BYTES;
-        let (step, rest) = bytes.split_at(bytes.len().min(room).min(STEP_BYTES as usize));
-        within(PATIENCE, stream.put(step_frame(step, None))).await?;
-        bytes = rest;
+        let length = left.min(room).min(STEP_BYTES as usize);
+        let mut frame = BytesMut::with_capacity(LENGTH_BYTES + length);
+        frame.put_u32_le(length as u32);
+        while let lacking @ 1.. = LENGTH_BYTES + length - frame.len() {
+            if piece.is_empty() {
+                piece = pieces.next().expect("bytes are left");
+            }
+            let (taken, rest) = piece.split_at(piece.len().min(lacking));
+            frame.extend_from_slice(taken);
+            piece = rest;
+        }
+        within(PATIENCE, stream.put(frame)).await?;
+        left -= length;
     }
     within(PATIENCE, stream.flush()).await
 }

@@ -64,12 +64,14 @@ async fn run(
     let (files, runner, installation) = ready(context, job).await?;
     let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
+    let run = start_meter(context, job, &task);
     let ran = match &node_set {
         Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
             .await
             .ok_or(ChunkFault::Input)?,
         None => runner.run(&task, streams[0], streams[1]).await,
     };
+    run.end(ran.is_ok(), Some(chunk));
     let (output, bytes) = measure(job, output).await?;
     require_intact_boxes(job, task).await?;
     let judging = Instant::now();
@@ -96,6 +98,10 @@ async fn run(
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
     }
+}
+
+fn start_meter(context: &Context, job: &NodeJob, task: &Task) -> crate::meter::Run {
+    context.meter.start(job.id, job.work.needs.on(context.slots.capacity()), task.stopwatch.clone())
 }
 
 async fn new_output(job: &Arc<NodeJob>) -> Result<KernelOutput, ChunkFault> {
@@ -155,7 +161,9 @@ async fn assist(
     let (files, runner, installation) = ready(context, job).await?;
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
+    let run = start_meter(context, job, &task);
     let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
+    run.end(ran.is_ok(), None);
     let (output, bytes) = measure(job, output).await?;
     require_intact_boxes(job, task).await?;
     let stderr = judge(context, job, &files, &runner, &installation, ran).await?;

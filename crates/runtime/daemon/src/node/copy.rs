@@ -18,7 +18,7 @@ use gridspan_model::{
     blocks::Blocks,
     job::{Divisible, Origin},
 };
-use gridspan_software::Seal;
+use gridspan_software::{Seal, uploaded_software};
 
 use super::{Context, host::HostJob};
 use crate::{
@@ -61,7 +61,8 @@ impl JobFiles {
         })
     }
 
-    /// The copy that this process has begun, if it is still sound, or else an empty one.
+    /// The copy that this process has begun, if it is still sound, or else an empty one. Software
+    /// that an earlier job has left unpacked on the host is not fetched: its file has no bytes.
     pub async fn resume_copy(&self, context: &Context, job: JobId) -> io::Result<Arc<HostCopy>> {
         let memory_bytes = context.hello.resources.capacity.memory_bytes;
         let is_sound = |copy: &Arc<HostCopy>| {
@@ -70,11 +71,14 @@ impl JobFiles {
         if let Some(copy) = self.own_copy().filter(is_sound) {
             return Ok(copy);
         }
+        let (software, store) = (uploaded_software(&self.work), context.software());
+        let unpacked = blocking(move || software.filter(|it| store.has_upload(it.1))).await;
         let folder = self.on_host.new_copy(&self.work, memory_bytes)?;
         let paths: Vec<_> = self.paths_in(&folder).collect();
         let files = self.work.file_ids().zip(paths.clone()).map(|(id, path)| async move {
-            let blob =
-                create(&context.store, path, self.work.copied_bytes(self.work.file(id))).await?;
+            let is_needed = unpacked.is_none_or(|(software, _)| software != id);
+            let bytes = if is_needed { self.work.copied_bytes(self.work.file(id)) } else { 0 };
+            let blob = create(&context.store, path, bytes).await?;
             io::Result::Ok(Download::new(job, id, blob))
         });
         let files = try_join_all(Vec::from_iter(files)).await;

@@ -92,6 +92,9 @@ impl Driver {
             let task = task.map(move |why| Event::Prepared { job, outcome: Err(why) });
             self.tasks.start((job, Task::Prepare), task);
         }
+        if let Event::RanksEnded(_) = event {
+            self.context.meter.job_ended();
+        }
         self.worker.handle(event);
         *self.context.leader.lock().unwrap() = self.worker.leader();
         while let Some(effect) = self.worker.poll() {
@@ -158,6 +161,7 @@ impl Driver {
             }
             Effect::Drained => drop(self.drained.take().map(|drained| drained.send(()))),
             Effect::Close(job) => {
+                context.meter.job_ended();
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 self.described.remove(&job);
                 tokio::spawn(async move {

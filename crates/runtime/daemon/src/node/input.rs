@@ -13,6 +13,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+use gridspan_blob::Budget;
 use gridspan_executor::Task;
 use gridspan_model::{Chunk, Digest};
 use gridspan_storage::{
@@ -31,6 +32,7 @@ pub struct Inputs {
     /// For those that do not fit in memory.
     folder: PathBuf,
     memory: MemoryBudget,
+    disk: Budget,
     loaded: Mutex<HashMap<Chunk, Input>>,
     spare: Mutex<Vec<Storage>>,
 }
@@ -42,8 +44,8 @@ pub struct Input {
     hasher: Box<blake3::Hasher>,
     /// Kept only for a file on a disk.
     checksum: crc32fast::Hasher,
-    /// Its length and its stamp, once it is whole.
-    stamp: Option<(u64, u64)>,
+    /// Once it is whole.
+    stamp: Option<u64>,
     /// If its boxes could be cut while it waited for a slot.
     pub task: Option<Task>,
     pub label: Label,
@@ -54,11 +56,13 @@ struct Storage {
     file: Arc<File>,
     /// `None` on a disk.
     memory: Option<Reservation>,
+    _disk: gridspan_blob::Reservation,
 }
 
 impl Inputs {
-    pub fn new(folder: &Path, memory: MemoryBudget) -> Self {
-        Self { folder: folder.into(), memory, loaded: Mutex::default(), spare: Mutex::default() }
+    pub fn new(folder: &Path, memory: MemoryBudget, disk: Budget) -> Self {
+        let (loaded, spare) = Default::default();
+        Self { folder: folder.into(), memory, disk, loaded, spare }
     }
 
     /// A file to be filled with a chunk of this length.
@@ -67,6 +71,7 @@ impl Inputs {
         // Its old reservation is given back first.
         let spare = spare.map(|it| (it.file, it.memory.is_some()));
         let memory = self.memory.reserve(bytes);
+        let disk = self.disk.reserve(if memory.is_some() { 0 } else { bytes })?;
         let file = match spare.filter(|&(_, is_in_memory)| is_in_memory == memory.is_some()) {
             Some((file, _)) => file,
             None if memory.is_some() => {
@@ -76,7 +81,7 @@ impl Inputs {
         };
         let (hasher, checksum, stamp) = Default::default();
         Ok(Input {
-            storage: Storage { file, memory },
+            storage: Storage { file, memory, _disk: disk },
             bytes: 0,
             hasher,
             checksum,
@@ -148,8 +153,8 @@ impl Write for Input {
     }
 }
 
-fn stamp_of(file: &File) -> io::Result<(u64, u64)> {
-    file.metadata().map(|about| (about.len(), gridspan_storage::exports::stamp(&about)))
+fn stamp_of(file: &File) -> io::Result<u64> {
+    file.metadata().map(|about| gridspan_storage::stamp::of(&about))
 }
 
 /// The length and the checksum of a whole file. It blocks.

@@ -2,23 +2,31 @@
 //! running it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     env, fs,
-    io::Read,
+    io::{Read, Seek, SeekFrom},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use gridspan_executor::sandbox::View;
 use gridspan_model::{
-    Digest,
+    Digest, codec,
     job::{Kernel, Program},
 };
 use gridspan_protocol::recovery::Installation;
-use gridspan_storage::exports;
+use gridspan_storage::stamp;
 use lddtree::DependencyAnalyzer;
 
 /// Bounds the search for a kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
+
+/// Of one folder that is named. Each is looked at after every chunk, in about a microsecond.
+const MOST_ENTRIES: usize = 4096;
+
+/// A folder may hold a whole survey, and no output counts until it has been hashed.
+const MOST_HASHED_BYTES: u64 = 8 << 30;
+const BLOCK_BYTES: u64 = 1 << 20;
 
 /// Linux reads no more of a script's first line.
 const SHEBANG_BYTES: u64 = 256;
@@ -36,6 +44,8 @@ pub struct Snapshot {
     build: BTreeSet<PathBuf>,
     /// The other files that its arguments and its variables name.
     named: BTreeSet<PathBuf>,
+    /// The folders that they name, each with the files in it.
+    folders: BTreeMap<PathBuf, Vec<PathBuf>>,
     /// Also of the places where such a file may yet turn up. `None` where there is nothing.
     stamps: BTreeMap<PathBuf, Option<u64>>,
     /// Those of the places that kernels may write to.
@@ -59,17 +69,22 @@ impl Snapshot {
             let is_live = ["/dev", "/sys"].iter().any(|it| path.starts_with(it));
             !is_live && view.resolve(path).is_ok_and(|found| !found.starts_with(view.temporary()))
         };
+        let is_writable =
+            |path: &Path| view.resolve(path).is_ok_and(|found| view.may_write(&found));
         let mut programs = Vec::new();
         for path in
             paths_named.into_iter().map(Path::new).filter(|it| is_shown(it)).take(MOST_WORDS)
         {
             if is_program(path) && kernel.software.is_none() {
                 programs.push(path.to_owned());
-            } else if !path.is_dir() {
+            } else if path.is_dir() {
+                if is_folder_of_data(path, kernel, view) {
+                    snapshot.note_folder(path, &|path| is_shown(path) && !is_writable(path));
+                }
+            } else {
                 snapshot.note(path);
                 snapshot.named.extend(path.is_file().then(|| path.to_owned()));
-                let is_writable = view.resolve(path).is_ok_and(|found| view.may_write(&found));
-                snapshot.writable.extend(is_writable.then(|| path.to_owned()));
+                snapshot.writable.extend(is_writable(path).then(|| path.to_owned()));
             }
         }
         // Software that the job brings may have any program.
@@ -105,9 +120,35 @@ impl Snapshot {
         self.stamps.entry(path.to_owned()).or_insert_with(|| stamp_of(path));
     }
 
+    /// Goes breadth first and by name, so that every host stops at the same file.
+    fn note_folder(&mut self, top: &Path, is_input: &dyn Fn(&Path) -> bool) {
+        let (mut files, mut pending) = (Vec::new(), VecDeque::from([top.to_owned()]));
+        let mut room = MOST_ENTRIES;
+        while let Some(folder) = pending.pop_front() {
+            self.note(&folder);
+            let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+            let entries = BTreeSet::from_iter(entries.filter(|path| !is_sites_own(path)));
+            for path in entries.into_iter().filter(|path| is_input(path)).take(room) {
+                room -= 1;
+                if path.is_dir() {
+                    pending.push_back(path);
+                } else if path.is_file() {
+                    self.note(&path);
+                    files.push(path);
+                }
+            }
+            pending.truncate(room);
+        }
+        self.folders.insert(top.to_owned(), files);
+    }
+
     /// The paths whose stamps have moved since.
     pub fn moved(&self) -> impl Iterator<Item = &PathBuf> {
         self.stamps.iter().filter(|(path, stamp)| stamp_of(path) != **stamp).map(|(path, _)| path)
+    }
+
+    pub fn has_folders(&self) -> bool {
+        !self.folders.is_empty()
     }
 
     /// Those of the named paths that kernels may write to.
@@ -132,14 +173,69 @@ impl Snapshot {
         }
         let build = (!self.build.is_empty()).then(|| Digest(hasher.finalize().into()));
         let files = self.named.iter().filter_map(|it| Some((it.clone(), Digest(hash(it)?))));
-        let found = Installation { build, files: files.collect() };
-        let is_hashed = |path: &PathBuf| self.build.contains(path) || self.named.contains(path);
+        let folders =
+            self.folders.iter().map(|(top, files)| (top.clone(), hash_folder(top, files)));
+        let found = Installation { build, files: files.chain(folders).collect() };
+        let is_hashed = |path: &PathBuf| {
+            let is_in_folder = self.folders.values().any(|files| files.contains(path));
+            self.build.contains(path) || self.named.contains(path) || is_in_folder
+        };
         (!self.moved().any(is_hashed)).then_some(found)
     }
 }
 
+/// Whether a folder should be the same at every site. It need not be if kernels may write to it, or if
+/// it holds installed software: it is part of the system, it is laid out like an installation, or a
+/// variable such as `PATH` or `CWPROOT` leads to it. Nor need one that holds the node's own hidden
+/// files, beside which its logs grow.
+fn is_folder_of_data(folder: &Path, kernel: &Kernel, view: &View) -> bool {
+    let Ok(real) = view.resolve(folder) else { return false };
+    let has = |name| folder.join(name).is_dir();
+    let is_in_variable = kernel.environment.iter().any(|(name, value)| {
+        (has("bin") || has("lib") || name.ends_with("PATH"))
+            && env::split_paths(value).any(|path| path == folder)
+    });
+    let is_installation = is_in_variable
+        || has("bin") && has("lib")
+        || ["bin", "lib", "lib64", "site-packages"].iter().any(|name| folder.ends_with(name));
+    !(view.may_write(&real)
+        || view.hides_part_of(&real)
+        || View::is_system(&real)
+        || is_installation)
+}
+
+/// Hidden files, such as an export's marker, and what Python compiles for itself.
+fn is_sites_own(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    name.starts_with(b".") || [&b"__pycache__"[..], b"lost+found"].contains(&name)
+}
+
+/// Stands for the names and bytes of a folder's files, less those that each site may have compiled for
+/// itself. Of a very large folder, only evenly spaced blocks are read.
+fn hash_folder(top: &Path, files: &[PathBuf]) -> Digest {
+    let open = |path| {
+        let file = fs::File::open(path).ok()?;
+        let mut start = [0; 4];
+        let _ = file.read_exact_at(&mut start, 0);
+        let bytes = file.metadata().ok()?.len();
+        (![b"\x7fELF", b"!<ar"].contains(&&start)).then_some((path, file, bytes))
+    };
+    let total_bytes: u64 = files.iter().filter_map(open).map(|(.., bytes)| bytes).sum();
+    let spacing = BLOCK_BYTES * total_bytes.div_ceil(MOST_HASHED_BYTES).max(1);
+    let mut hasher = blake3::Hasher::new();
+    for (path, mut file, bytes) in files.iter().filter_map(open) {
+        hasher.update(&codec::encode(&(path.strip_prefix(top).ok().map(Path::as_os_str), bytes)));
+        for offset in (0..bytes).step_by(spacing as usize) {
+            // A file that cannot be read here differs from one that can elsewhere.
+            let block = file.seek(SeekFrom::Start(offset)).map(|_| (&file).take(BLOCK_BYTES));
+            let _ = block.and_then(|block| hasher.update_reader(block).map(drop));
+        }
+    }
+    Digest(hasher.finalize().into())
+}
+
 fn stamp_of(path: &Path) -> Option<u64> {
-    path.metadata().ok().map(|about| exports::stamp(&about))
+    path.metadata().ok().map(|about| stamp::of(&about))
 }
 
 fn is_executable(path: &Path) -> bool {

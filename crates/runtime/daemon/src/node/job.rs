@@ -62,6 +62,7 @@ impl NodeJob {
         if !(1..=Tree::MAX_CHUNKS).contains(&chunks) {
             return Err(io::Error::other(format!("a job cannot have {chunks} chunks")));
         }
+        tracing::info!(job = %id, user = %owner, command = work.kernel.command_line(), "a job starts here");
         let folder = TempDir::with_prefix_in(format!("job-{id}-"), &context.scratch)?;
         let partials = folder.path().join("partials");
         let partials = Partials::new(partials, id, Tree::new(chunks), work.output.clone())?;
@@ -81,7 +82,7 @@ impl NodeJob {
             id,
             owner,
             partials: BackgroundDrop::new(PartialSet::new(partials, memory)),
-            inputs: Inputs::new(folder.path(), memory_for_inputs),
+            inputs: Inputs::new(folder.path(), memory_for_inputs, context.store.disk.clone()),
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             tiles: Tiles::default(),
             work,

@@ -33,11 +33,14 @@ pub async fn load(
     leader: Peer,
 ) -> Result<(), ChunkFault> {
     let job = job.map_err(own_fault)?;
-    let permit = context.loads.acquire().await;
-    let loaded = match *job.work.survey.has_no_input {
-        true => job.inputs.create(0).map_err(TransferError::Sink),
-        false => locate_and_read(&context, leader, &job, chunk).await,
+    let loading = async {
+        let _permit = context.loads.acquire().await;
+        match *job.work.survey.has_no_input {
+            true => job.inputs.create(0).map_err(TransferError::Sink),
+            false => locate_and_read(&context, leader, &job, chunk).await,
+        }
     };
+    let (loaded, task) = tokio::join!(loading, tiles::task(&context, &job, chunk));
     let mut input = loaded.map_err(|broken| match broken {
         TransferError::Sink(error) => own_fault(error),
         TransferError::Source(error) => {
@@ -45,9 +48,8 @@ pub async fn load(
             ChunkFault::Input
         }
     })?;
-    drop(permit);
-    // If this fails it is tried again when the chunk runs, and the fault is reported then.
-    input.task = tiles::task(&context, &job, chunk).await.ok();
+    // If that has failed it is tried again when the chunk runs, and the fault is reported then.
+    input.task = task.ok();
     job.inputs.insert(chunk, input).map_err(own_fault)
 }
 

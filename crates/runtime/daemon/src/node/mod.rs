@@ -127,6 +127,7 @@ pub struct Context {
     combines: Semaphore,
     node_sets: node_set::Expected,
     pool: Arc<Pool>,
+    meter: Arc<crate::meter::Meter>,
 }
 
 /// `started_lister` is set once the node has started, for [`withdraw_empty`] once it has stopped.
@@ -185,7 +186,7 @@ pub async fn run(
     *started_lister = Some(file_lister.clone());
     let disks = home.config.cache_disks(Role::Node);
     let context = Arc::new(Context {
-        cache: Cache::start(&disks, &options.host_data, home.config.memory().bytes),
+        cache: Cache::start(&disks, &options.host_data, &fabric, home.config.memory().bytes)?,
         vitals: Vitals::new(&scratch, &home.config, Role::Node),
         work: Handle::current(),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
@@ -213,9 +214,11 @@ pub async fn run(
         late_read: Mutex::default(),
         combines,
         pool: Arc::default(),
+        meter: Arc::default(),
     });
     control.runtime.spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::spawn(full_disk::return_when_fit(context.clone()));
+    tokio::spawn(report_usage(context.clone()));
     tokio::spawn(warm::expire(context.clone()));
     tokio::spawn(memory::give_back(context.clone()));
     let drive = async move {
@@ -225,6 +228,15 @@ pub async fn run(
     control.runtime.spawn(drive).await?;
     tracing::info!("leaving");
     Ok(())
+}
+
+async fn report_usage(context: Arc<Context>) {
+    let context = &*context;
+    let send = |batch| async move {
+        let leader = context.leader.lock().unwrap().ok_or(io::ErrorKind::NotConnected)?;
+        context.connections.ask(Machine::Gateway(leader), &Call::Usage(batch)).await
+    };
+    context.meter.deliver(send).await
 }
 
 impl Context {

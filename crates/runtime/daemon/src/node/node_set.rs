@@ -25,8 +25,8 @@ use tokio::{
 
 use super::Context;
 use crate::{
-    backoff::Backoff,
     calls,
+    retry::retry_if,
     transfer::{INTRA_SITE_STALL, within},
 };
 
@@ -127,14 +127,14 @@ fn member<'a>(
 
 async fn call(context: &Context, node: SocketAddr, attempt: u64) -> io::Result<Box<dyn Link>> {
     let deadline = Instant::now() + JOINING_TIME;
-    let mut backoff = Backoff::default();
-    loop {
-        let mut stream =
-            calls::call_node(&context.fabric, node, &Call::NodeSet { attempt }).await?;
-        match within(INTRA_SITE_STALL, wire::read::<()>(&mut stream)).await {
-            Ok(()) => return Ok(Box::new(stream)),
-            Err(error) if Instant::now() > deadline => return Err(error),
-            Err(_) => backoff.pause().await,
+    // A node that is not yet ready is asked again, but not one that cannot be reached.
+    let join = || async {
+        match calls::call_node(&context.fabric, node, &Call::NodeSet { attempt }).await {
+            Ok(mut stream) => {
+                within(INTRA_SITE_STALL, wire::read::<()>(&mut stream)).await.map(|()| Ok(stream))
+            }
+            Err(unreachable) => Ok(Err(unreachable)),
         }
-    }
+    };
+    Ok(Box::new(retry_if(join, |_| Instant::now() <= deadline).await??))
 }

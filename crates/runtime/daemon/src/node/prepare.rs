@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{TryFutureExt, TryStreamExt, stream};
 use gridspan_fetch::{Expectation, Fetcher, Holder, Provider, providers::STARVED};
 use gridspan_model::{Peer, Priority, Time, blocks::Block};
 use gridspan_protocol::call::{Call, HostPlace, Machine};
@@ -19,9 +19,9 @@ use tokio::{io::AsyncWriteExt, time::sleep};
 
 use super::{Context, job::NodeJob, tiles};
 use crate::{
-    backoff::Backoff,
     calls,
     download::{Download, Providers, Stop},
+    retry::retry_if,
 };
 
 /// Small files do not wait for a large one, and many files do not take many connections.
@@ -31,6 +31,8 @@ const CONCURRENT_FILES: usize = 4;
 pub struct HostProviders<'a> {
     pub context: &'a Context,
     pub download: &'a Download,
+    /// This host's, among those that fetch the file.
+    pub place: u32,
 }
 
 pub async fn prepare(
@@ -38,7 +40,12 @@ pub async fn prepare(
     job: io::Result<Arc<NodeJob>>,
     from: Upstreams,
 ) -> Result<(), String> {
-    let outcome = async { fill(&context, &*job?, &from).await }.await;
+    let job = job.map_err(describe)?;
+    let outcome = match fill(&context, &job, &from).await {
+        // The software that an earlier job left has turned out damaged, and is now fetched.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => fill(&context, &job, &from).await,
+        outcome => outcome,
+    };
     outcome.map_err(describe)
 }
 
@@ -88,7 +95,7 @@ async fn fetch(
             .await;
         download.blob.whole().await
     };
-    let providers = HostProviders { context, download: &download };
+    let providers = HostProviders { context, download: &download, place: from.place };
     tokio::select! {
         () = download.blob.whole() => Ok(()),
         () = following => Ok(()),
@@ -155,18 +162,22 @@ async fn retry_while_lacking<F>(download: &Download, attempt: impl Fn() -> F)
 where
     F: Future<Output = io::Result<()>>,
 {
-    let mut backoff = Backoff::default();
-    while let Err(error) = attempt().await
-        && !(download.blob.is_whole() || download.closed.is_cancelled())
-    {
-        tracing::debug!(job = %download.job, %error, "a holder of the job's files is away");
-        backoff.pause().await;
-    }
+    let is_lacking = |_: &_| !(download.blob.is_whole() || download.closed.is_cancelled());
+    let attempt = || {
+        attempt().inspect_err(|error| {
+            tracing::debug!(job = %download.job, %error, "a holder of the job's files is away")
+        })
+    };
+    // It fails only once the holder is no longer needed.
+    let _ = retry_if(attempt, is_lacking).await;
 }
 
 impl Providers for HostProviders<'_> {
     fn list(&self, _: Time, fetcher: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        fetcher.hosts().chain([(Holder::Leader.into(), Expectation::LEADER)]).collect()
+        fetcher
+            .hosts()
+            .chain([(Holder::Leader.into(), Expectation::of_leader(self.place))])
+            .collect()
     }
 
     async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {

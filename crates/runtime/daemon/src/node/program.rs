@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeSet,
-    env, fs,
+    env, fs, io,
     os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{
@@ -28,7 +28,10 @@ use super::{
     Context, NodeJob,
     installation::{SearchPaths, Snapshot},
 };
-use crate::{backoff::Backoff, tasks::blocking};
+use crate::{
+    retry::{first, retry_if},
+    tasks::blocking,
+};
 
 /// A kernel that lacks a program or a library fails within this time. The log is not told of such an
 /// installation, or its repair would count as a change.
@@ -93,7 +96,7 @@ impl Watcher {
         job: &Arc<NodeJob>,
         before: &Arc<Finding>,
     ) -> bool {
-        let moved = BTreeSet::from_iter(before.snapshot.moved().cloned());
+        let moved = before.moved().await;
         if moved.is_empty() {
             return before.is_admitted(context, job.id).await;
         }
@@ -101,9 +104,9 @@ impl Watcher {
         let was_input = |path: &PathBuf| before.is_admitted.initialized() && path.exists();
         let written = moved.intersection(before.snapshot.writable()).filter(|it| !was_input(it));
         state.outputs.extend(written.cloned());
-        let now = match state.latest.clone().filter(|it| it.snapshot.moved().next().is_none()) {
-            Some(latest) => latest,
-            None => Finding::new(
+        let now = match state.latest.clone() {
+            Some(latest) if latest.moved().await.is_empty() => latest,
+            _ => Finding::new(
                 take(context, job).await.without(&state.outputs),
                 before.is_admitted.initialized(),
             ),
@@ -126,6 +129,13 @@ impl Finding {
         Arc::new(Self { snapshot, is_change, installation, is_admitted, has_failed })
     }
 
+    /// A folder may have thousands of files, on a slow mount.
+    async fn moved(self: &Arc<Self>) -> BTreeSet<PathBuf> {
+        let finding = self.clone();
+        let look = move || finding.snapshot.moved().cloned().collect();
+        if self.snapshot.has_folders() { blocking(look).await } else { look() }
+    }
+
     /// `None` if a file changed before it had been hashed.
     async fn installation(&self) -> Option<&Installation> {
         let hash = || {
@@ -139,7 +149,10 @@ impl Finding {
         let ask = || async {
             match self.installation().await.cloned() {
                 Some(found) if found == Installation::default() => true,
-                Some(found) => ask(context, job, found, self.is_change).await,
+                Some(found) => {
+                    let call = Call::Installed { job, found, is_change: self.is_change };
+                    ask(context, call, || context.job(job).is_some()).await
+                }
                 None => false,
             }
         };
@@ -147,26 +160,27 @@ impl Finding {
     }
 }
 
-/// Asks all the site's gateways, since any may be frozen, for as long as the node has the job.
-async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool) -> bool {
-    let (site, call) = (context.fabric.peer().site, Call::Installed { job, found, is_change });
-    let mut backoff = Backoff::default();
-    while context.job(job).is_some() {
-        let config = context.fabric.config();
-        let gateways = config.gateways().map(|it| it.0).filter(|it| it.site == site);
+/// Asks the site's gateways in quick succession, since any may be frozen,
+/// for as long as the answer `is_wanted`.
+pub async fn ask(context: &Context, call: Call, is_wanted: impl Fn() -> bool) -> bool {
+    let site = context.fabric.peer().site;
+    let ask_one = |gateway| {
         let call = &call;
-        let ask = |gateway| {
-            Box::pin(async move {
-                let mut stream = context.call_gateway(gateway, call).await.map_err(drop)?;
-                heartbeat::listen::<Option<bool>>(&mut stream).await.ok().flatten().ok_or(())
-            })
-        };
-        if let Ok((is_admitted, _)) = futures::future::select_ok(gateways.map(ask)).await {
-            return is_admitted;
+        async move {
+            let mut stream = context.call_gateway(gateway, call).await?;
+            let answer: Option<bool> = heartbeat::listen(&mut stream).await?;
+            answer.ok_or_else(|| io::Error::other("it cannot tell"))
         }
-        backoff.pause().await;
-    }
-    false
+    };
+    let ask_all = || {
+        let gateways = Vec::from_iter(context.fabric.config().gateways().map(|it| it.0));
+        first(
+            gateways.into_iter().filter(move |it| it.site == site),
+            heartbeat::SILENCE / 20,
+            ask_one,
+        )
+    };
+    retry_if(ask_all, |_| is_wanted()).await.unwrap_or(false)
 }
 
 async fn take(context: &Arc<Context>, job: &Arc<NodeJob>) -> Snapshot {

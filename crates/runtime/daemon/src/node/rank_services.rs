@@ -5,12 +5,15 @@ use std::{io, path::PathBuf, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_executor::sandbox::Policy;
 use gridspan_gang::rank_launcher::{Node, Readers, Services};
-use gridspan_model::{Capacity, Priority, User};
-use gridspan_protocol::call::{Call, Machine};
+use gridspan_model::{Capacity, JobId, Priority, User};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    recovery::Installation,
+};
 use gridspan_software::Store;
 use gridspan_transport::Stream;
 
-use super::{Context, full_disk};
+use super::{Context, full_disk, program};
 use crate::calls;
 
 pub fn describe(context: Arc<Context>) -> Arc<Node> {
@@ -42,6 +45,10 @@ impl Services for Context {
         Context::software(self)
     }
 
+    fn admit(&self, job: JobId, found: Installation) -> BoxFuture<'_, bool> {
+        program::ask(self, Call::Installed { job, found, is_change: false }, || true).boxed()
+    }
+
     fn readers(&self) -> &Readers {
         &self.folder_readers
     }
@@ -52,6 +59,10 @@ impl Services for Context {
 
     fn is_disk_full<'a>(&'a self, error: Option<&'a anyhow::Error>) -> BoxFuture<'a, bool> {
         async move { error.is_some_and(full_disk::is_lack_of_room) || full_disk::is_full(self).await }.boxed()
+    }
+
+    fn count_time(&self, job: JobId, held: Capacity) -> BoxFuture<'static, ()> {
+        self.meter.clone().hold(job, held).boxed()
     }
 
     fn cordon(&self) {

@@ -9,17 +9,9 @@ use gridspan_protocol::{
     health::Examination,
 };
 use gridspan_transport::Stream;
-use tokio::io::AsyncWriteExt;
 
 use super::{Context, parts, prepare};
-use crate::{
-    calls,
-    download::Download,
-    get, health,
-    reading::{self, OpenRange},
-    transfer::{self, INTER_SITE_STALL, within},
-    vitals,
-};
+use crate::{calls, download::Download, get, health, reading, transfer, vitals};
 
 /// Runs on the control thread, so that a node can say that its disk hangs.
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -41,26 +33,19 @@ async fn work(
     // A connection carries one request after another.
     loop {
         match call {
-            Call::Cache(request) => context.cache.serve(request, &mut stream).await?,
+            Call::Cache(request) => context.cache.serve(caller, request, &mut stream).await?,
             Call::Get(get) => give(&context, get, &mut stream).await?,
             _ => break,
         }
         call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
     }
     match call {
-        Call::Partial { job, partial } => {
-            parts::send(&mut stream, caller.role, context.job(job), partial).await?;
-            within(INTER_SITE_STALL, stream.shutdown()).await
-        }
         Call::Holdings { job, file, host: Some(host) } => {
             let download = find_file(&context, job, file).ok_or(io::ErrorKind::NotFound)?;
             prepare::trade(&download, host.address, stream).await
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
         Call::FolderBlocks(_, key) => context.folder_readers.serve(key, stream).await,
-        Call::Hash(request, cached) => {
-            calls::reply_after(stream, OpenRange::hash(&context.home, &request, cached)).await
-        }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::Program(user, kernel) => {
@@ -81,7 +66,7 @@ async fn work(
 
 async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()> {
     if let Some(request) = get.as_read() {
-        return reading::serve_here(&context.home, &request, get.is_packed, stream).await;
+        return reading::serve_here(&context.home, &request, get.form, stream).await;
     }
     match get.name {
         BlobName::File { job, file, .. } => {
@@ -89,7 +74,13 @@ async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()
             get::send_blob(stream, &get, blob.as_deref()).await
         }
         BlobName::Cached(digest) => context.cache.send(digest, stream).await,
-        _ => Err(io::ErrorKind::Unsupported.into()),
+        BlobName::Partial { job, partial } if let Some(job) = context.job(job) => {
+            parts::send(stream, job, partial).await
+        }
+        BlobName::Cells { job, partial } if let Some(job) = context.job(job) => {
+            parts::send_cells(stream, &job, partial).await
+        }
+        _ => get::refuse(stream, get::Refusal::Missing).await,
     }
 }
 

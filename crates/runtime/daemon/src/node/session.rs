@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::Context;
-use crate::session;
+use crate::{retry::Backoff, session};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// A gateway that comes back has all its nodes within this time.
@@ -51,7 +51,8 @@ pub fn keep_all(context: &Arc<Context>) -> mpsc::Receiver<SessionEvent> {
 }
 
 async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<SessionEvent>) {
-    let (mut pause, mut last_trouble) = (FIRST_PAUSE, None);
+    let fresh = || (Backoff::between(FIRST_PAUSE, LONGEST_PAUSE), None);
+    let (mut backoff, mut last_trouble) = fresh();
     let mut cordoned = context.is_cordoned.subscribe();
     loop {
         let (is_cordoned, exports) = (*cordoned.borrow(), context.exports.clone());
@@ -69,7 +70,7 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
                 tracing::info!(%gateway, ?error, "the session ended");
                 let _ = events.send(SessionEvent::Ended(gateway)).await;
                 if began.elapsed() > LONGEST_PAUSE {
-                    (pause, last_trouble) = (FIRST_PAUSE, None);
+                    (backoff, last_trouble) = fresh();
                 }
             }
             Err(error) if last_trouble.replace(error.kind()) != Some(error.kind()) => {
@@ -77,8 +78,7 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
             }
             Err(_) => {}
         }
-        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-        pause = LONGEST_PAUSE.min(pause * 2);
+        backoff.pause().await;
     }
 }
 

@@ -4,7 +4,6 @@ use std::{
     fs, io,
     path::Path,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -18,23 +17,17 @@ use gridspan_model::{
 };
 use gridspan_protocol::message::ChunkFault;
 use gridspan_software::shared_folder::is_in_memory;
-use tokio::{
-    runtime::Handle,
-    sync::OnceCell,
-    time::{sleep, timeout},
-};
+use tokio::{runtime::Handle, sync::OnceCell, time::timeout};
 
 use super::{
     Context, compute::own_fault, host::SharedFolder, job::NodeJob, prepare::HostProviders,
 };
 use crate::{
     download::{Download, Stop},
+    retry::retry,
     tasks::blocking,
     transfer::INTRA_SITE_STALL,
 };
-
-/// The pause before a disk that has refused a tile is tried again.
-const RETRY: Duration = Duration::from_secs(1);
 
 /// A node's state for one job's crops.
 #[derive(Default)]
@@ -105,15 +98,17 @@ async fn keep_fetching(
     download: Arc<Download>,
     trouble: Arc<Mutex<Option<String>>>,
 ) {
-    loop {
-        let why =
-            match download.run(&HostProviders { context: &context, download: &download }).await {
-                Stop::Disk(error) => error.to_string(),
-                Stop::Fatal(why) => why,
-            };
+    // Hosts want different tiles, so none is the first for all the others.
+    let providers = HostProviders { context: &context, download: &download, place: 1 };
+    retry(|| async {
+        let why = match download.run(&providers).await {
+            Stop::Disk(error) => error.to_string(),
+            Stop::Fatal(why) => why,
+        };
         *trouble.lock().unwrap() = Some(format!("cannot keep a cropped file's tiles: {why}"));
-        sleep(RETRY).await;
-    }
+        Err(())
+    })
+    .await
 }
 
 /// What the chunk's kernel is given. It waits for the chunk's tiles.

@@ -61,8 +61,11 @@ impl Latest {
         let memory = has_archives.then(|| context.host.for_unpacking(memory_bytes)).flatten();
         let open = move || {
             let seal = Seal::open(&folder).inspect_err(|_| Seal::remove(&folder))?;
-            let contents =
-                Contents::unpack(&work.kernel, files, &host_data, memory.as_ref(), &wrapper);
+            let contents = Contents::unpack(&work, files, &host_data, memory.as_ref(), &wrapper);
+            // The copy lacks the archive of software that was unpacked then, and no longer is.
+            if contents.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                Seal::remove(&folder);
+            }
             io::Result::Ok((seal, contents?))
         };
         let (seal, contents) = blocking(open).await?;

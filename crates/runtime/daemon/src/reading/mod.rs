@@ -8,20 +8,14 @@ mod open_range;
 use gridspan_model::{Digest, job::SiteFile};
 use gridspan_protocol::{
     cache::{Terms, Version},
-    call::{Call, Read},
-    get::Get,
+    call::Read,
+    get::{Form, Get},
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::Stream;
 
 pub use self::open_range::{OpenRange, serve_here};
-use crate::{
-    get::{PATIENCE, Refusal},
-    transfer::within,
-};
-
-/// The answer to a [`Call::Hash`], which heartbeats precede.
-pub type Hashed = Result<(Terms, Digest), Refusal>;
+use crate::get::Answer;
 
 pub fn out_of_reach(file: &SiteFile, why: impl std::fmt::Display) -> SourceFault {
     SourceFault::OutOfReach(format!("{}:{}: {why}", file.site, file.path.display()))
@@ -37,17 +31,10 @@ pub async fn ask_digest(
     request: Read,
     cached: Version,
 ) -> Result<(Terms, Digest), SourceFault> {
-    let name = Get::from(request.clone()).name;
-    let exchange = async {
-        let mut stream = stream?;
-        wire::write(&mut stream, &Call::Hash(request, cached)).await?;
-        loop {
-            let heard: Option<Hashed> = within(PATIENCE, wire::read(&mut stream)).await?;
-            if let Some(hashed) = heard {
-                return std::io::Result::Ok(hashed);
-            }
-        }
-    };
-    let hashed = exchange.await.map_err(|error| crate::get::out_of_reach(&name, error))?;
-    hashed.map_err(|refusal| refusal.into_fault(&name))
+    let file = request.file.clone();
+    let mut answer =
+        Answer::ask(stream, Get { form: Form::Digest(cached), ..request.into() }).await?;
+    let bytes = answer.take(size_of::<Digest>() as u64).await?;
+    let terms = answer.terms().cloned().ok_or_else(|| out_of_reach(&file, "it has no terms"))?;
+    Ok((terms, Digest(bytes.as_chunks().0[0])))
 }

@@ -13,14 +13,18 @@ use gridspan_model::{Digest, Site, export::OnTouch};
 use gridspan_protocol::{
     cache::{Export, Terms, Version},
     call::Read,
+    get::Form,
     recovery::TOUCHED,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_storage::exports;
+use gridspan_storage::{
+    exports,
+    stamp::{self, Change},
+};
 use gridspan_transport::{Home, Stream};
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
-use super::{Hashed, fatal, out_of_reach};
+use super::{fatal, out_of_reach};
 use crate::{
     get::{self, LENGTH_BYTES, PATIENCE, Refusal},
     packing,
@@ -69,8 +73,17 @@ impl OpenRange {
         Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })
     }
 
-    pub async fn serve(self, mut is_packed: bool, stream: &mut Stream) -> io::Result<()> {
-        get::accept(stream, self.request.bytes(), Some(self.terms.clone())).await?;
+    pub async fn serve(self, form: Form, stream: &mut Stream) -> io::Result<()> {
+        let terms = Some(self.terms.clone());
+        if let Form::Digest(cached) = form {
+            get::accept(stream, size_of::<Digest>() as u64, terms).await?;
+            return match get::while_working(stream, self.digest(cached)).await? {
+                Ok(digest) => get::send_step(stream, &digest.0).await,
+                Err(fault) => get::send_fault(stream, &fault).await,
+            };
+        }
+        let mut is_packed = form == Form::Packed;
+        get::accept(stream, self.request.bytes(), terms).await?;
         get::send_step(stream, &self.headers).await?;
         let opened = Arc::new(self);
         let mut left = opened.request.range.clone();
@@ -88,12 +101,6 @@ impl OpenRange {
             }
         }
         within(PATIENCE, stream.flush()).await
-    }
-
-    /// Answers [`Call::Hash`](gridspan_protocol::call::Call::Hash).
-    pub async fn hash(home: &Home, request: &Read, cached: Version) -> Hashed {
-        let opened = Self::open(home, request).await?;
-        Ok((opened.terms.clone(), opened.digest(cached).await?))
     }
 
     async fn digest(self, cached: Version) -> Result<Digest, SourceFault> {
@@ -166,12 +173,9 @@ fn terms(
 fn require_unchanged(file: &File, request: &Read) -> Result<(), SourceFault> {
     let named = &request.file;
     let now = file.metadata().map_err(|error| out_of_reach(named, error))?;
-    if (now.len(), exports::stamp(&now)) == (named.bytes, named.stamp) {
-        return Ok(());
-    }
-    match (exports::is_only_touched(named, &now), request.access.on_touch) {
-        (true, OnTouch::Read) => Ok(()),
-        (true, OnTouch::Wait) => Err(out_of_reach(named, TOUCHED)),
+    match (Change::between(named.stamp, stamp::of(&now)), request.access.on_touch) {
+        (Change::None, _) | (Change::Touched, OnTouch::Read) => Ok(()),
+        (Change::Touched, OnTouch::Wait) => Err(out_of_reach(named, TOUCHED)),
         _ => Err(fatal(named, "it has changed since the job was submitted")),
     }
 }
@@ -180,11 +184,11 @@ fn require_unchanged(file: &File, request: &Read) -> Result<(), SourceFault> {
 pub async fn serve_here(
     home: &Home,
     request: &Read,
-    is_packed: bool,
+    form: Form,
     stream: &mut Stream,
 ) -> io::Result<()> {
     match OpenRange::open(home, request).await {
-        Ok(opened) => opened.serve(is_packed, stream).await,
+        Ok(opened) => opened.serve(form, stream).await,
         Err(refusal) => get::refuse(stream, refusal).await,
     }
 }

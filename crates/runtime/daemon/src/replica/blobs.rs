@@ -1,15 +1,19 @@
 //! The blob store's traffic: blobs in and out, and the scrubber's repairs.
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    io::{self, Write},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{Peer, Priority, Role, job::Blob};
 use gridspan_scheduler::replica::scrubber::{Effect, Event, UPLOAD_LEASE};
-use gridspan_storage::blob_store::REMOVAL_GRACE;
+use gridspan_storage::blob_store::{BLOCK_BYTES, REMOVAL_GRACE};
 use gridspan_transport::{Stream, wire};
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::Context;
-use crate::partial_files::receive_into;
 use crate::{
     blob_store,
     get::{self, Refusal},
@@ -110,7 +114,13 @@ async fn write(
     let blob_store = context.blob_store.clone();
     let writer =
         blocking(move || blob_store.require_room(blob.bytes).and_then(|()| blob_store.writer()));
-    let writer = receive_into(source, writer.await?, blob.bytes, INTER_SITE_STALL).await?;
+    let (mut writer, mut block) = (writer.await?, Vec::new());
+    for start in (0..blob.bytes).step_by(BLOCK_BYTES as usize) {
+        block.resize(BLOCK_BYTES.min(blob.bytes - start) as usize, 0);
+        within(INTER_SITE_STALL, source.read_exact(&mut block)).await?;
+        (writer, block) =
+            blocking(move || writer.write_all(&block).map(|()| (writer, block))).await?;
+    }
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }
 

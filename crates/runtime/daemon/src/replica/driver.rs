@@ -72,19 +72,22 @@ impl Driver {
             };
             waiting.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             self.now = Time(self.started.elapsed());
-            waiting.drain(..).for_each(|input| self.take(input));
+            let events = Vec::from_iter(waiting.drain(..).map(|input| self.take(input)));
+            if !events.is_empty() {
+                self.handle_all(events);
+            }
             if is_tick {
                 self.tick();
             }
         }
     }
 
-    fn take(&mut self, input: Input) {
+    fn take(&mut self, input: Input) -> Event {
         match input {
-            Input::Event(event) => self.handle(event),
+            Input::Event(event) => event,
             Input::Request { ticket, user, request, responses } => {
                 self.listeners.insert(ticket, responses);
-                self.handle(Event::Request { ticket, user, request });
+                Event::Request { ticket, user, request }
             }
         }
     }
@@ -93,8 +96,9 @@ impl Driver {
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.handle(Event::Tick { network: self.context.fabric.network(), wall_clock });
         let gone = self.listeners.extract_if(.., |_, responses| responses.is_closed());
-        for (ticket, _) in gone.collect::<Vec<_>>() {
-            self.handle(Event::HungUp(ticket));
+        let gone = Vec::from_iter(gone.map(|(ticket, _)| Event::HungUp(ticket)));
+        if !gone.is_empty() {
+            self.handle_all(gone);
         }
         self.leader_status.log(&self.replica);
         self.context.waiting.send_replace(self.replica.why_waiting());
@@ -102,7 +106,11 @@ impl Driver {
     }
 
     pub fn handle(&mut self, event: Event) {
-        self.replica.handle(self.now, event);
+        self.handle_all(vec![event]);
+    }
+
+    fn handle_all(&mut self, events: Vec<Event>) {
+        self.replica.handle_all(self.now, events);
         while let Some(effect) = self.replica.poll() {
             // The receivers of these queues end only with the process.
             match effect {
@@ -114,18 +122,21 @@ impl Driver {
                     drop(self.reducer_io.send(ReducerCommand::Reducer(effect)))
                 }
                 Effect::Plan(questions) => {
-                    let context = self.context.clone();
-                    tokio::spawn(async move {
-                        context
-                            .tell(Event::Planned(blocking(move || questions.answer()).await))
-                            .await
-                    });
+                    self.in_background(|| Event::Planned(questions.answer()))
+                }
+                Effect::Compact(compaction) => {
+                    self.in_background(|| Event::Compacted(compaction.run()))
                 }
                 Effect::BlobStore(effect) => {
                     drop(tokio::spawn(blobs::carry_out(self.context.clone(), effect)))
                 }
             }
         }
+    }
+
+    fn in_background(&self, work: impl FnOnce() -> Event + Send + 'static) {
+        let context = self.context.clone();
+        tokio::spawn(async move { context.tell(blocking(work).await).await });
     }
 
     fn respond(&mut self, ticket: Ticket, response: Response, last: bool) {

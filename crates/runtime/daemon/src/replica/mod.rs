@@ -26,7 +26,7 @@ use gridspan_scheduler::{
 };
 use gridspan_storage::{blob_store::BlobStore, partial::Partials};
 use gridspan_transport::{Fabric, Home};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use self::driver::Driver;
 use crate::{
@@ -57,6 +57,8 @@ struct Context {
     metrics: metrics::ReplicaMetrics,
     blob_store: BlobStore,
     jobs: watch::Sender<BTreeMap<JobId, Partials>>,
+    arriving: partials::Arriving,
+    arrivals_changed: Notify,
     /// How many results are being made.
     finishing: watch::Sender<usize>,
     tickets: AtomicU64,
@@ -107,6 +109,8 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         metrics,
         blob_store,
         jobs,
+        arriving: <_>::default(),
+        arrivals_changed: Notify::new(),
         finishing,
         tickets,
         waiting,
@@ -120,6 +124,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let vitals = Vitals::new(&context.data, &home.config, me.role);
     tokio::spawn(vitals.watch(context.fabric.clone(), Vec::new));
     tokio::spawn(measure_room(context.clone()));
+    tokio::spawn(partials::report_arrivals(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
     tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));

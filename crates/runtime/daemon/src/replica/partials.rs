@@ -1,21 +1,40 @@
 //! Partials in and out: from the sites, and to and from the other replicas.
+//!
+//! A large one is offered to the others as soon as it begins to arrive. So its upload and its copies
+//! take little longer together than the slowest of them.
 
-use std::{fs::File, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    fs::File,
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use gridspan_model::{Extent, JobId, PartialId, Peer, Priority};
-use gridspan_protocol::call::Call;
-use gridspan_scheduler::{gateway::UploadFault, reducer::Event};
+use gridspan_model::{Extent, JobId, PartialId, Peer, Priority, Route};
+use gridspan_protocol::{
+    get::{BlobName, Get},
+    message::LARGE_BYTES,
+};
+use gridspan_scheduler::{gateway::UploadFault, reducer::Event, tuning::ABSENCE};
 use gridspan_storage::partial::{self, Partials};
-use gridspan_transport::{Stream, wire};
-use tokio::io::AsyncWriteExt;
+use gridspan_transport::Stream;
+use tokio::{sync::watch, time::timeout};
 
 use super::Context;
 use crate::{
     calls,
-    partial_files::{self, receive_into},
-    tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, receive_length, within},
+    get::{
+        self, Answer, Refusal, out_of_reach,
+        partial::{Failure, Source, begin_file, fill_file, send_file},
+    },
+    tasks::{BackgroundDrop, blocking},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL},
 };
+
+/// The partials that are offered while they arrive.
+pub type Arriving = Mutex<HashMap<(JobId, PartialId), Source>>;
 
 /// A partial that lasts this long is synced, so that a power cut costs little work. Most are merged
 /// sooner, and syncing a job's last ones would slow the writing of its result.
@@ -33,39 +52,39 @@ pub async fn check(partials: &Partials, partial: PartialId) -> Option<Extent> {
 
 /// Takes a partial from a site.
 pub async fn take(
-    context: &Context,
+    context: &Arc<Context>,
     job: JobId,
     partial: PartialId,
-    stream: &mut Stream,
+    stream: Stream,
 ) -> io::Result<()> {
     // The site may have heard of the job before this replica has.
     let mut jobs = context.jobs.subscribe();
-    drop(
-        tokio::time::timeout(INTRA_SITE_STALL, jobs.wait_for(|open| open.contains_key(&job)))
-            .await?,
-    );
-    let verdict = match receive(context, job, partial, stream).await {
+    drop(timeout(INTRA_SITE_STALL, jobs.wait_for(|open| open.contains_key(&job))).await?);
+    let mut answer = Answer::unasked(stream, BlobName::Partial { job, partial }).await?;
+    let verdict = match receive(context, (job, partial), &mut answer, true).await {
         Ok(()) => Ok(()),
-        Err(partial::Error::Disk(error)) => return Err(error),
-        Err(_) => Err(UploadFault::Unreadable),
+        Err(Failure::Here(partial::Error::Unreadable(_))) => Err(UploadFault::Unreadable),
+        Err(failure) => return Err(io::Error::other(failure)),
     };
-    within(INTER_SITE_STALL, wire::write(stream, &verdict)).await
+    calls::reply(answer.into_stream().expect("nobody keeps it"), &verdict).await
 }
 
-/// Gives a partial to another replica, which then says whether it was sound.
+/// Gives a partial to another replica.
 pub async fn give(
     context: &Context,
     job: JobId,
     partial: PartialId,
     stream: &mut Stream,
 ) -> io::Result<()> {
+    // In this order, since a partial is offered until after its file has its name.
+    let arriving = context.arriving.lock().unwrap().get(&(job, partial)).cloned();
     let partials = partials_of(context, job)?;
-    let path = partials.path(partial);
-    let file = blocking(|| File::open(path).ok()).await;
-    let exists = file.is_some();
-    partial_files::send(stream, file).await?;
-    let sound = exists && within(INTER_SITE_STALL, wire::read(stream)).await?;
-    if !sound && check(&partials, partial).await.is_none() {
+    let whole = blocking(move || partials.open(partial).ok()).await.map(Source::from);
+    let is_sound = match whole.or(arriving) {
+        Some(source) => send_file(stream, &BlobName::Partial { job, partial }, source).await?,
+        None => get::refuse(stream, Refusal::Missing).await.map(|()| false)?,
+    };
+    if !is_sound {
         context.tell_reducer(Event::Damaged { job, partial }).await;
     }
     Ok(())
@@ -79,15 +98,9 @@ pub async fn pull(
     priority: Priority,
 ) {
     let attempt = async {
-        let call = Call::Partial { job, partial };
-        let mut stream = calls::call_member(&context.fabric, from, priority, &call).await?;
-        let outcome = receive(&context, job, partial, &mut stream).await;
-        let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
-        tokio::spawn(within(INTRA_SITE_STALL, async move {
-            wire::write(&mut stream, &sound).await?;
-            stream.shutdown().await
-        }));
-        outcome
+        let get = Get::whole(BlobName::Partial { job, partial });
+        let mut answer = Answer::ask(context.fabric.open(from, priority, Route::Any), get).await?;
+        receive(&context, (job, partial), &mut answer, priority != Priority::Background).await
     };
     if let Err(error) = attempt.await {
         tracing::debug!(%job, %partial, %from, %error, "could not pull a partial");
@@ -95,24 +108,80 @@ pub async fn pull(
     }
 }
 
+/// `may_offer` is false for a transfer that any other may hold up.
 async fn receive(
-    context: &Context,
-    job: JobId,
-    partial: PartialId,
-    stream: &mut Stream,
-) -> Result<(), partial::Error> {
-    let partials = partials_of(context, job)?;
-    let (path, folder) = (partials.path(partial), partials.clone());
-    let bytes = receive_length(stream, INTER_SITE_STALL).await?;
-    let blob_store = context.blob_store.clone();
-    let file =
-        blocking(move || blob_store.require_room(bytes).and_then(|()| folder.scratch())).await?;
-    let file =
-        receive_into(stream, file, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
-    let extent = blocking(move || partials.adopt(partial, file)).await?;
+    context: &Arc<Context>,
+    (job, partial): (JobId, PartialId),
+    answer: &mut Answer,
+    may_offer: bool,
+) -> Result<(), Failure> {
+    let partials = partials_of(context, job).map_err(partial::Error::Disk)?;
+    let (blob_store, bytes) = (context.blob_store.clone(), answer.bytes());
+    blocking(move || blob_store.require_room(bytes)).await.map_err(partial::Error::Disk)?;
+    let incoming = begin_file(answer, &partials, partial).await?;
+    let (present_bytes, mut silence) = (watch::Sender::new(0), Duration::ZERO);
+    let source =
+        Source { partial: incoming.partial().clone(), present_bytes: present_bytes.subscribe() };
+    let new_offer = || Offer::new(context, (job, partial), source, present_bytes);
+    let mut offer = (may_offer && bytes >= LARGE_BYTES).then(new_offer).flatten();
+    let incoming = fill_file(answer, incoming, ABSENCE, |progress| {
+        match progress {
+            Some(bytes) => {
+                offer.iter().for_each(|offer| _ = offer.present_bytes.send_replace(bytes));
+                silence = Duration::ZERO;
+            }
+            // The others may be able to get it elsewhere.
+            None => (offer, silence) = (None, silence + ABSENCE),
+        }
+        let stalled = || out_of_reach(&BlobName::Partial { job, partial }, "it has stalled");
+        (silence < INTER_SITE_STALL).then_some(()).ok_or_else(stalled)
+    });
+    let (incoming, path) = (incoming.await?, partials.path(partial));
+    let extent = blocking(move || partials.adopt(incoming)).await?;
     context.tell_reducer(Event::Stored { job, partial, extent }).await;
     tokio::spawn(sync_later(path));
     Ok(())
+}
+
+/// A partial's place among those that are [`Arriving`], until this is dropped.
+struct Offer {
+    context: Arc<Context>,
+    key: (JobId, PartialId),
+    present_bytes: watch::Sender<u64>,
+}
+
+impl Offer {
+    /// `None` if another transfer of the partial is on offer.
+    fn new(
+        context: &Arc<Context>,
+        key: (JobId, PartialId),
+        source: Source,
+        present_bytes: watch::Sender<u64>,
+    ) -> Option<Self> {
+        match context.arriving.lock().unwrap().entry(key) {
+            Entry::Occupied(_) => return None,
+            Entry::Vacant(place) => drop(place.insert(source)),
+        }
+        context.arrivals_changed.notify_one();
+        Some(Self { context: context.clone(), key, present_bytes })
+    }
+}
+
+impl Drop for Offer {
+    fn drop(&mut self) {
+        let source = self.context.arriving.lock().unwrap().remove(&self.key);
+        drop(BackgroundDrop::new(source));
+        self.context.arrivals_changed.notify_one();
+    }
+}
+
+/// Keeps the reducer informed of what is on offer.
+pub async fn report_arrivals(context: Arc<Context>) {
+    loop {
+        context.arrivals_changed.notified().await;
+        let arriving = context.arriving.lock().unwrap().keys().copied().collect();
+        context.tell_reducer(Event::Arriving(arriving)).await;
+    }
 }
 
 /// A failure costs nothing but the partial, which is checked before any use.

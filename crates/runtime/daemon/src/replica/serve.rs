@@ -24,12 +24,16 @@ use crate::{
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
-    let context = &*context;
-    let stream = &mut stream;
-    match calls::accept(stream, caller, context.fabric.peer()).await? {
+    let call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
+    if let Call::Store { job, partial } = call {
+        return partials::take(&context, job, partial, stream).await;
+    }
+    let (context, stream) = (&*context, &mut stream);
+    match call {
         Call::Request { user, request } => ask(context, caller, user, request, stream).await?,
-        Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
-        Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,
+        Call::Get(Get { name: BlobName::Partial { job, partial }, .. }) => {
+            partials::give(context, job, partial, stream).await?
+        }
         Call::ListPartials(job) => unfinished::inventory(context, job, stream).await?,
         Call::Preview(job) => unfinished::preview(context, job, stream).await?,
         Call::Thumbnail(subject, grid) => {

@@ -180,7 +180,20 @@ impl View {
 
     /// Whether programs may write at a path that [`Self::resolve`] has returned.
     pub fn may_write(&self, path: &Path) -> bool {
-        self.rule(path).1 == Access::Writable
+        let is_allowed = || rustix::fs::access(path, Right::WRITE_OK).is_ok();
+        self.rule(path).1 == Access::Writable || self.isolation == Isolation::None && is_allowed()
+    }
+
+    /// Whether such a path has something in it that is hidden, as the daemon's own home is.
+    pub fn hides_part_of(&self, path: &Path) -> bool {
+        self.rules
+            .iter()
+            .any(|(inner, access)| *access == Access::Hidden && inner.starts_with(path))
+    }
+
+    /// Whether such a path is in the system's own folders, or above them.
+    pub fn is_system(path: &Path) -> bool {
+        SYSTEM.iter().any(|system| path.starts_with(system) || Path::new(system).starts_with(path))
     }
 
     /// The host's folder that appears as `/tmp`, if the sandbox has its own.

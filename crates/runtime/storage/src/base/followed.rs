@@ -21,7 +21,7 @@ use gridspan_model::{
 };
 
 use super::original;
-use crate::exports;
+use crate::stamp;
 
 const FOLDER: &str = "followed";
 
@@ -66,7 +66,7 @@ impl Followed {
     /// Comes before anything is written at `place`, which is where `path` leads.
     pub fn begin(&mut self, path: &Path, place: &Path) -> io::Result<()> {
         fs::create_dir_all(&self.folder)?;
-        let stamp = place.symlink_metadata().ok().map(|it| exports::stamp(&it));
+        let stamp = place.symlink_metadata().ok().map(|it| stamp::of(&it));
         if let Some(stamp) = stamp {
             fs::hard_link(place, self.folder.join(format!("{}.{stamp}", hash(path))))?;
         }

@@ -26,13 +26,19 @@ pub use self::{
     followed::Followed,
     secrets::{CREDENTIALS, Secrets},
 };
-use crate::exports::{self, by_handle};
+use crate::{
+    exports::{self, by_handle},
+    stamp,
+};
 
 /// What a client keeps in the working directory for a job has a name that begins so.
 pub const STATE_PREFIX: &str = ".gridspan-job-";
 
 /// A listing travels as one value. This is about 250,000 entries.
 const MAX_LISTING_BYTES: usize = 15 << 20;
+
+/// Bounds the hashing for one question to a quarter of a gigabyte.
+const MAX_DIGESTS: usize = 1024;
 
 /// The folders that one machine serves to one job.
 pub struct Server {
@@ -69,6 +75,9 @@ struct Handle {
 impl Server {
     /// Blocks.
     pub fn answer(&self, access: &Access, working: &Working, query: &Query) -> Reply {
+        if let Question::Digests = query.what {
+            return self.digests(access, working, &query.path);
+        }
         let Ok(relative) = query.path.strip_prefix(&working.directory) else {
             return self.answer_from(self.open(access, &query.path), None, query);
         };
@@ -98,6 +107,23 @@ impl Server {
         }
     }
 
+    /// Leaves out the files that are refused.
+    fn digests(&self, access: &Access, working: &Working, folder: &Path) -> Reply {
+        let ask = |path, what| self.answer(access, working, &Query { path, what });
+        let Answer::Listing(listing) = ask(RawPath::new(folder), Question::List)? else {
+            unreachable!("a listing was asked for")
+        };
+        let digest = |(name, Original { stamp, bytes, .. }): (RawPath, _)| {
+            (1..=BLOCK_BYTES).contains(&bytes).then_some(())?;
+            let what = Question::Extent { stamp, extent: 0, wants_bytes: false };
+            match ask(RawPath::new(folder.join(&*name)), what) {
+                Ok(Answer::Extent(extent, _)) => Some((name, stamp, extent)),
+                _ => None,
+            }
+        };
+        Ok(Answer::Digests(listing.into_iter().filter_map(digest).take(MAX_DIGESTS).collect()))
+    }
+
     /// A file that is kept in place of a followed one goes by its `former` stamp.
     fn answer_from(
         &self,
@@ -107,9 +133,7 @@ impl Server {
     ) -> Reply {
         let Query { path, what } = query;
         let file = |stamp| match &handle {
-            Ok(it)
-                if it.found.is_file() && former.unwrap_or(exports::stamp(&it.found)) == stamp =>
-            {
+            Ok(it) if it.found.is_file() && former.unwrap_or(stamp::of(&it.found)) == stamp => {
                 Ok(it)
             }
             Ok(_) | Err(Refusal::Missing) => Err(Refusal::Changed),
@@ -117,6 +141,7 @@ impl Server {
         };
         match *what {
             Question::List => handle?.list().map(Answer::Listing).map_err(|it| refusal(path, it)),
+            Question::Digests => unreachable!("it is put as other questions"),
             Question::Check { stamp } => file(stamp).map(|_| Answer::Same),
             Question::Extent { stamp, extent, wants_bytes } => {
                 let (handle, mut digests) = (file(stamp)?, Vec::new());
@@ -191,7 +216,7 @@ impl Handle {
         let refuse = |error| refusal(&self.real, error);
         let file = File::open(by_handle(&self.file)).map_err(refuse)?;
         if blocks > 1 {
-            exports::watch_mappings(&file);
+            stamp::watch_mappings(&file);
         }
         let ranges =
             (first..first.saturating_add(blocks)).map(|it| block_range(it, self.found.len()));
@@ -199,7 +224,7 @@ impl Handle {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start).map(|()| take(bytes))
         });
-        match exports::stamp(&file.metadata().map_err(refuse)?) == exports::stamp(&self.found) {
+        match stamp::of(&file.metadata().map_err(refuse)?) == stamp::of(&self.found) {
             true => outcome.map_err(refuse),
             false => Err(Refusal::Changed),
         }
@@ -216,7 +241,7 @@ pub fn original(path: &Path) -> io::Result<Option<Original>> {
         _ => return Ok(None),
     };
     let modified = found.mtime().saturating_mul(1_000_000_000).saturating_add(found.mtime_nsec());
-    let (mode, stamp) = (found.mode() & 0o7777, exports::stamp(&found));
+    let (mode, stamp) = (found.mode() & 0o7777, stamp::of(&found));
     let is_linked = found.is_file() && found.nlink() > 1;
     Ok(Some(Original { kind, mode, bytes: found.len(), modified, stamp, is_linked }))
 }

@@ -9,7 +9,7 @@ fn read(server: &Server, user: &str, path: &Path) -> Reply {
         may_relay: false,
         on_touch: <_>::default(),
     };
-    let stamp = path.metadata().map_or(0, |it| exports::stamp(&it));
+    let stamp = path.metadata().map_or(0, |it| stamp::of(&it));
     server.answer(
         &access,
         &Working::of(&server.roots[0], None),

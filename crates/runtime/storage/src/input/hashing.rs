@@ -1,12 +1,14 @@
 //! Hashes ranges of a file, a large one on several threads.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, thread};
+use std::{io, ops::Range, thread};
 
 use blake3::{
     Hasher,
     hazmat::{self, ChainingValue, HasherExt, Mode},
 };
 use gridspan_model::Digest;
+
+use super::ReadAt;
 
 /// Small enough for a core's cache. The buffer is on the stack, since a thread of low priority
 /// could be preempted while it held the allocator's lock.
@@ -19,7 +21,7 @@ const LEAST_SPLIT_BYTES: u64 = 8 << 20;
 const SPLITS: u32 = 4;
 
 /// Adds a range of the file to the hasher.
-pub fn update(hasher: &mut Hasher, file: &File, range: Range<u64>) -> io::Result<()> {
+pub fn update(hasher: &mut Hasher, file: &impl ReadAt, range: Range<u64>) -> io::Result<()> {
     let mut buffer = [0; STEP_BYTES];
     for start in range.clone().step_by(STEP_BYTES) {
         let step = &mut buffer[..(range.end - start).min(STEP_BYTES as u64) as usize];
@@ -30,8 +32,8 @@ pub fn update(hasher: &mut Hasher, file: &File, range: Range<u64>) -> io::Result
 }
 
 /// The BLAKE3 digest of the file's first `bytes`. Its subtrees are hashed side by side.
-pub fn digest(file: &File, bytes: u64) -> io::Result<Digest> {
-    if bytes < LEAST_SPLIT_BYTES {
+pub fn digest(file: &impl ReadAt, bytes: u64) -> io::Result<Digest> {
+    if bytes < LEAST_SPLIT_BYTES || file.is_a_stream() {
         let mut hasher = Hasher::new();
         return update(&mut hasher, file, 0..bytes).map(|()| Digest(hasher.finalize().into()));
     }
@@ -39,7 +41,7 @@ pub fn digest(file: &File, bytes: u64) -> io::Result<Digest> {
     Ok(Digest(hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()))
 }
 
-fn children(file: &File, range: Range<u64>, splits: u32) -> io::Result<[ChainingValue; 2]> {
+fn children(file: &impl ReadAt, range: Range<u64>, splits: u32) -> io::Result<[ChainingValue; 2]> {
     let middle = range.start + hazmat::left_subtree_len(range.end - range.start);
     thread::scope(|scope| {
         let right = scope.spawn(|| subtree(file, middle..range.end, splits - 1));
@@ -48,7 +50,7 @@ fn children(file: &File, range: Range<u64>, splits: u32) -> io::Result<[Chaining
     })
 }
 
-fn subtree(file: &File, range: Range<u64>, splits: u32) -> io::Result<ChainingValue> {
+fn subtree(file: &impl ReadAt, range: Range<u64>, splits: u32) -> io::Result<ChainingValue> {
     if splits == 0 || range.end - range.start < LEAST_SPLIT_BYTES {
         let mut hasher = Hasher::new();
         hasher.set_input_offset(range.start);

@@ -1,6 +1,10 @@
 //! Names a chunk as its user knows it.
 
-use std::{fmt, fs::File, path::Path};
+use std::{
+    fmt,
+    io::{Read, Seek},
+    path::Path,
+};
 
 use gridspan_model::job::{Divisible, TraceFormat};
 use gridspan_seismic::By;
@@ -16,12 +20,18 @@ pub struct Label {
 }
 
 impl Label {
-    /// `chunk` has the bytes that the kernel gets. Its offset is moved.
-    pub fn read(work: &Divisible, path: &Path, chunk: &File) -> Self {
+    /// `chunk` has the bytes that the kernel gets, at least as far as its first trace. Its offset is moved.
+    pub fn read(work: &Divisible, path: &Path, mut chunk: impl Read + Seek) -> Self {
         let read = |(format, key): &(TraceFormat, String)| {
-            let value =
-                gridspan_seismic::first_key(chunk, seismic_format(*format), By::key(key).ok()?)?;
-            Some((key.trim_end_matches(":unsorted").to_owned(), value))
+            let value = gridspan_seismic::first_key(
+                &mut chunk,
+                seismic_format(*format),
+                By::key(key).ok()?,
+            )?;
+            Some((
+                key.trim_end_matches(":unsorted").trim_end_matches(":per-file").to_owned(),
+                value,
+            ))
         };
         let file = path.file_name().unwrap_or_default().to_string_lossy().into();
         Self { file, gather: work.survey.gathers.as_ref().and_then(read) }
@@ -38,10 +48,16 @@ impl Label {
 
     /// Puts the label in front of a message, unless that is empty.
     pub fn mark(&self, message: impl fmt::Display) -> String {
-        match (message.to_string(), &self.gather) {
-            (message, _) if message.is_empty() || self.file.is_empty() => message,
-            (message, Some((key, value))) => format!("{}, {key} {value}: {message}", self.file),
-            (message, None) => format!("{}: {message}", self.file),
+        match message.to_string() {
+            message if message.is_empty() || self.file.is_empty() => message,
+            message => format!("{self}: {message}"),
         }
+    }
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.file)?;
+        self.gather.iter().try_for_each(|(key, value)| write!(f, ", {key} {value}"))
     }
 }

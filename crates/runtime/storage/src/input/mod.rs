@@ -1,5 +1,6 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
+mod examine;
 mod hashing;
 mod label;
 mod pattern;
@@ -8,8 +9,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, Metadata},
     io,
-    ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Mutex,
     thread::{self, ScopedJoinHandle},
@@ -18,15 +18,18 @@ use std::{
 use gridspan_model::{
     Digest, Site,
     export::Rules,
-    job::{Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
+    job::{Examined, FileQuery, Input, Listing, ListingWriter, SiteFile, whole_digest},
     volume::MARKER,
 };
-use gridspan_seismic::{By, Format};
 
+pub use self::examine::{ReadAt, Reader, divide_by_size, examine};
 pub use self::label::Label;
 use self::pattern::expand;
 pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
-use crate::{exports, seismic_format};
+use crate::{
+    exports,
+    stamp::{self, Change},
+};
 
 /// Bounds a host's answer. One is enough to refuse a glob.
 const MOST_DEAD_LINKS: usize = 1024;
@@ -38,9 +41,6 @@ const MANY_FILES: usize = 10_000;
 /// On a networked file system each `stat` of a file is a round trip, so threads share a long list.
 const FILES_A_THREAD: usize = 1024;
 
-/// A large file is hashed by several threads, as many as it takes to keep up with a fast file
-/// system.
-const BYTES_A_THREAD: u64 = 256 << 20;
 const MAX_THREADS: usize = 8;
 
 /// A file that is touched during each of so many readings counts as changed.
@@ -81,17 +81,8 @@ impl FileSource {
         })
     }
 
-    /// The files that a path or a glob names here, in order. Folders that a glob matches are left
-    /// out.
-    pub fn find(&self, pattern: &Path) -> Result<Vec<SiteFile>, String> {
-        let mut files = Vec::new();
-        for root in self.roots(pattern) {
-            self.find_under(root, pattern, |file| files.push(file))?;
-        }
-        Ok(files)
-    }
-
-    /// As [`find`](Self::find), under one of the [`roots`](Self::roots). No file is divided.
+    /// The files that a path or a glob names under one of the [`roots`](Self::roots), in order.
+    /// Folders that a glob matches are left out. No file is divided.
     pub fn list(&self, root: &Path, pattern: &Path) -> Result<Matches, String> {
         let (mut writer, mut count, mut rules) = (ListingWriter::default(), 0, Rules::default());
         let (used, walk) = self.find_under(root, pattern, |file| {
@@ -144,9 +135,9 @@ impl FileSource {
         let is_marker = |path: &Path| is_glob(pattern) && path.ends_with(MARKER);
         let describe = |path: &PathBuf| {
             let described = exports::open_under(&real, path).and_then(|(file, at)| {
-                let (is_quiet, metadata) = (exports::watch_mappings(&file), file.metadata()?);
+                let (is_quiet, metadata) = (stamp::watch_mappings(&file), file.metadata()?);
                 // Asking a network file system what it is takes a round trip.
-                let query = || exports::times_show_writes(&file);
+                let query = || stamp::times_show_writes(&file);
                 let is_local = *devices.lock().unwrap().entry(metadata.dev()).or_insert_with(query);
                 Ok((self.site_file(path.clone(), &metadata), at, is_quiet && is_local))
             });
@@ -168,73 +159,14 @@ impl FileSource {
         Ok((used.into_iter().map(|(export, it)| (export.clone(), it)).collect(), walk))
     }
 
-    /// The digest of each chunk as a kernel gets it, with the file's headers in front.
-    pub fn hash_chunks(&self, segment: &Segment) -> Result<Vec<Digest>, String> {
-        self.read_steadily(&segment.input.file, |file| Self::hash_chunks_of(file, segment))
-    }
-
-    fn hash_chunks_of(file: &File, segment: &Segment) -> Result<Vec<Digest>, String> {
-        let input = &segment.input;
-        let failed =
-            |error: &dyn std::fmt::Display| format!("{}: {error}", input.file.path.display());
-        let headers = match input.header_bytes {
-            0 => Vec::new(),
-            bytes => gridspan_seismic::chunk_headers(file, bytes).map_err(|it| failed(&it))?,
-        };
-        let hash = |range: &Range<u64>| {
-            let mut hasher = blake3::Hasher::new();
-            hasher.update(&headers);
-            hashing::update(&mut hasher, file, range.clone()).map_err(|it| failed(&it))?;
-            Ok(Digest(hasher.finalize().into()))
-        };
-        let ranges: Vec<_> = segment.chunks().map(|chunk| chunk.range).collect();
-        map_on_threads(&ranges, (segment.chunk_bytes() / BYTES_A_THREAD) as usize, hash)
-    }
-
-    /// The digest of each tile of the array that the file holds.
-    pub fn hash_tiles(&self, file: &SiteFile, tiling: &Tiling) -> Result<Vec<Digest>, String> {
-        let failed = |why: &dyn std::fmt::Display| format!("{}: {why}", file.path.display());
-        if !tiling.is_sound() || tiling.bytes() != file.bytes {
-            return Err(failed(&"it does not have the shape of its --crop"));
-        }
-        let opened = self.open(file)?;
-        let hash = |&tile: &u64| {
-            let bytes = tiling.gather(tile, |buffer, at| opened.read_exact_at(buffer, at));
-            Ok(Digest(blake3::hash(&bytes.map_err(|error| failed(&error))?).into()))
-        };
-        let digests = map_on_threads(&Vec::from_iter(0..tiling.tiles()), MAX_THREADS, hash);
-        self.open(file).and(digests)
-    }
-
-    /// As [`hash`](Self::hash), unless the file's stamp will show any write to it.
-    pub fn hash_unless_watched(&self, file: &SiteFile) -> Result<Option<Digest>, String> {
-        let opened = self.open(file)?;
-        let is_watched = exports::times_show_writes(&opened) && exports::watch_mappings(&opened);
-        (!is_watched).then(|| self.hash(file)).transpose()
+    /// Answers from one state of the file.
+    pub fn examine(&self, query: &FileQuery) -> Result<Examined, String> {
+        self.read_steadily(query.file(), |opened| examine(opened, query))
     }
 
     /// The digest of the file's bytes.
     pub fn hash(&self, file: &SiteFile) -> Result<Digest, String> {
-        self.read_steadily(file, |opened| {
-            hashing::digest(opened, file.bytes)
-                .map_err(|it| format!("{}: {it}", file.path.display()))
-        })
-    }
-
-    pub fn divide(&self, file: SiteFile, split: &Split) -> Result<Input, String> {
-        let (format, by) = match split {
-            Split::File | Split::Bytes(_) => {
-                return Ok(divide_by_size(&file, split).expect("it is by size"));
-            }
-            Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
-            Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
-        };
-        let failed = |error| format!("{}: {error}", file.path.display());
-        let by = by.map_err(failed)?;
-        let scan = |opened: &File| gridspan_seismic::scan(opened, format, by).map_err(failed);
-        let layout = self.read_steadily(&file, scan)?;
-        let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
-        Ok(Input { file, header_bytes: layout.header_bytes, runs: runs.collect() })
+        self.examine(&FileQuery::digest_of(file)).map(|found| whole_digest(&found.digests))
     }
 
     /// Reads one state of the file, again if it is touched meanwhile. That may be a later state than
@@ -245,10 +177,7 @@ impl FileSource {
         read: impl Fn(&File) -> Result<T, String>,
     ) -> Result<T, String> {
         for _ in 0..MOST_READINGS {
-            let (opened, before) = self.open_path(file.path.clone())?;
-            if !opened.metadata().is_ok_and(|now| exports::is_only_touched(file, &now)) {
-                break;
-            }
+            let (opened, before) = self.open(file)?;
             let outcome = read(&opened);
             if self.describe(file.path.clone())? == before {
                 return outcome;
@@ -257,13 +186,13 @@ impl FileSource {
         Err(changed(file))
     }
 
-    /// Fails unless the file is still as it was found.
-    pub fn open(&self, file: &SiteFile) -> Result<File, String> {
+    /// The file, and what it is now. Fails if it has been written since it was listed.
+    pub fn open(&self, file: &SiteFile) -> Result<(File, SiteFile), String> {
         let (opened, now) = self.open_path(file.path.clone())?;
-        if now != *file {
-            return Err(changed(file));
+        match Change::between(file.stamp, now.stamp) {
+            Change::Written => Err(changed(file)),
+            Change::None | Change::Touched => Ok((opened, now)),
         }
-        Ok(opened)
     }
 
     pub fn describe(&self, path: PathBuf) -> Result<SiteFile, String> {
@@ -278,7 +207,7 @@ impl FileSource {
     }
 
     fn site_file(&self, path: PathBuf, metadata: &Metadata) -> SiteFile {
-        SiteFile { site: self.site, path, bytes: metadata.len(), stamp: exports::stamp(metadata) }
+        SiteFile { site: self.site, path, bytes: metadata.len(), stamp: stamp::of(metadata) }
     }
 
     pub fn not_exported(&self, path: &Path) -> String {
@@ -308,17 +237,4 @@ fn map_on_threads<T: Sync, U: Send>(
         }
         Ok(all)
     })
-}
-
-/// The file's chunks, if they follow from its size alone.
-pub fn divide_by_size(file: &SiteFile, split: &Split) -> Option<Input> {
-    let bytes = match split {
-        Split::File => file.bytes.max(1),
-        Split::Bytes(bytes) => bytes.get(),
-        Split::Gathers(..) | Split::Traces(_) => return None,
-    };
-    let runs =
-        [Run { bytes, repeat: file.bytes / bytes }, Run { bytes: file.bytes % bytes, repeat: 1 }];
-    let runs = runs.into_iter().filter(|run| run.bytes > 0 && run.repeat > 0).collect();
-    Some(Input { file: file.clone(), header_bytes: 0, runs })
 }

@@ -108,6 +108,11 @@ impl BlockChecksums {
         }
     }
 
+    /// The last is of a part of a block, unless the bytes have ended with one.
+    pub fn so_far(&self) -> &[u32] {
+        &self.checksums
+    }
+
     pub fn finish(self) -> Vec<u32> {
         self.checksums
     }
@@ -174,6 +179,25 @@ impl Partial {
         &self.index.contents
     }
 
+    pub fn checksums(&self) -> &[u32] {
+        &self.index.checksums
+    }
+
+    pub fn body_bytes(&self) -> u64 {
+        self.body_bytes
+    }
+
+    pub fn extent(&self) -> Extent {
+        self.contents().extent(self.file_bytes)
+    }
+
+    /// All that follows the body in the file.
+    pub fn encoded_index(&self) -> Result<Vec<u8>, Error> {
+        let mut index = vec![0; (self.file_bytes - self.body_bytes) as usize];
+        self.file.read_exact_at(&mut index, self.body_bytes).map_err(|_| self.damaged())?;
+        Ok(index)
+    }
+
     pub fn data(&self) -> Range<u64> {
         0..self.contents().data_bytes
     }
@@ -188,9 +212,10 @@ impl Partial {
 
     pub fn verify(&self) -> Result<Extent, Error> {
         self.read(0..self.body_bytes, |_| Ok(()))?;
-        Ok(self.contents().extent(self.file_bytes))
+        Ok(self.extent())
     }
 
+    /// Hands on only bytes whose blocks match their checksums.
     pub fn read(
         &self,
         mut range: Range<u64>,

@@ -7,6 +7,7 @@ mod cursor;
 mod draft;
 mod finish;
 mod format;
+mod incoming;
 mod leaf;
 mod merge;
 mod nan;
@@ -32,17 +33,14 @@ use tempfile::NamedTempFile;
 
 pub use self::{
     draft::Draft,
+    format::Partial,
+    incoming::Incoming,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
-    resident::{Layout, Resident},
-    set::{Fetched, Outgoing, PartialSet},
+    resident::{Encoded, Layout, Resident},
+    set::{Fetched, Obtained, Outgoing, PartialSet},
 };
-use self::{
-    format::{Contents, Partial},
-    merge::Merge,
-    nan::NanScan,
-    writer::Writer,
-};
+use self::{format::Contents, merge::Merge, nan::NanScan, writer::Writer};
 
 /// Why a partial could not be made or read.
 #[derive(Debug, thiserror::Error)]
@@ -108,14 +106,13 @@ impl Partials {
         let _ = fs::remove_file(self.path(id));
     }
 
-    pub fn check(&self, id: PartialId) -> Result<Extent, Error> {
-        self.open_file(id, self.file(id)?)?.verify()
+    /// Checks only its index.
+    pub fn open(&self, id: PartialId) -> Result<Partial, Error> {
+        self.open_file(id, self.file(id)?)
     }
 
-    /// Checks all of a file that came from elsewhere, and keeps it as `id`.
-    pub fn adopt(&self, id: PartialId, file: NamedTempFile) -> Result<Extent, Error> {
-        let extent = self.open_file(id, file.as_file().try_clone()?)?.verify()?;
-        self.keep(id, file, extent)
+    pub fn check(&self, id: PartialId) -> Result<Extent, Error> {
+        self.open(id)?.verify()
     }
 
     /// Checks a kernel's output, and makes it the chunk's partial where it lies. `input` is the

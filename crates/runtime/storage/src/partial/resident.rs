@@ -49,7 +49,8 @@ pub struct Layout {
 pub struct Encoded {
     partial: Arc<Resident>,
     headers: Vec<[[u8; 8]; 2]>,
-    index: Vec<u8>,
+    /// All that follows the body in the file.
+    pub index: Vec<u8>,
 }
 
 impl Resident {
@@ -190,15 +191,10 @@ fn push<T: Copy + Ord>(written: &mut Vec<Range<T>>, stretch: Range<T>) {
 }
 
 impl Encoded {
-    pub fn bytes(&self) -> u64 {
-        self.pieces().iter().map(|piece| piece.len() as u64).sum()
-    }
-
-    /// End to end, they are the file.
-    pub fn pieces(&self) -> Vec<&[u8]> {
+    /// End to end, they are the file's body.
+    pub fn body(&self) -> Vec<&[u8]> {
         let windows = self.headers.iter().zip(self.partial.windows());
-        let pieces = windows.flat_map(|(header, (_, cells))| [header.as_flattened(), cells]);
-        pieces.chain([&self.index[..]]).collect()
+        windows.flat_map(|(header, (_, cells))| [header.as_flattened(), cells]).collect()
     }
 }
 

@@ -41,10 +41,13 @@ pub enum Fetched {
     File(File),
 }
 
+/// A part of a combine, with its bytes unless it is the set's own.
+pub type Obtained = (PartialId, Option<Fetched>);
+
 /// A partial's bytes, to be sent.
 pub enum Outgoing {
     Memory(Encoded),
-    File(File),
+    File(Partial),
 }
 
 /// One of a combine's parts.
@@ -56,6 +59,11 @@ enum Part {
 impl PartialSet {
     pub fn new(files: Partials, memory: MemoryBudget) -> Self {
         Self { files, memory, resident: Mutex::default(), outputs: Outputs::default() }
+    }
+
+    /// Where those that are files lie.
+    pub fn files(&self) -> &Partials {
+        &self.files
     }
 
     /// See [`Outputs::create`].
@@ -117,12 +125,8 @@ impl PartialSet {
 
     /// Makes `target` from `parts`, which ascend, and are this set's own unless they were fetched.
     /// Those in memory are used up, unless a part is unreadable.
-    pub fn combine(
-        &self,
-        target: PartialId,
-        parts: Vec<(PartialId, Option<Fetched>)>,
-    ) -> Result<Extent, Error> {
-        let obtain = |(id, fetched): (PartialId, Option<Fetched>)| {
+    pub fn combine(&self, target: PartialId, parts: Vec<Obtained>) -> Result<Extent, Error> {
+        let obtain = |(id, fetched): Obtained| {
             let file = match (fetched, self.resident(id)) {
                 (Some(Fetched::File(file)), _) => file,
                 (Some(Fetched::Memory(it)), _) => return Ok((id, Part::Resident(it.into()))),
@@ -156,10 +160,36 @@ impl PartialSet {
         }
     }
 
+    /// Replaces fetched siblings in memory by their parents, in a combine's list of the parts that
+    /// have come so far. They are only copies, so nothing is lost if the combine then fails.
+    pub fn absorb_siblings(&self, mut parts: Vec<Option<Obtained>>) -> Vec<Option<Obtained>> {
+        let fetched = |parts: &[Option<Obtained>], id| {
+            let is_it =
+                |it: &_| matches!(it, Some((other, Some(Fetched::Memory(_)))) if *other == id);
+            parts.iter().position(is_it)
+        };
+        let next_pair = |parts: &[Option<Obtained>]| {
+            parts.iter().flatten().find_map(|&(id, _)| {
+                let tree = Some(self.files.tree).filter(|tree| tree.has(id))?;
+                let (_, parent) = tree.sibling_and_parent(id)?;
+                let [left, right] = tree.children(parent)?.map(|child| fetched(parts, child));
+                Some((parent, [left?, right?]))
+            })
+        };
+        while let Some((parent, places)) = next_pair(&parts) {
+            let [left, right] = places.map(|place| match parts[place].take() {
+                Some((_, Some(Fetched::Memory(resident)))) => resident,
+                _ => unreachable!("it has just been found"),
+            });
+            parts[places[0]] = Some((parent, Some(Fetched::Memory(left.absorb(right)))));
+        }
+        parts
+    }
+
     pub fn outgoing(&self, id: PartialId) -> Option<Outgoing> {
         match self.resident(id) {
             Some(resident) => resident.encode(self.files.job, id).ok().map(Outgoing::Memory),
-            None => self.files.file(id).ok().map(Outgoing::File),
+            None => self.files.open(id).ok().map(Outgoing::File),
         }
     }
 
@@ -259,11 +289,9 @@ impl PartialSet {
             Part::Resident(resident) => resident,
         };
         let mut file = tempfile::tempfile_in(&self.files.folder)?;
-        resident
-            .encode(self.files.job, id)?
-            .pieces()
-            .into_iter()
-            .try_for_each(|it| file.write_all(it))?;
+        let encoded = resident.encode(self.files.job, id)?;
+        encoded.body().into_iter().try_for_each(|it| file.write_all(it))?;
+        file.write_all(&encoded.index)?;
         self.files.open_file(id, file)
     }
 }

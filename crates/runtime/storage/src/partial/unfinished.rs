@@ -14,8 +14,7 @@ use super::{Error, Partials, finish, format::Partial};
 impl Partials {
     /// The partials whose indexes are sound, and what each was computed from.
     pub fn inventory(&self) -> io::Result<Vec<(PartialId, InputDigest)>> {
-        let describe =
-            |id| Some((id, self.open_file(id, self.file(id).ok()?).ok()?.contents().inputs));
+        let describe = |id| Some((id, self.open(id).ok()?.contents().inputs));
         Ok(self.list()?.into_iter().filter_map(describe).collect())
     }
 

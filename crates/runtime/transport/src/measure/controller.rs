@@ -6,7 +6,7 @@
 //!
 //! - while there is no queue at all the window grows faster and faster, which is also its start-up;
 //! - loss far above the link's usual cuts it to what was delivered, for buffers too small to show delay;
-//! - where somebody else's TCP fills the link, a second window competes with it (`competition`);
+//! - delay that may not be its own cannot take it below a guaranteed rate (`guarantee`);
 //! - where loss limits somebody else's TCP, a ceiling on the pace keeps the queue empty (`headroom`).
 
 use std::{ops::Range, time::Duration};
@@ -15,7 +15,7 @@ use gridspan_model::{Rate, Time};
 
 use super::{
     History, Sample, Siblings,
-    competition::{Competition, Observation},
+    guarantee::{Answer, Guarantee, Observation, PART_OF_ESTIMATE, Probing},
     headroom::{Headroom, HeadroomObservation},
     scaled, share, slower, total,
 };
@@ -36,6 +36,19 @@ const SHORTEST_ROUND: Duration = Duration::from_millis(50);
 
 /// Delay up to this is not taken for a queue.
 const NOISE: Duration = Duration::from_millis(3);
+
+/// Busy hosts and the way back can add this much. A link has refused a rate only when a longer queue
+/// has stood for that long.
+const JITTER: Duration = Duration::from_millis(30);
+const STANDING: Duration = Duration::from_millis(200);
+
+/// In a buffer shorter than that, a competitor shows as a queue with this many times the usual loss.
+/// Any queue is then believed for so long.
+const CONTESTED_LOSS: f64 = 4.0;
+const CONTEST: Duration = Duration::from_secs(1);
+
+/// A long delay that stays the same while the rate falls to this part is no queue.
+const TELLING_FALL: f64 = 0.6;
 
 /// The queue that a pair aims for: the first of these at the link's best rate, but no more than the
 /// second at its own present rate.
@@ -75,12 +88,11 @@ const HOLD_ROUNDS_WITHOUT_WARNING: u32 = 20;
 const IN_USE: f64 = 0.25;
 
 /// From this much usual loss on, other people's TCP is limited by its round trip, and any queue
-/// slows it. So on a link shorter than this, the noise and the queue above are scaled down.
+/// slows it. So a link shorter than this is kept short of full, where that part of its round trip
+/// counts as a queue.
 const LOSSY: f64 = 0.002;
-const LONG_LINK: Duration = Duration::from_millis(80);
-const LEAST_SCALE: f64 = 0.05;
-/// Below this scale that is not enough, and the link is kept short of full.
-const HEADROOM_SCALE: f64 = 0.5;
+const LONG_LINK: Duration = Duration::from_millis(40);
+const TELLING_QUEUE: f64 = 0.04;
 
 /// A round trip that has stayed far above the least for this long is the path's new length, also
 /// where only bytes that yield are sent.
@@ -112,6 +124,8 @@ pub struct LinkContext {
     pub yields: bool,
     /// An uplink at one end is full of Gridspan's own bytes.
     pub crowded: bool,
+    /// The prober is filling the link, to see if it carries more than its estimate.
+    pub probing: bool,
     /// How late this process has lately been woken. Round trips mean less on a busy machine.
     pub lateness: Duration,
 }
@@ -129,7 +143,14 @@ pub struct Controller {
     hold_until: Time,
     loss_seen: bool,
     usual_loss: f64,
-    competition: Competition,
+    /// How many packets that has been learnt from.
+    judged_packets: f64,
+    answer: Answer,
+    probing: Probing,
+    contested_until: Time,
+    /// While a long queue stands: the link's rate when it began, and the delays since.
+    queued: Option<(Rate, Range<Duration>)>,
+    guarantee: Guarantee,
     headroom: Headroom,
 }
 
@@ -145,7 +166,12 @@ impl Controller {
             hold_until: now,
             loss_seen: false,
             usual_loss: 0.0,
-            competition: Competition::default(),
+            judged_packets: 0.0,
+            answer: Answer::default(),
+            probing: Probing::No,
+            contested_until: now,
+            queued: None,
+            guarantee: Guarantee::default(),
             headroom: Headroom::default(),
         }
     }
@@ -160,16 +186,53 @@ impl Controller {
 
     /// Whether the link has shown that it takes no more.
     pub fn is_link_full(&self, now: Time) -> bool {
-        self.has_queue || now < self.hold_until || self.headroom.ceiling().is_some()
+        let has_queue =
+            self.has_queue && (self.probing != Probing::WithRoom || self.answer != Answer::Carried);
+        has_queue || now < self.hold_until || self.has_headroom()
+    }
+
+    /// Whether loss has stopped the window where the queue was still short.
+    pub fn is_stopped_by_loss(&self, now: Time) -> bool {
+        now < self.hold_until && self.queue < NOISE + MOST_OWN_QUEUE
+    }
+
+    /// Whether the pace is steered by fractions of a millisecond of delay.
+    pub fn has_headroom(&self) -> bool {
+        self.headroom.ceiling().is_some()
+    }
+
+    /// Mere delay is no refusal, so only a refusal may lower the link's estimate.
+    pub fn answer(&self) -> Answer {
+        self.answer
+    }
+
+    /// Whether the pace follows the estimate and not the queue. Only a probe can then show that the
+    /// link carries more.
+    pub fn follows_estimate(&self) -> bool {
+        self.answer == Answer::Carried
+            && (self.guarantee.rate() > self.window_rate() || self.has_headroom())
+    }
+
+    fn window_rate(&self) -> Rate {
+        Rate::of(self.window_bytes as u64, self.delay())
     }
 
     pub fn allowance(&self, yields: bool) -> Allowance {
-        let window =
-            self.window_bytes.max(if yields { 0.0 } else { self.competition.window_bytes() });
-        let window_bytes = (window as u64).min(MOST_WINDOW_BYTES);
-        let pace = scaled(Rate::of(window_bytes, self.delay()), PACING_GAIN);
-        let ceiling = self.headroom.ceiling().filter(|_| !self.competition.is_on_trial());
-        Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)) }
+        let rate = self.window_rate();
+        let guaranteed = self.guarantee.rate();
+        let (window_bytes, pace) = if yields || guaranteed <= rate {
+            (self.window_bytes as u64, scaled(rate, PACING_GAIN))
+        } else {
+            // The pace binds, and the window only bounds the queue on a link that has just fallen.
+            let queue = match (self.answer, self.probing) {
+                (Answer::Carried, Probing::WithRoom) => Duration::ZERO,
+                (Answer::Carried, _) => JITTER,
+                _ => self.queue.max(JITTER),
+            };
+            (guaranteed.bytes_in(self.round_trip + queue + JITTER), guaranteed)
+        };
+        let pace = slower(pace, self.headroom.ceiling().unwrap_or(pace));
+        Allowance { window_bytes: window_bytes.min(MOST_WINDOW_BYTES), pace }
     }
 
     fn delay(&self) -> Duration {
@@ -188,18 +251,19 @@ impl Controller {
         available: Option<Rate>,
         context: LinkContext,
     ) {
-        let Some(least) = history.least_round_trip(SHORTEST_ROUND) else { return };
         let (previous, sample) = history.last_step();
         let rounds = (sample.at - previous.at).div_duration_f64(self.round()).min(1.0);
         let rate = history.rate_over(self.round());
         // A packet's own time on the link is no queue.
         let packet_time =
             available.unwrap_or(self.allowance(true).pace).time_for(sample.packet_bytes);
-        let short = self.round_trip.div_duration_f64(LONG_LINK).clamp(LEAST_SCALE, 1.0);
-        let scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
-        let noise = (NOISE + context.lateness).mul_f64(scale) + packet_time;
-        self.note_round_trip(sample.at, least, noise);
-        let long_queue = self.queue > noise + MOST_OWN_QUEUE;
+        let noise = NOISE + context.lateness + packet_time;
+        match history.least_round_trip(SHORTEST_ROUND) {
+            Some(least) => self.note_round_trip(sample.at, least, noise),
+            None if sample.held_back || sample.blocked || sample.awaits_ack => return,
+            None => (self.queue, self.has_queue) = (Duration::ZERO, false),
+        }
+        let long_queue = self.queue > noise + if context.probing { JITTER } else { MOST_OWN_QUEUE };
         let congested = self.note_loss(history, long_queue);
         let held_back = history.mostly(self.round(), |sample| sample.held_back);
         let used_bytes = rate.bytes_in(self.delay()) as f64;
@@ -214,11 +278,8 @@ impl Controller {
             };
             self.window_bytes = self.window_bytes.min(fitting_bytes);
             self.hold(sample.at);
-        } else if self.competition.is_on_trial() {
-            // The trial's queue is no reason to shrink.
         } else if held_back || used_bytes >= IN_USE * self.window_bytes {
-            let own_bytes =
-                best.bytes_in(OWN_QUEUE.mul_f64(scale)).min(rate.bytes_in(MOST_OWN_QUEUE));
+            let own_bytes = best.bytes_in(OWN_QUEUE).min(rate.bytes_in(MOST_OWN_QUEUE));
             let proven_bytes = history.rate_over(SHORTEST_ROUND).bytes_in(self.delay() + noise);
             let may_grow = held_back
                 && sample.at >= self.hold_until
@@ -237,49 +298,100 @@ impl Controller {
             let known_bytes = scaled(available, part).bytes_in(self.round_trip + noise);
             self.window_bytes = self.window_bytes.max(known_bytes as f64);
         }
+        let jitter = JITTER + context.lateness + packet_time * 2;
+        self.answer = self.judge(history, congested, jitter);
+        self.probing = match context.probing && !context.crowded {
+            false => Probing::No,
+            true if self.queue < jitter => Probing::WithRoom,
+            true => Probing::WithQueue,
+        };
+        self.learn_longer_path(history.link_rate_over(self.round()), noise);
+        let estimate = available.unwrap_or_default();
+        // What is lost must be sent too.
+        let filling = scaled(estimate, 1.0 / (1.0 - self.usual_loss.min(0.5)));
+        let tcp_part = self.tcp_part(estimate, sample.packet_bytes);
+        let ours = scaled(filling, 1.0 - tcp_part);
+        let present_part = history.part_of_link(STANDING * 2, ours);
+        self.guarantee.observe(Observation {
+            rounds,
+            answer: self.answer,
+            probing: self.probing,
+            delivered: rate,
+            link_delivered: history.link_rate_over(self.round()),
+            link_sustained: history.link_rate_over(CONTEST.min(self.round() * 4)),
+            estimate: ours,
+            best,
+            part: present_part,
+            idle_part: (!held_back).then_some(part),
+        });
+        if context.crowded {
+            // The links of a full uplink divide it by delay.
+            self.guarantee = Guarantee::default();
+        } else if !sample.only_spare && !context.yields {
+            // So that the window grows from there as soon as the delay has gone.
+            let guaranteed_bytes = self.guarantee.rate().bytes_in(self.round_trip);
+            self.window_bytes = self.window_bytes.max(guaranteed_bytes as f64);
+        }
         let least_bytes = LEAST_WINDOW_PACKETS * sample.packet_bytes as f64 * part;
         self.window_bytes = self.window_bytes.clamp(least_bytes, MOST_WINDOW_BYTES as f64);
 
-        let share = scaled(best, share::part(rate, context.siblings, best));
-        if scale >= HEADROOM_SCALE {
+        if tcp_part == 0.0 || self.round_trip >= LONG_LINK || context.probing {
             self.headroom = Headroom::default();
         } else if held_back {
-            let (delay, has_queue, delivered) =
-                (self.delay(), self.has_queue, history.rate_over(self.round() * 3));
+            let noise = self.round_trip.mul_f64(TELLING_QUEUE) + context.lateness + packet_time;
+            let share = scaled(best, share::part(rate, context.siblings, best));
             self.headroom.observe(HeadroomObservation {
                 rounds,
-                delay,
+                delay: self.delay(),
                 noise,
-                has_queue,
-                delivered,
+                has_queue: self.queue >= noise,
+                delivered: history.rate_over(self.round() * 3),
                 share,
+                lowest: scaled(best, (1.0 - tcp_part) * present_part * PART_OF_ESTIMATE),
             });
         }
+    }
 
-        let may_compete = !context.crowded && available.is_some();
-        let link_rate = history.link_rate_over(self.round() * 4);
-        let part_of_best = link_rate.bytes_per_second / best.bytes_per_second.max(1.0);
-        let longer_path = self.competition.longer_path(part_of_best);
-        if let Some(round_trip) = longer_path {
-            (self.round_trip, self.queue) = (round_trip, self.delay().saturating_sub(round_trip));
+    fn judge(&mut self, history: &History, congested: bool, jitter: Duration) -> Answer {
+        let now = history.latest().at;
+        let overflows = history.loss_over(self.round() * 4) > CONTESTED_LOSS * self.usual_loss;
+        let is_clean = self.usual_loss < LOSSY && self.judged_packets >= LOSS_MEMORY_PACKETS;
+        if self.has_queue && overflows && is_clean && self.probing == Probing::No {
+            self.contested_until = now + CONTEST;
         }
-        let is_over = self.competition.is_competing() && !(self.has_queue && may_compete);
-        if is_over || longer_path.is_some() {
-            // Until a queue shows again, all bytes may have what those that competed had.
-            self.window_bytes = self.window_bytes.max(self.competition.end().min(used_bytes));
+        let stands = history.least_round_trip(STANDING) > Some(self.round_trip + jitter);
+        if congested {
+            Answer::Overflowed
+        } else if now < self.hold_until {
+            Answer::Pending
+        } else if stands || now < self.contested_until {
+            Answer::Queued
+        } else {
+            Answer::Carried
         }
-        self.competition.observe(Observation {
-            rounds,
-            has_queue: self.has_queue,
-            wants_more: may_compete && held_back && !sample.only_spare && !context.yields,
-            excess_loss: history.loss_over(self.round() * 4) - self.usual_loss,
-            lost: sample.lost_bytes > previous.lost_bytes,
-            part_of_best,
-            equal_part: part,
-            delay: self.delay(),
-            window_bytes: self.window_bytes,
-            best_window_bytes: scaled(best, part).bytes_in(self.delay()) as f64,
-        });
+    }
+
+    /// What one TCP transfer would take of a lossy link, where it builds no queue to claim it. By
+    /// Mathis's law that is 1.22 packets a round trip, over the root of the loss. It is promised no
+    /// more than a third.
+    fn tcp_part(&self, link: Rate, packet_bytes: u64) -> f64 {
+        if self.usual_loss < LOSSY || link == Rate::default() {
+            return 0.0;
+        }
+        let tcp_bytes = 1.22 * packet_bytes as f64 / self.usual_loss.sqrt();
+        (tcp_bytes / link.bytes_in(self.round_trip) as f64).min(1.0 / 3.0)
+    }
+
+    /// A queue would shorten when far less is sent. Delay that does not is the path's new length.
+    fn learn_longer_path(&mut self, delivered: Rate, noise: Duration) {
+        let delay = self.delay();
+        let (first_rate, delays) = self.queued.take().unwrap_or((delivered, delay..delay));
+        let delays = delays.start.min(delay)..delays.end.max(delay);
+        if delivered < scaled(first_rate, TELLING_FALL) && delays.end - delays.start < noise {
+            (self.round_trip, self.queue) = (delays.start, delay - delays.start);
+        } else if self.answer == Answer::Queued && self.queue > JITTER {
+            self.queued = Some((first_rate, delays));
+        }
     }
 
     fn note_round_trip(&mut self, now: Time, least: Duration, noise: Duration) {
@@ -313,6 +425,7 @@ impl Controller {
             let (lost, all) = packets(&previous);
             let lost = lost.min(all * (2.0 * self.usual_loss + LOSS_MARGIN) + 1.0);
             self.usual_loss += (lost - self.usual_loss * all) / all.max(LOSS_MEMORY_PACKETS);
+            self.judged_packets += all;
         }
         congested
     }

@@ -19,9 +19,6 @@ const SETTLING_ROUNDS: f64 = 3.0;
 /// The rise in a round, as a part of the pair's share of the link's best rate.
 const RISE: f64 = 0.005;
 
-/// The ceiling stays above this part of that share. A queue that remains then is not of our making.
-const LOWEST: f64 = 0.6;
-
 /// Below this part of the ceiling, it is the window that holds bytes back.
 const BINDING: f64 = 0.85;
 
@@ -38,6 +35,8 @@ pub struct HeadroomObservation {
     pub delivered: Rate,
     /// The pair's part of the link's best rate.
     pub share: Rate,
+    /// This leaves room for a TCP transfer. A delay that remains then is not of our making.
+    pub lowest: Rate,
 }
 
 /// The ceiling on one pair of gateways' pace.
@@ -67,7 +66,6 @@ impl Headroom {
             (self.rounds, self.least_delay) = (0.0, seen.delay);
         }
         let rise = scaled(seen.share, if binds { RISE * seen.rounds } else { 0.0 });
-        let lowest = scaled(seen.share, LOWEST);
-        self.ceiling = self.ceiling.map(|it| faster(total([it, rise].into_iter()), lowest));
+        self.ceiling = self.ceiling.map(|it| faster(total([it, rise].into_iter()), seen.lowest));
     }
 }

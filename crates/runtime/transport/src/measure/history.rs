@@ -4,6 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
+use super::{scaled, share, total};
+
 /// Covers the longest span that anybody asks for.
 const KEPT: Duration = Duration::from_secs(3);
 
@@ -27,6 +29,8 @@ pub struct Sample {
     pub round_trip: Option<Duration>,
     /// The controller makes bytes wait, and not a cap, the kernel or a busy processor.
     pub held_back: bool,
+    /// QUIC has sent frames, and has had no acknowledgement since.
+    pub awaits_ack: bool,
     /// TCP's own windows make bytes wait.
     pub blocked: bool,
     /// All that waits can yield to other traffic.
@@ -38,6 +42,16 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Adds another connection's bytes.
+    pub fn with_counters_of(self, other: Self) -> Self {
+        Self {
+            delivered_bytes: self.delivered_bytes + other.delivered_bytes,
+            lost_bytes: self.lost_bytes + other.lost_bytes,
+            datagram_bytes: self.datagram_bytes + other.datagram_bytes,
+            ..self
+        }
+    }
+
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
     }
@@ -95,6 +109,13 @@ impl History {
         let (start, end) = (self.before(span), self.latest());
         let bytes = |sample: Sample| sample.delivered_bytes.saturating_add(sample.sibling_bytes);
         Rate::of(bytes(end) - bytes(start), end.at - start.at)
+    }
+
+    /// This pair's part of a link of that rate. The parts of a full link's pairs add up to one.
+    pub fn part_of_link(&self, span: Duration, link: Rate) -> f64 {
+        let own = self.rate_over(span);
+        let others = total([self.link_rate_over(span), scaled(own, -1.0)].into_iter());
+        share::present_part(own, others, link)
     }
 
     /// The part of the bytes that was lost, not counting one packet.

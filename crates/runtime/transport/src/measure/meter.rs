@@ -1,8 +1,8 @@
 //! One link's controller, and the capacity that its work shows.
 //!
 //! Time is cut into slots. A slot in which the controller held bytes back from a full link shows
-//! the capacity, and the estimate is the median of the last few. Any other slot shows only a lower
-//! bound, and can only raise it. Where the link gives way to other traffic, a slot shows only its
+//! the capacity, and the estimate is the median of the last few. But unless the link refused more,
+//! the slot shows only a lower bound, and can only raise it. Where the link gives way to other traffic, a slot shows only its
 //! present share. Rates are those of all the pairs of gateways on the link together.
 
 use std::time::Duration;
@@ -10,8 +10,9 @@ use std::time::Duration;
 use gridspan_model::{Rate, Time};
 
 use super::{
-    Controller, History, LinkContext, LinkUsage, Sample, competition::FAIR_PART, faster, scaled,
-    slower, total, uplink,
+    Controller, History, LinkContext, LinkUsage, Sample, faster,
+    guarantee::{Answer, FAIR_PART},
+    scaled, slower, total, uplink,
 };
 
 /// Acknowledgements come in bursts, so a slot also lasts at least a round trip.
@@ -40,7 +41,10 @@ const LEAST_SHARE: f64 = 0.1;
 pub struct Meter {
     pub controller: Controller,
     history: History,
+    started: Time,
     slot_start: Time,
+    /// The link has refused a rate in this slot.
+    has_refused: bool,
     /// Oldest first. None until the link has been probed.
     slots: Option<[Rate; SLOTS_KEPT]>,
     /// The highest that the estimate has been.
@@ -54,12 +58,31 @@ impl Meter {
         Self {
             controller: Controller::new(now, round_trip),
             history: History::new(now),
+            started: now,
             slot_start: now,
+            has_refused: false,
             slots: None,
             best: Rate::default(),
             share: None,
             cap: None,
         }
+    }
+
+    /// For another transport on the same link.
+    pub fn restart(&mut self, now: Time) {
+        (self.controller, self.started) = (Controller::new(now, self.round_trip()), now);
+    }
+
+    /// Zero until the present transport has had the whole span, and a round trip before it.
+    pub fn rate_since_restart(&self, span: Duration) -> Rate {
+        let is_its_own = self.history.latest().at - self.started > span + self.round_trip();
+        if is_its_own { self.rate_over(span) } else { Rate::default() }
+    }
+
+    /// Whether bytes wait because more would be lost, although the queue is short.
+    pub fn is_throttled(&self) -> bool {
+        let latest = self.history.latest();
+        latest.held_back && self.controller.is_stopped_by_loss(latest.at)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -71,6 +94,7 @@ impl Meter {
         self.history.push(sample, context.siblings.rate);
         self.controller.update(&self.history, self.best, self.available(), context);
         self.history.note_full(self.controller.is_link_full(sample.at));
+        self.has_refused |= self.controller.answer() != Answer::Carried;
         let length = sample.at - self.slot_start;
         if length >= SLOT.max(self.round_trip()) {
             self.slot_start = sample.at;
@@ -79,6 +103,7 @@ impl Meter {
             let gives_way = self.history.mostly(length, |sample| sample.only_spare)
                 && self.link_rate_over(length) < scaled(self.best, FAIR_PART);
             self.end_slot(length, context.crowded || gives_way);
+            self.has_refused = false;
         }
     }
 
@@ -93,7 +118,7 @@ impl Meter {
         if sustained > scaled(capacity, RISE) {
             self.raise(sustained);
         }
-        let saturated = self.saturated_for(length);
+        let saturated = self.is_held_back_for(length);
         if sharing {
             if saturated || rate > available {
                 self.share = Some(faster(rate, scaled(capacity, LEAST_SHARE)));
@@ -101,7 +126,9 @@ impl Meter {
         } else if self.share.take().is_none() && saturated {
             let slots = self.slots.get_or_insert_default();
             slots.rotate_left(1);
-            slots[SLOTS_KEPT - 1] = rate;
+            // So low a rate is the wake of a refusal in an earlier slot.
+            let is_refused = self.has_refused || rate < scaled(capacity, FAIR_PART);
+            slots[SLOTS_KEPT - 1] = if is_refused { rate } else { faster(rate, capacity) };
         }
     }
 
@@ -138,13 +165,18 @@ impl Meter {
 
     pub fn usage(&self) -> LinkUsage {
         let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
-        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(best, uplink::CLOSE);
+        let short = self.is_held_back_for(uplink::WINDOW) && rate < scaled(best, uplink::CLOSE);
         let missing = total([best, scaled(rate, -1.0)].into_iter());
         LinkUsage { rate, shortfall: short.then_some(missing) }
     }
 
     /// Whether the link has been taking less than it was offered.
     pub fn saturated_for(&self, span: Duration) -> bool {
+        self.is_held_back_for(span) && !self.controller.follows_estimate()
+    }
+
+    /// Whether bytes have been waiting, because of the link or because of its estimate.
+    pub fn is_held_back_for(&self, span: Duration) -> bool {
         self.history.mostly(span, |sample| sample.blocked || (sample.held_back && sample.link_full))
     }
 

@@ -1,7 +1,7 @@
 //! How fast to send on each link and how much it carries, from counters that the caller supplies.
 
-mod competition;
 mod controller;
+mod guarantee;
 mod headroom;
 mod history;
 mod meter;

@@ -72,6 +72,8 @@ enum Phase {
     Single {
         to: Incarnation,
         since: Time,
+        /// The estimate when it began.
+        before: Option<Rate>,
     },
     Together {
         until: Time,
@@ -85,7 +87,7 @@ struct Record {
     checked_at: Time,
     retry_after: Duration,
     slow: bool,
-    /// The first measurement needs another probe, whatever the other direction shows.
+    /// The last probe found far more than was known, and may still have ended too soon.
     unconfirmed: bool,
     stage: Stage,
 }
@@ -109,9 +111,9 @@ impl Prober {
         let ended = match self.phase {
             Phase::Idle => true,
             Phase::Together { until } => now >= until,
-            Phase::Single { to, since } => {
+            Phase::Single { to, since, before } => {
                 let link = links.iter_mut().find(|link| link.to == to);
-                link.is_none_or(|link| self.conclude(now, now - since, link))
+                link.is_none_or(|link| self.conclude(now, now - since, before, link))
             }
         };
         if ended {
@@ -155,10 +157,19 @@ impl Prober {
         record.slow = slow;
         if !(slow || busy) || link.meter.saturated_for(uplink::WINDOW) {
             record.checked_at = now;
+        } else if link.meter.is_held_back_for(uplink::WINDOW) {
+            // Bytes wait that may not have to, and they will do in place of padding.
+            record.retry_after = record.retry_after.min(FIRST_RETRY * 4);
         }
     }
 
-    fn conclude(&mut self, now: Time, elapsed: Duration, link: &mut ProbeTarget) -> bool {
+    fn conclude(
+        &mut self,
+        now: Time,
+        elapsed: Duration,
+        before: Option<Rate>,
+        link: &mut ProbeTarget,
+    ) -> bool {
         let at_last = (elapsed >= LONGEST_PROBE).then(|| link.meter.link_rate_over(BUSY_WINDOW));
         let may_be_stalled = elapsed < LONGEST_STALL && !self.has_probed(link.to);
         let settled = link
@@ -166,7 +177,6 @@ impl Prober {
             .settled_rate(elapsed)
             .filter(|rate| *rate >= STALLED_RATE || !may_be_stalled);
         let Some(rate) = settled.or(at_last) else { return false };
-        let before = link.meter.capacity();
         self.together_due |= before.is_none();
         link.meter.raise(rate);
         let first = Record {
@@ -180,8 +190,7 @@ impl Prober {
         let again = |earlier: &Record| Record {
             retry_after: (earlier.retry_after * 2).min(LONGEST_RETRY),
             slow: earlier.slow,
-            unconfirmed: earlier.stage != Stage::Over
-                && rate > scaled(before.unwrap_or(rate), CONTRADICTION),
+            unconfirmed: rate > scaled(before.unwrap_or(rate), CONTRADICTION),
             stage: earlier.stage.max(Stage::ProbedTwice),
             ..first
         };
@@ -197,7 +206,7 @@ impl Prober {
         // New links go first, so that what spoilt a probe has time to pass.
         let checked_at = |link: &&ProbeTarget| self.records.get(&link.to).map(|it| it.checked_at);
         if let Some(link) = links.iter().filter(due).min_by_key(checked_at) {
-            return Phase::Single { to: link.to, since: now };
+            return Phase::Single { to: link.to, since: now, before: link.meter.capacity() };
         }
         let all_probed = links.iter().all(|link| self.records.contains_key(&link.to));
         if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {

@@ -21,13 +21,16 @@ impl Siblings {
     }
 }
 
-/// What the pair has now, half of what nobody uses, and at least an equal part. So one that is
-/// alone gets the whole link, and pairs that all have plenty to send end up alike.
+/// Its present part, and at least an equal one. So pairs that all have plenty to send end up alike.
 pub fn part(own: Rate, siblings: Siblings, link: Rate) -> f64 {
-    let [own, others, link] = [own, siblings.rate, link].map(|rate| rate.bytes_per_second);
+    present_part(own, siblings.rate, link).max(siblings.equal_part())
+}
+
+/// What the pair has now, and half of what nobody uses. So one that is alone gets the whole link.
+pub fn present_part(own: Rate, others: Rate, link: Rate) -> f64 {
+    let [own, others, link] = [own, others, link].map(|rate| rate.bytes_per_second);
     let spare = (link - own - others).max(0.0) / 2.0;
-    let part = (own + spare) / (own + spare + others).max(1.0);
-    part.max(siblings.equal_part())
+    (own + spare) / (own + spare + others).max(1.0)
 }
 
 /// What all the pairs together have sent beyond a link's cap. Their parts can add up to more than

@@ -1,6 +1,6 @@
 //! Dials neighbours, answers them, and finds out whether one that left has died.
 
-use std::{collections::BTreeSet, future::pending, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_model::{Peer, Role, config::Config};
 use serde::{Deserialize, Serialize};
@@ -92,22 +92,21 @@ impl Overlay {
         let mut tls = self.connect(peer, address, number, false).await?;
         let answer: Hello = timeout(HANDSHAKE_TIMEOUT, wire::read(&mut tls)).await??;
         let session = Session { incarnation: answer.incarnation, number };
-        let [control, bulk] = Upgrade::both(peer, session, &tls)?;
+        let upgrades = Upgrade::both(peer, session, &tls)?;
         let stop = self.begin(peer, session, Some(address.to_owned()), true, tls)?;
         let lanes = Box::pin(self.keep_lanes(peer, address, session));
-        let outcome = match self.quic_for(peer) {
-            Some(_) => {
-                let both = async {
-                    tokio::try_join!(
-                        Box::pin(self.dial_quic(control, pending())),
-                        Box::pin(self.dial_quic(bulk, lanes))
-                    )
-                    .map(drop)
-                };
-                stop.run_until_cancelled(both).await
+        if self.quic_for(peer).is_some() {
+            for upgrade in upgrades {
+                let dialling = self.clone().dial_quic(upgrade);
+                let stop = stop.clone();
+                self.spawn(
+                    async move { _ = stop.run_until_cancelled_owned(Box::pin(dialling)).await },
+                );
             }
-            None => stop.run_until_cancelled(lanes).await,
-        };
+        } else {
+            self.with(|router, _| router.ask_for_lanes(session));
+        }
+        let outcome = stop.run_until_cancelled(lanes).await;
         self.with(|router, now| router.end_session(now, session));
         outcome.unwrap_or(Ok(()))
     }
@@ -177,11 +176,7 @@ impl Overlay {
         for (upgrade, initials) in expected.into_iter().flatten() {
             let (overlay, stop) = (self.clone(), stop.clone());
             self.spawn(async move {
-                let serving = stop.run_until_cancelled(overlay.answer_quic(upgrade, initials));
-                if let Some(Err(error)) = serving.await {
-                    tracing::debug!(%peer, %error, "a QUIC connection ended");
-                    overlay.with(|router, now| router.end_session(now, session));
-                }
+                stop.run_until_cancelled(overlay.answer_quic(upgrade, initials)).await;
             });
         }
         Ok(())

@@ -72,66 +72,58 @@ impl Upgrade {
 }
 
 impl Overlay {
-    /// Serves the session for as long as it lasts. `meanwhile` runs once the first try has failed.
-    pub(super) async fn dial_quic(
-        self: &Arc<Self>,
-        upgrade: Upgrade,
-        meanwhile: impl Future<Output = io::Result<()>>,
-    ) -> io::Result<()> {
-        let Upgrade { peer, local, remote, round_trip, .. } = upgrade;
-        let dial = || async {
-            let begun =
-                Connection::dial(&self.credentials, (local, remote), upgrade.number(), round_trip);
-            upgrade.authenticate(begun.await).await
-        };
-        match dial().await {
-            Ok(connection) => return self.serve_quic(upgrade, connection).await,
-            Err(error) => tracing::info!(%peer, %error, "UDP does not get through, so TCP is used"),
-        }
-        let retry = async {
-            let mut pause = FIRST_RETRY;
-            loop {
-                sleep(pause).await;
-                if let Ok(connection) = dial().await {
-                    return self.serve_quic(upgrade, connection).await;
+    /// Keeps a connection up for as long as it is polled, as far as UDP gets through.
+    pub(super) async fn dial_quic(self: Arc<Self>, upgrade: Upgrade) {
+        let Upgrade { peer, channel, local, remote, round_trip, .. } = upgrade;
+        let mut pause = FIRST_RETRY;
+        loop {
+            let begun = Connection::dial(
+                &self.credentials,
+                (local, remote),
+                upgrade.number(),
+                (channel, round_trip),
+            );
+            match upgrade.authenticate(begun).await {
+                Ok(connection) => self.serve_quic(upgrade, connection).await,
+                Err(error) if pause == FIRST_RETRY => {
+                    tracing::info!(%peer, %error, "UDP does not get through, so TCP is used");
                 }
-                pause = LONGEST_RETRY.min(pause * 2);
+                Err(_) => {}
             }
-        };
-        tokio::try_join!(retry, meanwhile).map(drop)
+            if channel == Channel::Bulk {
+                self.with(|router, _| router.ask_for_lanes(upgrade.session));
+            }
+            sleep(pause).await;
+            pause = LONGEST_RETRY.min(pause * 2);
+        }
     }
 
-    /// Serves the session for as long as it lasts, once an initial packet has led to a connection.
+    /// Serves each connection to which an initial packet leads.
     pub(super) async fn answer_quic(
         self: &Arc<Self>,
         upgrade: Upgrade,
         mut initials: mpsc::Receiver<InitialPacket>,
-    ) -> io::Result<()> {
-        let Upgrade { peer, local, round_trip, .. } = upgrade;
+    ) {
+        let Upgrade { peer, channel, local, round_trip, .. } = upgrade;
         while let Some(initial) = initials.recv().await {
-            match upgrade
-                .authenticate(
-                    Connection::answer(&self.credentials, local, initial, round_trip).await,
-                )
-                .await
-            {
-                Ok(connection) => return self.serve_quic(upgrade, connection).await,
+            let begun =
+                Connection::answer(&self.credentials, local, initial, (channel, round_trip));
+            match upgrade.authenticate(begun).await {
+                Ok(connection) => self.serve_quic(upgrade, connection).await,
                 Err(error) => tracing::debug!(%peer, %error, "a QUIC handshake failed"),
             }
         }
-        Ok(())
     }
 
-    async fn serve_quic(
-        self: &Arc<Self>,
-        upgrade: Upgrade,
-        mut quic: Box<Connection>,
-    ) -> io::Result<()> {
-        poll_fn(|context| match self.take_turn(upgrade, &mut quic, context) {
+    /// Returns when the connection has ended. TCP then takes over.
+    async fn serve_quic(self: &Arc<Self>, upgrade: Upgrade, mut quic: Box<Connection>) {
+        let error = poll_fn(|context| match self.take_turn(upgrade, &mut quic, context) {
             Ok(()) => Poll::Pending,
-            Err(error) => Poll::Ready(Err(error)),
+            Err(error) => Poll::Ready(error),
         })
-        .await
+        .await;
+        tracing::debug!(peer = %upgrade.peer, %error, "a QUIC connection ended");
+        self.with(|router, now| router.end_quic(now, upgrade.session, upgrade.channel));
     }
 
     fn take_turn(
@@ -147,7 +139,7 @@ impl Overlay {
             for (channel, header, frame) in quic.take_frames() {
                 router.receive(now, session, channel, header, frame);
             }
-            router.begin_turn((session, channel), sample, quic.takes_control(), &waker)
+            router.begin_turn(now, (session, channel), sample, quic.takes_control(), &waker)
         });
         let turn = turn.ok_or_else(|| io::Error::other("the session is over"))?;
         quic.send(context, turn, || {

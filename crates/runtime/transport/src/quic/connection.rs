@@ -5,7 +5,7 @@ use std::{
     io,
     net::SocketAddr,
     pin::Pin,
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,8 @@ use tokio::time::{Sleep, sleep};
 use super::{
     InitialPacket,
     frames::{Reader, Writer},
-    settings::{OVERHEAD_BYTES, Recorder, Settings},
+    rounds::{self, Load},
+    settings::{LONGEST_ACK_DELAY, OVERHEAD_BYTES, Recorder, Settings},
     socket::Socket,
 };
 use crate::{
@@ -28,8 +29,10 @@ use crate::{
     tls,
 };
 
-/// The pace may be caught up by this much after a timer, which is only good to a millisecond.
+/// The pace may be caught up by this much after a timer, which is only good to a millisecond, and
+/// by up to that much more on a machine that wakes the process late.
 const BURST: Duration = Duration::from_millis(4);
+const MOST_LATENESS: Duration = Duration::from_millis(12);
 
 /// The timer's next step, whatever its grain.
 const SOON: Duration = Duration::from_micros(100);
@@ -39,7 +42,7 @@ const SOON: Duration = Duration::from_micros(100);
 const PAUSE_AFTER_COLLAPSE: Duration = Duration::from_millis(50);
 
 /// One turn sends no more than this, so that what arrives meanwhile is not kept waiting.
-const TURN_BYTES: u64 = 256 << 10;
+const TURN_BYTES: u64 = 1 << 20;
 
 /// Transmissions smaller than this are acknowledgements or heartbeats, and are not paced.
 const UNPACED_BYTES: usize = 256;
@@ -62,6 +65,8 @@ pub struct Connection {
     /// When the pace will have caught up with what has been sent.
     free_at: Instant,
     wake_at: Option<Instant>,
+    load: Load,
+    in_rounds: bool,
     held_back: bool,
     /// The total lost, as of the last turn.
     lost_bytes: u64,
@@ -69,14 +74,14 @@ pub struct Connection {
 
 impl Connection {
     /// `round_trip` is what TCP has found.
-    pub async fn dial(
+    pub fn dial(
         credentials: &Credentials,
         (local, remote): (SocketAddr, SocketAddr),
         session: u64,
-        round_trip: Duration,
+        (channel, round_trip): (Channel, Duration),
     ) -> io::Result<Self> {
-        let socket = Socket::connect(SocketAddr::new(local.ip(), 0), remote).await?;
-        let settings = Settings::new(socket.mtu(), round_trip);
+        let socket = Socket::connect(SocketAddr::new(local.ip(), 0), remote)?;
+        let settings = Settings::new(channel, socket.mtu(), round_trip);
         let (mut endpoint, client) =
             (settings.endpoint(None), settings.client(credentials, session)?);
         // A name that is never used again, so that no TLS session is resumed.
@@ -85,14 +90,14 @@ impl Connection {
         Ok(Self::new(socket, endpoint, begun.map_err(io::Error::other)?, settings))
     }
 
-    pub async fn answer(
+    pub fn answer(
         credentials: &Credentials,
         local: SocketAddr,
         initial: InitialPacket,
-        round_trip: Duration,
+        (channel, round_trip): (Channel, Duration),
     ) -> io::Result<Self> {
-        let (socket, now) = (Socket::connect(local, initial.from).await?, Instant::now());
-        let settings = Settings::new(socket.mtu(), round_trip);
+        let (socket, now) = (Socket::connect(local, initial.from)?, Instant::now());
+        let settings = Settings::new(channel, socket.mtu(), round_trip);
         let mut endpoint = settings.endpoint(Some(settings.server(credentials)?));
         let event = endpoint.handle(now, initial.from, None, None, initial.packet, &mut Vec::new());
         let Some(DatagramEvent::NewConnection(incoming)) = event else {
@@ -121,6 +126,8 @@ impl Connection {
             outgoing: Default::default(),
             free_at: Instant::now(),
             wake_at: None,
+            load: Load::new(),
+            in_rounds: false,
             held_back: false,
             lost_bytes: 0,
         }
@@ -130,7 +137,7 @@ impl Connection {
     pub async fn handshake(&mut self) -> io::Result<()> {
         poll_fn(|context| {
             self.receive(context)?;
-            while ready!(self.poll_transmit(context, 1))? > 0 {}
+            while self.transmit_batch(1)? > 0 {}
             self.set_timer(context);
             if self.control.is_some() { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
@@ -146,17 +153,23 @@ impl Connection {
     /// Takes in what has arrived and what has timed out.
     pub fn receive(&mut self, context: &mut Context) -> io::Result<()> {
         let (peer, mut now) = (self.socket.peer, None);
-        let arrived = self.socket.receive(context, |packet| {
+        let take = |packet| {
             let now = *now.get_or_insert_with(Instant::now);
             if let Some(DatagramEvent::ConnectionEvent(_, event)) =
                 self.endpoint.handle(now, peer, None, None, packet, &mut Vec::new())
             {
                 self.quic.handle_event(event);
             }
-        });
+        };
+        let arrived = match self.in_rounds {
+            true => self.socket.drain(context, take),
+            false => self.socket.watch(context, take),
+        };
         // Anybody can forge the ICMP message behind an error, so it only ends a handshake.
         arrived.or_else(|error| if self.control.is_some() { Ok(()) } else { Err(error) })?;
-        self.quic.handle_timeout(now.unwrap_or_else(Instant::now));
+        // What a round has brought is acknowledged in that round.
+        let ahead = if self.in_rounds { LONGEST_ACK_DELAY } else { Duration::ZERO };
+        self.quic.handle_timeout(now.unwrap_or_else(Instant::now) + ahead);
         while let Some(event) = self.quic.poll_endpoint_events() {
             if let Some(answer) = self.endpoint.handle_event(self.handle, event) {
                 self.quic.handle_event(answer);
@@ -197,6 +210,7 @@ impl Connection {
             packet_bytes: self.quic.current_mtu().into(),
             round_trip: acks.least_round_trip.take(),
             held_back: self.held_back,
+            awaits_ack: acks.awaits_ack || self.held_back,
             ..Sample::default()
         }
     }
@@ -216,7 +230,7 @@ impl Connection {
     ) -> io::Result<()> {
         let (now, pace) = (Instant::now(), turn.allowance.pace);
         let packet_bytes = turn.allowance.packet_bytes(self.quic.current_mtu().into());
-        self.free_at = self.free_at.max(now - BURST);
+        self.free_at = self.free_at.max(now - BURST - turn.lateness.min(MOST_LATENESS));
         // Resent packets and control frames are bound by the pace alone, and may run ahead of it.
         let lead = BURST + pace.time_for(2 * packet_bytes);
         let lost_bytes = self.recorder.0.lock().lost_bytes;
@@ -230,15 +244,27 @@ impl Connection {
             // A whole packet may leave now, however little of the pace is left.
             let bytes =
                 pace.bytes_in(now + lead - self.free_at) + u64::from(self.quic.current_mtu());
-            control.write(&mut self.quic, bytes as usize)?;
+            let written = control.write(&mut self.quic, bytes as usize)?;
+            self.recorder.note_written(written);
         }
         let bulk_waits =
             self.offer_bulk(now, (turn.allowance, turn.has_bulk), packet_bytes, next)?;
-        self.transmit(context, pace, now + lead)?;
+        self.transmit(pace, now + lead)?;
         self.wake_at = bulk_waits.then_some(self.free_at);
         if self.free_at >= now + lead || turn.has_more_control || !self.takes_control() {
             self.held_back = true;
             self.wake_at = Some((self.free_at - lead).max(now + SOON));
+        }
+        let packets = || {
+            let stats = self.quic.stats();
+            stats.udp_tx.datagrams + stats.udp_rx.datagrams
+        };
+        let in_rounds =
+            turn.may_wait && self.socket.suits_rounds && self.load.is_busy(now, packets);
+        // A turn that was cut short goes on at once.
+        let is_behind = bulk_waits && !self.held_back;
+        if std::mem::replace(&mut self.in_rounds, in_rounds) != in_rounds || is_behind {
+            context.waker().wake_by_ref();
         }
         self.set_timer(context);
         Ok(())
@@ -268,15 +294,15 @@ impl Connection {
     }
 
     /// Sends what quinn has, until the pace has been used up to that moment.
-    fn transmit(&mut self, context: &mut Context, pace: Rate, until: Instant) -> io::Result<()> {
+    fn transmit(&mut self, pace: Rate, until: Instant) -> io::Result<()> {
         let packet_bytes = usize::from(self.quic.current_mtu());
         while self.free_at < until {
             let packets = pace.bytes_in(until - self.free_at) as usize / packet_bytes;
             let packets = packets.clamp(1, self.socket.most_in_a_batch(packet_bytes));
-            match self.poll_transmit(context, packets)? {
-                Poll::Pending | Poll::Ready(0) => break,
-                Poll::Ready(..UNPACED_BYTES) => {}
-                Poll::Ready(bytes) => self.free_at += pace.time_for(bytes as u64),
+            match self.transmit_batch(packets)? {
+                0 => break,
+                1..UNPACED_BYTES => {}
+                bytes => self.free_at += pace.time_for(bytes as u64),
             }
         }
         Ok(())
@@ -297,7 +323,7 @@ impl Connection {
                 writer.push(frame);
             }
             let written = writer.write(&mut self.quic, bytes)?;
-            self.recorder.0.lock().in_flight_bytes += written as u64;
+            self.recorder.note_written(written);
             bytes -= written;
             let Some(done) = self.bulk.take_if(|writer| writer.is_empty()) else { break };
             done.finish(&mut self.quic)?;
@@ -305,33 +331,37 @@ impl Connection {
         Ok(bytes == 0)
     }
 
-    /// Returns how many bytes left, which is zero if there was nothing to send.
-    fn poll_transmit(&mut self, context: &mut Context, packets: usize) -> Poll<io::Result<usize>> {
+    /// Returns how many bytes left, which is zero if there was nothing to send, or no room for it.
+    fn transmit_batch(&mut self, packets: usize) -> io::Result<usize> {
         let (bytes, batch) = &mut self.outgoing;
         if batch.is_none() {
             bytes.clear();
             *batch = self.quic.poll_transmit(Instant::now(), packets, bytes);
         }
-        let Some(Transmit { size, segment_size, .. }) = *batch else { return Poll::Ready(Ok(0)) };
-        let sent = ready!(self.socket.poll_send(context, &bytes[..size], segment_size));
-        *batch = None;
-        match sent {
-            Err(error)
-                if self.control.is_none() && error.kind() == io::ErrorKind::ConnectionRefused =>
-            {
-                Poll::Ready(Err(error))
+        let Some(Transmit { size, segment_size, .. }) = *batch else { return Ok(0) };
+        match self.socket.send(&bytes[..size], segment_size).map_err(|error| error.kind()) {
+            Err(io::ErrorKind::WouldBlock) => return Ok(0),
+            Err(kind @ io::ErrorKind::ConnectionRefused) if self.control.is_none() => {
+                return Err(kind.into());
             }
             // Any other batch that the kernel refuses is as good as lost.
-            _ => Poll::Ready(Ok(size)),
+            _ => *batch = None,
         }
+        Ok(size)
     }
 
     fn set_timer(&mut self, context: &mut Context) {
-        let Some(at) = self.quic.poll_timeout().into_iter().chain(self.wake_at).min() else {
-            return;
+        let now = Instant::now();
+        let at = if self.in_rounds {
+            Some(rounds::next_after(now))
+        } else {
+            // A full socket is asked again, since watching it would wake a thread for every packet.
+            let retry_at = self.outgoing.1.as_ref().map(|_| now + SOON);
+            [self.quic.poll_timeout(), self.wake_at, retry_at].into_iter().flatten().min()
         };
+        let Some(at) = at else { return };
         // Being woken early costs less than moving the timer at every turn.
-        let is_due = at <= Instant::now();
+        let is_due = at <= now;
         if !is_due && (self.timer.is_elapsed() || self.timer.deadline() > at.into()) {
             self.timer.as_mut().reset(at.into());
         }

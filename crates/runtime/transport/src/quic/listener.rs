@@ -25,7 +25,7 @@ pub struct Listener(Arc<Mutex<HashMap<u64, mpsc::Sender<InitialPacket>>>>);
 impl Listener {
     /// The future serves the port for as long as it is polled.
     pub fn bind(&self, address: SocketAddr) -> io::Result<impl Future<Output = ()> + use<>> {
-        Ok(self.clone().serve(socket::bind(address)?))
+        Ok(self.clone().serve(UdpSocket::from_std(socket::bind(address)?)?))
     }
 
     /// Receives the session's first packets until the receiver is dropped.

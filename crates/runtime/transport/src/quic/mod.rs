@@ -8,6 +8,7 @@
 mod connection;
 mod frames;
 mod listener;
+mod rounds;
 mod settings;
 mod socket;
 

@@ -15,7 +15,7 @@ use quinn_proto::{
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 
-use crate::{Credentials, measure::MOST_WINDOW_BYTES, tls::Protocol};
+use crate::{Credentials, measure::MOST_WINDOW_BYTES, router::Channel, tls::Protocol};
 
 /// QUIC's own bytes in a packet, about: flags, number, the stream's id and offset, and the tag.
 pub const OVERHEAD_BYTES: u64 = 32;
@@ -25,7 +25,10 @@ const MOST_STREAMS: u32 = 4096;
 
 /// An acknowledgement covers up to this many packets, or this long.
 const PACKETS_PER_ACK: u32 = 64;
-const LONGEST_ACK_DELAY: Duration = Duration::from_millis(1);
+pub const LONGEST_ACK_DELAY: Duration = Duration::from_millis(1);
+
+/// Control frames steer no window, so their acknowledgements can wait for a frame going back.
+const CONTROL_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// A packet's IP and UDP headers, if it is IPv4. For IPv6 the search ends a step short.
 const HEADER_BYTES: u16 = 28;
@@ -36,9 +39,9 @@ const LARGEST_DATAGRAM_BYTES: u16 = 65_000;
 const BLACK_HOLE_PAUSE: Duration = Duration::from_secs(2);
 
 /// The router's heartbeats watch only the control connection. These keep an idle one for bulk in
-/// NAT tables, and end the session if it alone is cut.
-const KEEP_ALIVE: Duration = Duration::from_secs(2);
-const LONGEST_SILENCE_MS: u32 = 15_000;
+/// NAT tables, and end it if it is cut.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const LONGEST_SILENCE_MS: u32 = 20_000;
 
 /// What the peer has acknowledged.
 #[derive(Default)]
@@ -47,6 +50,8 @@ pub struct Acks {
     pub payload_bytes: u64,
     pub lost_bytes: u64,
     pub in_flight_bytes: u64,
+    /// Frames have been written since the last acknowledgement.
+    pub awaits_ack: bool,
     /// Since it was last taken.
     pub least_round_trip: Option<Duration>,
 }
@@ -57,9 +62,18 @@ pub struct Acks {
 #[derive(Clone, Default)]
 pub struct Recorder(pub Arc<Mutex<Acks>>);
 
+impl Recorder {
+    pub fn note_written(&self, bytes: usize) {
+        let mut acks = self.0.lock();
+        acks.in_flight_bytes += bytes as u64;
+        acks.awaits_ack |= bytes > 0;
+    }
+}
+
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let (mut acks, round_trip) = (self.0.lock(), now - sent);
+        acks.awaits_ack = false;
         acks.payload_bytes += bytes.saturating_sub(OVERHEAD_BYTES).max(1);
         acks.least_round_trip = Some(acks.least_round_trip.unwrap_or(round_trip).min(round_trip));
     }
@@ -107,11 +121,13 @@ pub struct Settings {
 
 impl Settings {
     /// `mtu` is that of this host's route. How much of it the whole path takes is found by trial.
-    pub fn new(mtu: u16, round_trip: Duration) -> Self {
+    pub fn new(channel: Channel, mtu: u16, round_trip: Duration) -> Self {
         let datagram_bytes =
             mtu.saturating_sub(HEADER_BYTES).clamp(SMALLEST_DATAGRAM_BYTES, LARGEST_DATAGRAM_BYTES);
         let (mut acks, mut search) = (AckFrequencyConfig::default(), MtuDiscoveryConfig::default());
-        acks.ack_eliciting_threshold(PACKETS_PER_ACK.into()).max_ack_delay(Some(LONGEST_ACK_DELAY));
+        let ack_delay =
+            if channel == Channel::Control { CONTROL_ACK_DELAY } else { LONGEST_ACK_DELAY };
+        acks.ack_eliciting_threshold(PACKETS_PER_ACK.into()).max_ack_delay(Some(ack_delay));
         search.upper_bound(datagram_bytes).black_hole_cooldown(BLACK_HOLE_PAUSE);
         search.minimum_change(datagram_bytes / 64);
         let (recorder, mut transport) = (Recorder::default(), TransportConfig::default());

@@ -13,8 +13,11 @@ use gridspan_model::{Priority, Rate};
 use super::{Topology, shortest_paths::ShortestPaths, topology::RAIL_CHANGE_SECONDS};
 use crate::frame::MAX_PAYLOAD_BYTES;
 
-/// A segment takes about this long on its path's slowest link, since relays store and forward.
-const SEGMENT_TIME: Duration = Duration::from_millis(4);
+/// A segment takes about this long on its path's slowest link. Relays store and forward, so long ones
+/// add delay, but each segment costs every gateway on its way a wake-up.
+fn segment_time(priority: Priority) -> Duration {
+    Duration::from_millis(if priority <= Priority::Urgent { 4 } else { 10 })
+}
 
 /// Below this, headers and wake-ups start to count.
 const MIN_SEGMENT_BYTES: u64 = 16 << 10;
@@ -25,6 +28,10 @@ const DETOUR_HANDICAP_BYTES: u64 = 1 << 20;
 
 /// Breaks ties against needless hops inside a site.
 const LOCAL_HOP_SECONDS: f64 = 0.001;
+
+/// A far link's queue may be longer by this part of the time that news of it takes. Without that, a
+/// link that is faster than its estimate could never be given enough to show it.
+const FORECAST_ERROR: f64 = 0.25;
 
 /// The queue at which a link closes: enough to keep it busy between two reports.
 fn queue_limit_seconds(priority: Priority) -> f64 {
@@ -41,6 +48,8 @@ fn queue_limit_seconds(priority: Priority) -> f64 {
 pub struct Load {
     pub capacity: Rate,
     pub ahead_bytes: u64,
+    /// How long its queue takes to answer to what this member does, and to be reported.
+    pub feedback_delay: Duration,
     /// It may be part of a straightest path, and of no detour.
     pub bars_detours: bool,
 }
@@ -49,6 +58,7 @@ impl Load {
     pub const UNUSABLE: Self = Self {
         capacity: Rate { bytes_per_second: 1.0 },
         ahead_bytes: u64::MAX,
+        feedback_delay: Duration::ZERO,
         bars_detours: true,
     };
 
@@ -108,7 +118,7 @@ impl Chooser<'_> {
             Some((demand.served_bytes + extra_hops as u64 * DETOUR_HANDICAP_BYTES, index, edges))
         });
         let (_, demand, edges) = offers.min()?;
-        let segment_bytes = self.narrowest(&edges).bytes_in(SEGMENT_TIME);
+        let segment_bytes = self.narrowest(&edges).bytes_in(segment_time(self.priority));
         let segment_bytes = segment_bytes.clamp(MIN_SEGMENT_BYTES, MAX_PAYLOAD_BYTES as u64);
         Some(Choice { demand, edges, segment_bytes })
     }
@@ -127,8 +137,9 @@ impl Chooser<'_> {
     }
 
     fn is_open(&self, edge: usize) -> bool {
-        self.loads[edge].wait_seconds()
-            < queue_limit_seconds(self.priority) + self.lateness.as_secs_f64()
+        let load = &self.loads[edge];
+        let slack = self.lateness + load.feedback_delay.mul_f64(FORECAST_ERROR);
+        load.wait_seconds() < queue_limit_seconds(self.priority) + slack.as_secs_f64()
     }
 
     fn price(&self, index: usize) -> f64 {

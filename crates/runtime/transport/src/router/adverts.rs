@@ -82,14 +82,17 @@ impl Router {
             part_of_least_pace: 1.0,
             heard_at: now,
             sent_control_at: now,
+            interactive_at: Time::default(),
             delivered: (0, now),
             suspected: false,
             generation: self.generation,
             stop,
             control,
             lanes: Lanes::default(),
-            quic: None,
-            quic_control: None,
+            needs_lanes: false,
+            quic: Default::default(),
+            quic_control: Default::default(),
+            carrier: Default::default(),
         };
         self.neighbours.insert(session.incarnation, neighbour);
         true
@@ -154,9 +157,9 @@ impl Router {
 
     pub(super) fn note_round_trips(&mut self) {
         for neighbour in self.neighbours.values_mut() {
-            let new = match neighbour.quic {
-                Some(_) => neighbour.meter.round_trip(),
-                None => neighbour.control.counters().least_round_trip,
+            let new = match neighbour.quic.carries {
+                true => neighbour.meter.round_trip(),
+                false => neighbour.control.counters().least_round_trip,
             };
             let old = neighbour.round_trip;
             if new.abs_diff(old) > ROUND_TRIP_NOISE.max(old / 10) {
@@ -230,10 +233,10 @@ impl Router {
             self.streams.repeat_acks();
         }
         self.view.note_topology(now, &topology, &earlier);
-        self.link_measurement.report_soon();
+        self.link_measurement.report_soon(now);
     }
 }
 
-fn advert_frame(advert: &Arc<Advert>) -> Frame {
+pub(super) fn advert_frame(advert: &Arc<Advert>) -> Frame {
     Frame::new(&Header::Advert(advert.clone()), Bytes::new())
 }

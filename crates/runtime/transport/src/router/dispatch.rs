@@ -109,6 +109,7 @@ impl Router {
         Load {
             capacity,
             ahead_bytes,
+            feedback_delay: self.topology.members[edge.from].delay * 2,
             bars_detours: relayed && self.view.has_full_uplink(edge.sites.0),
         }
     }

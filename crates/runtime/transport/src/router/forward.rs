@@ -1,9 +1,12 @@
 //! Frames coming in, passing through and going out.
 
-use std::task::{Poll, Waker};
+use std::{
+    task::{Poll, Waker},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use gridspan_model::{Peer, Time};
+use gridspan_model::{Peer, Priority, Time};
 
 use super::{Arrival, Batch, Router, Session};
 use crate::{
@@ -16,6 +19,9 @@ const MAX_CONTROL_BYTES: u64 = 16 << 20;
 
 /// However little memory is configured, relays must hold the queues that sources aim for.
 const MIN_RELAY_BYTES: u64 = 64 << 20;
+
+/// A connection that has carried interactive bulk is served without delay for this long.
+const INTERACTIVE_FOR: Duration = Duration::from_secs(1);
 
 /// Which of a session's connections a frame takes. It keeps to the same kind all the way.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +36,10 @@ pub struct Turn {
     pub has_more_control: bool,
     pub has_bulk: bool,
     pub allowance: Allowance,
+    /// Its frames may wait a millisecond or two, if that saves waking a thread.
+    pub may_wait: bool,
+    /// How late this process has lately been woken.
+    pub lateness: Duration,
 }
 
 impl Router {
@@ -44,7 +54,8 @@ impl Router {
         let Some(neighbour) = self.neighbour(session) else { return };
         neighbour.heard_at = now;
         match header {
-            Header::Heartbeat => {}
+            Header::Heartbeat => neighbour.answer_heartbeat(now),
+            Header::NeedsLanes => neighbour.needs_lanes = true,
             Header::Padding => {
                 let from = neighbour.peer.site;
                 let traffic = self.link_measurement.traffic.entry(from).or_default();
@@ -52,6 +63,9 @@ impl Router {
             }
             Header::Advert(advert) => self.receive_advert(now, advert, session.incarnation),
             Header::Routed(path, body) => {
+                if is_interactive_bulk(channel, &body) {
+                    neighbour.interactive_at = now;
+                }
                 // Looking only at this member's first place in the path rules out loops.
                 let place = path
                     .iter()
@@ -66,7 +80,7 @@ impl Router {
                         if channel == Channel::Bulk {
                             self.link_measurement.note_source(now, path[0]);
                         }
-                        self.enqueue(next, channel, &body, frame);
+                        self.enqueue(now, next, channel, &body, frame);
                     }
                 }
             }
@@ -100,17 +114,27 @@ impl Router {
             return self.deliver(now, self.incarnation, body, payload);
         };
         let frame = Frame::new(&Header::Routed(path, body.clone()), payload);
-        self.enqueue(next, channel, &body, frame);
+        self.enqueue(now, next, channel, &body, frame);
     }
 
-    /// Whenever a segment is dropped, its edge gets a new generation or leaves the advert. Either
-    /// makes the segment's source resend it.
-    fn enqueue(&mut self, next: Incarnation, channel: Channel, body: &Body, frame: Frame) {
+    /// Whenever a segment or feedback is dropped, its edge gets a new generation or leaves the
+    /// advert. Either makes the source send it again.
+    fn enqueue(
+        &mut self,
+        now: Time,
+        next: Incarnation,
+        channel: Channel,
+        body: &Body,
+        frame: Frame,
+    ) {
         let queued_bytes: u64 = self.neighbours.values().map(|n| n.send_queue.bulk_bytes()).sum();
         let has_room = queued_bytes < MIN_RELAY_BYTES.max(self.config.memory().relaying_bytes());
         let Some(neighbour) = self.neighbours.get_mut(&next).filter(|n| !n.suspected) else {
             return;
         };
+        if is_interactive_bulk(channel, body) {
+            neighbour.interactive_at = now;
+        }
         match (channel, body) {
             (Channel::Control, _) if neighbour.send_queue.control_bytes() < MAX_CONTROL_BYTES => {
                 neighbour.send_queue.push_control(frame);
@@ -118,7 +142,7 @@ impl Router {
             (Channel::Bulk, Body::Segment(segment)) if has_room => {
                 neighbour.send_queue.push_bulk(segment.options.priority, frame);
             }
-            (_, Body::Segment(_)) => {
+            (_, Body::Segment(_) | Body::Feedback(_)) => {
                 self.generation += 1;
                 neighbour.generation = self.generation;
             }
@@ -140,41 +164,58 @@ impl Router {
         }
     }
 
-    /// From the first turn on, the channel's frames leave by QUIC. None once the session is over.
+    /// None once the session is over.
     pub fn begin_turn(
         &mut self,
+        now: Time,
         (session, channel): (Session, Channel),
         mut sample: Sample,
         takes_control: bool,
         waker: &Waker,
     ) -> Option<Turn> {
+        let lateness = self.lateness;
         let neighbour = self.neighbour(session)?;
-        let latest = neighbour.quic_for(channel);
+        let latest = &mut neighbour.quic_for(channel).latest;
         sample.note_round_trip(latest.and_then(|earlier| earlier.round_trip));
-        *latest = Some(sample);
-        let (allowance, send_queue) = (neighbour.allowance(channel), &mut neighbour.send_queue);
-        send_queue.serve_from(channel, waker);
-        let is_control = channel == Channel::Control;
+        if latest.replace(sample).is_none() {
+            neighbour.assign_channels();
+        }
+        let (allowance, carries) =
+            (neighbour.quic_allowance(channel), neighbour.quic_for(channel).carries);
+        let may_wait = channel == Channel::Bulk
+            && now - neighbour.interactive_at > INTERACTIVE_FOR
+            && !neighbour.meter.controller.has_headroom();
+        let send_queue = &mut neighbour.send_queue;
+        match carries {
+            true => send_queue.serve_from(channel, waker),
+            false => send_queue.stand_by(waker),
+        }
+        let is_control = carries && channel == Channel::Control;
         Some(Turn {
-            control: if is_control && takes_control {
-                send_queue.take_control()
-            } else {
-                Vec::new()
-            },
+            control: if is_control && takes_control { send_queue.take_control() } else { vec![] },
             has_more_control: is_control && send_queue.control_bytes() > 0,
-            has_bulk: !is_control && send_queue.is_backlogged(),
+            has_bulk: carries && !is_control && send_queue.is_backlogged(),
             allowance,
+            may_wait,
+            lateness,
         })
     }
 
     pub fn next_bulk(&mut self, session: Session, waker: &Waker) -> Option<Frame> {
-        let send_queue = &mut self.neighbour(session)?.send_queue;
+        let send_queue = &mut self.neighbour(session).filter(|it| it.quic.carries)?.send_queue;
         let frame = send_queue.take_bulk();
         send_queue.serve_from(Channel::Bulk, waker);
         frame
     }
 
-    /// For a TCP connection. Stays pending once the session is over, or has moved to QUIC.
+    /// For when a QUIC connection has ended, and the session goes on.
+    pub fn end_quic(&mut self, now: Time, session: Session, channel: Channel) {
+        let Some(neighbour) = self.neighbour(session) else { return };
+        neighbour.quic_for(channel).end();
+        neighbour.carrier.give_up_quic(now);
+    }
+
+    /// For a TCP connection. Stays pending once the session is over, and while QUIC carries it.
     pub fn poll_outgoing(
         &mut self,
         now: Time,
@@ -182,12 +223,19 @@ impl Router {
         channel: Channel,
         waker: &Waker,
     ) -> Poll<Batch> {
-        let over_tcp =
-            self.neighbour(session).and_then(|it| it.quic_for(channel).is_none().then_some(it));
-        match (over_tcp, channel) {
-            (None, _) => Poll::Pending,
-            (Some(neighbour), Channel::Control) => neighbour.send_queue.poll_control(waker),
-            (Some(neighbour), Channel::Bulk) => neighbour.send_queue.poll_bulk(now, waker),
+        let Some(neighbour) = self.neighbour(session) else { return Poll::Pending };
+        match (neighbour.quic_for(channel).carries, channel) {
+            (true, _) => {
+                neighbour.send_queue.stand_by(waker);
+                Poll::Pending
+            }
+            (false, Channel::Control) => neighbour.send_queue.poll_control(waker),
+            (false, Channel::Bulk) => neighbour.send_queue.poll_bulk(now, waker),
         }
     }
+}
+
+fn is_interactive_bulk(channel: Channel, body: &Body) -> bool {
+    channel == Channel::Bulk
+        && matches!(body, Body::Segment(it) if it.options.priority == Priority::Interactive)
 }

@@ -16,8 +16,9 @@ const MAX_UNSENT_BYTES: u64 = 2 << 20;
 pub const MIN_LANES: usize = 3;
 pub const MAX_LANES: usize = 32;
 
-/// A connection's default send buffer keeps about 3 MB in flight, and BBR wants twice the path's.
-const PATH_BYTES_PER_LANE: u64 = 1_500_000;
+/// A connection's default send buffer holds about 3 MB. On a lossy link it must hold three or four
+/// round trips of bytes, since none can be freed until the oldest lost one has been repaired.
+const PATH_BYTES_PER_LANE: u64 = 750_000;
 
 /// A session's TCP connections for bulk, each with what it had delivered at the last sample.
 #[derive(Default)]

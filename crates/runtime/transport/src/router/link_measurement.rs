@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridspan_model::{LinkTraffic, Peer, Rate, Role, Site, Time, caps::LinkPolicy};
+use gridspan_model::{LinkTraffic, Peer, Rate, Role, Site, Time, Uplink, caps::LinkPolicy};
 
 use super::{
     Channel, Router, Session, Timer,
+    adverts::advert_frame,
     lanes::{Lanes, MIN_LANES},
     neighbour::Neighbour,
     view::Way,
 };
 use crate::{
     frame::{Body, Incarnation, LinkReport, PRIORITIES, Report},
-    measure::{IDLE_RATE, LinkContext, ProbeTarget, Prober, UplinkFinder},
+    measure::{LinkContext, ProbeTarget, Prober, UplinkFinder},
     route::Edge,
 };
 
@@ -23,9 +24,9 @@ const SUBSCRIPTION: Duration = Duration::from_millis(500);
 /// Bounds the subscribers that made-up paths could add.
 const MAX_SUBSCRIBERS: usize = 1024;
 
-/// How often everybody else gets one.
-const BUSY_REPORTS: Duration = Duration::from_millis(250);
-const IDLE_REPORTS: Duration = Duration::from_secs(2);
+/// How often everybody else gets one while there is news, and otherwise in case one was lost.
+pub const BUSY_REPORTS: Duration = Duration::from_millis(250);
+const IDLE_REPORTS: Duration = Duration::from_secs(20);
 
 /// The span over which a link's use is reported.
 const USE_WINDOW: Duration = Duration::from_millis(500);
@@ -40,7 +41,11 @@ pub struct LinkMeasurement {
     uplink: Option<UplinkFinder>,
     subscribers: BTreeMap<Incarnation, Time>,
     broadcast: Timer,
-    broadcast_period: Duration,
+    /// When bulk was last sent to another site.
+    busy_at: Option<Time>,
+    /// When there last was news: bulk was sent, an estimate was made, or the members changed.
+    news_at: Time,
+    summary: (usize, Option<Uplink>),
 }
 
 impl LinkMeasurement {
@@ -50,8 +55,8 @@ impl LinkMeasurement {
         }
     }
 
-    pub fn report_soon(&mut self) {
-        self.broadcast_period = self.broadcast_period.min(BUSY_REPORTS);
+    pub fn report_soon(&mut self, now: Time) {
+        self.news_at = now;
     }
 }
 
@@ -97,10 +102,23 @@ impl Router {
                 ),
                 yields: policy.yields,
                 cap: policy.cap,
-                crowded: self.view.is_congested(sites) || self.link_measurement.prober.fills_all(),
+                crowded: self.view.is_congested(sites)
+                    || self.link_measurement.prober.fills_all()
+                    || neighbour.carrier.is_on_trial(),
+                probing: self.link_measurement.prober.fills(neighbour.session.incarnation),
                 lateness: self.lateness,
             };
             neighbour.measure(now, context, unreported.get(&sites.1).copied().unwrap_or_default());
+            if neighbour.choose_transports(now, context) {
+                self.generation += 1;
+                neighbour.generation = self.generation;
+                for advert in self.adverts.values() {
+                    neighbour.send_queue.push_control(advert_frame(advert));
+                }
+            }
+            if neighbour.send_queue.take_sent_bulk() {
+                self.link_measurement.busy_at = Some(now);
+            }
             let (traffic, (before, after)) = (
                 self.link_measurement.traffic.entry(sites.1).or_default(),
                 neighbour.meter.last_step(),
@@ -114,12 +132,15 @@ impl Router {
         let mut traffic = self.link_measurement.traffic.clone();
         traffic.remove(&self.me.site);
         for neighbour in
-            self.neighbours.values().filter(|it| it.quic.is_none() && it.lanes.count() > 0)
+            self.neighbours.values().filter(|it| !it.quic.carries && it.lanes.count() > 0)
         {
             traffic.entry(neighbour.peer.site).and_modify(|link| {
                 link.uses_tcp = true;
                 link.lacks_bbr |= !neighbour.lanes.use_bbr();
             });
+        }
+        for neighbour in self.neighbours.values().filter(|it| it.carrier.has_quic_failed()) {
+            traffic.entry(neighbour.peer.site).and_modify(|link| link.udp_is_throttled = true);
         }
         traffic
     }
@@ -140,10 +161,10 @@ impl Router {
         chosen.sort_by_key(|neighbour| (neighbour.peer.site < self.me.site, neighbour.peer.site));
         let targets = chosen.into_iter().map(|neighbour| ProbeTarget {
             to: neighbour.session.incarnation,
-            lanes: match (neighbour.quic, neighbour.lanes.count()) {
-                (Some(_), count) => count + 1,
-                (None, ..MIN_LANES) => 0,
-                (None, count) => count,
+            lanes: match (neighbour.quic.carries, neighbour.lanes.count()) {
+                (true, count) => count + 1,
+                (false, ..MIN_LANES) => 0,
+                (false, count) => count,
             },
             reverse: self.view.measured_capacity((neighbour.peer.site, self.me.site)),
             meter: &mut neighbour.meter,
@@ -152,7 +173,7 @@ impl Router {
         for (&incarnation, neighbour) in &mut self.neighbours {
             let filling =
                 leads_to(links, neighbour) && self.link_measurement.prober.fills(incarnation);
-            neighbour.send_queue.set_filling(filling);
+            neighbour.send_queue.set_filling(filling || neighbour.carrier.is_on_trial());
         }
     }
 
@@ -160,15 +181,15 @@ impl Router {
         let report = Arc::new(self.write_report(links));
         let link_measurement = &mut self.link_measurement;
         link_measurement.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
-        let busy = report.links.iter().any(|link| link.used > IDLE_RATE);
-        if busy {
-            link_measurement.report_soon();
+        // Only bulk counts. Reports load the links too, and would otherwise keep each other going.
+        let busy = link_measurement.busy_at.is_some_and(|at| now - at < USE_WINDOW);
+        let summary = (report.links.iter().filter(|link| link.probed).count(), report.uplink);
+        if std::mem::replace(&mut link_measurement.summary, summary) != summary || busy {
+            link_measurement.report_soon(now);
         }
-        let to_all = link_measurement.broadcast.fires(now, link_measurement.broadcast_period)
-            && !links.is_empty();
-        if to_all && !busy {
-            link_measurement.broadcast_period = IDLE_REPORTS;
-        }
+        let has_news = now - link_measurement.news_at < USE_WINDOW * 2;
+        let period = if has_news { BUSY_REPORTS } else { IDLE_REPORTS };
+        let to_all = link_measurement.broadcast.fires(now, period) && !links.is_empty();
         // The site's other gateways share the links, and must know at once how much of them is
         // taken.
         let shares = |peer: Peer| busy && (peer.site, peer.role) == (self.me.site, Role::Gateway);
@@ -208,10 +229,16 @@ impl Router {
         self.link_measurement.prober.rationed = rationed;
     }
 
+    pub fn ask_for_lanes(&mut self, session: Session) {
+        if let Some(neighbour) = self.neighbour(session) {
+            neighbour.needs_lanes = true;
+        }
+    }
+
     /// How many more lanes a session needs for the faster of its link's two directions.
     pub fn lanes_missing(&self, session: Session) -> usize {
         let neighbour = self.neighbours.get(&session.incarnation);
-        let Some(neighbour) = neighbour.filter(|it| it.quic.is_none()) else { return 0 };
+        let Some(neighbour) = neighbour.filter(|it| it.needs_lanes) else { return 0 };
         let (here, there) = (self.me.site, neighbour.peer.site);
         let wanted = |sites| {
             Lanes::needed_for(

@@ -1,6 +1,7 @@
 //! One member's whole state, behind one lock. Bytes are never copied or encrypted under it.
 
 mod adverts;
+mod carrier;
 mod dispatch;
 mod forward;
 mod lanes;
@@ -29,16 +30,20 @@ use crate::{
 const TICK: Duration = Duration::from_millis(25);
 
 /// While segments wait for a link to open, they are offered again this often.
-const RETRY: Duration = Duration::from_millis(3);
+const RETRY: Duration = Duration::from_millis(6);
 
 /// Queues grow to cover a busy machine's late wake-ups, up to this, and shrink within seconds.
 const MOST_LATENESS: Duration = Duration::from_millis(50);
 const LATENESS_DECAY: f64 = 0.97;
 
-const HEARTBEAT: Duration = Duration::from_millis(200);
+/// Heartbeats are most of what an idle consortium sends.
+const HEARTBEAT: Duration = Duration::from_millis(300);
 
-/// How often stalled streams are looked for, and acknowledgements repeated.
+/// How often stalled streams are looked for.
 const SWEEP: Duration = Duration::from_secs(2);
+
+/// Acknowledgements are repeated whenever an edge may have lost frames, and this often besides.
+const REPEAT_ACKS: Duration = Duration::from_secs(20);
 
 /// A message or a new stream for the daemon, to be handed over once the lock is free.
 pub enum Arrival {
@@ -88,6 +93,7 @@ pub struct Router {
     tick: Timer,
     round_trips: Timer,
     sweep: Timer,
+    repeat_acks: Timer,
 }
 
 impl Router {
@@ -123,6 +129,7 @@ impl Router {
             tick: Timer::default(),
             round_trips: Timer::default(),
             sweep: Timer::default(),
+            repeat_acks: Timer::default(),
             config,
         }
     }
@@ -144,6 +151,8 @@ impl Router {
             }
             if self.sweep.fires(now, SWEEP) {
                 self.streams.check_progress(now);
+            }
+            if self.repeat_acks.fires(now, REPEAT_ACKS) {
                 self.streams.repeat_acks();
             }
             self.streams.resend_starved(now);

@@ -7,15 +7,20 @@ use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Rate, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
-use super::{Channel, HEARTBEAT, lanes::Lanes, send_queue::SendQueue};
+use super::{
+    Channel, HEARTBEAT, TICK,
+    carrier::{Carrier, Observation, QuicHealth},
+    lanes::Lanes,
+    send_queue::SendQueue,
+};
 use crate::{
     frame::{Frame, Header, Incarnation},
     measure::{Allowance, LinkContext, Meter, Sample, faster, scaled, share, slower, total},
     socket::TcpMonitor,
 };
 
-/// A neighbour is suspected after this much silence and two round trips: three heartbeats, or a
-/// lost one and its repair. Suspicion moves traffic away, and ends with the next frame.
+/// A neighbour is suspected after this much silence and two round trips: a heartbeat, and the
+/// repair of a lost one. Suspicion moves traffic away, and ends with the next frame.
 const SUSPECT_AFTER: Duration = Duration::from_millis(700);
 
 /// A session is closed after this many times as much, because a new connection comes up sooner than
@@ -25,6 +30,43 @@ const CLOSE_FACTOR: u32 = 3;
 /// Whatever the cap or the window, consensus and heartbeats get through: 0.5 Mb/s. Any one pair of
 /// gateways may carry all of those, but the pairs of a link divide this pace for their bulk.
 const LEAST_PACE: Rate = Rate { bytes_per_second: 62_500.0 };
+
+/// The span over which transports are compared.
+const TRIAL_WINDOW: Duration = Duration::from_millis(500);
+
+/// What a session's QUIC connections for one channel have reported.
+#[derive(Default)]
+pub struct QuicChannel {
+    /// None while there is no connection.
+    pub latest: Option<Sample>,
+    /// The counters of connections that have ended.
+    earlier: Sample,
+    /// What had been delivered at the last tick.
+    delivered_bytes: u64,
+    unanswered_for: Duration,
+    /// The channel's frames leave by this connection, and not by TCP.
+    pub carries: bool,
+}
+
+impl QuicChannel {
+    fn counters(&self) -> Sample {
+        self.latest.unwrap_or_default().with_counters_of(self.earlier)
+    }
+
+    pub fn end(&mut self) {
+        (self.earlier, self.latest) = (self.counters(), None);
+    }
+
+    /// Called every tick. Returns whether anything new has been acknowledged.
+    fn advance(&mut self) -> bool {
+        let delivered_bytes = self.counters().delivered_bytes;
+        let is_answered =
+            std::mem::replace(&mut self.delivered_bytes, delivered_bytes) != delivered_bytes;
+        let waits = !is_answered && self.latest.is_some_and(|sample| sample.awaits_ack);
+        self.unanswered_for = if waits { self.unanswered_for + TICK } else { Duration::ZERO };
+        is_answered
+    }
+}
 
 /// Names a session to the tasks that serve it.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,7 +91,9 @@ pub struct Neighbour {
     pub part_of_least_pace: f64,
     pub heard_at: Time,
     pub sent_control_at: Time,
-    /// What the control frames' connection has delivered, and when that last grew.
+    /// When bulk that somebody waits for last passed, either way.
+    pub interactive_at: Time,
+    /// What TCP has delivered of control frames, and when anything was last acknowledged.
     pub delivered: (u64, Time),
     pub suspected: bool,
     pub generation: u64,
@@ -57,13 +101,15 @@ pub struct Neighbour {
     pub stop: CancellationToken,
     pub control: TcpMonitor,
     pub lanes: Lanes,
-    /// What the QUIC connections for bulk and for control last reported, once they are up.
-    pub quic: Option<Sample>,
-    pub quic_control: Option<Sample>,
+    /// One of the two ends sends bulk over TCP, or has done so.
+    pub needs_lanes: bool,
+    pub quic: QuicChannel,
+    pub quic_control: QuicChannel,
+    pub carrier: Carrier,
 }
 
 impl Neighbour {
-    pub fn quic_for(&mut self, channel: Channel) -> &mut Option<Sample> {
+    pub fn quic_for(&mut self, channel: Channel) -> &mut QuicChannel {
         if channel == Channel::Bulk { &mut self.quic } else { &mut self.quic_control }
     }
 
@@ -71,24 +117,79 @@ impl Neighbour {
     /// run, which is no fault of the neighbour's.
     pub fn silence(&mut self, now: Time, absent: Duration) -> Duration {
         self.heard_at = now.min(self.heard_at + absent);
-        let delivered_bytes = match self.quic_control {
-            Some(control) => {
-                control.delivered_bytes + self.quic.unwrap_or_default().delivered_bytes
-            }
-            None => self.control.counters().delivered_bytes,
-        };
         // Only the process itself acknowledges QUIC's packets, so that proves both directions
         // alive.
-        if self.quic_control.is_some() && delivered_bytes != self.delivered.0 {
+        let is_answered = self.quic.advance() | self.quic_control.advance();
+        if is_answered {
             self.heard_at = now;
         }
-        let bulk_flows = self.meter.rate_over(HEARTBEAT) > Rate::default();
+        let delivered_bytes = self.control.counters().delivered_bytes;
+        let bulk_flows =
+            !self.quic_control.carries && self.meter.rate_over(HEARTBEAT) > Rate::default();
         // Zero means that the kernel does not tell.
-        let stuck = delivered_bytes == self.delivered.0
-            && delivered_bytes > 0
-            && (self.quic_control.is_some() || !bulk_flows);
+        let stuck = !is_answered
+            && !bulk_flows
+            && delivered_bytes == self.delivered.0
+            && (delivered_bytes > 0 || self.quic_control.carries);
         self.delivered = (delivered_bytes, if stuck { self.delivered.1 + absent } else { now });
         now - self.heard_at.min(self.delivered.1)
+    }
+
+    fn is_unanswered(&self, quic: &QuicChannel) -> bool {
+        quic.unanswered_for > self.suspect_after()
+    }
+
+    /// Called every tick. Returns whether frames may be stuck in a connection that has been left.
+    pub fn choose_transports(&mut self, now: Time, context: LinkContext) -> bool {
+        let is_heard = now - self.heard_at < HEARTBEAT * 2;
+        let is_unanswered =
+            self.is_unanswered(&self.quic) || self.is_unanswered(&self.quic_control);
+        let health = match (is_unanswered, self.meter.is_throttled()) {
+            (true, _) if is_heard || self.carrier.avoids_quic() => QuicHealth::Unanswered,
+            (false, true) if self.quic.carries => QuicHealth::Throttled,
+            _ => QuicHealth::Good,
+        };
+        let seen = Observation {
+            elapsed: TICK,
+            quic: self.quic.latest.map(|_| health),
+            rate: self.meter.rate_since_restart(TRIAL_WINDOW),
+            expected: scaled(
+                self.meter.capacity().unwrap_or_default(),
+                context.siblings.equal_part(),
+            ),
+        };
+        let (had_failed, avoided) = (self.carrier.has_quic_failed(), self.carrier.avoids_quic());
+        self.carrier.observe(now, seen);
+        if self.carrier.avoids_quic() != avoided {
+            self.meter.restart(now);
+        }
+        match (had_failed, self.carrier.has_quic_failed()) {
+            (false, true) => {
+                tracing::warn!(peer = %self.peer, "UDP is dropped or throttled, so TCP is used")
+            }
+            (true, false) => tracing::info!(peer = %self.peer, "UDP gets through again"),
+            _ => {}
+        }
+        if self.carrier.avoids_quic() && !std::mem::replace(&mut self.needs_lanes, true) {
+            self.send_queue.push_control(Frame::new(&Header::NeedsLanes, Bytes::new()));
+        }
+        self.assign_channels()
+    }
+
+    /// Returns whether a channel has left QUIC.
+    pub fn assign_channels(&mut self) -> bool {
+        let bulk = !self.carrier.avoids_quic();
+        let control =
+            bulk && !self.carrier.is_on_trial() && !self.is_unanswered(&self.quic_control);
+        let mut has_left = false;
+        for (quic, may_carry) in [(&mut self.quic, bulk), (&mut self.quic_control, control)] {
+            let carries = may_carry && quic.latest.is_some();
+            if std::mem::replace(&mut quic.carries, carries) != carries {
+                has_left |= !carries;
+                self.send_queue.wake_writers();
+            }
+        }
+        has_left
     }
 
     /// Any control frame serves as a heartbeat, so only a quiet connection is sent one.
@@ -98,6 +199,14 @@ impl Neighbour {
             self.send_queue.push_control(Frame::new(&Header::Heartbeat, Bytes::new()));
         }
         if self.send_queue.take_sent_control() {
+            self.sent_control_at = now;
+        }
+    }
+
+    /// Makes the two ends' heartbeats fall together, so that one carries the other's acknowledgement.
+    pub fn answer_heartbeat(&mut self, now: Time) {
+        if now - self.sent_control_at >= HEARTBEAT * 2 / 3 {
+            self.send_queue.push_control(Frame::new(&Header::Heartbeat, Bytes::new()));
             self.sent_control_at = now;
         }
     }
@@ -120,6 +229,13 @@ impl Neighbour {
             Channel::Bulk => self.part_of_least_pace,
         };
         Allowance { pace: faster(pace, scaled(LEAST_PACE, part)), ..allowance }
+    }
+
+    /// A connection that has been left only resends what it had been given.
+    pub fn quic_allowance(&mut self, channel: Channel) -> Allowance {
+        let allowance = self.allowance(channel);
+        let carries = self.quic_for(channel).carries;
+        Allowance { pace: if carries { allowance.pace } else { LEAST_PACE }, ..allowance }
     }
 
     fn has_only_spare(&self) -> bool {
@@ -151,7 +267,6 @@ impl Neighbour {
             context.lateness,
         );
         let mbit = |rate: Rate| (rate.mbit() * 100.0).round() / 100.0;
-        let window_bytes = |yields| self.meter.controller.allowance(yields).window_bytes;
         tracing::trace!(
             to = %self.peer,
             mbit = mbit(self.meter.rate_over(HEARTBEAT)),
@@ -160,37 +275,26 @@ impl Neighbour {
             queue_ms = self.meter.controller.queue().as_millis(),
             lost_kb = sample.lost_bytes / 1000,
             packet = sample.packet_bytes,
-            competing = window_bytes(false) > window_bytes(true),
+            pace = mbit(self.allowance(Channel::Bulk).pace),
+            answer = ?self.meter.controller.answer(),
             late_ms = context.lateness.as_millis(),
             held_back = sample.held_back,
         );
     }
 
     fn sample(&mut self) -> Sample {
-        let (mut sample, allowance) = (self.lanes.sample(), self.allowance(Channel::Bulk));
-        let control = self.quic_control.unwrap_or_default();
-        self.quic_control.iter_mut().for_each(|control| control.round_trip = None);
-        sample.delivered_bytes += control.delivered_bytes;
-        sample.lost_bytes += control.lost_bytes;
-        match &mut self.quic {
-            Some(quic) => Sample {
-                delivered_bytes: sample.delivered_bytes + quic.delivered_bytes,
-                lost_bytes: sample.lost_bytes + quic.lost_bytes,
-                datagram_bytes: quic.datagram_bytes + control.datagram_bytes,
-                // A network may queue each flow apart, so the control connection's round trip is
-                // used only while the link is idle.
-                round_trip: quic
-                    .round_trip
-                    .take()
-                    .or(control.round_trip.filter(|_| !quic.held_back)),
-                packet_bytes: allowance.packet_bytes(quic.packet_bytes),
-                held_back: quic.held_back || control.held_back,
-                ..*quic
-            },
-            None => {
-                sample.held_back = self.send_queue.is_backlogged() && !sample.blocked;
-                sample
-            }
+        let (lanes, bulk, control) =
+            (self.lanes.sample(), self.quic.counters(), self.quic_control.counters());
+        self.quic.latest.iter_mut().for_each(|latest| latest.round_trip = None);
+        if !self.quic.carries {
+            let held_back = self.send_queue.is_backlogged() && !lanes.blocked;
+            let sample = Sample { held_back, ..lanes }.with_counters_of(bulk);
+            return Sample { datagram_bytes: 0, ..sample.with_counters_of(control) };
+        }
+        Sample {
+            packet_bytes: self.allowance(Channel::Bulk).packet_bytes(bulk.packet_bytes),
+            held_back: bulk.held_back || control.held_back,
+            ..bulk.with_counters_of(control).with_counters_of(lanes)
         }
     }
 }

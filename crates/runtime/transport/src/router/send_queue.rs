@@ -59,10 +59,13 @@ pub struct SendQueue {
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
     idle_lanes: VecDeque<Waker>,
+    spare_writers: Vec<Waker>,
     /// A probe is running, so lanes send padding when nothing else waits.
     filling: bool,
     /// The priority of the frame that was last taken, which may not have left yet.
     taken: Option<Priority>,
+    /// A bulk frame has been queued since this was last asked.
+    sent_bulk: bool,
     /// For TCP between sites.
     pace: Option<Rate>,
     burst: Duration,
@@ -80,7 +83,12 @@ impl SendQueue {
         std::mem::take(&mut self.sent_control)
     }
 
+    pub fn take_sent_bulk(&mut self) -> bool {
+        std::mem::take(&mut self.sent_bulk) || self.is_backlogged()
+    }
+
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
+        self.sent_bulk = true;
         self.bulk[priority as usize].push(frame);
         self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
@@ -96,6 +104,19 @@ impl SendQueue {
         self.filling = filling;
         if filling {
             self.idle_lanes.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    /// For when another connection is to take over.
+    pub fn wake_writers(&mut self) {
+        let writers = self.control_writer.take().into_iter().chain(self.idle_lanes.drain(..));
+        writers.chain(self.spare_writers.drain(..)).for_each(Waker::wake);
+    }
+
+    /// For a connection whose channel another transport carries.
+    pub fn stand_by(&mut self, waker: &Waker) {
+        if !self.spare_writers.iter().any(|spare| spare.will_wake(waker)) {
+            self.spare_writers.push(waker.clone());
         }
     }
 

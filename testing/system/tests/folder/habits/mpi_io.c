@@ -2,6 +2,7 @@
 #include <assert.h>
 #include <mpi.h>
 #include <stdio.h>
+#include <unistd.h>
 
 enum { COUNT = 12 };
 static int rank, size, values[COUNT];
@@ -90,12 +91,32 @@ static void atomic_and_nonblocking(void) {
     MPI_File_close(&file);
 }
 
+/* Gridspan promises more than MPI does: any message is enough. Each rank writes over the last one's bytes. */
+static void overwritten_in_turn(void) {
+    MPI_Request request;
+    begin("turns", 0);
+    for (int turn = 0; turn < 2 * size; turn++) {
+        int from = turn % size, to = (turn + 1) % size;
+        if (rank == from) {
+            MPI_File_write_at(file, 0, filled(from, turn), COUNT, MPI_INT, &status);
+            (turn < size ? MPI_Isend : MPI_Issend)(NULL, 0, MPI_INT, to, 0, MPI_COMM_WORLD, &request);
+            /* No further call of this rank's may be needed. */
+            usleep(100000), MPI_Wait(&request, &status);
+        } else if (rank == to) {
+            MPI_Recv(NULL, 0, MPI_INT, from, 0, MPI_COMM_WORLD, &status);
+            MPI_File_read_at(file, 0, filled(0, 99), COUNT, MPI_INT, &status), expect(from, turn);
+        }
+    }
+    MPI_File_close(&file);
+}
+
 int main(int count, char **arguments) {
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
     prefix = arguments[1];
     blocks(), columns("collective", 1), columns("independent", 0), shared_pointer(), atomic_and_nonblocking();
+    overwritten_in_turn();
     begin("blocks", MPI_MODE_RDONLY);
     MPI_File_read_at_all(file, 0, values, COUNT, MPI_INT, &status), expect(0, 1), MPI_File_close(&file);
     begin("scratch", MPI_MODE_WRONLY | MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_DELETE_ON_CLOSE), MPI_File_close(&file);

@@ -6,3 +6,5 @@ for habit in ${HABITS:-reading rewriting creating renaming deleting appending in
 done
 mpicc.openmpi -o posix "$SOURCES/habits/posix.c"
 mpirun -np 6 ./posix
+mpicc.openmpi -o looks "$SOURCES/habits/looks.c"
+mpirun -n 6 ./looks

@@ -102,7 +102,13 @@ pub async fn report(
     common: &CommonOptions,
 ) -> Result<(), Error> {
     let client = common.client()?;
-    let job = job_record(&client, id).await?;
+    let status = client.labelled(client.job_record(id).await?).await;
+    let mut job = json_of(&status);
+    if let Some(work) = status.spec.work.divisible() {
+        let slowest = status.job_record.slowest.values().flatten();
+        let numbers = slowest.map(|(slow, _)| work.survey.number_of(slow.chunk)).collect();
+        job["labels"] = json!(client.labels(id, work, numbers).await);
+    }
     let (picture, caches) = tokio::join!(picture::of(&client, id, choice), caches(&client));
     let picture = match picture {
         Err(error @ Error::Invalid(_)) if *choice != Choice::default() => return Err(error),
@@ -118,8 +124,11 @@ pub async fn report(
 }
 
 async fn job_record(client: &Client, id: &str) -> Result<Value, Error> {
-    let status = client.job_record(id).await?;
-    let mut job = json::job(&status);
+    client.job_record(id).await.map(|status| json_of(&status))
+}
+
+fn json_of(status: &gridspan_client::JobStatus) -> Value {
+    let mut job = json::job(status);
     job["samples"] = json!(status.job_record.samples);
     job["notes"] = json!(status.job_record.notes);
     // A job on a subset of its input counts its chunks otherwise than its user does.
@@ -138,7 +147,7 @@ async fn job_record(client: &Client, id: &str) -> Result<Value, Error> {
         chunks.iter().map(move |&chunk| json!({ "site": site, "chunk": number(chunk) }))
     });
     job["lagging"] = lagging.collect();
-    Ok(job)
+    job
 }
 
 /// With no `frozen` state, the page asks its server for one every second.

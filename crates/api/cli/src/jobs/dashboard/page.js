@@ -79,10 +79,11 @@ function showMap({ cluster, job }) {
 function showChunks(job) {
   show("chunks", chunkLanes(job));
   const slowest = job.slowest.toSorted((a, b) => b.took_s - a.took_s).slice(0, 3);
+  const named = (chunk) => job.labels[chunk] ? `chunk ${chunk} (${job.labels[chunk]})` : `chunk ${chunk}`;
   const lagging = job.state == "running" ? job.lagging : [];
   show("slowest",
-    slowest.length ? table(["slowest", "took", "at", "on"], slowest.map((it) => [`chunk ${it.chunk}`, time(it.took_s), it.site, it.host])) : "",
-    lagging.length ? html("p", {}, `Still running, and may hold up the end: ${lagging.map((it) => `chunk ${it.chunk} at ${it.site}`).join(", ")}.`) : "");
+    slowest.length ? table(["slowest", "took", "at", "on"], slowest.map((it) => [named(it.chunk), time(it.took_s), it.site, it.host])) : "",
+    lagging.length ? html("p", {}, `Still running, and may hold up the end: ${lagging.map((it) => `${named(it.chunk)} at ${it.site}`).join(", ")}.`) : "");
 }
 
 // As it is now for a running job, and at its peak for one that has ended.
@@ -126,7 +127,7 @@ function showMaking(made) {
     ...Object.entries(made.files).map(([name, text]) => [name, digest(text)]),
     ...Object.entries(made.builds).map(([site, builds]) => [`the program at ${site}`, builds.map(digest).join(", ")]),
     ["sites", made.sites.join(", ")],
-    ["core-hours", made.core_hours == null ? "not known" : `about ${made.core_hours.toPrecision(2)}`],
+    ["core-hours", `about ${made.core_hours.toPrecision(2)}`],
   ]));
 }
 

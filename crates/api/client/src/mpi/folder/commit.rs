@@ -71,8 +71,7 @@ pub fn commit(
         outcome.map_err(|error| Error::in_file(&target.root, error))?
     });
     outcome.inspect_err(|_| target.remove_drafts())?;
-    let _ = marker.map(fs::remove_file);
-    let _ = fs::remove_dir_all(&target.state);
+    target.finish(marker);
     Ok(commit.conflicts)
 }
 

@@ -66,8 +66,11 @@ impl Client {
                 let mut seen = Seen::default();
                 loop {
                     sleep(INTERVAL).await;
-                    if let Some((gang, gateway)) = now {
-                        let _ = self.copy_logs(gang, gateway, &mut target, &mut seen).await;
+                    if let Some((gang, gateway)) = now
+                        && let Err(error) =
+                            self.copy_logs(gang, gateway, &mut target, &mut seen).await
+                    {
+                        tracing::debug!(%error, "the ranks' logs were not copied");
                     }
                 }
             };

@@ -89,7 +89,10 @@ impl Client {
     pub(crate) async fn deliver_once(&self, job: &JobStatus) -> Result<Delivery, Error> {
         match self.own_folder(job).filter(|(work, _)| work.mark.is_some()) {
             None => Ok(Delivery::NotHere),
-            Some((work, _)) if marker(work).is_none() => Ok(Delivery::Earlier),
+            Some((work, _)) if marker(work).is_none() => {
+                Target::new(&work.directory, &job.spec.name, <_>::default()).tidy_up();
+                Ok(Delivery::Earlier)
+            }
             Some(_) => self.deliver(job).await.map(|()| Delivery::Made),
         }
     }

@@ -38,8 +38,11 @@ impl Shown {
             return Err(Refusal::Missing);
         }
         let mut answer = self.server.answer(access, working, query)?;
-        if let Answer::Listing(listing) = &mut answer {
-            listing.retain(|(name, _)| is_shown(&query.path.join(&**name)));
+        let is_name_shown = |name: &Path| is_shown(&query.path.join(name));
+        match &mut answer {
+            Answer::Listing(listing) => listing.retain(|(name, _)| is_name_shown(name)),
+            Answer::Digests(digests) => digests.retain(|(name, ..)| is_name_shown(name)),
+            _ => {}
         }
         Ok(answer)
     }
@@ -62,7 +65,9 @@ impl Client {
             let server = &Arc::new(Shown { server, shown });
             let working = &Arc::new(Working::of(&work.directory, work.mark.as_deref()));
             let through = async |gateway| loop {
-                let _ = self.serve_through(gateway, job, server, working).await;
+                if let Err(error) = self.serve_through(gateway, job, server, working).await {
+                    tracing::debug!(gateway, %error, "the folder is not being served");
+                }
                 sleep(PAUSE).await;
             };
             join_all((0..self.gateways.count()).map(through)).await;

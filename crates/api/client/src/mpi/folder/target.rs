@@ -18,6 +18,8 @@ use gridspan_storage::base::{STATE_PREFIX, Secrets, Working, is_state};
 
 use crate::Error;
 
+const DELIVERED: &str = "delivered";
+
 const LOCK_POLL: Duration = Duration::from_millis(100);
 
 /// A folder under its real name, and one job's state folder inside it.
@@ -40,6 +42,29 @@ impl Target {
     pub fn new(root: &Path, id: &str, secrets: Secrets) -> Self {
         let state = Working::of(root, Some(&format!("{STATE_PREFIX}{id}"))).state;
         Self { root: root.into(), state, shares: Vec::new(), secrets, lock: None }
+    }
+
+    /// All has been delivered. The job's marker moves into the state folder, where it tells a later
+    /// command that the rest may go, if this one is killed meanwhile.
+    pub fn finish(&self, marker: Option<&Path>) {
+        match marker.is_some_and(|marker| fs::rename(marker, self.state.join(DELIVERED)).is_ok()) {
+            true => self.tidy_up(),
+            false => _ = (marker.map(fs::remove_file), fs::remove_dir_all(&self.state)),
+        }
+    }
+
+    /// Removes the state of a delivery that is known to have finished.
+    pub fn tidy_up(&self) {
+        let delivered = self.state.join(DELIVERED);
+        if delivered.is_symlink() {
+            let paths =
+                fs::read_dir(&self.state).into_iter().flatten().flatten().map(|it| it.path());
+            for path in paths.filter(|path| *path != delivered) {
+                let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+            }
+            let _ = fs::remove_file(delivered);
+        }
+        let _ = fs::remove_dir(&self.state);
     }
 
     pub fn has_state(&self) -> bool {

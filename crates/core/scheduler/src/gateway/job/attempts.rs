@@ -1,34 +1,20 @@
-//! Every attempt at a job's chunks, and so the one owner of retries and speculation.
-//!
-//! ```text
-//! Queued ──> Running ──> Failed          kept until the chunk is computed, here or elsewhere
-//!    └──────────┴──────> (removed)       it succeeded, or was overtaken, preempted, recalled or lost
-//! ```
+//! The attempts at a job's chunks that hold a place on a node. Those that have failed are in `blame`.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    ops::{Bound, Range, RangeBounds},
-    time::Duration,
+    ops::{Bound, RangeBounds},
 };
 
-use gridspan_model::{Chunk, ChunkSet, HostId, NodeId, Time, planted::Bug};
+use gridspan_model::{Chunk, ChunkSet, NodeId, Time};
+use gridspan_protocol::message::Preempted;
 
-use super::health::Health;
 use crate::gateway::slices::{Budget, Slice, Walk};
-use crate::tuning::{DEFAULT_WAIT, MAX_FAILURES};
-use gridspan_protocol::message::{GivenUp, Hello, Preempted};
-
-/// Bounds a report.
-const MOST_GIVEN_UP: usize = 256;
-/// A reason carries a kernel's standard error, so only the first few chunks are reported with one.
-const MOST_REASONS: usize = 8;
 
 /// One try at one chunk on one node.
 #[derive(Debug)]
 pub struct Attempt {
     pub node: NodeId,
-    pub host: HostId,
     pub state: State,
     /// When it entered that state.
     pub since: Time,
@@ -45,12 +31,6 @@ pub enum State {
     Queued,
     /// It holds a slot.
     Running,
-    /// The kernel failed.
-    Failed {
-        /// The node's previous chunk had succeeded.
-        was_trusted: bool,
-        why: String,
-    },
 }
 
 /// What is lost if an attempt is stopped, the least first.
@@ -61,7 +41,7 @@ pub enum Loss {
     Work,
 }
 
-/// A live attempt's place in the order of preemption.
+/// An attempt's place in the order of preemption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
     pub loss: Loss,
@@ -80,37 +60,23 @@ impl Attempt {
         let loss = match self.state {
             _ if self.is_expendable() => Loss::Speculation,
             State::Queued => Loss::PlaceInQueue,
-            _ => Loss::Work,
+            State::Running => Loss::Work,
         };
         Place { loss, since: Reverse(self.since), chunk, node: self.node }
     }
-
-    fn is_live(&self) -> bool {
-        !matches!(self.state, State::Failed { .. })
-    }
-}
-
-/// How many nodes and hosts can take the job's chunks.
-#[derive(Clone, Copy, Default)]
-pub struct UsableNodes {
-    pub nodes: usize,
-    pub hosts: usize,
 }
 
 /// The attempts at one job's chunks at one site.
 #[derive(Default)]
 pub struct Attempts {
-    chunks: BTreeMap<Chunk, Vec<Attempt>>,
-    /// The chunks with an attempt that is queued or running.
-    live: ChunkSet,
-    live_count: u64,
-    /// Of every attempt that is queued or running.
+    /// Each chunk's, the oldest first. No list is empty.
+    of_chunk: BTreeMap<Chunk, Vec<Attempt>>,
+    /// The same chunks, as ranges.
+    chunks: ChunkSet,
     places: BTreeSet<Place>,
-    /// The chunks whose last live attempt has ended, until that is taken note of.
+    /// The chunks whose last attempt has ended, until the ledger has taken note of that.
     pub ended: Vec<Chunk>,
-    /// The chunks with a failed attempt.
-    failed: BTreeSet<Chunk>,
-    /// The chunks whose attempts are all running late.
+    /// The chunks whose only attempt is running late.
     stragglers: BTreeSet<Chunk>,
     /// The chunks that another site started first.
     backups: ChunkSet,
@@ -119,12 +85,12 @@ pub struct Attempts {
 
 impl Attempts {
     pub fn live_chunks(&self) -> &ChunkSet {
-        &self.live
+        &self.chunks
     }
 
-    /// How many chunks have an attempt that is queued or running.
+    /// How many chunks have an attempt.
     pub fn live_count(&self) -> u64 {
-        self.live_count
+        self.of_chunk.len() as u64
     }
 
     pub fn cheapest_first(&self, from: Option<Place>) -> impl Iterator<Item = Place> {
@@ -133,269 +99,132 @@ impl Attempts {
             .copied()
     }
 
-    pub fn live_within(
+    pub fn within(
         &self,
         chunks: impl RangeBounds<Chunk>,
     ) -> impl Iterator<Item = (Chunk, &Attempt)> {
-        let all = self.chunks.range(chunks);
-        all.flat_map(|(&chunk, all)| {
-            all.iter().filter(|it| it.is_live()).map(move |it| (chunk, it))
-        })
+        self.of_chunk.range(chunks).flat_map(|(&chunk, all)| all.iter().map(move |it| (chunk, it)))
+    }
+
+    pub fn running_within(
+        &self,
+        chunks: impl RangeBounds<Chunk>,
+    ) -> impl Iterator<Item = (Chunk, &Attempt)> {
+        self.within(chunks).filter(|(_, attempt)| attempt.state == State::Running)
     }
 
     /// The next chunks of a walk over all that have attempts.
     pub fn next_chunks(&self, walk: &mut Walk<Chunk>, budget: &mut Budget) -> Option<Slice<Chunk>> {
-        walk.next_slice(budget, |chunks| self.chunks.range(chunks).map(|(&chunk, _)| (chunk, 1)))
+        walk.next_slice(budget, |chunks| self.of_chunk.range(chunks).map(|(&chunk, _)| (chunk, 1)))
     }
 
-    pub fn live_at(&self, chunk: Chunk) -> impl Iterator<Item = &Attempt> {
-        self.all_at(chunk).filter(|attempt| attempt.is_live())
+    pub fn at(&self, chunk: Chunk) -> &[Attempt] {
+        self.of_chunk.get(&chunk).map_or(&[], Vec::as_slice)
     }
 
     pub fn get(&self, chunk: Chunk, node: NodeId) -> Option<&Attempt> {
-        self.live_at(chunk).find(|attempt| attempt.node == node)
-    }
-
-    fn all_at(&self, chunk: Chunk) -> impl DoubleEndedIterator<Item = &Attempt> + Clone {
-        self.chunks.get(&chunk).into_iter().flatten()
-    }
-
-    fn failures(&self, chunk: Chunk) -> impl DoubleEndedIterator<Item = &Attempt> + Clone {
-        self.all_at(chunk).filter(|attempt| !attempt.is_live())
-    }
-
-    /// Whether the chunk's next attempt would be a retry or a speculative one.
-    pub fn is_repeat(&self, chunk: Chunk) -> bool {
-        self.chunks.contains_key(&chunk)
+        self.at(chunk).iter().find(|attempt| attempt.node == node)
     }
 
     pub fn is_backup(&self, chunk: Chunk) -> bool {
         self.backups.contains(chunk)
     }
 
-    pub fn has_failed(&self, chunk: Chunk) -> bool {
-        self.failed.contains(&chunk)
+    /// Changes a chunk's attempts, and then brings all that follows from them up to date.
+    fn change<T>(&mut self, chunk: Chunk, change: impl FnOnce(&mut Vec<Attempt>) -> T) -> T {
+        let mut all = self.of_chunk.remove(&chunk).unwrap_or_default();
+        all.iter().for_each(|attempt| assert!(self.places.remove(&attempt.place(chunk))));
+        let before = all.len();
+        let outcome = change(&mut all);
+        for (order, attempt) in all.iter_mut().enumerate() {
+            attempt.is_speculative = order > 0;
+            attempt.is_backup = self.backups.contains(chunk);
+            self.places.insert(attempt.place(chunk));
+        }
+        if all.len() != before {
+            self.stragglers.remove(&chunk);
+        }
+        if !all.is_empty() {
+            self.of_chunk.insert(chunk, all);
+            self.chunks.insert(chunk..chunk + 1);
+        } else if before > 0 {
+            self.chunks.remove(chunk..chunk + 1);
+            self.ended.push(chunk);
+        }
+        outcome
     }
 
-    pub fn any_failed(&self) -> bool {
-        !self.failed.is_empty()
-    }
-
-    /// The chunks that may be due a retry or a speculative attempt.
-    pub fn repeats(&self) -> impl Iterator<Item = Chunk> {
-        self.failed.union(&self.stragglers).copied()
-    }
-
-    pub fn begin(&mut self, now: Time, chunk: Chunk, hello: &Hello) {
-        assert!(
-            self.get(chunk, hello.node).is_none(),
-            "a node has one attempt at a chunk at a time"
-        );
-        let (node, host, is_speculative) = (hello.node, hello.host, self.live.contains(chunk));
+    pub fn begin(&mut self, now: Time, chunk: Chunk, node: NodeId) {
+        assert!(self.get(chunk, node).is_none(), "a node has one attempt at a chunk at a time");
         let attempt = Attempt {
             node,
-            host,
             state: State::Queued,
             since: now,
-            is_speculative,
-            is_backup: self.backups.contains(chunk),
+            is_speculative: false,
+            is_backup: false,
         };
-        self.places.insert(attempt.place(chunk));
-        self.chunks.entry(chunk).or_default().push(attempt);
-        self.live.insert(chunk..chunk + 1);
-        self.live_count += u64::from(!is_speculative);
-        self.stragglers.remove(&chunk);
+        self.change(chunk, |all| all.push(attempt));
     }
 
     /// The attempt has got its slot, unless it has ended already.
     pub fn start(&mut self, now: Time, chunk: Chunk, node: NodeId) {
-        let mut all = self.chunks.get_mut(&chunk).into_iter().flatten();
-        if let Some(attempt) = all.find(|it| it.node == node && it.state == State::Queued) {
-            self.places.remove(&attempt.place(chunk));
-            (attempt.state, attempt.since) = (State::Running, now);
-            self.places.insert(attempt.place(chunk));
-        }
+        self.change(chunk, |all| {
+            for attempt in
+                all.iter_mut().filter(|it| (it.node, &it.state) == (node, &State::Queued))
+            {
+                attempt.state = State::Running;
+                attempt.since = now;
+            }
+        });
     }
 
-    /// Ends an attempt without blaming it.
     pub fn end(&mut self, chunk: Chunk, node: NodeId) -> Option<Attempt> {
-        let all = self.chunks.get_mut(&chunk)?;
-        let ended = all.remove(all.iter().position(|it| it.node == node && it.is_live())?);
-        self.places.remove(&ended.place(chunk));
-        if let Some(oldest) = all.iter_mut().find(|attempt| attempt.is_live()) {
-            self.places.remove(&oldest.place(chunk));
-            oldest.is_speculative = false;
-            self.places.insert(oldest.place(chunk));
-            return Some(ended);
-        }
-        if all.is_empty() {
-            self.chunks.remove(&chunk);
-        }
-        self.live.remove(chunk..chunk + 1);
-        self.live_count -= 1;
-        self.ended.push(chunk);
-        self.stragglers.remove(&chunk);
-        Some(ended)
-    }
-
-    /// Records an ended attempt as failed.
-    pub fn fail(
-        &mut self,
-        now: Time,
-        chunk: Chunk,
-        ended: Attempt,
-        was_trusted: bool,
-        why: String,
-    ) {
-        let state = State::Failed { was_trusted, why };
-        self.chunks.entry(chunk).or_default().push(Attempt { state, since: now, ..ended });
-        self.failed.insert(chunk);
-    }
-
-    /// Forgets the failures of chunks that need no more attempts. Says whether any was given up.
-    pub fn settle(&mut self, chunks: Range<Chunk>) -> bool {
-        let any_given_up = self.failed.range(chunks.clone()).any(|&chunk| self.is_given_up(chunk));
-        self.forget_failures(chunks);
-        any_given_up
-    }
-
-    /// Forgets these chunks' failures, which were not the chunks' fault.
-    pub fn forget_failures(&mut self, chunks: Range<Chunk>) {
-        for chunk in self.failed.extract_if(chunks, |_| true) {
-            let all = self.chunks.extract_if(chunk..=chunk, |_, all| {
-                all.retain(Attempt::is_live);
-                all.is_empty()
-            });
-            all.for_each(drop);
-        }
-    }
-
-    /// Forgets all the failures of each chunk that has failed since then.
-    pub fn forget_failures_since(&mut self, then: Time) {
-        for chunk in self.failed.clone() {
-            if self.failures(chunk).any(|it| it.since >= then) {
-                self.forget_failures(chunk..chunk + 1);
-            }
-        }
-    }
-
-    /// Forgets the failures of each chunk that has failed on no second node, present or gone.
-    pub fn forget_failures_on_one_node(&mut self) {
-        for chunk in self.failed.clone() {
-            if BTreeSet::from_iter(self.failures(chunk).map(|it| it.node)).len() == 1 {
-                self.forget_failures(chunk..chunk + 1);
-            }
-        }
+        self.change(chunk, |all| all.extract_if(.., |attempt| attempt.node == node).next())
     }
 
     pub fn set_backups(&mut self, backups: ChunkSet) {
         let earlier = std::mem::replace(&mut self.backups, backups);
         let changed =
-            earlier.clone().without(&self.backups).with(&self.backups.clone().without(&earlier));
-        for range in changed.ranges() {
-            for (&chunk, all) in self.chunks.range_mut(range) {
-                for attempt in all.iter_mut().filter(|it| it.is_live()) {
-                    self.places.remove(&attempt.place(chunk));
-                    attempt.is_backup = self.backups.contains(chunk);
-                    self.places.insert(attempt.place(chunk));
-                }
-            }
+            earlier.clone().with(&self.backups).without(&earlier.shared_with(&self.backups));
+        for chunk in changed.shared_with(&self.chunks).ranges().flatten() {
+            self.change(chunk, |_| ());
         }
     }
 
     /// A chunk has one speculative attempt at a time at one site.
     pub fn set_stragglers(&mut self, late: impl Iterator<Item = Chunk>) {
-        let open = late.filter(|&chunk| self.live_at(chunk).count() == 1);
-        self.stragglers = open.collect();
+        self.stragglers = late.filter(|&chunk| self.at(chunk).len() == 1).collect();
     }
 
-    pub fn stragglers(&self) -> impl Iterator<Item = Chunk> {
-        self.stragglers.iter().copied()
+    pub fn stragglers(&self) -> &BTreeSet<Chunk> {
+        &self.stragglers
     }
 
-    /// The chunks that this site will not try again as things stand.
-    pub fn exhausted(&self, now: Time, health: &Health) -> impl Iterator<Item = Chunk> {
-        self.failed.iter().copied().filter(move |&chunk| {
-            self.is_given_up(chunk)
-                && !self.are_failures_old(now, chunk)
-                && (self.is_conclusive(chunk, health) || !health.trusts_any())
-        })
-    }
-
-    fn is_given_up(&self, chunk: Chunk) -> bool {
-        self.failures(chunk).count() >= MAX_FAILURES
-    }
-
-    /// What made the chunk fail may have passed, so it is tried again if the scheduler has left it here.
-    fn are_failures_old(&self, now: Time, chunk: Chunk) -> bool {
-        self.all_at(chunk).all(|it| !it.is_live() && now - it.since > DEFAULT_WAIT)
-            && !Bug::OldFailuresCondemn.is_planted()
-    }
-
-    /// Whether the chunk's failures are not the fault of single nodes: a node that computes other
-    /// chunks failed it too, or no node here does and none is about to.
-    fn is_conclusive(&self, chunk: Chunk, health: &Health) -> bool {
-        let on_good_node = |attempt: &Attempt| match attempt.state {
-            State::Failed { was_trusted, .. } => was_trusted || health.trusts(attempt.node),
-            State::Queued | State::Running => self.stragglers.contains(&chunk),
-        };
-        self.all_at(chunk).any(on_good_node) || !health.may_succeed()
-    }
-
-    /// Whether the node may make the chunk's next attempt. A bad node fails fast and is always
-    /// free, so a retry waits, for up to `retry_wait`, for the node that is likeliest to succeed.
-    pub fn allows(
-        &self,
-        (now, retry_wait): (Time, Duration),
-        chunk: Chunk,
-        hello: &Hello,
-        health: &Health,
-        usable: UsableNodes,
-    ) -> bool {
-        let failures = self.failures(chunk);
-        if self.get(chunk, hello.node).is_some() {
-            return false;
-        }
-        if self.is_given_up(chunk) {
-            return health.trusts(hello.node) && !self.is_conclusive(chunk, health)
-                || self.are_failures_old(now, chunk);
-        }
-        let has_waited = |since| now - since > retry_wait && !Bug::RetryWaitsForEver.is_planted();
-        if failures.clone().next_back().is_none_or(|last| has_waited(last.since)) {
-            return true;
-        }
-        let hosts: BTreeSet<HostId> = failures.clone().map(|attempt| attempt.host).collect();
-        let nodes: BTreeSet<NodeId> = failures.map(|attempt| attempt.node).collect();
-        if health.trusted_hosts().any(|host| !hosts.contains(&host)) {
-            health.trusts(hello.node) && !hosts.contains(&hello.host)
-        } else if usable.hosts > hosts.len() {
-            !hosts.contains(&hello.host)
-        } else {
-            usable.nodes <= nodes.len() || !nodes.contains(&hello.node)
-        }
-    }
-
-    pub fn given_up(&self, health: &Health) -> BTreeMap<Chunk, GivenUp> {
-        let chunks = self.failed.iter().copied().filter(|&chunk| self.is_given_up(chunk));
-        let describe = |(place, chunk)| {
-            let nodes: BTreeSet<NodeId> = self.failures(chunk).map(|it| it.node).collect();
-            let last = self.failures(chunk).rev().find_map(|attempt| match &attempt.state {
-                State::Failed { why, .. } if place < MOST_REASONS => Some(why.clone()),
-                _ => None,
-            });
-            let is_conclusive = self.is_conclusive(chunk, health);
-            (chunk, GivenUp { nodes: nodes.len() as u64, is_conclusive, last })
-        };
-        chunks.take(MOST_GIVEN_UP).enumerate().map(describe).collect()
-    }
-
-    /// Asserts that the indexes agree with the attempts. Returns how many are queued or running.
+    /// Asserts that the indexes agree with the attempts. Returns how many there are.
     pub fn check(&self) -> usize {
-        let live = self.chunks.values().filter(|all| all.iter().any(Attempt::is_live)).count();
-        assert!(live as u64 == self.live_count && self.live.count() == self.live_count);
-        assert!(self.failed.iter().all(|&chunk| self.failures(chunk).next().is_some()));
-        assert!(self.stragglers().all(|chunk| self.live.contains(chunk)));
-        assert_eq!(self.live_within(..).count(), self.places.len());
+        assert_eq!(self.chunks.count(), self.live_count());
+        assert!(self.stragglers.iter().all(|&chunk| self.at(chunk).len() == 1));
+        assert_eq!(self.within(..).count(), self.places.len());
         self.places.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_straggler_gets_one_more_attempt_which_takes_over_if_the_first_is_lost() {
+        let (mut attempts, now) = (Attempts::default(), Time::default());
+        attempts.begin(now, 9, NodeId(0));
+        attempts.set_stragglers([9].into_iter());
+        assert!(attempts.stragglers().contains(&9));
+        attempts.begin(now, 9, NodeId(1));
+        attempts.set_stragglers([9].into_iter());
+        assert!(attempts.stragglers().is_empty());
+        assert!(attempts.get(9, NodeId(1)).unwrap().is_speculative);
+        attempts.end(9, NodeId(0));
+        assert!(!attempts.get(9, NodeId(1)).unwrap().is_speculative);
+        assert_eq!((attempts.check(), attempts.live_count()), (1, 1));
     }
 }

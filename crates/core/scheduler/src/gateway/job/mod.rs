@@ -2,24 +2,27 @@
 //!
 //! A chunk of the site's share is fetched (`prefetcher`), perhaps kept for a node beside its
 //! neighbours (`runs`), placed (`placement`), attempted until it succeeds or is given up
-//! (`attempts`, `outcomes`, `health`), and then combined and uploaded (`partials`).
+//! (`attempts`, `outcomes`), and then combined and uploaded (`partials`).
+//!
+//! As at the scheduler, three things decide: the `ledger` says where each chunk stands, `pace` how
+//! long an attempt has left, and `blame` where a failed chunk goes next.
 
 mod attempts;
+mod blame;
 mod cross_check;
-mod health;
+mod ledger;
 mod margins;
 mod node_sets;
 mod outcomes;
 mod placement;
 mod review;
 mod runs;
-#[cfg(test)]
-mod tests;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
+use blame::{Blame, Circumstances};
 use cross_check::Evidence;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
@@ -28,13 +31,12 @@ use gridspan_model::{
     planted::Bug,
     status::NoteKind,
 };
-use health::Health;
+use ledger::Ledger;
 use margins::Margins;
 use node_sets::NodeSets;
 use placement::Candidates;
 pub use placement::Placed;
 use review::{ReviewStage, SlotCount};
-use runs::Runs;
 
 use super::{
     SourceFault, UploadFault,
@@ -47,7 +49,7 @@ use super::{
     status_log::StatusLog,
     uploading::UploadPolicy,
 };
-use crate::tuning::SLICE;
+use crate::tuning::{DEFAULT_WAIT, SLICE};
 use gridspan_protocol::message::{
     CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Straggler, ToNode,
 };
@@ -76,22 +78,16 @@ pub struct SiteJob {
     /// What a node is told before anything else about the job.
     description: ToNode,
     chunk_bytes: u64,
-    share: ChunkSet,
+    ledger: Ledger,
     /// It has ended without a result, and only its finished work is still wanted.
     is_stopped: bool,
-    saved: ChunkSet,
+    is_evicted: bool,
     /// How long the plan gives the whole job.
     finish_in: Duration,
     saving_interval: Duration,
     least_early_chunks: u64,
     /// In cores.
     fair_share: f64,
-    /// What needs a slot and is in no run: the share, less what is saved, held, under way or given
-    /// up, and with the stragglers.
-    unplaced: ChunkSet,
-    /// What is kept for a node, under way or held. Each of those is in as many pieces as there are
-    /// slots, but together they make a few ranges.
-    started: ChunkSet,
     /// Whether no chunk was waiting after the last event.
     is_dry: bool,
     /// Chunks have been taken from the share. Their new site gets them only after this one's next
@@ -99,26 +95,19 @@ pub struct SiteJob {
     has_lost_chunks: bool,
     /// The retries and speculative attempts whose input is at the gateway.
     repeats: BTreeSet<Chunk>,
-    runs: Runs,
     candidates: [Candidates; 2],
     /// The node that got the latest first attempt.
     last_node: Option<NodeId>,
-    last_success: Time,
     loading_time: Duration,
     lagging: Vec<Straggler>,
-    /// The unsaved chunks that this site holds or will compute. It shows whether a partial's
-    /// sibling is coming.
-    coming: ChunkSet,
     /// Its nodes had the job before this leader knew them, so its pace may have been lost.
     is_inherited: bool,
     /// It has had a share. Until then the job's files are not brought to this site.
     needs_files: bool,
-    /// How many of the job's chunks have been condemned.
-    condemned: u64,
     /// The largest number of nodes that the user has been told cannot run the job's software.
     unfit_nodes: usize,
     margins: Margins,
-    health: Health,
+    blame: Blame,
     evidence: Evidence,
     prefetcher: Prefetcher,
     hosts: Hosts,
@@ -152,31 +141,25 @@ impl SiteJob {
             tree: work.tree(),
             description: ToNode::Describe { job, work: work.clone(), chunks: work.chunks(), owner },
             chunk_bytes: work.mean_chunk_bytes(),
-            share: ChunkSet::default(),
+            ledger: Ledger::default(),
             is_stopped: false,
-            saved: ChunkSet::default(),
+            is_evicted: false,
             finish_in: Duration::MAX,
             saving_interval: Duration::ZERO,
             least_early_chunks: 0,
             fair_share: 0.0,
-            unplaced: ChunkSet::default(),
-            started: ChunkSet::default(),
             is_dry: true,
             has_lost_chunks: false,
             repeats: BTreeSet::new(),
-            runs: Runs::default(),
             candidates: Default::default(),
             last_node: None,
-            last_success: now,
             loading_time: Duration::ZERO,
             lagging: Vec::new(),
-            coming: ChunkSet::default(),
             is_inherited: false,
             needs_files: false,
-            condemned: 0,
             unfit_nodes: 0,
             margins: Margins::new(now),
-            health: Health::default(),
+            blame: Blame::default(),
             evidence: Evidence::default(),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
@@ -193,6 +176,7 @@ impl SiteJob {
     pub fn apply_directive(&mut self, directive: JobDirective) {
         (self.entitlement, self.is_stale) = (directive.entitlement, true);
         self.is_stopped |= directive.is_stopped;
+        self.is_evicted |= directive.is_evicted;
         if self.is_stopped {
             self.evidence.stop();
         } else {
@@ -205,28 +189,24 @@ impl SiteJob {
             if let Some((version, estimate)) = directive.estimate {
                 self.pace.set_estimate(version, estimate);
             }
-            let lost = self.share.clone().without(&share).without(&directive.saved);
+            let lost = self.ledger.share.clone().without(&share).without(&directive.saved);
             self.has_lost_chunks = !lost.is_empty();
-            (self.share, self.saved, self.finish_in) =
-                (share, directive.saved, directive.finish_in);
+            self.ledger.share = share;
+            self.ledger.saved = directive.saved;
+            self.finish_in = directive.finish_in;
             self.partials.delivered = directive.delivered;
             self.attempts.set_backups(directive.backups);
             self.saving_interval = directive.saving_interval;
             self.least_early_chunks = directive.least_early_chunks;
         }
-        if std::mem::replace(&mut self.condemned, directive.condemned.count()) != self.condemned {
-            for range in directive.condemned.ranges() {
-                self.attempts.forget_failures(range);
-            }
-            self.health.clear_suspicion();
-        }
+        self.blame.note_condemned(&directive.condemned);
     }
 
     /// Works out afresh which chunks wait. It looks at ranges of chunks, and at no nodes.
     pub fn refresh(&mut self, cx: &mut Context) {
-        if self.is_stopped {
-            self.share = ChunkSet::default();
-            let live = self.attempts.live_within(..).map(|(chunk, _)| chunk).take(SLICE);
+        if self.is_stopped || self.is_evicted {
+            self.ledger.share = ChunkSet::default();
+            let live = self.attempts.within(..).map(|(chunk, _)| chunk).take(SLICE);
             self.recall_within(cx, 0..live.last().map_or(0, |chunk| chunk + 1));
         }
         if self.evidence.must_discard() {
@@ -234,61 +214,56 @@ impl SiteJob {
             self.status.computed = ChunkSet::default();
         }
         self.recall_broken_node_sets(cx);
-        for range in self.saved.clone().ranges() {
+        for range in self.ledger.saved.clone().ranges() {
             self.recall_within(cx, range.clone());
-            if self.attempts.settle(range.clone()) {
-                self.health.note_success_elsewhere();
+            if self.blame.forget(range.clone()) {
+                self.blame.health.note_success_elsewhere();
             }
             self.attempts.preempted.forget(range);
         }
         if Bug::FailuresForgotten.is_planted() {
-            let gone = ChunkSet::from(0..self.tree.chunks()).without(&self.share);
-            gone.ranges().for_each(|range| self.attempts.forget_failures(range));
+            let gone = ChunkSet::from(0..self.tree.chunks()).without(&self.ledger.share);
+            gone.ranges().for_each(|range| _ = self.blame.forget(range));
         }
-        let single = |chunk| chunk..chunk + 1;
-        let exhausted: ChunkSet =
-            self.attempts.exhausted(cx.site.now, &self.health).map(single).collect();
-        // A node that held a delivered partial may have gone, and one copy is enough.
-        let share = self.share.clone().without(&self.saved).without(&self.partials.delivered);
-        for gone in self.started.clone().without(&share).ranges() {
-            self.runs.dissolve_within(&gone);
-        }
-        self.update_started();
-        self.unplaced = share.clone().without(&self.started);
-        self.unplaced.extend(self.attempts.stragglers().map(single));
-        self.unplaced = std::mem::take(&mut self.unplaced).without(&exhausted);
+        let exhausted = self.blame.exhausted(self.circumstances(cx.site.now));
         let to_check = self.evidence.chunk_to_check();
-        self.unplaced
-            .extend(to_check.filter(|&it| !self.attempts.live_chunks().contains(it)).map(single));
-        self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
-        self.counts.waiting = self.unplaced.count() + self.runs.count();
+        self.ledger.derive(&mut self.attempts, &mut self.partials, &exhausted, to_check);
+        self.counts.waiting = self.ledger.unplaced_count();
 
         let expected = |chunk| {
-            [&self.unplaced, self.runs.chunks(), self.attempts.live_chunks()]
+            [self.ledger.waiting(), self.ledger.runs.chunks(), self.attempts.live_chunks()]
                 .iter()
                 .any(|it| it.contains(chunk))
         };
         cx.site.cached.get(&cx.job).inspect(|cached| self.prefetcher.note_cached(cached));
-        let to_run = self.coming.clone().with(&self.unplaced);
-        self.prefetcher.order(&to_run, &self.unplaced, self.pace.estimate(), self.counts.due);
-        self.prefetcher.review(cx, &self.unplaced, expected, self.buffer_bytes / self.chunk_bytes);
-        self.repeats = self
-            .attempts
-            .repeats()
-            .chain(to_check)
-            .filter(|&it| self.prefetcher.ready().contains(it))
-            .collect();
-        self.repeats.iter().for_each(|&chunk| self.prefetcher.claim(single(chunk)));
-        self.is_stale = self.is_stopped && self.attempts.live_count() > 0;
+        let to_run = self.ledger.coming().clone().with(self.ledger.waiting());
+        self.prefetcher.order(
+            &to_run,
+            self.ledger.waiting(),
+            self.pace.estimate(),
+            self.counts.due,
+        );
+        self.prefetcher.review(
+            cx,
+            self.ledger.waiting(),
+            expected,
+            self.buffer_bytes / self.chunk_bytes,
+        );
+        let repeats = self.blame.failed_chunks().chain(self.attempts.stragglers().iter().copied());
+        let is_here = |&chunk: &Chunk| self.prefetcher.ready().contains(chunk);
+        self.repeats = repeats.chain(to_check).filter(is_here).collect();
+        self.repeats.iter().for_each(|&chunk| self.prefetcher.claim(chunk..chunk + 1));
+        self.is_stale = (self.is_stopped || self.is_evicted) && self.attempts.live_count() > 0;
     }
 
     /// Follows every event that concerns the job.
     pub fn advance(&mut self, cx: &mut Context) {
-        self.update_started();
+        self.ledger.settle(&mut self.attempts, &mut self.partials);
         cx.site.has_news |= std::mem::take(&mut self.has_lost_chunks);
-        let is_dry = self.unplaced.is_empty() && self.runs.chunks().is_empty();
+        let is_dry = self.ledger.is_dry();
         if !std::mem::replace(&mut self.is_dry, is_dry) && is_dry {
-            cx.site.has_news |= self.share.count() + self.saved.count() < self.tree.chunks();
+            cx.site.has_news |=
+                self.ledger.share.count() + self.ledger.saved.count() < self.tree.chunks();
         }
         let (slots, chunk_time) = (self.counts.due, self.pace.pace().map(|pace| pace.mean));
         let busy = self.attempts.live_count().max(slots / 2).max(1);
@@ -300,7 +275,7 @@ impl SiteJob {
             finish_in: self.finish_in,
         };
         if self.evidence.is_released() {
-            self.partials.advance(cx, &self.coming, &policy);
+            self.partials.advance(cx, self.ledger.coming(), &policy);
         }
         let demand = SlotDemand {
             slots: slots.max(self.counts.slots.min(1)),
@@ -309,46 +284,37 @@ impl SiteJob {
             chunk_bytes: self.chunk_bytes,
             has_files: self.hosts.any_ready(),
         };
-        self.prefetcher.fetch(cx, &self.unplaced, demand);
+        self.prefetcher.fetch(cx, self.ledger.waiting(), demand);
     }
 
     /// The scheduler's forecast, or zero once every chunk is saved.
     pub fn time_left(&self) -> Duration {
-        if self.saved.covers(&(0..self.tree.chunks())) { Duration::ZERO } else { self.finish_in }
+        if self.ledger.saved.covers(&(0..self.tree.chunks())) {
+            Duration::ZERO
+        } else {
+            self.finish_in
+        }
     }
 
-    /// Removes from `started` the chunks whose run, attempt or partial has gone, unless they still
-    /// have another of the three.
-    fn update_started(&mut self) {
-        let ended = self.attempts.ended.drain(..).map(|chunk| chunk..chunk + 1);
-        let gone: Vec<_> = ended
-            .chain(self.runs.dissolved.drain(..))
-            .chain(self.partials.removed.drain(..))
-            .collect();
-        for range in gone.into_iter().filter(|range| !self.partials.covered().covers(range)) {
-            self.started.remove(range.clone());
-            for set in [self.runs.chunks(), self.attempts.live_chunks(), self.partials.covered()] {
-                self.started.extend(set.within(range.clone()));
-            }
-        }
+    fn circumstances(&self, now: Time) -> Circumstances<'_> {
+        let retry_wait = self.pace.pace().map_or(DEFAULT_WAIT, |it| DEFAULT_WAIT.max(2 * it.slow));
+        Circumstances { now, attempts: &self.attempts, usable: self.counts.usable, retry_wait }
     }
 
     /// Asserts that the indexes agree. Returns how many places on nodes the job holds.
     pub fn check(&mut self) -> usize {
-        self.update_started();
-        let started = self.partials.covered().clone().with(self.attempts.live_chunks());
-        assert_eq!(self.started, started.with(self.runs.chunks()));
+        self.ledger.check(&mut self.attempts, &mut self.partials);
         self.attempts.check() + self.node_sets.helper_count()
     }
 
     pub fn report(&mut self, now: Time) -> JobReport {
-        self.update_started();
+        self.ledger.settle(&mut self.attempts, &mut self.partials);
         let mut buffered = self.prefetcher.ready().clone();
         buffered.extend(self.repeats.iter().map(|&chunk| chunk..chunk + 1));
         self.lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
         let mut report = JobReport {
-            share: self.share.clone(),
-            started: self.started.clone(),
+            share: self.ledger.share.clone(),
+            started: self.ledger.started().clone(),
             buffered,
             stragglers: match Bug::StragglersHidden.is_planted()
                 && self.counts.waiting > self.counts.slots / 4
@@ -357,13 +323,13 @@ impl SiteJob {
                 false => self.lagging.clone(),
             },
             slots: self.counts.slots,
-            dispatched: self.attempts.live_count() + self.runs.count(),
+            dispatched: self.attempts.live_count() + self.ledger.runs.count(),
             charge: self.running,
             idle_slots: self.counts.idle,
             shortage: self.counts.shortage.clone(),
             has_files: self.hosts.any_ready(),
-            given_up: self.attempts.given_up(&self.health),
-            site_fault: self.health.site_fault().map(String::from),
+            given_up: self.blame.given_up(self.circumstances(now)),
+            site_fault: self.blame.health.site_fault().map(String::from),
             preempted: self.attempts.preempted.clone(),
             ..self.status.report(now)
         };
@@ -378,12 +344,7 @@ impl SiteJob {
 
     /// A node has joined, perhaps on a new host.
     pub fn node_joined(&mut self, node: NodeId) {
-        // What the site's only node gave up says nothing of the chunks, and this one should try them.
-        if self.health.knows_only_one_bad_node(node) {
-            self.attempts.forget_failures_on_one_node();
-            self.health.clear_suspicion();
-            self.is_stale = true;
-        }
+        self.is_stale |= self.blame.node_joined(node);
         self.hosts.mark_stale();
     }
 
@@ -396,7 +357,7 @@ impl SiteJob {
             }
         }
         self.partials.lose(node);
-        self.health.lose(node);
+        self.blame.health.lose(node);
         self.pace.lose(node);
         self.hosts.lose(hello);
         self.is_stale = true;
@@ -438,9 +399,15 @@ impl SiteJob {
     }
 
     pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
-        self.prefetcher.fetched(cx.site.now, chunk, outcome.is_ok(), self.unplaced.contains(chunk));
-        let is_repeat =
-            self.attempts.is_repeat(chunk) || self.evidence.chunk_to_check() == Some(chunk);
+        self.prefetcher.fetched(
+            cx.site.now,
+            chunk,
+            outcome.is_ok(),
+            self.ledger.waiting().contains(chunk),
+        );
+        let is_repeat = self.blame.has_failed(chunk)
+            || self.attempts.live_chunks().contains(chunk)
+            || self.evidence.chunk_to_check() == Some(chunk);
         if is_repeat && self.prefetcher.ready().contains(chunk) {
             self.prefetcher.claim(chunk..chunk + 1);
             self.repeats.insert(chunk);
@@ -464,15 +431,15 @@ impl SiteJob {
             return;
         }
         let span = self.tree.span(id);
-        if self.saved.covers(&span) || self.evidence.must_discard() {
+        if self.ledger.saved.covers(&span) || self.evidence.must_discard() {
             return cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
         }
         self.partials.accept(cx, node, id, extent);
         self.status.computed.insert(span.clone());
-        self.coming.insert(span.clone());
+        self.ledger.hold(span.clone());
         self.stop_waiting(span.clone());
         self.recall_within(cx, span.clone());
-        self.attempts.settle(span);
+        self.blame.forget(span);
     }
 
     pub fn combined(
@@ -489,7 +456,7 @@ impl SiteJob {
                 self.partials.abort(cx, node, target, Some(part))
             }
             Err(CombineFault::Disk(why)) => {
-                self.health.back_off(cx.site.now, node);
+                self.blame.health.back_off(cx.site.now, node);
                 self.partials.abort(cx, node, target, None);
                 self.status.note(NoteKind::Fault, format!("a node cannot write a partial: {why}"));
             }

@@ -79,7 +79,7 @@ impl SiteJob {
         let mut nodes: Vec<_> = nodes.map(|it| (it, self.access(cx, it))).collect();
         nodes.retain(|&(_, access)| access != Access::No);
         nodes.sort_by_key(|&(node, access)| {
-            (access != Access::Now, self.health.suspects(node.hello.node))
+            (access != Access::Now, self.blame.health.suspects(node.hello.node))
         });
         self.node_sets.shortlist.extend(nodes.iter().take(count).map(|(it, _)| it.hello.node));
         nodes
@@ -109,7 +109,9 @@ impl SiteJob {
                 |node: &&Node| node.hello.node != first.hello.node && !has_it(node, chunk);
             // Nodes that can only help go first, which leaves the others to lead more node sets.
             let mut helpers: Vec<_> = free().filter(may_help).collect();
-            helpers.sort_by_key(|it| (self.health.suspects(it.hello.node), self.can_lead(now, it)));
+            helpers.sort_by_key(|it| {
+                (self.blame.health.suspects(it.hello.node), self.can_lead(now, it))
+            });
             let node_set: Vec<_> = [first].into_iter().chain(helpers).take(size).collect();
             if node_set.len() == size {
                 let node_set: Vec<_> = node_set.iter().map(|it| it.hello.node).collect();

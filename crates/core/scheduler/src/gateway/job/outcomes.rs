@@ -17,18 +17,15 @@ use gridspan_protocol::message::{ChunkFault, Computed, Hello, Specimen, ToNode};
 
 impl SiteJob {
     pub(super) fn begin_attempt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        let hello = &cx.node_table.get(node).expect("only known nodes get chunks").hello;
-        self.attempts.begin(cx.site.now, chunk, hello);
+        self.attempts.begin(cx.site.now, chunk, node);
         cx.node_table.assign(node, &self.request, chunk);
         self.stop_waiting(chunk..chunk + 1);
     }
 
     /// These chunks need no slot any more.
     pub(super) fn stop_waiting(&mut self, chunks: Range<Chunk>) {
-        self.is_stale |= self.runs.dissolve_within(&chunks);
+        self.is_stale |= self.ledger.start(chunks.clone());
         self.repeats.extract_if(chunks.clone(), |_| true).for_each(drop);
-        self.unplaced.remove(chunks.clone());
-        self.started.insert(chunks.clone());
         self.prefetcher.claim(chunks);
     }
 
@@ -50,7 +47,7 @@ impl SiteJob {
 
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
         let to_check = self.evidence.chunk_to_check();
-        let needless = self.attempts.live_within(chunks).filter(|it| Some(it.0) != to_check);
+        let needless = self.attempts.within(chunks).filter(|it| Some(it.0) != to_check);
         let needless = needless.map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {
             self.recall(cx, node, chunk);
@@ -75,7 +72,7 @@ impl SiteJob {
         if attempt.state == State::Running {
             let took = cx.site.now - attempt.since;
             self.loading_time = took.min(self.loading_time + took / LOADING_INERTIA);
-            if self.attempts.live_at(chunk).count() == 1 && !self.unplaced.contains(chunk) {
+            if self.attempts.at(chunk).len() == 1 && !self.ledger.waiting().contains(chunk) {
                 self.prefetcher.release(cx, chunk);
             }
         }
@@ -104,14 +101,13 @@ impl SiteJob {
             helpers
                 .iter()
                 .filter_map(|&it| cx.node_table.get(it))
-                .for_each(|it| self.health.succeed(&it.hello));
+                .for_each(|it| self.blame.health.succeed(&it.hello));
         }
         // The report may be of an earlier node set, while its first node has begun with another.
         if self.node_set_size() > 1 {
             cx.tell(first, ToNode::Abandon { job: cx.job, chunk });
         }
         let attempt = self.end_attempt(cx, first, chunk);
-        let attempt = attempt.map(|attempt| Attempt { node, host: hello.host, ..attempt });
         self.is_stale |= outcome.is_err();
         match (outcome, attempt) {
             (Ok(computed), attempt) => {
@@ -128,16 +124,16 @@ impl SiteJob {
             (Err(ChunkFault::Kernel(_)), _) if self.evidence.chunk_to_check() == Some(chunk) => {
                 self.evidence.note_failure()
             }
-            (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
-                self.failed(cx, &hello, chunk, attempt, &why);
+            (Err(ChunkFault::Kernel(why)), _) => {
+                self.failed(cx, &hello, chunk, &why);
                 // Retries go to trusted nodes. If only the node that reported the failure lost its
                 // trust, the set's first node would be retried for ever.
-                self.health.distrust(first);
+                self.blame.health.distrust(first);
             }
             (Err(ChunkFault::Input), _) => self.prefetcher.release(cx, chunk),
             (Err(ChunkFault::Unprepared), _) => self.hosts.invalidate(hello.host),
             (Err(ChunkFault::Node(why)), _) => {
-                self.health.back_off(cx.site.now, node);
+                self.blame.health.back_off(cx.site.now, node);
                 self.status.note(NoteKind::Fault, format!("node {}: {why}", hello.address));
             }
         }
@@ -148,21 +144,17 @@ impl SiteJob {
         let specimen = Specimen { chunk, took: computed.took, fingerprint: computed.fingerprint };
         cx.site.has_news |=
             self.evidence.note_output(specimen, self.pace.estimate().costs.of(chunk));
-        if is_check && !self.share.contains(chunk) && !self.partials.covered().contains(chunk) {
+        if is_check
+            && !self.ledger.share.contains(chunk)
+            && !self.partials.covered().contains(chunk)
+        {
             return cx.tell(
                 hello.node,
                 ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
             );
         }
         self.pace.record(hello.node, chunk, computed.took, self.attempts.is_backup(chunk));
-        if self.health.was_at_fault() {
-            // The site has been fixed, so the failures since its last success say nothing of their
-            // chunks. Those before it stand, or a stretch of bad chunks would be tried for ever.
-            self.attempts.forget_failures_since(self.last_success);
-            self.is_stale = true;
-        }
-        self.health.succeed(hello);
-        self.last_success = cx.site.now;
+        self.is_stale |= self.blame.succeed(cx.site.now, hello);
         if !computed.stderr.is_empty() {
             let number = self.work.survey.number_of(chunk);
             self.status.note(NoteKind::Output, format!("chunk {number}: {}", computed.stderr));
@@ -172,25 +164,16 @@ impl SiteJob {
         self.hold(cx, hello.node, PartialId::leaf(chunk), computed.extent);
     }
 
-    fn failed(
-        &mut self,
-        cx: &mut Context,
-        hello: &Hello,
-        chunk: Chunk,
-        attempt: Attempt,
-        why: &str,
-    ) {
-        let (now, node) = (cx.site.now, hello.node);
+    fn failed(&mut self, cx: &mut Context, hello: &Hello, chunk: Chunk, why: &str) {
+        let now = cx.site.now;
         let last = format!("{} at {}: {why}", hello.address.ip(), cx.site.me.site);
         let number = self.work.survey.number_of(chunk);
         self.status.note_failure(now, format!("chunk {number} failed on {last}"));
-        let was_trusted = self.health.trusts(node);
-        if self.health.fail(now, node, chunk, &last) {
+        if self.blame.fail(now, hello, chunk, last) {
             let address = hello.address;
             let text =
                 format!("node {address} is set aside: {MAX_FAILURES} chunks in a row failed there");
             self.status.note_failure(now, text);
         }
-        self.attempts.fail(now, chunk, attempt, was_trusted, last);
     }
 }

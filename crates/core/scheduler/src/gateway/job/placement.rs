@@ -77,7 +77,7 @@ impl SiteJob {
     }
 
     fn first_ready(&self) -> Option<Chunk> {
-        let kept = || self.runs.chunks().ranges().next().map(|run| run.start);
+        let kept = || self.ledger.runs.chunks().ranges().next().map(|run| run.start);
         self.prefetcher.ready_in_order().next().or_else(kept)
     }
 
@@ -90,7 +90,7 @@ impl SiteJob {
 
     /// Whether the node can take the job's chunks, or can once the job's files have reached it.
     pub(super) fn is_usable(&self, now: Time, node: &Node) -> bool {
-        !self.health.is_backed_off(now, node.hello.node)
+        !self.blame.health.is_backed_off(now, node.hello.node)
             && !self.hosts.is_backed_off(node.hello.host)
             && (self.can_lead(now, node) || self.can_help(now, node))
     }
@@ -145,7 +145,7 @@ impl SiteJob {
     fn latest_end(&self, now: Time, node: &Node) -> Option<Time> {
         (self.node_set_size() == 1).then_some(())?;
         let id = node.hello.node;
-        let chunks = self.runs.peek(id).or_else(|| self.first_ready()).into_iter();
+        let chunks = self.ledger.runs.peek(id).or_else(|| self.first_ready()).into_iter();
         let expected =
             chunks.chain(self.repeats.first().copied()).map(|it| self.pace.expected(id, it));
         Some(now + expected.max()??.mul_f64(SLOW))
@@ -174,7 +174,7 @@ impl SiteJob {
     }
 
     pub fn ready_count(&self) -> usize {
-        (self.prefetcher.ready().count() + self.runs.count()) as usize + self.repeats.len()
+        (self.prefetcher.ready().count() + self.ledger.runs.count()) as usize + self.repeats.len()
     }
 
     fn best_node(&mut self, cx: &Context, kind: Kind) -> Option<(NodeId, Access)> {
@@ -211,7 +211,7 @@ impl SiteJob {
         let node = node.hello.node;
         let times = self.pace.expected(node, sample).zip(self.pace.typical(sample));
         let slowness = times.map_or(1.0, |(here, typical)| here.div_duration_f64(typical));
-        let is_suspect = self.health.suspects(node);
+        let is_suspect = self.blame.health.suspects(node);
         Candidate { must_wait: false, is_suspect, slowness: (100.0 * slowness) as u32, node }
     }
 
@@ -223,28 +223,17 @@ impl SiteJob {
 
     pub(super) fn chunk_for(&self, now: Time, kind: Kind, node: &Node) -> Option<Chunk> {
         let id = node.hello.node;
-        let is_in_time = |&chunk: &Chunk| {
-            !self.is_too_slow(now, id, chunk)
-                && self.can_finish(now, node, || self.pace.expected(id, chunk))
-        };
+        let is_in_time =
+            |&chunk: &Chunk| self.can_finish(now, node, || self.pace.expected(id, chunk));
         match kind {
-            Kind::First => self.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time),
+            Kind::First => {
+                self.ledger.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time)
+            }
             Kind::Repeat => self.repeats.iter().copied().filter(is_in_time).find(|&chunk| {
-                let wait = (now, self.retry_wait());
-                self.attempts.allows(wait, chunk, &node.hello, &self.health, self.counts.usable)
+                self.attempts.get(chunk, id).is_none()
+                    && self.blame.allows(self.circumstances(now), chunk, &node.hello)
             }),
         }
-    }
-
-    /// A slow node gets no chunk that it would finish after the job's end, while others finish
-    /// theirs.
-    fn is_too_slow(&self, now: Time, node: NodeId, chunk: Chunk) -> bool {
-        let here = self.pace.slow_node(node).and_then(|_| self.pace.expected(node, chunk));
-        here.is_some_and(|here| {
-            here > self.finish_in
-                && self.attempts.live_count() > 0
-                && now - self.last_success < here
-        })
     }
 
     /// Whether the node could take a chunk of this job if it had room.
@@ -267,10 +256,10 @@ impl SiteJob {
         let (now, node) = (cx.site.now, cx.node_table.get(id).expect("it was just chosen"));
         let Some(mut chunk) = self.chunk_for(now, kind, node) else { return false };
         if kind == Kind::First {
-            if self.runs.peek(id).is_none() {
+            if self.ledger.runs.peek(id).is_none() {
                 self.begin_run(now, node, chunk);
             }
-            chunk = self.runs.take(now, id).expect("a run has been begun");
+            chunk = self.ledger.runs.take(now, id).expect("a run has been begun");
             self.last_node = Some(id);
         }
         self.describe_job(cx, id);
@@ -287,12 +276,10 @@ impl SiteJob {
         let Some(run) =
             self.prefetcher.ready().within(block).next().filter(|run| run.start == first)
         else {
-            return self.runs.split_for(now, node.hello.node);
+            return self.ledger.runs.split_for(now, node.hello.node);
         };
         self.prefetcher.claim(run.clone());
-        self.unplaced.remove(run.clone());
-        self.started.insert(run.clone());
-        self.runs.keep(now, node.hello.node, run);
+        self.ledger.keep_for(now, node.hello.node, run);
     }
 
     /// A power of two. Runs shrink towards the job's end, down to what the node can start at once.
@@ -316,9 +303,9 @@ impl SiteJob {
             && self.repeats.is_empty()
             && let Some(node) = cx.node_table.get(id)
             && let Some(chunk) =
-                self.runs.peek(id).or_else(|| self.prefetcher.ready_in_order().next())
+                self.ledger.runs.peek(id).or_else(|| self.prefetcher.ready_in_order().next())
             && node.queued().len() < self.queue_depth(node, chunk)
-            && self.health.trusts(id)
+            && self.blame.health.trusts(id)
             && self.hosts.is_ready(node.hello.host)
             && cx.node_table.may_queue(node, &self.request)
             && self.dispatch(cx, Kind::First, id)

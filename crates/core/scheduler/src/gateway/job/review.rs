@@ -1,6 +1,6 @@
 //! What a site does for a job now and then: count its slots, and find the attempts that run late.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::RangeBounds, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use gridspan_model::{Chunk, HostId, NodeId, Time, planted::Bug, status::NoteKind};
 
@@ -8,7 +8,8 @@ use gridspan_protocol::message::Straggler;
 
 use super::{
     SiteJob,
-    attempts::{Attempt, Attempts, State, UsableNodes},
+    attempts::{Attempt, State},
+    blame::UsableNodes,
     describe_job,
 };
 use crate::gateway::{
@@ -69,13 +70,6 @@ pub struct CountInProgress {
     slots_with_time: u64,
 }
 
-fn running(
-    attempts: &Attempts,
-    chunks: impl RangeBounds<Chunk>,
-) -> impl Iterator<Item = (Chunk, &Attempt)> {
-    attempts.live_within(chunks).filter(|(_, attempt)| attempt.state == State::Running)
-}
-
 impl SiteJob {
     /// Looks at every node, attempt and partial in turn, as far as the budget goes. Says whether
     /// it has come to the end.
@@ -99,13 +93,11 @@ impl SiteJob {
         let now = cx.site.now;
         match stage {
             ReviewStage::Due => {
-                self.partials.release(cx, &self.saved);
-                if self.attempts.any_failed() && !Bug::TrustedWithoutFiles.is_planted() {
-                    self.health.trust_only_on(|host| self.hosts.is_ready(host));
+                self.partials.release(cx, &self.ledger.saved);
+                if self.blame.any_failed() && !Bug::TrustedWithoutFiles.is_planted() {
+                    self.blame.health.trust_only_on(|host| self.hosts.is_ready(host));
                 }
-                let trials =
-                    running(&self.attempts, ..).filter(|it| !self.attempts.has_failed(it.0));
-                self.health.review(trials.map(|(_, attempt)| (attempt.node, attempt.since)));
+                self.blame.review(&self.attempts);
                 ReviewStage::Slots(Walk::default(), CountInProgress::default())
             }
             ReviewStage::Slots(mut walk, mut count) => {
@@ -126,18 +118,20 @@ impl SiteJob {
                     self.pace.settle(now, self.counts.due, ages);
                     return ReviewStage::Runs(Walk::default());
                 };
-                for (chunk, it) in running(&self.attempts, chunks).filter(|it| !it.1.is_speculative)
+                for (chunk, it) in
+                    self.attempts.running_within(chunks).filter(|it| !it.1.is_speculative)
                 {
                     self.pace.note_age(&mut ages, it.node, chunk, now - it.since);
                 }
                 ReviewStage::Ages(walk, ages)
             }
             ReviewStage::Runs(mut walk) => {
-                let Some(nodes) = self.runs.next_nodes(&mut walk, budget) else {
+                let Some(nodes) = self.ledger.runs.next_nodes(&mut walk, budget) else {
                     return ReviewStage::Lagging(Walk::default(), Vec::new());
                 };
                 let limit = self.longest_hold_up();
-                self.runs
+                self.ledger
+                    .runs
                     .dissolve(nodes, |id, at| now - at > limit || cx.node_table.get(id).is_none());
                 ReviewStage::Runs(walk)
             }
@@ -175,7 +169,8 @@ impl SiteJob {
 
         self.refresh(cx);
         self.candidates = Default::default();
-        self.needs_files |= !self.share.is_empty() || self.evidence.chunk_to_check().is_some();
+        self.needs_files |=
+            !self.ledger.share.is_empty() || self.evidence.chunk_to_check().is_some();
 
         self.status.review(cx.site.now, self.attempts.live_count() > 0, self.counts.waiting > 0);
         self.is_reviewed = true;
@@ -280,11 +275,6 @@ impl SiteJob {
         (self.counts.charge as f64 / self.counts.slots.max(1) as f64).max(1.0)
     }
 
-    /// For how long a chunk waits for a particular node.
-    pub(super) fn retry_wait(&self) -> Duration {
-        self.pace.pace().map_or(DEFAULT_WAIT, |pace| DEFAULT_WAIT.max(2 * pace.slow))
-    }
-
     /// For how long a chunk stays queued on a node, or kept for it, before it is taken back.
     fn longest_hold_up(&self) -> Duration {
         self.pace.finished_pace().map_or(DEFAULT_WAIT, |pace| 2 * pace.slow + JITTER)
@@ -292,7 +282,7 @@ impl SiteJob {
 
     fn recall_held_up(&mut self, cx: &mut Context, chunks: Slice<Chunk>) {
         let (now, limit) = (cx.site.now, self.longest_hold_up());
-        let live = self.attempts.live_within(chunks);
+        let live = self.attempts.within(chunks);
         let stuck = live.filter(|(_, it)| it.state == State::Queued && now - it.since > limit);
         let stuck: Vec<(NodeId, Chunk)> = stuck.map(|(chunk, it)| (it.node, chunk)).collect();
         stuck.into_iter().for_each(|(node, chunk)| self.recall(cx, node, chunk));
@@ -314,7 +304,7 @@ impl SiteJob {
                     .filter_map(|node| cx.node_table.get(node)?.ranks_waiting_since(&self.request))
                     .any(|since| now - since > LONG_WAIT.max(age / 2))
         };
-        let found = running(&self.attempts, chunks).filter(is_in_the_way);
+        let found = self.attempts.running_within(chunks).filter(is_in_the_way);
         for (chunk, node) in Vec::from_iter(found.map(|(chunk, it)| (chunk, it.node))) {
             self.attempts.preempted.count(chunk);
             let number = self.work.survey.number_of(chunk);
@@ -329,16 +319,17 @@ impl SiteJob {
     /// The running chunks, those that should take longest yet first. Until little else waits, only
     /// those that are stuck and would outlast the job, since a costly one must be repeated early.
     fn find_lagging(&self, now: Time, chunks: Slice<Chunk>, lagging: &mut Vec<Straggler>) {
-        let unstarted =
-            self.counts.waiting.saturating_sub(self.attempts.stragglers().count() as u64);
+        let unstarted = self.counts.waiting.saturating_sub(self.attempts.stragglers().len() as u64);
         let is_ending = unstarted <= self.counts.slots / 4;
         let limit = self.pace.finished_pace().map_or(LONG_WAIT, |pace| pace.slow * OUTLIER);
         let is_watched = |attempt: &Attempt| is_ending || now - attempt.since > limit;
-        let watched =
-            running(&self.attempts, chunks).filter(|(_, it)| !it.is_speculative && is_watched(it));
+        let watched = self
+            .attempts
+            .running_within(chunks)
+            .filter(|(_, it)| !it.is_speculative && is_watched(it));
         let found = watched.map(|(chunk, oldest)| {
             let left = |it: &Attempt| self.pace.time_left(it.node, chunk, now - it.since);
-            let left = self.attempts.live_at(chunk).filter_map(left).min();
+            let left = self.attempts.at(chunk).iter().filter_map(left).min();
             Straggler {
                 chunk,
                 age: now - oldest.since,
@@ -365,8 +356,7 @@ impl SiteJob {
         let limit = self.pace.typical(chunk).map(|typical| typical.mul_f64(SLOW));
         // Not if attempts have failed: more attempts on the failing nodes could get a good chunk
         // condemned.
-        let are_few =
-            self.attempts.live_count() <= MAX_FAILURES as u64 && !self.attempts.any_failed();
+        let are_few = self.attempts.live_count() <= MAX_FAILURES as u64 && !self.blame.any_failed();
         let guess = self.is_inherited.then_some(DEFAULT_WAIT).or(are_few.then_some(LONG_WAIT));
         limit.or(guess).is_some_and(|limit| time > limit)
     }

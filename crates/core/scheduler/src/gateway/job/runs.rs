@@ -107,3 +107,20 @@ impl Runs {
         overlaps
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_nothing_to_do_takes_the_later_half_of_a_run() {
+        let (mut runs, now, [first, second]) =
+            (Runs::default(), Time::default(), [0, 1].map(NodeId));
+        runs.keep(now, first, 8..16);
+        assert_eq!(runs.take(now, first), Some(8));
+        runs.split_for(now, second);
+        assert_eq!([first, second].map(|node| runs.peek(node)), [Some(9), Some(12)]);
+        assert!(runs.dissolve_within(&(13..14)));
+        assert_eq!(runs.chunks(), &ChunkSet::from(9..12));
+    }
+}

@@ -21,7 +21,7 @@ impl Leader {
         while served.len() < SLICE
             && let Some(id) = self.best_of(&contenders)
         {
-            if self.would_take_held_cores(&self.jobs[&id]) {
+            if self.would_take_held_cores(&self.jobs[&id]) || self.would_exceed_limit(id) {
                 contenders.retain(|&other| other != id);
                 continue;
             }
@@ -66,19 +66,30 @@ impl Leader {
                 > self.cores_for_chunks()
     }
 
+    /// Whether one more chunk would take more cores than the site's policy allows.
+    fn would_exceed_limit(&self, id: JobId) -> bool {
+        let Some(limit) = self.core_limits.get(&id) else { return false };
+        let alike = self.core_limits.iter().filter(|(_, other)| other.permit == limit.permit);
+        let used: u64 = alike.map(|(&job, _)| self.node_table.usage_of_job(job).running).sum();
+        used as f64 + self.jobs[&id].mean_charge() > limit.cores as f64
+    }
+
     fn best_of(&self, contenders: &[JobId]) -> Option<JobId> {
         let ranked =
             contenders.iter().map(|id| (self.ranking.rank(&self.jobs[id], &self.node_table), id));
         ranked.min_by(|a, b| a.0.order(b.0)).map(|(_, &id)| id)
     }
 
-    /// A queued chunk takes the next slot without a ranking, so a job over its share queues none.
+    /// A queued chunk takes the next slot without a ranking, so a job that is limited, or over its
+    /// share, queues none.
     fn may_keep_slots(&self, id: JobId) -> bool {
         let has_rival =
             || self.jobs.iter().any(|(&other, job)| other != id && job.has_work_ready());
-        self.jobs
-            .get(&id)
-            .is_some_and(|job| !self.ranking.is_over(job, &self.node_table, 0) || !has_rival())
+        !self.core_limits.contains_key(&id)
+            && self
+                .jobs
+                .get(&id)
+                .is_some_and(|job| !self.ranking.is_over(job, &self.node_table, 0) || !has_rival())
     }
 
     /// Frees the nodes that are kept for chunks which a job no longer has, or no longer deserves.

@@ -30,6 +30,7 @@ use super::{
 };
 use crate::tuning::{ANSWER_TIME, ROUND, SLICE};
 use crate::{message::Message, worker};
+use gridspan_protocol::message::CoreLimit;
 use gridspan_protocol::{
     gang::{Availability, GangId},
     message::{Directive, FromNode, Hello, JobInventory, Report, ToNode},
@@ -62,6 +63,7 @@ pub struct Leader {
     next_job: JobId,
     /// The jobs that verify their input because it has been touched.
     pub touched_inputs: BTreeSet<JobId>,
+    core_limits: BTreeMap<JobId, CoreLimit>,
 }
 
 impl Leader {
@@ -90,6 +92,7 @@ impl Leader {
             open: BTreeSet::new(),
             next_job: JobId(0),
             touched_inputs: BTreeSet::new(),
+            core_limits: BTreeMap::new(),
         };
         sessions.for_each(|hello| leader.request_inventory(site, hello.clone()));
         leader
@@ -171,6 +174,14 @@ impl Leader {
                 .filter(|(_, job)| job.is_reviewed)
                 .map(|(&id, job)| (id, job.report(site.now)));
             report.jobs = jobs.collect();
+            for (id, limit) in &self.core_limits {
+                let Some((report, job)) = report.jobs.get_mut(id).zip(self.jobs.get(id)) else {
+                    continue;
+                };
+                report.slots = report.slots.min((limit.cores as f64 / job.mean_charge()) as u64);
+                report.idle_slots =
+                    report.idle_slots.min(report.slots.saturating_sub(report.dispatched));
+            }
         }
     }
 
@@ -213,6 +224,8 @@ impl Leader {
         }
         self.touched_inputs =
             directive.jobs.iter().filter(|it| it.is_input_touched).map(|it| it.job).collect();
+        let limits = directive.jobs.iter().filter_map(|job| Some((job.job, job.core_limit?)));
+        self.core_limits = limits.collect();
         for job_directive in directive.jobs {
             let id = job_directive.job;
             if let Some(spec) = job_directive.spec.as_ref().filter(|_| !self.jobs.contains_key(&id))

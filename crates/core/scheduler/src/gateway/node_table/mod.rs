@@ -238,7 +238,12 @@ impl NodeTable {
         self.unreserve(id);
         let Some(host) = self.get(id).map(|node| node.hello.host) else { return };
         self.count_groups(host, -1);
-        self.node_mut(id).ranks = ranks;
+        let node = self.node_mut(id);
+        node.ranks = ranks.map(|new| {
+            let earlier = node.latest_ranks.filter(|old| old.gang.job == new.gang.job);
+            Ranks { since: earlier.unwrap_or(new).since, ..new }
+        });
+        node.latest_ranks = node.ranks.or(node.latest_ranks);
         self.count_groups(host, 1);
         self.announce_co_located(id);
     }

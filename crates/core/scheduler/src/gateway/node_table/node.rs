@@ -45,7 +45,8 @@ pub struct Reservation {
 pub struct Ranks {
     pub gang: GangId,
     pub holds: Capacity,
-    /// When this leader placed them, or heard of them.
+    /// When this leader first placed the job's ranks here, or heard of them. A restart does not renew
+    /// it, or a job that restarts often would wait for a hung chunk for ever.
     pub since: Time,
 }
 
@@ -55,6 +56,8 @@ pub struct Node {
     /// The jobs that it has heard of.
     pub jobs: BTreeSet<JobId>,
     pub ranks: Option<Ranks>,
+    /// The last that it was given, even if those have gone.
+    pub(super) latest_ranks: Option<Ranks>,
     /// When its allocation ends, if it knows.
     pub leaves_at: Option<Time>,
     pub(super) reservation: Option<Reservation>,
@@ -75,6 +78,7 @@ impl Node {
             hello,
             jobs,
             ranks,
+            latest_ranks: None,
             leaves_at: None,
             reservation,
             running,

@@ -17,6 +17,7 @@ const RESULT: Blob = Blob { digest: Digest([1; 32]), bytes: 1000 };
 /// The scrubber's effects over some seconds, without its scrubs, which all pass.
 fn repairs(
     scrubber: &mut Scrubber,
+    catalog: &Catalog,
     now: &mut Time,
     seconds: u64,
     in_touch: bool,
@@ -24,7 +25,7 @@ fn repairs(
     let (end, mut repairs) = (*now + Duration::from_secs(seconds), Vec::new());
     while *now < end {
         *now = *now + TICK;
-        scrubber.advance(*now, in_touch);
+        scrubber.advance(*now, catalog, in_touch);
         while let Some(effect) = scrubber.poll() {
             match effect {
                 scrubber::Effect::Scrub(blob) => {
@@ -44,17 +45,20 @@ fn a_result_is_kept_and_repaired_for_as_long_as_its_job_is() {
     catalog.apply(Command::Submit(spec("night", |_| {})));
     scrubber.follow(now, &catalog, 1);
     scrubber.made(now, JobId(1), RESULT);
-    assert_eq!(repairs(&mut scrubber, &mut now, 3600, true), []);
+    assert_eq!(repairs(&mut scrubber, &catalog, &mut now, 3600, true), []);
 
     let ending = Ending { outcome: Outcome::Saved(RESULT), job_record: Arc::default() };
     catalog.apply(Command::End { job: JobId(1), ending });
     scrubber.follow(now, &catalog, 2);
-    assert_eq!(repairs(&mut scrubber, &mut now, 3600, true), []);
+    assert_eq!(repairs(&mut scrubber, &catalog, &mut now, 3600, true), []);
 
     scrubber.handle(now, scrubber::Event::Lost(RESULT));
     for sound in [false, true] {
         assert_eq!(scrubber.stored_through(), 1);
-        assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Repair(RESULT)]);
+        assert_eq!(
+            repairs(&mut scrubber, &catalog, &mut now, 10, true),
+            [scrubber::Effect::Repair(RESULT)]
+        );
         scrubber.handle(now, scrubber::Event::Repaired { blob: RESULT, sound });
     }
 
@@ -62,8 +66,11 @@ fn a_result_is_kept_and_repaired_for_as_long_as_its_job_is() {
 
     catalog.apply(Command::Remove(JobId(1)));
     scrubber.follow(now, &catalog, 3);
-    assert_eq!(repairs(&mut scrubber, &mut now, 3600, false), []);
-    assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Drop(RESULT)]);
+    assert_eq!(repairs(&mut scrubber, &catalog, &mut now, 3600, false), []);
+    assert_eq!(
+        repairs(&mut scrubber, &catalog, &mut now, 10, true),
+        [scrubber::Effect::Drop(RESULT)]
+    );
 }
 
 #[test]
@@ -79,9 +86,12 @@ fn an_upload_outlasts_its_job_until_its_user_has_run_several_more() {
     scrubber.made(now, JobId(1), RESULT);
     for later in 1..=4 {
         scrubber.follow(now, &catalog, later);
-        assert_eq!(repairs(&mut scrubber, &mut now, 3600, true), []);
+        assert_eq!(repairs(&mut scrubber, &catalog, &mut now, 3600, true), []);
         catalog.apply(Command::Submit(spec(&format!("later{later}"), |_| {})));
     }
     scrubber.follow(now, &catalog, 5);
-    assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Drop(software)]);
+    assert_eq!(
+        repairs(&mut scrubber, &catalog, &mut now, 10, true),
+        [scrubber::Effect::Drop(software)]
+    );
 }

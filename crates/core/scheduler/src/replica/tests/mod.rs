@@ -3,6 +3,8 @@
 mod blob_store;
 mod bounds;
 mod requests;
+mod scale;
+mod usage;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -63,6 +65,7 @@ struct Cluster {
     now: Time,
     leader: usize,
     leader_cut_off: bool,
+    clocks: [Duration; 3],
     responses: Vec<(Ticket, Response)>,
     tickets: u64,
     /// Of the latest directive to any gateway.
@@ -87,6 +90,7 @@ impl Cluster {
             now,
             leader: 0,
             leader_cut_off: false,
+            clocks: Default::default(),
             responses,
             tickets: 0,
             directed: Serial::default(),
@@ -98,13 +102,14 @@ impl Cluster {
     }
 
     fn run(&mut self, time: Duration) {
-        let (end, wall_clock) = (self.now + time, Duration::ZERO);
+        let end = self.now + time;
         let reachable = self.peers.into_iter().chain([peer("a", Role::Gateway, "g")]).collect();
         let network = Arc::new(Network { reachable, ..Network::default() });
         while self.now < end {
             self.now = self.now + TICK;
-            (0..3)
-                .for_each(|n| self.handle(n, Event::Tick { network: network.clone(), wall_clock }));
+            (0..3).for_each(|n| {
+                self.handle(n, Event::Tick { network: network.clone(), wall_clock: self.clocks[n] })
+            });
         }
     }
 
@@ -126,6 +131,9 @@ impl Cluster {
                     }
                     Effect::Plan(questions) => {
                         events.push_back((at, Event::Planned(questions.answer())))
+                    }
+                    Effect::Compact(compaction) => {
+                        events.push_back((at, Event::Compacted(compaction.run())))
                     }
                     Effect::Persist(number, _) => events.push_back((at, Event::Persisted(number))),
                     Effect::Respond { ticket, response, .. } => {

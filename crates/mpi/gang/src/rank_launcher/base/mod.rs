@@ -15,7 +15,6 @@ use std::{
     ops::Range,
     path::Path,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -28,10 +27,7 @@ use gridspan_model::{
     folder::{Original, RawPath},
 };
 use gridspan_transport::rpc::{self, Bulk, Caller};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    time::sleep,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
 pub use self::tree::{Readers, start};
@@ -41,6 +37,7 @@ use crate::{
     protocol::{BlockRead, ChannelToProxy},
     read_blocks,
     redial::Redial,
+    retry::retry,
 };
 
 /// Linux reads a block in parts, and keeps them itself. These bridge its reads, and are what a
@@ -52,8 +49,6 @@ const BEHIND_FOR_ONE_AHEAD: usize = 10;
 
 /// How far beyond its own ranks a node fetches for a child.
 const LEAD_BLOCKS: u64 = 24;
-
-const PAUSE: Duration = Duration::from_millis(200);
 
 type Block = Result<Bytes, Refusal>;
 
@@ -151,14 +146,13 @@ impl Base {
         {
             return Ok(bytes);
         }
-        loop {
+        let ask = || {
             let mux = self.mux.clone();
             let caller = self.proxy.caller(async move { mux.open(&ChannelToProxy::Base).await });
-            match caller.call(read.clone()).await {
-                Some(Bulk(block)) => return block,
-                None => sleep(PAUSE).await,
-            }
-        }
+            let read = read.clone();
+            async move { caller.call(read).await.ok_or(()) }
+        };
+        retry(ask).await.0
     }
 }
 

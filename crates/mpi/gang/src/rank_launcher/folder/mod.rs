@@ -1,12 +1,14 @@
 //! The shared folder as one node's ranks see it: a FUSE mount, served by their rank launcher.
 //!
-//! Names and attributes come from the site proxy's mirror each time, so they are never stale. What
+//! Names and attributes come from the site proxy's mirror, and are kept only while they are
+//! [`leased`], so they are never stale. What
 //! a rank writes goes to this node's disk, and is **published** to the mirror when the rank closes
 //! or syncs the file, unlocks it or takes a checkpoint, and otherwise once a second.
 
 mod copies;
 mod fuse;
 mod handles;
+mod leased;
 mod names;
 mod open_file;
 mod pieces;
@@ -125,10 +127,11 @@ impl Folder {
         kept.retain(|it| roots.iter().any(|root| it.starts_with(&root.0) && *it != root.0));
         kept.retain(|it| !directory.starts_with(it));
         let ranks: u32 = spec.parts.iter().map(|part| part.ranks).sum();
+        let is_alone = spec.ranks.len() == ranks as usize;
         let folder = Arc::new(Self {
             launcher: Arc::downgrade(launcher),
-            is_alone: spec.ranks.len() == ranks as usize,
-            proxy: Proxy::new(launcher.mux.clone()),
+            is_alone,
+            proxy: Proxy::new(launcher.mux.clone(), is_alone),
             base: base::start(launcher),
             pieces: Pieces::new(launcher.scratch.pieces())?,
             points: Mutex::new(spec.ranks.keys().map(|&rank| (rank, 0)).collect()),

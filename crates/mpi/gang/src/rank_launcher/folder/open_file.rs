@@ -1,6 +1,6 @@
 //! A file that ranks on this node have open: what they know of it, and what they have written to it.
 
-use std::{collections::BTreeMap, fs::File, io, ops::Range, sync::OnceLock};
+use std::{collections::BTreeMap, io, ops::Range, sync::OnceLock};
 
 use fuser::{Errno, INodeNo, Notifier};
 use futures::future::try_join_all;
@@ -11,7 +11,7 @@ use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
 use tokio::sync::{Mutex, RwLock};
 
-use super::{Folder, Outcome};
+use super::{Folder, Outcome, pieces::Writer};
 use crate::{
     folder_protocol::{Attributes, PAGE, Reply, Request, Submission, blocks_of},
     lock,
@@ -51,7 +51,7 @@ struct State {
 /// A piece that is still being written.
 struct Draft {
     piece: PieceId,
-    file: File,
+    file: Writer,
     bytes: u64,
     extents: RangeMap<u64, Source>,
     /// Its place in the file is then only a guess until the sequencer has given it one.
@@ -462,7 +462,8 @@ impl State {
     fn publish(&mut self, folder: &Folder, inode: InodeId, rank: Option<Rank>) {
         for (rank, draft) in self.drafts.extract_if(.., |&it, _| rank.is_none_or(|rank| rank == it))
         {
-            let Draft { piece, bytes, extents, is_append, .. } = draft;
+            let Draft { piece, file, bytes, extents, is_append } = draft;
+            folder.pieces.finish(file, bytes);
             if is_append {
                 folder.record(rank, Change::Append { inode, piece, bytes });
                 continue;

@@ -1,4 +1,5 @@
-//! What a node's ranks have written, in one file on its disk for each piece.
+//! What a node's ranks have written, in files on its disk. Small pieces follow each other in one file,
+//! since making a file takes ten times as long as a small write.
 
 use std::{
     collections::HashMap,
@@ -18,6 +19,7 @@ use gridspan_folder::PieceId;
 use gridspan_model::mpi::Rank;
 use rangemap::RangeSet;
 use rustix::fs::{FallocateFlags, fallocate};
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     folder_protocol::{BLOCK_BYTES, blocks_of},
@@ -29,16 +31,29 @@ const UNPOISONED: &str = "a panic ends the process";
 /// A checksum covers this much, which a small read or a write over earlier bytes must read whole.
 const SUMMED_BYTES: u64 = 16 << 10;
 
+/// No further piece begins in a file of this length.
+const SHARED_FILE_BYTES: u64 = 1 << 20;
+
 /// One rank launcher's pieces. A block goes back to the disk once all of it has been freed.
 pub struct Pieces {
     folder: PathBuf,
     made: AtomicU64,
     held: Mutex<HashMap<PieceId, Arc<RwLock<Piece>>>>,
+    /// The short files in which no piece is being written.
+    spare: Mutex<Vec<Writer>>,
+}
+
+/// The open file in which a piece is written, from `start` on.
+pub struct Writer {
+    file: File,
+    path: Arc<TempPath>,
+    start: u64,
 }
 
 /// What is known of a piece apart from the disk, which may lie.
-#[derive(Default)]
 struct Piece {
+    path: Arc<TempPath>,
+    start: u64,
     bytes: u64,
     sums: Vec<u32>,
     freed: RangeSet<u64>,
@@ -47,22 +62,48 @@ struct Piece {
 impl Pieces {
     pub fn new(folder: PathBuf) -> io::Result<Self> {
         fs::create_dir(&folder)?;
-        Ok(Self { folder, made: AtomicU64::new(0), held: Mutex::default() })
+        Ok(Self {
+            folder,
+            made: AtomicU64::new(0),
+            held: Mutex::default(),
+            spare: Mutex::default(),
+        })
     }
 
     pub fn folder(&self) -> &Path {
         &self.folder
     }
 
-    pub fn create(&self, rank: Rank) -> io::Result<(PieceId, File)> {
+    pub fn create(&self, rank: Rank) -> io::Result<(PieceId, Writer)> {
         let id = PieceId { rank, number: self.made.fetch_add(1, Relaxed) };
-        let file = File::create_new(self.path(id))?;
-        lock(&self.held).insert(id, Arc::default());
-        Ok((id, file))
+        let spare = lock(&self.spare).pop();
+        let writer = match spare {
+            Some(writer) => writer,
+            None => {
+                let (file, path) = NamedTempFile::new_in(&self.folder)?.into_parts();
+                Writer { file, path: Arc::new(path), start: 0 }
+            }
+        };
+        let (bytes, sums, freed) = Default::default();
+        let piece = Piece { path: writer.path.clone(), start: writer.start, bytes, sums, freed };
+        lock(&self.held).insert(id, Arc::new(RwLock::new(piece)));
+        Ok((id, writer))
+    }
+
+    /// The piece of this length will be written no more.
+    pub fn finish(&self, writer: Writer, bytes: u64) {
+        let start = writer.start + bytes;
+        lock(&self.spare).extend((start < SHARED_FILE_BYTES).then_some(Writer { start, ..writer }));
     }
 
     /// `position` is within the piece, or at its end.
-    pub fn write(&self, id: PieceId, file: &File, position: u64, bytes: &[u8]) -> io::Result<()> {
+    pub fn write(
+        &self,
+        id: PieceId,
+        writer: &Writer,
+        position: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
         let piece = self.get(id).ok_or(io::ErrorKind::NotFound)?;
         let (mut piece, end) = (piece.write().expect(UNPOISONED), position + bytes.len() as u64);
         for index in position / SUMMED_BYTES..end.div_ceil(SUMMED_BYTES) {
@@ -77,7 +118,7 @@ impl Pieces {
             } else if part.start == start && part.end >= old.end {
                 sum.update(new);
             } else {
-                let old = piece.load(file, old)?;
+                let old = piece.load(&writer.file, old)?;
                 let after = old.get((part.end - start) as usize..).unwrap_or_default();
                 [&old[..(part.start - start) as usize], new, after]
                     .iter()
@@ -89,7 +130,7 @@ impl Pieces {
             }
         }
         piece.bytes = piece.bytes.max(end);
-        file.write_all_at(bytes, position)
+        writer.file.write_all_at(bytes, writer.start + position)
     }
 
     /// Short at the piece's end, and `None` if the bytes have been freed.
@@ -102,7 +143,7 @@ impl Pieces {
         }
         let start = range.start / SUMMED_BYTES * SUMMED_BYTES;
         let whole = start..range.end.next_multiple_of(SUMMED_BYTES).min(piece.bytes);
-        let bytes = Bytes::from(piece.load(&File::open(self.path(id))?, whole)?);
+        let bytes = Bytes::from(piece.load(&File::open(&*piece.path)?, whole)?);
         Ok(Some(bytes.slice((range.start - start) as usize..(range.end - start) as usize)))
     }
 
@@ -113,33 +154,30 @@ impl Pieces {
 
     pub fn free(&self, id: PieceId, range: Range<u64>) {
         let Some(piece) = self.get(id).filter(|_| !range.is_empty()) else { return };
-        let (around, is_gone) = {
+        let (path, hole) = {
             let mut piece = piece.write().expect(UNPOISONED);
             piece.freed.insert(range.clone());
-            (piece.freed.get(&range.start).cloned().expect("it is freed"), piece.is_gone())
+            let around = piece.freed.get(&range.start).expect("it is freed");
+            let down = |at: u64| at / BLOCK_BYTES * BLOCK_BYTES;
+            let mut start = around.start.next_multiple_of(BLOCK_BYTES).max(down(range.start));
+            let mut end = down(around.end).min(range.end.next_multiple_of(BLOCK_BYTES));
+            if piece.is_gone() {
+                lock(&self.held).remove(&id);
+                (start, end) = (0, piece.bytes);
+            }
+            (piece.path.clone(), piece.start + start..piece.start + end)
         };
-        if is_gone {
-            lock(&self.held).remove(&id);
-            return drop(fs::remove_file(self.path(id)));
-        }
-        let down = |at: u64| at / BLOCK_BYTES * BLOCK_BYTES;
-        let start = around.start.next_multiple_of(BLOCK_BYTES).max(down(range.start));
-        let end = down(around.end).min(range.end.next_multiple_of(BLOCK_BYTES));
-        if start < end
-            && let Ok(file) = File::options().write(true).open(self.path(id))
+        if hole.start + SUMMED_BYTES <= hole.end
+            && let Ok(file) = File::options().write(true).open(&*path)
         {
-            // A file system that cannot do this keeps the bytes until the whole piece goes.
+            // A file system that cannot do this keeps the bytes until the file's last piece goes.
             let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let _ = fallocate(file, how, start, end - start);
+            let _ = fallocate(file, how, hole.start, hole.end - hole.start);
         }
     }
 
     fn get(&self, id: PieceId) -> Option<Arc<RwLock<Piece>>> {
         lock(&self.held).get(&id).cloned()
-    }
-
-    fn path(&self, id: PieceId) -> PathBuf {
-        self.folder.join(id.number.to_string())
     }
 }
 
@@ -151,7 +189,7 @@ impl Piece {
     /// The range is what some checksums cover.
     fn load(&self, file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        file.read_exact_at(&mut bytes, range.start)?;
+        file.read_exact_at(&mut bytes, self.start + range.start)?;
         let sums = &self.sums[(range.start / SUMMED_BYTES) as usize..];
         let mut parts = bytes.chunks(SUMMED_BYTES as usize).zip(sums);
         match parts.all(|(part, &sum)| crc32fast::hash(part) == sum) {
@@ -175,6 +213,7 @@ mod tests {
         let pieces = Pieces::new(folder.path().join("pieces")).unwrap();
         let ((piece, file), end) = (pieces.create(0).unwrap(), 3 * BLOCK_BYTES);
         pieces.write(piece, &file, 0, &vec![7; end as usize]).unwrap();
+        pieces.finish(file, end);
         let kept =
             || [0, 1, 2].map(|it| pieces.block(piece, it).unwrap().map(|it| !it.contains(&0)));
         pieces.free(piece, 1..BLOCK_BYTES + 1);
@@ -183,13 +222,16 @@ mod tests {
         assert_eq!(kept(), [Some(true), None, Some(true)]);
         pieces.free(piece, 0..1);
         pieces.free(piece, end - 1..end);
-        assert_eq!((kept(), pieces.path(piece).exists()), ([None; 3], false));
+        assert_eq!((kept(), fs::read_dir(pieces.folder()).unwrap().count()), ([None; 3], 0));
     }
 
     #[test]
     fn what_is_read_is_what_was_last_written_or_an_error() {
         let folder = tempfile::tempdir().unwrap();
         let pieces = Pieces::new(folder.path().join("pieces")).unwrap();
+        let (first, file) = pieces.create(0).unwrap();
+        pieces.write(first, &file, 0, b"first").unwrap();
+        pieces.finish(file, 5);
         let ((piece, file), mut model) = (pieces.create(0).unwrap(), Vec::new());
         for step in 1..200usize {
             let position = if step % 3 == 0 { step * 7919 % model.len() } else { model.len() };
@@ -198,7 +240,8 @@ mod tests {
             model.splice(position..model.len().min(position + bytes.len()), bytes);
         }
         assert!(pieces.read(piece, 5..u64::MAX).unwrap().unwrap() == model[5..]);
-        file.write_all_at(&[0], 20_000).unwrap();
+        assert_eq!(pieces.read(first, 0..9).unwrap().unwrap(), "first");
+        file.file.write_all_at(&[0], 20_000).unwrap();
         assert!(pieces.read(piece, 20_000..20_001).is_err());
         assert!(pieces.write(piece, &file, 20_001, &[1]).is_err());
     }

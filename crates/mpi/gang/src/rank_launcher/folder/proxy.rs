@@ -8,10 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_folder::{InodeId, Store};
+use gridspan_folder::{InodeId, Recall, Store};
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
-use super::Folder;
+use super::{Folder, leased::Leased};
 use crate::{
     folder_protocol::{Answer, BlockWanted, Request, Submission, ToMount, exchange, receive_block},
     lock,
@@ -28,6 +28,8 @@ type Block = Arc<OnceCell<Option<Bytes>>>;
 /// A mount's side of its channels to the site proxy.
 pub struct Proxy {
     mux: Mux,
+    /// Linux keeps all that it is told.
+    is_alone: bool,
     calls: Mutex<Calls>,
     /// The requests to record a change that have not been answered.
     unrecorded: watch::Sender<BTreeSet<u64>>,
@@ -36,6 +38,7 @@ pub struct Proxy {
 
 struct Calls {
     made: u64,
+    leased: Leased,
     waiting: HashMap<u64, oneshot::Sender<Answer>>,
     /// Unbounded, since a rank waits for each.
     outbox: mpsc::UnboundedSender<(u64, Request)>,
@@ -43,11 +46,13 @@ struct Calls {
 }
 
 impl Proxy {
-    pub fn new(mux: Mux) -> Self {
+    pub fn new(mux: Mux, is_alone: bool) -> Self {
         let (outbox, to_send) = mpsc::unbounded_channel();
-        let calls = Calls { made: 0, waiting: HashMap::new(), outbox, to_send: Some(to_send) };
+        let (leased, waiting) = Default::default();
+        let calls = Calls { made: 0, leased, waiting, outbox, to_send: Some(to_send) };
         Self {
             mux,
+            is_alone,
             calls: Mutex::new(calls),
             unrecorded: watch::Sender::default(),
             recent: Mutex::default(),
@@ -57,16 +62,32 @@ impl Proxy {
     /// The request is sent whether or not the future is polled. Without a site proxy it never ends.
     pub fn ask(&self, request: Request) -> impl Future<Output = Answer> + use<> {
         let ((answering, answer), calls) = (oneshot::channel(), &mut *lock(&self.calls));
-        calls.made += 1;
-        calls.waiting.insert(calls.made, answering);
-        if matches!(request, Request::Submit(_, Submission::Record(_))) {
-            self.unrecorded.send_modify(|it| _ = it.insert(calls.made));
+        match calls.leased.answer(&request, self.is_alone) {
+            Some(known) => drop(answering.send(known)),
+            None => {
+                calls.made += 1;
+                calls.waiting.insert(calls.made, answering);
+                if matches!(request, Request::Submit(_, Submission::Record(_))) {
+                    self.unrecorded.send_modify(|it| _ = it.insert(calls.made));
+                }
+                let released = calls.leased.note(calls.made, &request);
+                if !released.is_empty() {
+                    let _ = calls.outbox.send((0, Request::Release(released)));
+                }
+                let _ = calls.outbox.send((calls.made, request));
+            }
         }
-        let _ = calls.outbox.send((calls.made, request));
         async {
             let Ok(answer) = answer.await else { return std::future::pending().await };
             answer
         }
+    }
+
+    fn take_answer(&self, number: u64, answer: Answer, is_leased: bool) {
+        self.unrecorded.send_if_modified(|it| it.remove(&number));
+        let calls = &mut *lock(&self.calls);
+        calls.leased.learn(number, is_leased.then_some(&answer));
+        calls.waiting.remove(&number).map(|caller| caller.send(answer));
     }
 
     /// Returns once the site has every change that has been sent so far.
@@ -106,9 +127,12 @@ pub async fn carry(folder: Arc<Folder>) {
     let take = |message| async move {
         match message {
             ToMount::Freed(freed) => folder.free(freed),
-            ToMount::Answer(number, answer) => {
-                proxy.unrecorded.send_if_modified(|it| it.remove(&number));
-                lock(&proxy.calls).waiting.remove(&number).map(|caller| caller.send(answer));
+            ToMount::Answer(number, answer) => proxy.take_answer(number, answer, false),
+            ToMount::Leased(number, answer) => proxy.take_answer(number, answer, true),
+            ToMount::Recall(Recall { number, subjects }) => {
+                let calls = &mut *lock(&proxy.calls);
+                calls.leased.recall(subjects);
+                let _ = calls.outbox.send((0, Request::Confirm(number)));
             }
         }
     };

@@ -2,7 +2,12 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex},
+    path::Path,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::Poll,
     time::Duration,
 };
 
@@ -38,7 +43,9 @@ pub type Arrival = Shared<BoxFuture<'static, Result<Bytes, Refusal>>>;
 pub struct File {
     pub path: RawPath,
     pub stamp: u64,
-    bytes: u64,
+    pub bytes: u64,
+    /// False while it has only been fetched ahead.
+    pub is_read: AtomicBool,
     extents: Mutex<HashMap<u64, Arc<OnceCell<Arc<Extent>>>>>,
 }
 
@@ -52,16 +59,57 @@ pub struct Progress {
 impl Running {
     pub async fn read(self: &Arc<Self>, read: BlockRead) -> Result<Bytes, Refusal> {
         let BlockRead { path, stamp, file_bytes: bytes, block } = read;
-        let new = || Arc::new(File { path: path.clone(), stamp, bytes, extents: <_>::default() });
-        let file = lock(&self.files).entry(path.clone()).or_insert_with(new).clone();
-        if (file.stamp, file.bytes) != (stamp, bytes) {
-            return Err(Refusal::Changed);
-        }
-        let (digest, extent) = self.digest(&file, block).await?;
+        let file = self.file(&path, stamp, bytes, true).ok_or(Refusal::Changed)?;
+        let (digest, extent) = {
+            // The rank's own question goes first.
+            let mut asking = Box::pin(self.digest(&file, block));
+            let known = futures::poll!(&mut asking);
+            self.read_ahead_in_software(&file, block);
+            if let Poll::Ready(known) = known { known? } else { asking.await? }
+        };
         let arrival = self.arrival(&file, block, digest, &extent);
         let is_read_elsewhere = lock(&self.links.demand).is_claimed(digest);
         self.read_ahead(&file, block, is_read_elsewhere);
         arrival.await
+    }
+
+    /// `None` if ranks have read another version.
+    pub fn file(&self, path: &Path, stamp: u64, bytes: u64, is_read: bool) -> Option<Arc<File>> {
+        let (path, mut files) = (RawPath::new(path), lock(&self.files));
+        let is_same = |file: &File| (file.stamp, file.bytes) == (stamp, bytes);
+        if files.get(&path).is_none_or(|file| !is_same(file) && !file.is_read.load(Relaxed)) {
+            let (is_read, extents) = Default::default();
+            files.insert(
+                path.clone(),
+                Arc::new(File { path: path.clone(), stamp, bytes, is_read, extents }),
+            );
+        }
+        let file = Some(&files[&path]).filter(|file| is_same(file))?;
+        file.is_read.fetch_or(is_read, Relaxed);
+        Some(file.clone())
+    }
+
+    /// Starts to fetch those of the blocks that nobody has asked for yet.
+    pub fn fetch_ahead(self: &Arc<Self>, file: Arc<File>, mut blocks: Vec<u64>) {
+        {
+            let mut all = lock(&self.progress);
+            let Progress { read, ahead } = all.entry(file.path.clone()).or_default();
+            let end = file.bytes.div_ceil(BLOCK_BYTES);
+            blocks.retain(|&it| it < end && !read.contains(it) && !ahead.contains(it));
+            blocks.iter().for_each(|&it| ahead.insert(it..it + 1));
+        }
+        if blocks.is_empty() {
+            return;
+        }
+        let base = self.clone();
+        self.spawn(async move {
+            for block in blocks {
+                let Ok((digest, extent)) = base.digest(&file, block).await else { return };
+                if !base.spool.has(Key::Original(digest)) {
+                    drop(base.arrival(&file, block, digest, &extent));
+                }
+            }
+        });
     }
 
     /// What another site asks for.
@@ -77,7 +125,7 @@ impl Running {
     /// vain. If another site reads the same, the whole file is probably wanted, and it runs further.
     fn read_ahead(self: &Arc<Self>, file: &Arc<File>, block: u64, is_read_elsewhere: bool) {
         let mut all = lock(&self.progress);
-        let Progress { read, ahead } = all.entry(file.path.clone()).or_default();
+        let read = &mut all.entry(file.path.clone()).or_default().read;
         if read.contains(block) {
             return;
         }
@@ -87,22 +135,13 @@ impl Running {
         let opening = if run > 0 && run == block { 4 } else { 0 };
         let window = opening + if is_read_elsewhere { run * 4 } else { run / 5 };
         let end = (block + 1 + window.min(MAX_BLOCKS_AHEAD)).min(file.bytes.div_ceil(BLOCK_BYTES));
-        let new = Vec::from_iter(
-            (block + 1..end).filter(|&it| !read.contains(it) && !ahead.contains(it)),
-        );
-        new.iter().for_each(|&it| ahead.insert(it..it + 1));
-        let (base, file) = (self.clone(), file.clone());
-        self.spawn(async move {
-            for block in new {
-                let (digest, extent) = base.digest(&file, block).await.ok()?;
-                if !base.spool.has(Key::Original(digest)) {
-                    drop(base.arrival(&file, block, digest, &extent));
-                }
-            }
+        drop(all);
+        self.fetch_ahead(file.clone(), (block + 1..end).collect());
+        if window > 0 {
             // So that the next extent's digests are here before they are needed.
-            (window > 0).then_some(())?;
-            base.digest(&file, end + window.min(EXTENT_BLOCKS)).await.ok()
-        });
+            let (base, file) = (self.clone(), file.clone());
+            self.spawn(async move { base.digest(&file, end + window.min(EXTENT_BLOCKS)).await });
+        }
     }
 
     /// The origin hashes the file again for every job, so no stale copy is ever used.
@@ -188,6 +227,11 @@ impl Running {
 }
 
 impl File {
+    /// Takes the first extent's digests, unless they are being asked for.
+    pub fn learn(&self, extent: Extent) {
+        let _ = lock(&self.extents).entry(0).or_default().set(Arc::new(extent));
+    }
+
     fn block(&self, block: u64, digest: Digest, extent: &Extent) -> CachedBlock {
         let (path, export) = (self.path.clone(), extent.export.clone());
         CachedBlock { path, file_bytes: self.bytes, block, digest, export }

@@ -8,7 +8,6 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -22,13 +21,10 @@ use gridspan_protocol::{
     gang::{BaseReader, BlockCall, GangCall},
 };
 use gridspan_transport::{Stream, rpc::Caller, wire};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::sync::oneshot;
 
 use super::super::{Services, SiteProxy};
-use crate::{lock, redial::Redial};
-
-/// The pause before the submitter's site is asked again.
-const PAUSE: Duration = Duration::from_millis(200);
+use crate::{lock, redial::Redial, retry::Backoff};
 
 /// The ways to everybody who may have a block.
 pub struct Links {
@@ -62,6 +58,7 @@ impl Links {
 
     /// Asks until the submitter's site answers, and tells `waiting` why each attempt has failed.
     pub async fn ask(&self, query: &Query, route: Route, waiting: impl Fn(&str)) -> Reply {
+        let mut backoff = Backoff::default();
         loop {
             let turn = self.turn.load(Relaxed);
             let reply = match self.origin_caller(turn, route) {
@@ -74,7 +71,7 @@ impl Links {
                 None => waiting(&format!("{} is out of reach", self.reader.folder.site)),
             }
             let _ = self.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
-            sleep(PAUSE).await;
+            backoff.pause().await;
         }
     }
 

@@ -3,13 +3,14 @@
 
 mod blocks;
 mod links;
+mod software;
 
 use std::{
     collections::{HashMap, HashSet},
     io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -35,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 use self::{
     blocks::{Arrival, File, Progress},
     links::Links,
+    software::Software,
 };
 use super::{Cache, SiteProxy, spool::Spool};
 use crate::{
@@ -79,6 +81,7 @@ struct Running {
     files: Files,
     progress: Mutex<HashMap<RawPath, Progress>>,
     arriving: Mutex<HashMap<Digest, Arrival>>,
+    software: Mutex<Software>,
     notes: Mutex<HashSet<String>>,
 }
 
@@ -104,6 +107,7 @@ pub fn start(proxy: &Arc<SiteProxy>, earlier: Option<&SiteProxy>) {
         files,
         progress: Mutex::default(),
         arriving: Mutex::default(),
+        software: Mutex::default(),
         notes: Mutex::default(),
     }));
 }
@@ -117,6 +121,12 @@ impl Base {
             Answer::Listing(all) => Ok(all.into_iter().filter(|(it, _)| is_name(it)).collect()),
             _ => Err(Refusal::Missing),
         }
+    }
+
+    /// This is a listing of a folder in an environment of installed software.
+    pub fn note_software(&self, folder: &Path, listing: &Listing) {
+        let Ok(base) = self.get() else { return };
+        base.spawn(base.clone().learn_software(folder.into(), listing.clone()));
     }
 
     /// Short at the file's end. This is for saving the job's changes, so it is no rank's reading:
@@ -145,7 +155,8 @@ impl Base {
         let base = &self.get()?;
         let mut pins: HashSet<_> =
             files.iter().map(|(it, file)| (RawPath::new(it), file.stamp)).collect();
-        pins.extend(lock(&self.files).values().map(|it| (it.path.clone(), it.stamp)));
+        let read = |it: &Arc<File>| it.is_read.load(Relaxed).then(|| (it.path.clone(), it.stamp));
+        pins.extend(lock(&self.files).values().filter_map(read));
         pins.retain(|(path, _)| !replaced.contains(path));
         let mut unchecked =
             HashSet::<RawPath>::from_iter(pins.iter().map(|(path, _)| path.clone()));

@@ -2,7 +2,8 @@
 //!
 //! A rank's `close` returns once its site has the change, and no link is crossed. Instead, every
 //! message to another site carries a vector clock, and that site answers no request about the
-//! folder until its mirror has caught up with the clock.
+//! folder until its mirror has caught up with the clock. Nodes answer by themselves only for what
+//! they have [`Leases`] on.
 
 mod blocks;
 mod mounts;
@@ -17,7 +18,7 @@ use std::{
     time::SystemTime,
 };
 
-use gridspan_folder::{Change, Clock, Freed, InodeId, Logged, Mirror, Tree};
+use gridspan_folder::{Change, Clock, Freed, InodeId, Leases, Logged, Mirror, Subject, Tree};
 use gridspan_model::{
     NodeId, Peer, Priority, Route,
     mpi::{Rank, Trigger},
@@ -75,6 +76,9 @@ struct State {
     /// This site's changes to each file, with their tickets, until the mirror shows them.
     pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
     mounts: BTreeMap<NodeId, UnboundedSender<ToMount>>,
+    leases: Leases<ToMount>,
+    /// All recalls up to this one have been confirmed.
+    confirmed: watch::Sender<u64>,
 }
 
 impl Folder {
@@ -84,9 +88,19 @@ impl Folder {
         let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
-        let (waiting, pending, mounts) = Default::default();
+        let (waiting, pending, mounts, leases, confirmed) = Default::default();
         let (mirror, to_send) = (mirror_of(launch, tree), Some(to_send));
-        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts };
+        let state = State {
+            mirror,
+            tickets: 0,
+            outbox,
+            to_send,
+            waiting,
+            pending,
+            mounts,
+            leases,
+            confirmed,
+        };
         Some(Self {
             site,
             state: Mutex::new(state),
@@ -104,6 +118,13 @@ impl Folder {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
     }
 
+    /// How many checkpoints of rank 0 this site's ranks may know of. A message from its site can
+    /// outrun the log.
+    pub fn points_heard_of(&self) -> u64 {
+        let is_behind = self.known.borrow().get(0) > self.applied.borrow().get(0);
+        self.state().mirror.points(0) + u64::from(is_behind)
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.state)
     }
@@ -118,6 +139,7 @@ impl Folder {
         {
             let logged = Logged { rank, time, change: change.clone() };
             state.pending.entry(inode).or_default().push_back((number, logged));
+            state.recall_for(change);
         }
         if submission.is_certain() {
             self.known.send_modify(|known| known.raise(self.site, number));
@@ -137,6 +159,12 @@ impl Folder {
             }
             FromSequencer::Applied { site, ticket, logged } => {
                 let inode = logged.as_ref().and_then(|it| it.change.touches().0);
+                // This site's changes to a file's contents were in every answer since they were made.
+                let is_previewed = |change: &&Change| {
+                    site == self.site && matches!(change.touches(), (_, None, None))
+                };
+                let change = logged.as_ref().map(|it| &it.change);
+                change.filter(|it| !is_previewed(it)).inspect(|it| state.recall_for(it));
                 if let Some(inode) = inode.filter(|_| site == self.site)
                     && let Some(pending) = state.pending.get_mut(&inode)
                     && pending.pop_front_if(|it| it.0 == ticket).is_some()
@@ -144,7 +172,16 @@ impl Folder {
                 {
                     state.pending.remove(&inode);
                 }
+                let listed = change.filter(|it| matches!(it, Change::Listed { .. })).cloned();
                 let freed = logged.map(|it| state.mirror.apply(it)).unwrap_or_default();
+                let tree = state.mirror.head();
+                if let Some(Change::Listed { folder, entries, .. }) = listed
+                    && proxy.launch.work.origin() != Some(proxy.me().site)
+                    && let Some(found) =
+                        tree.found(folder).filter(|_| proxy.is_software(tree, folder))
+                {
+                    proxy.base.note_software(&found.path, &entries);
+                }
                 state.free(proxy, freed);
                 self.known.send_modify(|known| known.raise(site, ticket));
                 drop(state);
@@ -155,6 +192,23 @@ impl Folder {
 }
 
 impl State {
+    fn tell(&mut self, node: NodeId, message: ToMount, leased: Vec<Subject>) {
+        self.leases.tell(node, message, leased);
+        self.transmit();
+    }
+
+    /// Comes before anybody can see the change.
+    fn recall_for(&mut self, change: &Change) {
+        self.leases.recall(self.mirror.head().subjects_of(change));
+        self.transmit();
+    }
+
+    fn transmit(&mut self) {
+        self.leases.transmit(|node, message| drop(self.mounts[&node].send(message)));
+        let now = self.leases.confirmed();
+        self.confirmed.send_if_modified(|confirmed| std::mem::replace(confirmed, now) != now);
+    }
+
     /// Tells the nodes of this site which of their bytes they may drop.
     fn free(&self, proxy: &SiteProxy, freed: Vec<Freed>) {
         let mut by_node = BTreeMap::<NodeId, Vec<Freed>>::new();
@@ -177,6 +231,13 @@ fn mirror_of(launch: &Launch, tree: Tree) -> Mirror {
 }
 
 impl SiteProxy {
+    /// Whether one of the user's folders holds installed software.
+    fn is_software(&self, tree: &Tree, folder: InodeId) -> bool {
+        let mut roots = self.launch.work.folder.iter().flat_map(|shared| &shared.software);
+        tree.found(folder).is_some_and(|it| roots.any(|root| it.path.starts_with(root)))
+            || tree.is_in_environment(folder)
+    }
+
     fn shared_folder(&self) -> io::Result<&Folder> {
         self.folder.as_ref().ok_or(io::ErrorKind::PermissionDenied.into())
     }

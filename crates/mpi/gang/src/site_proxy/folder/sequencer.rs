@@ -3,12 +3,14 @@
 //! nothing: to lose any site proxy restarts the job.
 
 use std::{
+    collections::{BTreeMap, HashMap},
     io,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use gridspan_folder::{Change, InodeId, Lock, Locks, Logged, Refusal};
+use futures::future::BoxFuture;
+use gridspan_folder::{Change, InodeId, Lock, Locks, Logged, Refusal, Tree};
 use gridspan_model::base;
 use gridspan_transport::Stream;
 use tokio::{
@@ -16,7 +18,10 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Folder, mounts::description};
+use super::{
+    Folder,
+    mounts::{STRETCHES_WITH_A_NAME, description},
+};
 use crate::{
     folder_protocol::{Answer, FromSequencer, Reply, Submission, Ticket, exchange},
     lock,
@@ -29,9 +34,14 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// Each site's gateway holds every extent, twice: this many take it about a gigabyte.
 const MAX_EXTENTS: usize = 1 << 22;
 
+/// Every checkpoint holds what has been listed, at about 200 bytes an entry.
+const MOST_LISTED_AHEAD: usize = 30_000;
+
 /// The log's streams to the sites, and the job's locks.
 pub struct Sequencer {
     order: Mutex<Order>,
+    /// Held for a folder while its listing is on its way.
+    listings: Mutex<HashMap<InodeId, Arc<tokio::sync::Mutex<()>>>>,
     unopened: Mutex<Vec<Option<UnboundedReceiver<FromSequencer>>>>,
 }
 
@@ -59,6 +69,7 @@ impl Sequencer {
         let order = Order { streams, locks: Locks::default(), queue: Vec::new(), uncounted: 0 };
         Self {
             order: Mutex::new(order),
+            listings: Mutex::default(),
             unopened: Mutex::new(unopened.into_iter().map(Some).collect()),
         }
     }
@@ -106,7 +117,9 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
                 change.into_iter().for_each(|it| turn.append(site, number, logged(it)));
                 let state = turn.folder.state();
                 let tree = state.mirror.head();
-                tree.inode(inode).map_or(Reply::Done, |it| description(tree, inode, it, 0, 2))
+                tree.inode(inode).map_or(Reply::Done, |it| {
+                    description(tree, inode, it, 0, STRETCHES_WITH_A_NAME)
+                })
             })
         }
         Submission::Packed { file_set, packed, is_last } => {
@@ -119,6 +132,9 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
 
 /// Puts the entries of one of the user's folders in the log, unless they are there.
 pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId) -> Answer {
+    let sequencer = proxy.folder.as_ref().and_then(|it| it.sequencer.as_ref());
+    let listing = lock(&sequencer.expect("only it lists").listings).entry(id).or_default().clone();
+    let _alone = listing.lock().await;
     let unlisted = {
         let state = Turn::take(proxy).folder.state();
         let tree = state.mirror.head();
@@ -134,7 +150,26 @@ pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId) -> Answer {
     changes
         .into_iter()
         .for_each(|change| turn.append(0, 0, Some(Logged { rank: 0, time: 0, change })));
+    list_ahead(proxy, turn.folder.state().mirror.head(), id);
     Ok(Reply::Done)
+}
+
+/// Installed software is listed as a whole, unless the ranks are all at the user's site. Other folders
+/// are not, since the user may change what ranks have yet to look at.
+fn list_ahead(proxy: &Arc<SiteProxy>, tree: &Tree, folder: InodeId) {
+    let origin = proxy.launch.work.origin();
+    let is_far = proxy.launch.parts.iter().any(|part| Some(part.gateway.site) != origin);
+    if is_far && tree.listed_count() < MOST_LISTED_AHEAD && proxy.is_software(tree, folder) {
+        for &id in tree.entries(folder).into_iter().flat_map(BTreeMap::values) {
+            if tree.entries(id) == Err(Refusal::Unlisted(id)) {
+                proxy.spawn(list_boxed(proxy.clone(), id));
+            }
+        }
+    }
+}
+
+fn list_boxed(proxy: Arc<SiteProxy>, id: InodeId) -> BoxFuture<'static, Answer> {
+    Box::pin(async move { list(&proxy, id).await })
 }
 
 async fn end_wait(proxy: Arc<SiteProxy>, site: u16, ticket: u64) {

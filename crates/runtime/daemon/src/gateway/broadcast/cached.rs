@@ -5,18 +5,19 @@ use std::{io, sync::Arc};
 
 use futures::FutureExt;
 use gridspan_blob::Blob;
-use gridspan_model::{Digest, FileId, JobId, Priority, Rate, job::Origin};
+use gridspan_model::{Digest, FileId, JobId, Priority, job::Origin};
 use gridspan_protocol::{cache::Terms, call::Call};
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::heartbeat;
 use tokio::time::timeout;
 
 use super::{Context, GatewayJob, empty_copy, join, origin};
-use crate::{backoff::Backoff, calls, gateway::cache::FileCache, transfer::INTRA_SITE_STALL};
-
-/// A file that is probably cached waits for its digest as long as the origin would take at this
-/// rate.
-const SLOW_DISK: Rate = Rate { bytes_per_second: 50e6 };
+use crate::{
+    calls,
+    gateway::cache::{FileCache, SLOW_DISK},
+    retry::retry,
+    transfer::INTRA_SITE_STALL,
+};
 
 /// Goes on serving other sites once the file is whole. Ends only if it can never be had.
 ///
@@ -55,7 +56,7 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
         let (terms, file) = (identity.clone().await.1, whole(job, file_id).await);
         let (context, cache) = (context.clone(), cache.clone());
         // It may outlast the job.
-        tokio::spawn(async move { cache.keep(&context, &file, terms).await });
+        tokio::spawn(async move { cache.keep(&context, file, terms).await });
         std::future::pending().await
     };
     tokio::select! {
@@ -80,19 +81,15 @@ async fn identify(context: &Context, job: &GatewayJob, file: FileId) -> (Digest,
         Origin::Uploaded(blob) => return (blob.digest, None),
         Origin::Exported(exported) => exported.site,
     };
-    let mut backoff = Backoff::default();
-    loop {
-        let asking = async {
-            let leader = context.leader_of(site).ok_or(io::ErrorKind::NotFound)?;
-            let call = Call::FileDigest { job: job.id, file };
-            let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
-            heartbeat::listen(&mut stream.await?).await
-        };
-        if let io::Result::Ok(Some((digest, terms))) = asking.await {
-            return (digest, Some(terms));
-        }
-        backoff.pause().await;
-    }
+    let (digest, terms) = retry(|| async {
+        let leader = context.leader_of(site).ok_or(io::ErrorKind::NotFound)?;
+        let call = Call::FileDigest { job: job.id, file };
+        let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
+        let found: Option<_> = heartbeat::listen(&mut stream.await?).await?;
+        io::Result::Ok(found.ok_or(io::ErrorKind::NotFound)?)
+    })
+    .await;
+    (digest, Some(terms))
 }
 
 /// Answers [`Call::FileDigest`] once the file has been read. `None` if this gateway does not lead

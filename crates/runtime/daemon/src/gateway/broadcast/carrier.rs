@@ -2,7 +2,7 @@
 //!
 //! It decides nothing. It brings in the blocks that the leader asks for on its rail, and keeps them,
 //! so that other sites can have them without loading the leader. What it is asked for and lacks, it
-//! gets from the leader.
+//! gets from the leader, or from the export if the file lies at this site.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -18,14 +18,19 @@ use gridspan_protocol::{
     get::Get,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_transport::wire;
-use tokio::{io::AsyncReadExt, sync::OnceCell};
+use gridspan_transport::{Stream, wire};
+use tokio::{
+    io::{AsyncReadExt, WriteHalf},
+    sync::OnceCell,
+};
 
 use super::{Context, SharedFile, create};
 use crate::{
     calls,
     download::{Download, Providers, Stop},
+    gateway::exports,
     get::Answer,
+    reading::out_of_reach,
     transfer::{INTER_SITE_STALL, within},
 };
 
@@ -35,10 +40,12 @@ type Key = (Peer, JobId, FileId);
 #[derive(Default)]
 pub struct Carried(Mutex<HashMap<Key, Arc<OnceCell<SharedFile>>>>);
 
-struct FromLeader<'a> {
+struct CarrierProviders<'a> {
     context: &'a Context,
     leader: Peer,
-    download: &'a Download,
+    copy: &'a SharedFile,
+    /// Takes the checksum of each block that is read from the export, for the leader to compare.
+    to_leader: &'a tokio::sync::Mutex<WriteHalf<Stream>>,
 }
 
 /// This gateway's copy, which the first request begins.
@@ -63,15 +70,18 @@ async fn begin(context: &Arc<Context>, key: Key) -> io::Result<SharedFile> {
     let carriage: Carriage = within(INTER_SITE_STALL, wire::read(&mut stream)).await?;
     let download = Download::new(job, file, create(context, carriage.blocks).await?);
     download.assume_whole(Holder::Leader);
+    download.assume_whole(Holder::Source);
     let copy = SharedFile { download: download.clone(), carriage: Arc::new(carriage) };
-    let context = context.clone();
+    let (context, carried) = (context.clone(), copy.clone());
     tokio::spawn(async move {
-        let providers = FromLeader { context: &context, leader, download: &download };
+        let (mut from_leader, to_leader) = tokio::io::split(stream);
+        let to_leader = &to_leader.into();
+        let providers = CarrierProviders { context: &context, leader, copy: &carried, to_leader };
         tokio::select! {
             Stop::Disk(error) = download.run(&providers) => {
                 tracing::warn!(%job, %error, "cannot carry a file for the leader");
             }
-            _ = stream.read_u8() => {}
+            _ = from_leader.read_u8() => {}
             () = context.deposed(leader) => {}
         }
         context.carried.0.lock().unwrap().remove(&key);
@@ -94,13 +104,35 @@ pub async fn bring(context: &Context, copy: &SharedFile, get: &Get, from: Peer) 
     Ok(())
 }
 
-impl Providers for FromLeader<'_> {
+impl Providers for CarrierProviders<'_> {
     fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        [(Holder::Leader.into(), Expectation::SOURCE)].into()
+        // The leader's interface is the site's busiest, so it only stands in for the export.
+        let is_last_resort = self.copy.carriage.source.is_some();
+        let leader = (Holder::Leader.into(), Expectation { is_last_resort, ..Expectation::SOURCE });
+        let source = is_last_resort.then(|| (Holder::Source.into(), Expectation::SOURCE));
+        source.into_iter().chain([leader]).collect()
     }
 
-    async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {
-        let get = self.download.request(block, None);
-        self.context.connections.get_all(Machine::Gateway(self.leader), Priority::Urgent, get).await
+    async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {
+        let Self { context, leader, copy, to_leader } = *self;
+        let get = copy.download.request(block, None);
+        match copy.carriage.source.as_ref().filter(|_| provider.holder == Holder::Source) {
+            // The leader may have read the whole file before it changed, so no fault here is fatal.
+            Some(source) => {
+                match exports::read(context, &source.with_range(get.range.clone())).await {
+                    Ok((bytes, _)) => {
+                        let read = (get.range, crc32fast::hash(&bytes));
+                        let told = wire::write(&mut *to_leader.lock().await, &read).await;
+                        told.map(|()| bytes).map_err(|error| out_of_reach(&source.file, error))
+                    }
+                    Err(SourceFault::Fatal(why) | SourceFault::OutOfReach(why)) => {
+                        Err(SourceFault::OutOfReach(why))
+                    }
+                }
+            }
+            None => {
+                context.connections.get_all(Machine::Gateway(leader), Priority::Urgent, get).await
+            }
+        }
     }
 }

@@ -8,8 +8,9 @@ mod serve;
 mod source;
 mod tiles;
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc};
 
+use futures::TryFutureExt;
 use gridspan_blob::{Blob, Medium};
 use gridspan_fetch::Holder;
 use gridspan_model::{
@@ -19,7 +20,6 @@ use gridspan_model::{
 };
 use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
-use tokio::time::sleep;
 
 pub use self::{
     cached::{digest_here, run},
@@ -31,11 +31,9 @@ use self::{providers::LeaderProviders, tiles::Array};
 use super::{Context, job::GatewayJob, notification::Notification};
 use crate::{
     download::{Download, Providers, Stop},
+    retry::retry,
     tasks::SMALL_BYTES,
 };
-
-/// The pause before a full disk is tried again.
-const RETRY: Duration = Duration::from_secs(1);
 
 /// A gateway's copy of one of a job's files.
 #[derive(Clone)]
@@ -86,7 +84,8 @@ async fn join(
         let blob = create_when_possible(context, job, file_id, Array::blocks(tiling)).await;
         let download = Download::new(job.id, file_id, blob);
         download.assume_whole(Holder::Source);
-        array = Some(Array { context, job, tiling, download, terms: <_>::default() });
+        let (terms, cutting) = Default::default();
+        array = Some(Array { context, job, tiling, download, terms, cutting });
     }
     // Sites pass a whole file on to each other. Tiles go to one site each, by every route.
     let route = if tiling.is_some() { Route::Any } else { Route::Direct };
@@ -94,6 +93,7 @@ async fn join(
         blocks: blob.blocks(),
         sites: allowed_sites(&job.work, file_id),
         route: job.manifest.access.route(route),
+        source: source::for_any_gateway(context, job, file_id).filter(|_| tiling.is_none()),
     };
     let download = Download::new(job.id, file_id, blob);
     let _closer = download.closed.clone().drop_guard();
@@ -133,16 +133,20 @@ async fn keep_fetching(
     download: &Download,
     providers: &impl Providers,
 ) -> SourceFault {
-    loop {
+    retry(|| async {
         match download.run(providers).await {
-            Stop::Fatal(why) => return SourceFault::Fatal(why),
+            Stop::Fatal(why) => Ok(SourceFault::Fatal(why)),
             // A block that was read again, after rot, is not what it was.
             Stop::Disk(error) if error.kind() == io::ErrorKind::InvalidData => {
-                return changed_unseen(job, download.file);
+                Ok(changed_unseen(job, download.file))
             }
-            Stop::Disk(error) => wait_for_room(context, job, download.file, error).await,
+            Stop::Disk(error) => {
+                report_no_room(context, job, download.file, &error);
+                Err(error)
+            }
         }
-    }
+    })
+    .await
 }
 
 async fn create_when_possible(
@@ -151,12 +155,8 @@ async fn create_when_possible(
     file: FileId,
     blocks: Blocks,
 ) -> Arc<Blob> {
-    loop {
-        match create(context, blocks).await {
-            Ok(blob) => return blob,
-            Err(error) => wait_for_room(context, job, file, error).await,
-        }
-    }
+    retry(|| create(context, blocks).inspect_err(|error| report_no_room(context, job, file, error)))
+        .await
 }
 
 async fn empty_copy(context: &Context, job: &GatewayJob, file: FileId) -> io::Result<Arc<Blob>> {
@@ -169,10 +169,9 @@ async fn create(context: &Context, blocks: Blocks) -> io::Result<Arc<Blob>> {
     context.store.create(blocks, medium).await
 }
 
-async fn wait_for_room(context: &Context, job: &GatewayJob, file: FileId, error: io::Error) {
+fn report_no_room(context: &Context, job: &GatewayJob, file: FileId, error: &io::Error) {
     let (me, name) = (context.fabric.peer(), &job.work.file(file).name);
     report_obstacle(context, job, format!("{me} has no room for `{name}`: {error}"));
-    sleep(RETRY).await;
 }
 
 fn report_obstacle(context: &Context, job: &GatewayJob, why: String) {

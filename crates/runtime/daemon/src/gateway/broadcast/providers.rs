@@ -19,20 +19,18 @@ use gridspan_protocol::{
     call::{Call, Machine},
 };
 use gridspan_scheduler::gateway::SourceFault;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Array, Context, GatewayJob, SharedFile, origin, report_obstacle, source};
 use crate::{
     calls,
     download::Providers,
     get::{Answer, out_of_reach},
+    retry::retry,
 };
 
 /// With no block for this long, the job says what it is waiting for.
 const LONG_STARVED: Duration = Duration::from_secs(5);
-
-/// The pause before a site is asked again what it holds.
-const PAUSE: Duration = Duration::from_millis(100);
 
 /// The file's source, the other sites, and hosts that kept blocks from an earlier leader.
 pub struct LeaderProviders<'a> {
@@ -105,22 +103,22 @@ impl<'a> LeaderProviders<'a> {
     async fn follow(&self, site: Site) {
         let (download, holder) = (&self.file.download, Holder::Site(site));
         let call = Call::Holdings { job: download.job, file: download.file, host: None };
-        loop {
-            if let Some(leader) = self.context.leader_of(site) {
-                let following = async {
-                    let fabric = &self.context.fabric;
-                    let stream = calls::call_member(fabric, leader, Priority::Interactive, &call);
-                    download.follow(&mut stream.await?, holder).await?;
-                    std::future::pending::<io::Result<()>>().await
-                };
-                tokio::select! {
-                    Err(error) = following => tracing::debug!(%site, %error, "its holdings are unknown"),
-                    () = self.context.deposed(leader) => {}
-                }
-                download.tell(|fetcher, _| fetcher.forget(holder));
+        retry(|| async {
+            let leader = self.context.leader_of(site).ok_or(())?;
+            let following = async {
+                let fabric = &self.context.fabric;
+                let stream = calls::call_member(fabric, leader, Priority::Interactive, &call);
+                download.follow(&mut stream.await?, holder).await?;
+                std::future::pending::<io::Result<()>>().await
+            };
+            tokio::select! {
+                Err(error) = following => tracing::debug!(%site, %error, "its holdings are unknown"),
+                () = self.context.deposed(leader) => {}
             }
-            sleep(PAUSE).await;
-        }
+            download.tell(|fetcher, _| fetcher.forget(holder));
+            Err(())
+        })
+        .await
     }
 
     /// The gateways of this site and of the other that serve a rail. With one rail, the leaders.
@@ -155,7 +153,7 @@ impl Providers for LeaderProviders<'_> {
         let length = get.range.end - get.range.start;
         let bytes = match provider.holder {
             Holder::Source => match self.array {
-                Some(array) => array.tile(block).await,
+                Some(array) => array.tile(block, download).await,
                 None => source::get(context, job, download.file, get.range, &self.terms).await?,
             },
             Holder::Host(address) => {
@@ -171,6 +169,7 @@ impl Providers for LeaderProviders<'_> {
                 let stream = context.fabric.open(to, Priority::Urgent, carriage.route);
                 let bytes = Answer::ask(stream, get).await?.take(length).await?;
                 context.metrics.imported_bytes.inc_by(length);
+                context.meter.count_wide_area(job.id, length);
                 bytes
             }
             Holder::Leader => unreachable!("this is the leader"),

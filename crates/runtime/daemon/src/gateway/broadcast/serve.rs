@@ -9,6 +9,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncReadExt;
 
 use super::{Context, GatewayJob, SharedFile, carrier};
+use crate::gateway::notification::Notification;
 use crate::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 
 /// Waits, since a caller may have heard of the job before this gateway has.
@@ -72,7 +73,18 @@ pub async fn serve_carrier(
 ) -> io::Result<()> {
     let copy = find_file(find_job(context, job).await?, file).await?;
     wire::write(&mut stream, &*copy.carriage).await?;
-    copy.download.closed.run_until_cancelled(stream.read_u8()).await;
+    // The carrier tells of each block that it reads from the export itself.
+    let checking = async {
+        while let Ok((range, checksum)) = wire::read(&mut stream).await {
+            let noted = context
+                .job(job)
+                .and_then(|job| Some(job.exported.get(&file)?.note(range, checksum)));
+            if let Some(Err(fault)) = noted {
+                let _ = context.notifications.send(Notification::BroadcastFailed(job, fault)).await;
+            }
+        }
+    };
+    copy.download.closed.run_until_cancelled(checking).await;
     Ok(())
 }
 

@@ -7,8 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use gridspan_model::{
-    Digest, FileId, JobId, Priority, Route,
+    Digest, FileId, JobId, Priority,
     job::{ChunkLocation, Origin},
 };
 use gridspan_protocol::{cache::Terms, call::Read, request::Request};
@@ -20,9 +21,11 @@ use crate::{
     blob_store,
     download::Download,
     gateway::{relay, verification},
-    get::Answer,
     tasks::blocking,
 };
+
+/// A read waits its turn for the disk's threads, which are busy with the blocks that others ask for.
+pub const CONCURRENT_READS: usize = 8;
 
 /// Reads the whole file, so that the job no longer depends on it, and works out its digest. Other
 /// sites and hosts are served once `publish` has been called, and what they ask for is read first.
@@ -62,8 +65,9 @@ pub async fn read(
 /// Hashes the blocks in order, as they arrive.
 async fn digest_of(download: &Download) -> Digest {
     let mut hasher = Box::new(blake3::Hasher::new());
-    for block in download.blob.blocks().all() {
-        let bytes = download.read(block).await;
+    let reads = stream::iter(download.blob.blocks().all()).map(|block| download.read(block));
+    let mut reads = reads.buffered(CONCURRENT_READS);
+    while let Some(bytes) = reads.next().await {
         hasher = blocking(move || {
             hasher.update(&bytes);
             hasher
@@ -79,6 +83,16 @@ async fn record_digest(context: Arc<Context>, job: JobId, file: FileId, digest: 
     relay::record(&context, Request::FileRead(job, file, digest)).await;
 }
 
+/// The whole of the file in this site's export, if its stamp shows that all who read it get the same
+/// bytes.
+pub fn for_any_gateway(context: &Context, job: &GatewayJob, file: FileId) -> Option<Read> {
+    let Origin::Exported(file) = job.work.file(file).origin.clone() else { return None };
+    (file.site == context.fabric.peer().site && !job.work.needs.verifies_input).then(|| Read {
+        chunk: ChunkLocation { range: 0..file.bytes, file, header_bytes: 0 },
+        access: job.manifest.access.clone(),
+    })
+}
+
 /// One range of the file. An export's `terms` are noted.
 pub async fn get(
     context: &Context,
@@ -87,20 +101,9 @@ pub async fn get(
     range: Range<u64>,
     terms: &OnceLock<Terms>,
 ) -> Result<Bytes, SourceFault> {
-    let (fabric, named, length) = (&context.fabric, job.work.file(file), range.end - range.start);
+    let (fabric, named) = (&context.fabric, job.work.file(file));
     let outcome = match named.origin.clone() {
-        // The gateway asks itself, and so finds a host that sees the file as it does for a chunk.
-        Origin::Exported(file) => {
-            let chunk = ChunkLocation { file, header_bytes: 0, range };
-            let request = Read { chunk, access: job.manifest.access.clone() };
-            let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
-            let reading = async {
-                let mut answer = Answer::ask(stream, request.into()).await?;
-                answer.terms().inspect(|&found| _ = terms.get_or_init(|| found.clone()));
-                answer.take(length).await
-            };
-            reading.await
-        }
+        Origin::Exported(_) => job.exported[&file].read(context, job, range, terms).await,
         Origin::Uploaded(blob) => {
             let (replicas, mut bytes) = (Vec::from_iter(fabric.config().replicas()), Vec::new());
             let mut saved =

@@ -9,21 +9,25 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
 use gridspan_fetch::{Expectation, Fetcher, Holder, Provider};
 use gridspan_model::{
     Chunk, FileId, Time,
     blocks::{Block, Blocks},
-    job::{Boxes, Crop, Tiling},
+    job::{Boxes, Crop, Row, Tiling},
 };
 use gridspan_protocol::cache::Terms;
 use gridspan_scheduler::gateway::SourceFault;
 
-use super::{Context, GatewayJob, source};
+use super::{
+    Context, GatewayJob,
+    source::{self, CONCURRENT_READS},
+};
 use crate::download::{Download, Providers};
 
-/// A block is read whole for each tile that has a row in it, so they are as small as a fetcher allows.
-const ARRAY_BLOCKS: u64 = 16_384;
-const LEAST_BLOCK_BYTES: u64 = 64 << 10;
+/// A block of the array is read whole, and holds rows of many tiles. So tiles are cut in groups of
+/// this size, for which each block is read once.
+const GROUP_BYTES: u64 = 16 << 20;
 
 /// A cropped file as the user has it, row by row. Only its source gives its blocks.
 pub struct Array<'a> {
@@ -32,33 +36,61 @@ pub struct Array<'a> {
     pub tiling: &'a Tiling,
     pub download: Arc<Download>,
     pub terms: OnceLock<Terms>,
+    /// Held while a group of tiles is cut, which bounds the memory.
+    pub cutting: tokio::sync::Mutex<()>,
 }
 
 impl Array<'_> {
     pub fn blocks(tiling: &Tiling) -> Blocks {
-        Blocks::new(tiling.bytes(), tiling.bytes().div_ceil(ARRAY_BLOCKS).max(LEAST_BLOCK_BYTES))
+        Blocks::new(tiling.bytes(), tiling.tile_bytes())
     }
 
-    pub async fn tile(&self, tile: Block) -> Bytes {
+    /// Cuts a tile. The others of its group are put straight among the `tiles`.
+    pub async fn tile(&self, tile: Block, tiles: &Download) -> Bytes {
+        let group = self.tiling.group_of(tile as u64, GROUP_BYTES / self.tiling.tile_bytes());
+        if group.end - group.start == 1 {
+            return self.cut(&[tile]).await.remove(0).into();
+        }
+        let _alone = self.cutting.lock().await;
+        if let Ok(bytes) = tiles.blob.read(tile).await {
+            return bytes;
+        }
+        let others = group.map(|it| it as Block).filter(|&it| it != tile && !tiles.blob.has(it));
+        let wanted = Vec::from_iter(others.chain([tile]));
+        let mut cut = self.cut(&wanted).await;
+        let own = cut.pop().expect("it is the last");
+        // One that the disk refuses is cut again when it is asked for, and the refusal is then reported.
+        let keeping = wanted.iter().zip(cut).map(|(&it, bytes)| tiles.keep(None, it, bytes.into()));
+        join_all(keeping).await;
+        own.into()
+    }
+
+    async fn cut(&self, tiles: &[Block]) -> Vec<Vec<u8>> {
         let (tiling, blocks) = (self.tiling, self.download.blob.blocks());
-        let mut bytes = vec![0; tiling.tile_bytes() as usize];
-        let mut latest: Option<(Block, Bytes)> = None;
-        for row in tiling.rows_of(tile as u64) {
-            let wanted = row.from..row.from + row.bytes;
-            for block in blocks.covering(&wanted).expect("a tile's rows are in its array") {
-                let held = match latest.take().filter(|(number, _)| *number == block) {
-                    Some((_, held)) => held,
-                    None => self.download.read_first(block).await,
-                };
-                let start = blocks.range(block).start;
-                let part = wanted.start.max(start)..wanted.end.min(start + held.len() as u64);
-                let from = &held[(part.start - start) as usize..(part.end - start) as usize];
-                bytes[(row.to + part.start - row.from) as usize..][..from.len()]
-                    .copy_from_slice(from);
-                latest = Some((block, held));
+        let mut rows_by_block = BTreeMap::<Block, Vec<(usize, Row)>>::new();
+        for (place, &tile) in tiles.iter().enumerate() {
+            for row in tiling.rows_of(tile as u64) {
+                let covering = blocks.covering(&(row.from..row.from + row.bytes));
+                for block in covering.expect("a tile's rows are in its array") {
+                    rows_by_block.entry(block).or_default().push((place, row));
+                }
             }
         }
-        bytes.into()
+        let mut cut = vec![vec![0; tiling.tile_bytes() as usize]; tiles.len()];
+        let read =
+            |(block, rows)| async move { (block, rows, self.download.read_first(block).await) };
+        let mut reads = stream::iter(rows_by_block).map(read).buffer_unordered(CONCURRENT_READS);
+        while let Some((block, rows, held)) = reads.next().await {
+            let start = blocks.range(block).start;
+            for (place, row) in rows {
+                let part =
+                    row.from.max(start)..(row.from + row.bytes).min(start + held.len() as u64);
+                let from = &held[(part.start - start) as usize..(part.end - start) as usize];
+                cut[place][(row.to + part.start - row.from) as usize..][..from.len()]
+                    .copy_from_slice(from);
+            }
+        }
+        cut
     }
 }
 

@@ -17,12 +17,12 @@ use gridspan_model::{
     base::{BLOCK_BYTES, block_range},
 };
 use gridspan_protocol::cache::{
-    Dataset, DatasetId, Export, FileKey, Host, Key, Kind, Put, Request,
+    Dataset, DatasetId, Export, FileKey, Host, Key, Kind, Put, Selection,
 };
 use gridspan_scheduler::{cache::Directory, gateway::SourceFault};
 use tokio::{sync::OnceCell, time::timeout};
 
-use super::{Context, InUse, PATIENCE, ask, ask_each, chunks, get, hosts, keep_later};
+use super::{Context, InUse, PATIENCE, claim, get, keep_later, list_all};
 
 /// One gang's view of the cache.
 pub struct BlockCache {
@@ -34,7 +34,6 @@ pub struct BlockCache {
     listed: OnceCell<Mutex<Listed>>,
 }
 
-#[derive(Default)]
 struct Listed {
     entries: BTreeMap<Key, (Host, Digest)>,
     directory: Directory,
@@ -65,17 +64,12 @@ impl BlockCache {
     /// A site does not cache its own files.
     async fn listed(&self) -> &Mutex<Listed> {
         let list = async || {
-            let (context, mut listed) = (&*self.context, Listed::default());
-            let is_remote = self.origin != context.fabric.peer().site;
-            let list = |host| chunks::list(context, host, Some(vec![self.file_key]));
-            let hosts = if is_remote { hosts(context) } else { Vec::new() };
-            for (host, (room, entries)) in ask_each(hosts, PATIENCE, list).await {
-                listed.directory.add_host(host, room, BTreeMap::new());
-                listed
-                    .entries
-                    .extend(entries.into_iter().map(|(key, it)| (key, (host, it.digest))));
-            }
-            Mutex::new(listed)
+            let (directory, entries) = match self.origin == self.context.fabric.peer().site {
+                true => Default::default(),
+                false => list_all(&self.context, Selection::Files(vec![self.file_key])).await,
+            };
+            let entries = entries.into_iter().map(|(host, it)| (it.key, (host, it.version.digest)));
+            Mutex::new(Listed { entries: entries.collect(), directory, in_use: HashMap::new() })
         };
         self.listed.get_or_init(list).await
     }
@@ -126,7 +120,7 @@ impl Cache for BlockCache {
                 (host, is_first.then(|| Dataset::clone(&in_use.dataset)))
             };
             if let Some(dataset) = first_use {
-                let _ = ask::<()>(&self.context, host, Request::Use(dataset, Vec::new())).await;
+                let _ = claim(&self.context, host, &dataset, Vec::new()).await;
             }
             let loaded = timeout(PATIENCE, self.load(host, block)).await;
             if loaded.is_err() {
@@ -152,9 +146,7 @@ impl Cache for BlockCache {
         let export =
             block.export.clone().map(|folder| Arc::new(Export { site: self.origin, folder }));
         let put = Put { key, bytes: length, stamp: None, export, placement };
-        keep_later(&self.context, put, async move |mut sink| {
-            sink.append(&bytes).await?;
-            sink.finish().await
-        });
+        let store = self.context.store.clone();
+        keep_later(&self.context, put, async move { store.insert(bytes).await });
     }
 }

@@ -12,8 +12,8 @@ use std::{
 use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Priority, Route, Site, User, job::Survey};
 use gridspan_protocol::{
     cache::{
-        CachedChunk, Dataset, DatasetId, FileKey, Host, Key, Kind, LEAST_BYTES, Placement, Put,
-        Request, Room, Terms, Version,
+        Change, Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Listed, Listing, Placement, Put,
+        Request, Room, Selection, Terms, Version,
     },
     call::Read,
 };
@@ -21,13 +21,13 @@ use gridspan_scheduler::{
     cache::{Directory, Lookup},
     gateway::SourceFault,
 };
-use gridspan_transport::wire;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, InUse, PATIENCE, ask, ask_each, call, check, copies, hosts};
+use super::{
+    CHANGES_A_MESSAGE, Context, InUse, PATIENCE, ask, ask_each, check, claim, copies, hosts, list,
+};
 use crate::{
-    cache::{ENTRIES_A_MESSAGE, receive_list},
     gateway::manifest::ManifestReader,
     reading,
     transfer::{INTRA_SITE_STALL, within},
@@ -48,7 +48,7 @@ pub struct SurveyCache {
     size: (u64, u64),
     /// The chunks in other sites' files.
     foreign: ChunkSet,
-    /// False if all the chunks are this site's own, or are tiny.
+    /// False if all the chunks are this site's own or are tiny, or if any is of a saved result.
     is_cacheable: bool,
     in_use: OnceLock<InUse>,
     directory: Arc<Mutex<Directory>>,
@@ -61,7 +61,18 @@ pub struct SurveyCache {
 struct Originals {
     in_use: Vec<InUse>,
     /// Each becomes this survey's once it has been confirmed.
-    members: BTreeMap<Chunk, CachedChunk>,
+    members: BTreeMap<Chunk, Listed>,
+}
+
+/// What one host has of the survey.
+#[derive(Default)]
+struct Holding {
+    room: Room,
+    versions: BTreeMap<Chunk, Version>,
+    keys: Vec<(Key, Chunk)>,
+    /// A chunk that was asked for twice may have been kept twice. The second copy would take up room,
+    /// and stay stale when the first is replaced.
+    duplicates: Vec<Change>,
 }
 
 /// A cached chunk that the site which exports it has just confirmed.
@@ -92,9 +103,8 @@ impl SurveyCache {
             id,
             site: context.fabric.peer().site,
             user,
-            is_cacheable: remote
-                .into_iter()
-                .any(|it| it.bytes >= it.chunks.saturating_mul(LEAST_BYTES)),
+            is_cacheable: survey.saved.is_empty()
+                && remote.into_iter().any(|it| it.bytes >= it.chunks.saturating_mul(LEAST_BYTES)),
             in_use: OnceLock::new(),
             directory: context.cache.new_directory(id),
             listed: CancellationToken::new(),
@@ -169,48 +179,35 @@ impl SurveyCache {
         if hosts.is_empty() {
             return Ok(());
         }
-        let (name, files) = describe(context, manifest).await?;
+        let (name, selection) = describe(context, manifest).await?;
         let dataset =
             Dataset { id: self.id, kind: Kind::Survey, size: self.size, name, user: self.user };
         let in_use = self.in_use.get_or_init(|| context.cache.start_using(dataset));
-        let listings = ask_each(hosts, time, |host| list(context, host, files.clone())).await;
+        let ask = |host| list(context, host, Vec::new(), selection.clone());
         let (mut entries, mut found) = (BTreeMap::new(), BTreeMap::new());
-        // A chunk that was asked for twice may have been kept twice. The second copy would take up
-        // room, and stay stale when the first is replaced.
-        let mut duplicates: BTreeMap<Host, Vec<Key>> = BTreeMap::new();
-        for (host, (room, listed)) in listings {
-            for (key, version) in listed {
+        for (host, Listing { room, entries: listed, .. }) in ask_each(hosts, time, ask).await {
+            let mut holding = Holding { room, ..Holding::default() };
+            for Listed { key, version, .. } in listed {
                 if entries.entry(key).or_insert((host, version)).0 != host {
-                    duplicates.entry(host).or_default().push(key);
+                    holding.duplicates.push(Change::Remove(key));
                 }
             }
-            found.insert(host, (room, BTreeMap::new(), Vec::new()));
+            found.insert(host, holding);
         }
         let pages = manifest.table(&context.fabric).await?.pages();
         for place in pages.iter().filter(|_| !entries.is_empty()) {
             let page = manifest.page(&context.fabric, place).await?;
             for (chunk, key) in place.chunks.clone().zip(page.chunks().map(|it| Key::of(&it))) {
                 let Some(&(host, version)) = entries.get(&key) else { continue };
-                let (_, versions, keys) = found.get_mut(&host).expect("it has listed this entry");
-                versions.insert(chunk, version);
-                keys.push((key, chunk));
+                let holding = found.get_mut(&host).expect("it has listed this entry");
+                holding.versions.insert(chunk, version);
+                holding.keys.push((key, chunk));
             }
         }
-        let has_keys = |host: &Host| !found[host].2.is_empty() || duplicates.contains_key(host);
-        let claim = |host| {
-            let (duplicates, keys) =
-                (duplicates.get(&host).map_or(&[][..], Vec::as_slice), &found[&host].2);
-            async move {
-                for some in duplicates.chunks(ENTRIES_A_MESSAGE) {
-                    ask::<()>(context, host, Request::Remove(some.to_vec())).await?;
-                }
-                claim(context, host, &in_use.dataset, keys).await
-            }
-        };
-        let holders = found.keys().copied().filter(has_keys).collect();
-        let rooms = BTreeMap::from_iter(ask_each(holders, time, claim).await);
-        let hosts = found.keys().copied().collect();
-        for (host, (room, versions, _)) in found {
+        let hosts = Vec::from_iter(found.keys().copied());
+        let claim = |host| found[&host].claim(context, host, &in_use.dataset);
+        let rooms = BTreeMap::from_iter(ask_each(hosts.clone(), time, claim).await);
+        for (host, Holding { room, versions, .. }) in found {
             let room = rooms.get(&host).copied().unwrap_or(room);
             self.directory.lock().unwrap().add_host(host, room, versions);
         }
@@ -234,15 +231,14 @@ impl SurveyCache {
         }
         let in_use = originals.iter().map(|it| context.cache.start_using(it.clone()));
         self.originals.lock().unwrap().in_use.extend(in_use);
-        let ask = async |host| {
-            let members = copies::members(context, host, &originals).await?;
-            Ok((members, claim(context, host, dataset, &[]).await?))
-        };
-        for (host, (mut members, room)) in ask_each(hosts, INTRA_SITE_STALL, ask).await {
+        let selection = Selection::Datasets(originals.iter().map(|it| it.id).collect());
+        let ask = |host| list(context, host, Vec::new(), selection.clone());
+        for (host, listing) in ask_each(hosts, INTRA_SITE_STALL, ask).await {
+            let Listing { room, entries: mut members, .. } = listing;
             let wanted = self.foreign.clone().without(&self.chunks());
             members.retain(|it| wanted.contains(it.chunk));
             // The stamp of another file vouches for nothing.
-            let version = |it: &CachedChunk| (it.chunk, Version { digest: it.digest, stamp: None });
+            let version = |it: &Listed| (it.chunk, Version { stamp: None, ..it.version });
             self.originals.lock().unwrap().members.extend(members.iter().map(|&it| (it.chunk, it)));
             self.directory.lock().unwrap().adopt(host, room, members.iter().map(version).collect());
         }
@@ -258,11 +254,12 @@ impl SurveyCache {
         Found { host, digest }: Found,
     ) {
         let old = self.originals.lock().unwrap().members.remove(&chunk);
-        let Some(old) = old.filter(|old| old.digest == digest) else { return };
+        let Some(old) = old.filter(|old| old.version.digest == digest) else { return };
         let put = self.in_use.get().and_then(|it| Put::of(read, terms, it.placement(host, chunk)));
         if let Some(put) = put {
             // If this fails, the next job recognises the chunk again.
-            let _ = ask::<()>(context, host, Request::Rename(old, put)).await;
+            let _ =
+                within(INTRA_SITE_STALL, ask::<()>(context, host, Request::Rename(old, put))).await;
         }
     }
 
@@ -318,6 +315,20 @@ impl SurveyCache {
     }
 }
 
+impl Holding {
+    /// Moves its entries into the dataset that is about to use them, and returns the room left then.
+    async fn claim(&self, context: &Context, host: Host, dataset: &Dataset) -> io::Result<Room> {
+        let mut room = self.room;
+        for some in self.duplicates.chunks(CHANGES_A_MESSAGE) {
+            room = list(context, host, some.to_vec(), Selection::Nothing).await?.room;
+        }
+        for some in self.keys.chunks(CHANGES_A_MESSAGE) {
+            room = claim(context, host, dataset, some.to_vec()).await?.room;
+        }
+        Ok(room)
+    }
+}
+
 impl Reservation<'_> {
     pub fn fulfil(mut self, context: &Context) {
         context.cache.note_cached(self.cache.id, self.chunk, self.placement.host);
@@ -335,7 +346,7 @@ impl Drop for Reservation<'_> {
 async fn describe(
     context: &Context,
     manifest: &ManifestReader,
-) -> Result<(String, Option<Vec<FileKey>>), SourceFault> {
+) -> Result<(String, Selection), SourceFault> {
     let pages = manifest.table(&context.fabric).await?.pages();
     let (is_small, mut files, mut first) = (pages.len() <= PAGES_NAMED, BTreeSet::new(), None);
     for place in pages.iter().take(if is_small { PAGES_NAMED } else { 1 }) {
@@ -348,30 +359,8 @@ async fn describe(
         }
     }
     let name = first.unwrap_or_default() + if files.len() > 1 { " and others" } else { "" };
-    Ok((name, is_small.then(|| files.into_iter().collect())))
-}
-
-pub(super) async fn list(
-    context: &Context,
-    host: Host,
-    files: Option<Vec<FileKey>>,
-) -> io::Result<(Room, Vec<(Key, Version)>)> {
-    let request = Request::List { files, in_use: context.cache.in_use() };
-    let mut stream = call(context, host, request).await?;
-    let room = within(INTRA_SITE_STALL, wire::read(&mut stream)).await?;
-    Ok((room, receive_list(&mut stream).await?))
-}
-
-/// Moves entries into the dataset that is about to use them, and returns the room that is left
-/// then.
-pub(super) async fn claim(
-    context: &Context,
-    host: Host,
-    dataset: &Dataset,
-    keys: &[(Key, Chunk)],
-) -> io::Result<Room> {
-    for some in keys.chunks(ENTRIES_A_MESSAGE) {
-        ask::<()>(context, host, Request::Use(dataset.clone(), some.to_vec())).await?;
-    }
-    Ok(list(context, host, Some(Vec::new())).await?.0)
+    Ok((
+        name,
+        if is_small { Selection::Files(files.into_iter().collect()) } else { Selection::All },
+    ))
 }

@@ -5,17 +5,15 @@
 //! is only a guess at where to look, since every chunk is confirmed by its digest before it is
 //! used.
 
-use std::{collections::BTreeMap, io};
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use gridspan_model::{Chunk, ChunkSet, Digest, Priority, Route};
-use gridspan_protocol::cache::{CachedChunk, Dataset, DatasetId, Host, Request, Version};
+use gridspan_protocol::cache::{Dataset, Host, Listed, Listing, Selection, Version};
 use gridspan_scheduler::cache::samples;
 
-use super::{Context, PATIENCE, ask, ask_each, call};
-use crate::{
-    cache::receive_list, gateway::manifest::ManifestReader, reading, transfer::INTER_SITE_STALL,
-};
+use super::{Context, PATIENCE, ask_each, list};
+use crate::{gateway::manifest::ManifestReader, reading, transfer::INTER_SITE_STALL};
 
 /// The cached surveys that these hosts have, and that seem to equal `dataset` in the `wanted`
 /// chunks.
@@ -25,17 +23,14 @@ pub async fn recognise(
     (dataset, wanted): (&Dataset, &ChunkSet),
     hosts: Vec<Host>,
 ) -> Vec<Dataset> {
-    let ask = |host| {
-        ask::<Vec<(Dataset, Vec<CachedChunk>)>>(context, host, Request::Similar(dataset.clone()))
-    };
-    let mut candidates = BTreeMap::<DatasetId, (Dataset, Vec<CachedChunk>)>::new();
-    for (other, some) in ask_each(hosts, PATIENCE, ask).await.into_iter().flat_map(|it| it.1) {
-        let (_, members) = candidates.entry(other.id).or_insert((other, Vec::new()));
-        members.extend(some.into_iter().filter(|it| wanted.contains(it.chunk)));
-    }
-    let test = async |(other, members): (Dataset, Vec<CachedChunk>)| {
+    let ask = |host| list(context, host, Vec::new(), Selection::Alike(dataset.clone()));
+    let found: Listing = ask_each(hosts, PATIENCE, ask).await.into_iter().map(|it| it.1).sum();
+    let candidates = BTreeMap::from_iter(found.datasets.into_iter().map(|it| (it.id, it)));
+    let test = async |other: Dataset| {
+        let members = found.entries.iter().filter(|it| it.dataset == other.id);
+        let members = Vec::from_iter(members.copied().filter(|it| wanted.contains(it.chunk)));
         let is_equal =
-            async |it: CachedChunk| digest(context, manifest, it.chunk).await == Some(it.digest);
+            async |it: Listed| digest(context, manifest, it.chunk).await == Some(it.version.digest);
         let answers = join_all(Vec::from_iter(samples(members.into_iter()).map(is_equal))).await;
         (2 * answers.iter().filter(|&&it| it).count() > answers.len()).then_some(other)
     };
@@ -54,14 +49,4 @@ async fn digest(context: &Context, manifest: &ManifestReader, chunk: Chunk) -> O
     let asking = reading::ask_digest(stream, read, Version::UNKNOWN);
     let (terms, digest) = tokio::time::timeout(INTER_SITE_STALL, asking).await.ok()?.ok()?;
     terms.may_keep.then_some(digest)
-}
-
-/// What the host has of these surveys.
-pub async fn members(
-    context: &Context,
-    host: Host,
-    of: &[Dataset],
-) -> io::Result<Vec<CachedChunk>> {
-    let request = Request::Members(of.iter().map(|it| it.id).collect());
-    receive_list(&mut call(context, host, request).await?).await
 }

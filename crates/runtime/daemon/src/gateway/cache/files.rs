@@ -3,7 +3,7 @@
 //! A file is found by its length and its digest, whatever its name. The site that starts its
 //! broadcast works out the digest as it reads the file.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
@@ -12,19 +12,18 @@ use gridspan_model::{
     job::{Blob, NamedFile, Origin},
 };
 use gridspan_protocol::cache::{
-    Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Put, Request, Terms, Version,
+    Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Listed, Put, Selection, Terms,
 };
-use gridspan_scheduler::cache::Directory;
 
-use super::{Context, InUse, PATIENCE, Sink, ask, ask_each, check, chunks, get, hosts};
-use crate::transfer::{INTRA_SITE_STALL, within};
+use super::{Context, InUse, check, claim, get, keep, list_all};
+use crate::transfer::INTRA_SITE_STALL;
 
 /// One file of one job, and the cached files that it may turn out to equal.
 pub struct FileCache {
     key: Key,
     bytes: u64,
     in_use: InUse,
-    candidates: Vec<(Host, Key, Version)>,
+    candidates: Vec<(Host, Listed)>,
 }
 
 impl FileCache {
@@ -41,23 +40,20 @@ impl FileCache {
         let dataset =
             Dataset { id: DatasetId::of_file(key), kind: Kind::File, size: (1, bytes), name, user };
         let in_use = context.cache.start_using(dataset);
-        let ask = |host| ask::<Vec<(Key, Version)>>(context, host, Request::Files { bytes });
-        let answers = ask_each(hosts(context), PATIENCE, ask).await.into_iter();
-        let each =
-            answers.flat_map(|(host, all)| all.into_iter().map(move |it| (host, it.0, it.1)));
+        let (_, mut candidates) = list_all(context, Selection::Length(bytes)).await;
         // Anybody can name a digest, which must not get them a file from somebody's export.
         let is_exported = matches!(file.origin, Origin::Exported(_));
-        let candidates = each.filter(|&(_, other, _)| is_exported || other == key).collect();
+        candidates.retain(|(_, entry)| is_exported || entry.key == key);
         Some(Self { key, bytes, in_use, candidates })
     }
 
     /// Whether this very file was cached, and has not been touched since as far as its stamp shows.
     pub fn is_likely_there(&self) -> bool {
-        self.candidates.iter().any(|&(_, key, _)| key == self.key)
+        self.candidates.iter().any(|(_, entry)| entry.key == self.key)
     }
 
     pub fn has(&self, digest: Digest) -> bool {
-        self.candidates.iter().any(|(_, _, version)| version.digest == digest)
+        self.candidates.iter().any(|(_, entry)| entry.version.digest == digest)
     }
 
     /// Fills an empty copy. Nobody may read it unless this succeeds.
@@ -67,49 +63,36 @@ impl FileCache {
         digest: Digest,
         copy: &StoredBlob,
     ) -> io::Result<()> {
-        let found = self.candidates.iter().find(|(_, _, version)| version.digest == digest);
-        let &(host, key, _) = found.ok_or(io::ErrorKind::NotFound)?;
+        let found = self.candidates.iter().find(|(_, entry)| entry.version.digest == digest);
+        let &(host, Listed { key, .. }) = found.ok_or(io::ErrorKind::NotFound)?;
         let loading = async {
-            let mut answer = get(context, host, digest, self.bytes).await?;
-            for block in copy.blocks().all() {
-                let range = copy.blocks().range(block);
-                let taking = async { Ok(answer.take(range.end - range.start).await?) };
-                copy.write(block, within(INTRA_SITE_STALL, taking).await?).await?;
-            }
-            context.metrics.cached_bytes.inc_by(self.bytes);
-            Ok(())
+            get(context, host, digest, self.bytes).await?.fill(copy, INTRA_SITE_STALL).await
         };
-        let outcome = loading.await;
-        // A claim keeps the entry from eviction for longer. A check removes it if it is damaged.
+        let outcome = loading.await.inspect(|()| context.metrics.cached_bytes.inc_by(self.bytes));
+        // A check removes the entry if it is damaged.
         let _ = match outcome {
-            Ok(()) => {
-                chunks::claim(context, host, &self.in_use.dataset, &[(key, 0)]).await.map(drop)
-            }
+            Ok(()) => claim(context, host, &self.in_use.dataset, vec![(key, 0)]).await.map(drop),
             Err(_) => check(context, host, key).await.map(drop),
         };
-        outcome
+        Ok(outcome?)
     }
 
     /// Caches a file that is whole. `terms` are those of its export, if it has one.
     pub async fn keep(
         &self,
         context: &Context,
-        copy: &StoredBlob,
+        copy: Arc<StoredBlob>,
         terms: Option<Terms>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         if terms.as_ref().is_some_and(|terms| !terms.may_keep) {
-            return Ok(());
+            return Ok(false);
         }
-        let mut directory = Directory::default();
-        let room = |host| chunks::list(context, host, Some(Vec::new()));
-        for (host, (room, _)) in ask_each(hosts(context), PATIENCE, room).await {
-            directory.add_host(host, room, BTreeMap::new());
-        }
+        let (mut directory, _) = list_all(context, Selection::Nothing).await;
         let host = directory.place(Host::Gateway(context.fabric.peer()), self.bytes);
         let placement = self.in_use.placement(host.ok_or(io::ErrorKind::StorageFull)?, 0);
         let export = terms.map(|terms| Arc::new(terms.export));
         let put = Put { key: self.key, bytes: self.bytes, stamp: None, export, placement };
-        Sink::open(context, put).await?.write_blob(copy).await
+        keep(context, put, copy).await
     }
 }
 
@@ -127,6 +110,6 @@ pub async fn load_upload(
     }
     let copy = load.await?;
     let (context, kept) = (context.clone(), copy.clone());
-    tokio::spawn(async move { cache.keep(&context, &kept, None).await });
+    tokio::spawn(async move { cache.keep(&context, kept, None).await });
     Ok(copy)
 }

@@ -4,13 +4,12 @@ mod blocks;
 mod chunks;
 mod copies;
 mod files;
-mod sink;
 mod staging;
 mod usage;
 mod withdrawal;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
     sync::{Arc, Mutex, Weak},
@@ -18,14 +17,18 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{Chunk, Digest, HostPart, Priority, SickHost, memory::Memory};
+use gridspan_blob::Blob;
+use gridspan_model::{Chunk, Digest, HostPart, Priority, Rate, memory::Memory};
 use gridspan_protocol::{
-    cache::{Dataset, DatasetId, Host, Key, Placement, Request, Version},
+    cache::{
+        Change, Dataset, DatasetId, Host, Key, Listed, Listing, Placement, Put, Request, Selection,
+        Version,
+    },
     call::Call,
     get::{BlobName, Get},
 };
 use gridspan_scheduler::{cache::Directory, gateway::SourceFault};
-use gridspan_transport::{Stream, heartbeat, wire};
+use gridspan_transport::heartbeat;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::Semaphore,
@@ -36,7 +39,6 @@ pub use self::{
     blocks::BlockCache,
     chunks::{Found, SurveyCache},
     files::{FileCache, load_upload},
-    sink::{Sink, keep_later},
     staging::{stage, stage_here, warm},
     usage::{everywhere as usage_everywhere, here as usage_here},
     withdrawal::{follow_withdrawals, may_keep},
@@ -45,7 +47,7 @@ use super::{Context, notification::SessionId};
 use crate::{
     cache::Cache,
     get::{Answer, out_of_reach},
-    transfer::{INTRA_SITE_STALL, within},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within},
 };
 
 /// A job waits this long for a cache host, and then starts without it.
@@ -53,6 +55,12 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A site of a thousand cache hosts is asked in under a second.
 const HOSTS_AT_ONCE: usize = 64;
+
+/// The slowest that a disk is expected to read or write a whole file.
+pub const SLOW_DISK: Rate = Rate { bytes_per_second: 50e6 };
+
+/// Entries that are moved or removed in one message.
+const CHANGES_A_MESSAGE: usize = 8192;
 
 /// This gateway's own cache disks, and what it knows of the site's others.
 pub struct SiteCache {
@@ -133,26 +141,10 @@ fn hosts(context: &Context) -> Vec<Host> {
     let mut hosts: Vec<_> = gateways
         .chain(context.cache.nodes.lock().unwrap().values().map(|&it| Host::Node(it)))
         .collect();
-    for sick in context.fabric.network().sick.0.iter().filter(|sick| sick.part == HostPart::Disk) {
-        hosts.retain(|&host| match (host, &sick.host) {
-            (Host::Gateway(gateway), SickHost::Member(member)) => gateway != *member,
-            (Host::Node(node), SickHost::Compute { id, .. }) => {
-                context.hosts.host_at(node) != Some(*id)
-            }
-            _ => true,
-        });
-    }
+    hosts.retain(|&host| context.sickness(host, HostPart::Disk).is_none());
     hosts.sort();
     hosts.dedup();
     hosts
-}
-
-async fn call(context: &Context, host: Host, request: Request) -> io::Result<Stream> {
-    let priority = match request {
-        Request::Put(_) => Priority::Normal,
-        _ => Priority::Interactive,
-    };
-    within(INTRA_SITE_STALL, context.call(host, priority, &Call::Cache(request))).await
 }
 
 /// Begins to read an object of this length from a cache host.
@@ -171,17 +163,83 @@ async fn get(
         .ok_or_else(|| out_of_reach(&name, "its length is wrong"))
 }
 
+/// Waits for as long as the host sends heartbeats, which it does even while its disk hangs.
 async fn ask<T: DeserializeOwned>(
     context: &Context,
     host: Host,
     request: Request,
 ) -> io::Result<T> {
-    within(INTRA_SITE_STALL, wire::read(&mut call(context, host, request).await?)).await
+    let call = Call::Cache(request);
+    let calling = context.call(host, Priority::Interactive, &call);
+    heartbeat::listen_in_bulk(&mut within(INTRA_SITE_STALL, calling).await?).await
 }
 
 /// The entry's version, if the host has just read all of it and found it sound.
 async fn check(context: &Context, host: Host, key: Key) -> io::Result<Option<Version>> {
-    heartbeat::listen(&mut call(context, host, Request::Check(key)).await?).await
+    ask(context, host, Request::Check(key)).await
+}
+
+async fn list(
+    context: &Context,
+    host: Host,
+    changes: Vec<Change>,
+    selection: Selection,
+) -> io::Result<Listing> {
+    let request = Request::List { changes, selection, in_use: context.cache.in_use() };
+    within(INTRA_SITE_STALL, ask(context, host, request)).await
+}
+
+/// The room at all the hosts that answer at once, and their selected entries.
+async fn list_all(context: &Context, selection: Selection) -> (Directory, Vec<(Host, Listed)>) {
+    let (mut directory, mut entries) = (Directory::default(), Vec::new());
+    let list = |host| list(context, host, Vec::new(), selection.clone());
+    for (host, listing) in ask_each(hosts(context), PATIENCE, list).await {
+        directory.add_host(host, listing.room, BTreeMap::new());
+        entries.extend(listing.entries.into_iter().map(|entry| (host, entry)));
+    }
+    (directory, entries)
+}
+
+/// Moves entries into the dataset that is about to use them, which keeps them from eviction for
+/// longer.
+async fn claim(
+    context: &Context,
+    host: Host,
+    dataset: &Dataset,
+    keys: Vec<(Key, Chunk)>,
+) -> io::Result<Listing> {
+    list(context, host, vec![Change::Use(dataset.clone(), keys)], Selection::Nothing).await
+}
+
+/// Has the host that `put` names cache a whole blob. False if it has no room.
+pub async fn keep(context: &Context, put: Put, blob: Arc<Blob>) -> io::Result<bool> {
+    let (host, limit) = (put.placement.host, INTER_SITE_STALL + SLOW_DISK.time_for(put.bytes));
+    if host == Host::Gateway(context.fabric.peer()) {
+        let steps = stream::iter(blob.blocks().all()).then(|block| blob.read(block));
+        return within(limit, context.cache.here.put(put, steps)).await;
+    }
+    let held = context.holds.hold(blob);
+    let asking = ask::<Result<bool, String>>(context, host, Request::Put(put, held.id));
+    within(limit, asking).await?.map_err(io::Error::other)
+}
+
+/// Caches a blob beside the job, unless too many are waiting for the disks already.
+pub fn keep_later(
+    context: &Arc<Context>,
+    put: Put,
+    blob: impl Future<Output = io::Result<Arc<Blob>>> + Send + 'static,
+) {
+    let (cache, context) = (&context.cache, context.clone());
+    let share = put.bytes.min(cache.backlog_bytes.into()) as u32;
+    let Ok(share) = cache.backlog.clone().try_acquire_many_owned(share) else {
+        return tracing::debug!("the cache's disks are behind, and miss a chunk");
+    };
+    tokio::spawn(async move {
+        if let Err(error) = async { keep(&context, put, blob.await?).await }.await {
+            tracing::debug!(%error, "a chunk is not cached");
+        }
+        drop(share);
+    });
 }
 
 /// The answers of those hosts that give one in time.
@@ -191,7 +249,8 @@ where
 {
     let questions = hosts.into_iter().map(|host| {
         let answer = ask(host);
-        async move { Some((host, answer.await.ok()?)) }
+        let log = move |error: &_| tracing::debug!(?host, %error, "a cache host has not answered");
+        async move { Some((host, answer.await.inspect_err(log).ok()?)) }
     });
     let answers = stream::iter(Vec::from_iter(questions)).buffer_unordered(HOSTS_AT_ONCE);
     answers.take_until(sleep(time)).collect::<Vec<_>>().await.into_iter().flatten().collect()

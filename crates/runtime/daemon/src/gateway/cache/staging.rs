@@ -22,7 +22,7 @@ use gridspan_model::{
     Chunk, ChunkSet, Needs, Peer, Priority, Route, Site, export::Access, job::Survey,
 };
 use gridspan_protocol::{
-    cache::{self, Assignment, LEAST_BYTES, Offer, Put, Staged, Staging, Warming},
+    cache::{self, Assignment, LEAST_BYTES, Offer, Staged, Staging, Warming},
     call::Call,
     client_api::ApiError,
     request::{Request, Response, SiteStatus},
@@ -31,12 +31,17 @@ use gridspan_scheduler::{gateway::SourceFault, replica::validate_survey};
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::{io::AsyncWrite, time::sleep};
 
-use super::{Context, Sink, SurveyCache};
+use super::{Context, SurveyCache, keep};
 use crate::{
     calls,
-    gateway::{buffer, manifest::ManifestReader, notification::Notification, relay},
-    get::Answer,
+    gateway::{
+        holds::{self, Received},
+        manifest::ManifestReader,
+        notification::Notification,
+        relay,
+    },
     reading,
+    retry::Backoff,
     transfer::{INTER_SITE_STALL, within},
 };
 
@@ -44,9 +49,9 @@ use crate::{
 const WINDOW_BYTES: u64 = 64 << 20;
 const MOST_FETCHES: u64 = 256;
 
-/// The waits after each attempt to warm a cache that finds the survey out of reach.
-const WARMING_RETRIES: [Duration; 4] =
-    [Duration::from_secs(2), Duration::from_secs(20), Duration::from_secs(200), Duration::ZERO];
+/// Warming waits about four minutes in all for a survey that is out of reach.
+const WARMING_RETRIES: u32 = 7;
+const WARMING_PAUSES: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(200)];
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -202,7 +207,7 @@ pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
     let manifest = ManifestReader::new(survey.manifest.clone(), access.clone());
     let own = survey.sources().into_iter().find(|it| it.site == context.fabric.peer().site);
     let chunks = chunks.clone().without(&own.map(|it| it.chunks).unwrap_or_default());
-    let attempt = async || {
+    let attempt = || async {
         let missing = chunks.clone().without(&cache.chunks());
         let Some(first) = missing.ranges().next() else { return Ok(()) };
         // Its export may forbid copies, and a whole window of chunks would cross to find that out.
@@ -214,17 +219,17 @@ pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
     };
     let work = async {
         cache.listed().await;
-        for delay in WARMING_RETRIES {
-            let Err(fault) = attempt().await else { return };
+        let mut failures = 0;
+        let is_transient = |fault: &SourceFault| {
             tracing::info!(?fault, "the cache cannot be warmed");
-            match fault {
-                SourceFault::Fatal(_) => return,
-                SourceFault::OutOfReach(_) => sleep(delay).await,
-            }
-        }
+            failures += 1;
+            matches!(fault, SourceFault::OutOfReach(_)) && failures <= WARMING_RETRIES
+        };
+        let [first, longest] = WARMING_PAUSES;
+        Backoff::between(first, longest).retry_if(attempt, is_transient).await
     };
     tokio::select! {
-        () = work => {}
+        _logged = work => {}
         never = cache.follow(context, &manifest, |_| async {}) => never,
     }
 }
@@ -260,24 +265,14 @@ async fn fetch(
     };
     let from = context.leader_of(read.file.site);
     let from = from.ok_or_else(|| reading::out_of_reach(&read.file, "its site has no leader"))?;
-    let mut answer = Answer::ask(
-        context.fabric.open(from, Priority::Background, read.access.route(Route::Any)),
-        read.clone().into(),
-    )
-    .await?;
-    let terms = answer.terms().cloned();
-    let Some(put) = terms.and_then(|terms| Put::of(&read, terms, room.placement.clone())) else {
-        return Err(reading::fatal(&read.file, "its export does not let other sites keep it"));
-    };
-    let place = buffer::receive(context, &read, &mut answer).await?;
-    match async { Sink::open(context, put).await?.write_blob(&place).await }.await {
-        Ok(()) => room.fulfil(context),
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-            return Ok(cache::Outcome::NoRoom);
-        }
-        Err(error) => {
-            return Err(reading::out_of_reach(&read.file, format!("a cache host failed: {error}")));
-        }
+    let source = context.fabric.open(from, Priority::Background, read.access.route(Route::Any));
+    let Received { blob, put, .. } =
+        holds::receive(context, source, &read, Some(room.placement.clone())).await?;
+    let forbidden = || reading::fatal(&read.file, "its export does not let other sites keep it");
+    let failed = |error| reading::out_of_reach(&read.file, format!("a cache host failed: {error}"));
+    if !keep(context, put.ok_or_else(forbidden)?, blob).await.map_err(failed)? {
+        return Ok(cache::Outcome::NoRoom);
     }
+    room.fulfil(context);
     Ok(cache::Outcome::Fetched)
 }

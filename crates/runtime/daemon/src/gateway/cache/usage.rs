@@ -10,7 +10,7 @@ use gridspan_protocol::{
 };
 use gridspan_transport::heartbeat;
 
-use super::{Context, ask_each, call, hosts};
+use super::{Context, ask, ask_each, hosts};
 use crate::{calls, transfer::INTER_SITE_STALL};
 
 /// `None` for a site that does not answer. An operator's `Filter::All` is for their own site alone,
@@ -43,12 +43,7 @@ pub async fn everywhere(
 }
 
 pub async fn here(context: &Context, clear: Option<Filter>) -> SiteUsage {
-    let ask = |host| {
-        let request = Request::Usage { clear: clear.clone() };
-        async move {
-            heartbeat::listen::<Vec<DiskUsage>>(&mut call(context, host, request).await?).await
-        }
-    };
+    let ask = |host| ask::<Vec<DiskUsage>>(context, host, Request::Usage { clear: clear.clone() });
     let (hosts, me) = (hosts(context), context.fabric.peer());
     let gateways = context.fabric.config().site(me.site).map_or(0, |site| site.gateways.len());
     let expected = hosts.len() + gateways.saturating_sub(context.partners().len() + 1);

@@ -1,10 +1,11 @@
 //! Carries users' files to the replicas' blob store, and results back.
 
-use std::io;
+use std::{io, ops::Range, sync::Arc};
 
-use gridspan_blob::Reservation;
+use gridspan_blob::{Blob as StoredBlob, Medium};
 use gridspan_model::{
     Digest, Peer, Priority,
+    blocks::{Block, Blocks},
     job::{Blob, Work},
     status::Outcome,
 };
@@ -12,53 +13,55 @@ use gridspan_protocol::{
     client_api::ApiError,
     request::{Request, Response},
 };
+use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
 use gridspan_transport::{heartbeat, wire};
-use tempfile::NamedTempFile;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
 
 use super::{Context, no_result, relay, unavailable};
 use crate::{
     blob_store,
-    tasks::{BackgroundDrop, blocking, in_place},
-    transfer::{self, INTER_SITE_STALL, STEP_BYTES},
+    transfer::{INTER_SITE_STALL, STEP_BYTES, within},
 };
 
-/// The file is spooled within the store's disk budget, and is refused before it is sent if there is
-/// no room.
+/// The file waits in the store, and is refused before it is sent if there is no room.
 pub async fn upload(
     context: &Context,
     blob: Blob,
     client: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let room = find_room(context, blob.bytes);
+    let blocks = Blocks::new(blob.bytes, STEP_BYTES);
+    let room = find_room(context, blocks).await;
     wire::write(client, &Some(room.as_ref().map(drop))).await?;
-    let Ok(_room) = room else { return Ok(()) };
-    let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
-    transfer::receive_bytes(client, &mut spool.as_file(), blob.bytes, INTER_SITE_STALL).await?;
-    heartbeat::answer(client, save(context, blob, &spool)).await
+    let Ok(copy) = room else { return Ok(()) };
+    let mut hasher = Box::new(blake3::Hasher::new());
+    for block in blocks.all() {
+        let mut bytes = vec![0; blocks.range(block).count()];
+        within(INTER_SITE_STALL, client.read_exact(&mut bytes)).await?;
+        hasher.update(&bytes);
+        copy.write(block, bytes.into()).await?;
+    }
+    let saving = async {
+        if Digest(hasher.finalize().into()) != blob.digest {
+            return Err(ApiError::Invalid("a file changed while it was being sent".into()));
+        }
+        let read = |step: Range<u64>| copy.read((step.start / STEP_BYTES) as Block);
+        let saved = blob_store::save(&context.fabric, blob, UPLOAD_LEASE, read).await;
+        saved.map_err(|error| unavailable("the replicas did not take the job's files", error))
+    };
+    heartbeat::answer(client, saving).await
 }
 
-fn find_room(context: &Context, bytes: u64) -> Result<Reservation, ApiError> {
-    let (budget, me) = (&context.store.disk, context.fabric.peer());
-    if bytes > budget.total_bytes {
+async fn find_room(context: &Context, blocks: Blocks) -> Result<Arc<StoredBlob>, ApiError> {
+    let (bytes, most_bytes) = (blocks.bytes(), context.store.disk.total_bytes);
+    let me = context.fabric.peer();
+    if bytes > most_bytes {
         return Err(ApiError::Invalid(format!(
-            "a file of {bytes} bytes is too large to send through {me}, which has {} bytes of disk \
-             for it: put it in a folder that the site exports",
-            budget.total_bytes
+            "a file of {bytes} bytes is too large to send through {me}, which has {most_bytes} bytes \
+             of disk for it: put it in a folder that the site exports"
         )));
     }
-    budget.reserve(bytes).map_err(|error| unavailable(format!("{me} has no room just now"), error))
-}
-
-async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<(), ApiError> {
-    let failed = |error: io::Error| unavailable("the replicas did not take the job's files", error);
-    let file = in_place(|| spool.reopen()).map_err(failed)?;
-    let hash = move || Ok(Digest(blake3::Hasher::new().update_reader(file)?.finalize().into()));
-    if blocking(hash).await.map_err(failed)? != blob.digest {
-        return Err(ApiError::Invalid("a file changed while it was being sent".into()));
-    }
-    let replicas: Vec<_> = context.fabric.config().replicas().collect();
-    blob_store::save(&context.fabric, &replicas, blob, spool.path()).await.map_err(failed)
+    let room = context.store.create(blocks, Medium::Any).await;
+    room.map_err(|error| unavailable(format!("{me} has no room just now"), error))
 }
 
 /// The job is named and not the blob, so that the scheduler decides whose result this is.

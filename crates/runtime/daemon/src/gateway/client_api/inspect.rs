@@ -5,16 +5,15 @@ use std::{io, path::Path, sync::Mutex};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
     Digest, Peer, Priority, Route,
-    job::{Input, ListingWriter, Segment, SiteFile, Split},
+    export::Rules,
+    job::{Examined, FileQuery, Hashing, SavedInput, SiteFile, whole_digest},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
-    client_api::{ApiError, HostQuery, Inspected, Inspection, Searched},
+    client_api::{ApiError, HostQuery, Inspected, InspectedWriter, Inspection, Searched},
 };
 use gridspan_storage::input;
 use gridspan_transport::{heartbeat, wire};
-
-use serde::de::DeserializeOwned;
 use tokio::{sync::OnceCell, task::coop::consume_budget};
 
 use super::{
@@ -24,8 +23,9 @@ use super::{
 };
 use crate::{
     gateway::{
-        hosts,
-        peers::{ask_host, gateway_of},
+        exports, hosts,
+        peers::{ask_host, gateway_of, unless_hung},
+        saved_input,
     },
     tasks::blocking,
     transfer::within,
@@ -35,9 +35,9 @@ use crate::{
 const HOSTS_AT_ONCE: usize = 64;
 const SCANS_AT_ONCE: usize = 16;
 
-/// The most chunks of one file that are hashed, so that their digests fit an answer. A job with
-/// more is resumed from nothing.
-const MAX_HASHED_CHUNKS: u64 = 1 << 23;
+/// Enough that a question's own cost is nothing, and few enough that all hosts get a share.
+const FILES_IN_A_BATCH: usize = 1024;
+const BATCH_BYTES: u64 = 4 << 20;
 
 pub async fn for_user(
     context: &Context,
@@ -56,7 +56,11 @@ pub async fn for_user(
 }
 
 async fn anywhere(context: &Context, what: Inspection) -> Result<Inspected, ApiError> {
-    let site = what.site;
+    // A saved result is read through for its gathers, which must not take it over the links.
+    let site = match SavedInput::at(&what.pattern) {
+        Some(saved) => saved_input::nearest_holder(context, saved.blob).await,
+        None => what.site,
+    };
     if site == context.fabric.peer().site {
         return here(context, what).await;
     }
@@ -78,25 +82,29 @@ async fn anywhere(context: &Context, what: Inspection) -> Result<Inspected, ApiE
 }
 
 pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiError> {
+    let mut inspected = InspectedWriter::default();
+    if let Some(saved) = SavedInput::at(&what.pattern) {
+        let file = saved.file(what.site, what.pattern.clone());
+        inspected.push(examine(context, vec![file], vec![None], &what).await?.remove(0));
+        return Ok(inspected.finish(Rules::default()));
+    }
     let listing_merge = find(context, &what).await?;
     let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
     duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
     let rules = listing_merge.rules.clone();
     let files = blocking(|| listing_merge.into_files()).await;
-    let divisions = files.enumerate().map(|(turn, (file, mut hosts))| {
+    let divisions = batches(files).enumerate().map(|(turn, (files, mut hosts))| {
         let first = turn % hosts.len();
         hosts.rotate_left(first);
-        examine(context, (file, hosts), &what)
+        examine(context, files, hosts, &what)
     });
-    let mut inputs = stream::iter(divisions).buffered(SCANS_AT_ONCE).boxed();
-    let (mut listing, mut digests) = (ListingWriter::default(), Vec::new());
-    while let Some((input, of_chunks)) = inputs.try_next().await? {
-        listing.push(&input);
-        digests.extend(of_chunks);
+    let mut answers = stream::iter(divisions).buffered(SCANS_AT_ONCE).boxed();
+    while let Some(batch) = answers.try_next().await? {
+        batch.into_iter().for_each(|examined| inspected.push(examined));
         // Division by size never waits, and the caller needs its heartbeats.
         consume_budget().await;
     }
-    Ok(Inspected { listing: listing.finish(), digests, rules })
+    Ok(inspected.finish(rules))
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had
@@ -159,7 +167,10 @@ async fn listing_merge(context: &Context, what: &Inspection) -> Result<ListingMe
     let questions = unanswered.iter().map(|&host| async move {
         let (pattern, searched) = (pattern.clone(), searched.lock().unwrap().clone());
         match host {
-            None => (host, context.file_lister.find(pattern, searched).await),
+            None => {
+                let me = Machine::Gateway(context.fabric.peer());
+                (host, unless_hung(context, me, context.file_lister.find(pattern, searched)).await)
+            }
             Some(other) => {
                 (host, ask_host(context, other, HostQuery::Find(pattern, searched)).await)
             }
@@ -224,56 +235,54 @@ async fn require_copies(
 }
 
 async fn hash(context: &Context, (file, hosts): &Found) -> Result<Digest, ApiError> {
-    ask_any(context, hosts, HostQuery::Hash(file.clone()), context.file_lister.hash(file.clone()))
-        .await
+    let examined = ask_any(context, hosts, vec![FileQuery::digest_of(file)]).await?;
+    Ok(whole_digest(&examined[0].digests))
 }
 
-/// The file's chunks, and their digests if those are asked for.
+/// Puts together small files that the same hosts can see, since a question for each would take
+/// longer than reading it.
+fn batches(files: impl Iterator<Item = Found>) -> impl Iterator<Item = (Vec<SiteFile>, Vec<Host>)> {
+    let mut files = files.peekable();
+    std::iter::from_fn(move || {
+        let (first, hosts) = files.next()?;
+        let mut bytes = first.bytes;
+        let mut batch = vec![first];
+        while batch.len() < FILES_IN_A_BATCH
+            && let Some((file, _)) =
+                files.next_if(|(file, own)| *own == hosts && bytes + file.bytes <= BATCH_BYTES)
+        {
+            bytes += file.bytes;
+            batch.push(file);
+        }
+        Some((batch, hosts))
+    })
+}
+
+/// The files' chunks, and the digests that are asked for.
 async fn examine(
     context: &Context,
-    (file, hosts): Found,
-    what: &Inspection,
-) -> Result<(Input, Vec<Digest>), ApiError> {
-    let input = divide(context, file, &hosts, &what.split).await?;
-    if let Some(tiling) = &what.hashes_tiles {
-        let question = HostQuery::HashTiles(input.file.clone(), tiling.clone());
-        let own = context.file_lister.hash_tiles(input.file.clone(), tiling.clone());
-        return Ok((input, Box::pin(ask_any(context, &hosts, question, own)).await?));
+    files: Vec<SiteFile>,
+    hosts: Vec<Host>,
+    Inspection { split, hashing, .. }: &Inspection,
+) -> Result<Vec<Examined>, ApiError> {
+    match files.iter().map(|file| input::divide_by_size(file, split)).collect() {
+        Some(examined) if *hashing == Hashing::Nothing => Ok(examined),
+        _ => {
+            let query = |file| FileQuery::Divide(file, split.clone(), hashing.clone());
+            Box::pin(ask_any(context, &hosts, files.into_iter().map(query).collect())).await
+        }
     }
-    if !what.hashes_chunks || input.chunks() > MAX_HASHED_CHUNKS {
-        return Ok((input, Vec::new()));
-    }
-    let whole = Segment { offset: input.header_bytes, input: input.clone() };
-    let (question, own) =
-        (HostQuery::HashChunks(whole.clone()), context.file_lister.hash_chunks(whole));
-    Ok((input, Box::pin(ask_any(context, &hosts, question, own)).await?))
 }
 
-async fn divide(
-    context: &Context,
-    file: SiteFile,
-    hosts: &[Host],
-    split: &Split,
-) -> Result<Input, ApiError> {
-    if let Some(input) = input::divide_by_size(&file, split) {
-        return Ok(input);
-    }
-    let question = HostQuery::Divide(file.clone(), split.clone());
-    Box::pin(ask_any(context, hosts, question, context.file_lister.divide(file, split.clone())))
-        .await
-}
-
-/// Asks each host in turn until one answers. `own` is this gateway's answer.
-async fn ask_any<T: DeserializeOwned>(
+/// Asks each host in turn until one answers.
+async fn ask_any(
     context: &Context,
     hosts: &[Host],
-    question: HostQuery,
-    own: impl Future<Output = Result<T, ApiError>>,
-) -> Result<T, ApiError> {
+    queries: Vec<FileQuery>,
+) -> Result<Vec<Examined>, ApiError> {
     let mut outcome = Err(unavailable("the input", "no host sees it"));
-    for host in hosts {
-        let &Some(host) = host else { return own.await };
-        outcome = ask_host(context, host, question.clone()).await;
+    for &host in hosts {
+        outcome = exports::examine(context, host, queries.clone()).await;
         if !matches!(outcome, Err(ApiError::Unavailable(_))) {
             break;
         }

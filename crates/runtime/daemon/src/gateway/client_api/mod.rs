@@ -11,8 +11,10 @@ mod unseen;
 
 use std::{fmt::Display, io};
 
+use gridspan_model::Role;
 use gridspan_model::{JobId, Peer};
 use gridspan_protocol::client_api::Marks;
+use gridspan_protocol::request::Request;
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
@@ -35,6 +37,13 @@ pub async fn serve(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
     match within(INTER_SITE_STALL, wire::read(stream)).await? {
+        ApiRequest::Scheduler(
+            request @ (Request::Status(_) | Request::JobRecord(_) | Request::Usage(_)),
+        ) => relay::serve(context, user, parent, request, stream).await,
+        _ if user.role != Role::User => {
+            let why = "an operator may read a job's status and report, and never its data";
+            wire::write(stream, &Some(Err::<(), _>(ApiError::Forbidden(why.into())))).await
+        }
         ApiRequest::Scheduler(request) => {
             relay::serve(context, user, parent, request, stream).await
         }

@@ -5,7 +5,7 @@ use std::{io, ops::Range, path::PathBuf};
 use gridspan_model::{
     Chunk, Peer, Priority, Route,
     export::Access,
-    job::{Blob, ChunkLocation, Divisible, Origin},
+    job::{Blob, ChunkLocation, Divisible, Origin, SavedInput},
 };
 use gridspan_protocol::{
     call::{ChunkLogs, Read},
@@ -77,7 +77,9 @@ fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
 }
 
 async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
-    let (site, path) = (read.file.site, read.file.path.clone());
+    let path = read.file.path.clone();
+    let is_saved = SavedInput::at(&path).is_some();
+    let site = if is_saved { context.fabric.peer().site } else { read.file.site };
     let place = format!("{site}:{}", path.display());
     let from =
         gateway_of(context, site).ok_or_else(|| unavailable(&place, "it is out of reach"))?;

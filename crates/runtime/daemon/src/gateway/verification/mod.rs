@@ -15,29 +15,31 @@ use futures::{
 };
 use gridspan_model::{
     Chunk, Digest, InputDigest,
-    job::{ChunkLocation, Input, Segment, SiteFile, Split},
+    job::{ChunkLocation, Examined, FileQuery, Hashing, Segment, SiteFile, Split, whole_digest},
 };
 use gridspan_protocol::{
     call::Read,
-    client_api::{ApiError, HostQuery},
+    client_api::ApiError,
     recovery::{CHANGED_UNSEEN, Verified},
     request::Request,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use self::pacing::{Pacer, Step, batches};
-use super::{Context, exports::find_reader, job::GatewayJob, peers::ask_host, relay};
-use crate::reading::fatal;
+use super::{
+    Context,
+    exports::{self, find_reader},
+    job::GatewayJob,
+    relay,
+};
+use crate::{reading::fatal, retry::Backoff};
 
 /// Enough threads to keep up with a fast file system, when the job waits for the passes.
 const BATCHES_AT_ONCE: usize = 8;
 
 /// Hides the round trips of a network file system.
 const FILES_AT_ONCE: usize = 4;
-
-const RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Verifier<'a> {
@@ -63,8 +65,8 @@ pub async fn hash_file(
     job: &GatewayJob,
     file: &SiteFile,
 ) -> Result<Digest, String> {
-    let own = || context.file_lister.hash(file.clone());
-    Verifier { context, job }.ask(file, HostQuery::Hash(file.clone()), own).await
+    let examined = Verifier { context, job }.ask(FileQuery::digest_of(file)).await?;
+    Ok(whole_digest(&examined.digests))
 }
 
 impl<'a> Verifier<'a> {
@@ -125,16 +127,10 @@ impl<'a> Verifier<'a> {
         batch: Segment,
         in_background: bool,
     ) -> Result<(SiteFile, InputDigest), String> {
-        let (lister, file) = (&self.context.file_lister, &batch.input.file);
-        let digests = if in_background {
-            let own = || lister.hash_chunks_in_background(batch.clone());
-            self.ask(file, HostQuery::HashChunksInBackground(batch.clone()), own).await?
-        } else {
-            let own = || lister.hash_chunks(batch.clone());
-            self.ask(file, HostQuery::HashChunks(batch.clone()), own).await?
-        };
+        let Examined { input, digests, .. } =
+            self.ask(FileQuery::Hash { chunks: batch, in_background }).await?;
         let each = (first..).zip(digests).map(|(chunk, it)| InputDigest::of(chunk, it));
-        Ok((batch.input.file, each.sum()))
+        Ok((input.file, each.sum()))
     }
 
     /// Trace headers say where chunks begin, and they were read before the first pass.
@@ -149,10 +145,9 @@ impl<'a> Verifier<'a> {
             let file = listed.input.file.clone();
             let is_new = previous.replace(file.clone()).is_none_or(|it| it != file);
             async move {
-                let own = || context.file_lister.divide(file.clone(), split.clone());
-                let question = HostQuery::Divide(file.clone(), split.clone());
-                let now: Option<Input> = match is_new {
-                    true => Some(self.ask(&file, question, own).await?),
+                let query = FileQuery::Divide(file, split.clone(), Hashing::Nothing);
+                let now = match is_new {
+                    true => Some(self.ask(query).await?.input),
                     false => None,
                 };
                 Ok::<_, String>((listed, now))
@@ -200,22 +195,15 @@ impl<'a> Verifier<'a> {
         stream::once(places).try_flatten().and_then(segments).try_flatten()
     }
 
-    /// Asks a machine that sees the file, for as long as it takes. `own` gives this gateway's
-    /// answer.
-    async fn ask<T: DeserializeOwned, Own: Future<Output = Result<T, ApiError>>>(
-        self,
-        file: &SiteFile,
-        question: HostQuery,
-        own: impl Fn() -> Own,
-    ) -> Result<T, String> {
+    /// Asks a machine that sees the file, for as long as it takes.
+    async fn ask(self, query: FileQuery) -> Result<Examined, String> {
+        let file = query.file();
         let chunk = ChunkLocation { file: file.clone(), header_bytes: 0, range: 0..0 };
         let read = Read { chunk, access: self.job.manifest.access_to_chunks() };
         retry(|| async {
-            let answer = match find_reader(self.context, &read).await? {
-                Some(host) => ask_host(self.context, host, question.clone()).await,
-                None => own().await,
-            };
-            answer.map_err(|trouble| match trouble {
+            let reader = find_reader(self.context, &read).await?;
+            let answer = exports::examine(self.context, reader, vec![query.clone()]).await;
+            answer.map(|mut answers| answers.remove(0)).map_err(|trouble| match trouble {
                 ApiError::Unavailable(why) => SourceFault::OutOfReach(why),
                 ApiError::Invalid(why) | ApiError::Forbidden(why) => fatal(file, why),
             })
@@ -228,16 +216,15 @@ impl<'a> Verifier<'a> {
 async fn retry<T, Attempt: Future<Output = Result<T, SourceFault>>>(
     attempt: impl Fn() -> Attempt,
 ) -> Result<T, String> {
-    loop {
-        match attempt().await {
-            Ok(answer) => return Ok(answer),
-            Err(SourceFault::Fatal(why)) => return Err(why),
-            Err(SourceFault::OutOfReach(why)) => {
-                tracing::warn!(why, "the input is not verified yet")
-            }
-        }
-        sleep(RETRY).await;
-    }
+    // Each failure is logged, and may have searched the whole site for the file.
+    let backoff = Backoff::between(Duration::from_secs(1), Duration::from_secs(2));
+    let is_transient = |fault: &SourceFault| {
+        let SourceFault::OutOfReach(why) = fault else { return false };
+        tracing::warn!(why, "the input is not verified yet");
+        true
+    };
+    let outcome = backoff.retry_if(attempt, is_transient).await;
+    outcome.map_err(|(SourceFault::Fatal(why) | SourceFault::OutOfReach(why))| why)
 }
 
 fn changed(file: &SiteFile) -> String {

@@ -32,6 +32,8 @@ async fn context(data: &Path) -> Arc<Context> {
         metrics,
         blob_store,
         jobs,
+        arriving: <_>::default(),
+        arrivals_changed: <_>::default(),
         finishing,
         tickets,
         waiting,
@@ -56,7 +58,11 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         needs: Default::default(),
     });
     let open = jobs.iter().map(|&job| (JobId(job), work.clone())).collect();
-    ReducerCommand::Collect(Collection { open, stopped: Some([].into()), ..Collection::default() })
+    ReducerCommand::Collect(Collection {
+        open,
+        stopped: Some(Default::default()),
+        ..Collection::default()
+    })
 }
 
 async fn until(condition: impl Fn() -> bool) {

@@ -9,6 +9,7 @@ use crate::measure::{LinkContext, Meter, Sample, Siblings, total};
 
 pub const TICK: Duration = Duration::from_millis(25);
 const STEPS_A_TICK: u32 = 50;
+const TICKS_A_SPELL: u32 = 6;
 
 /// The packets of one sender: when each was sent, when its fate is known, and whether it arrived.
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub struct Pair {
     /// What it has to send.
     pub demand_mbit: f64,
     pub only_spare: bool,
+    pub probing: bool,
     flow: Flow,
     paced_bytes: f64,
     waiting_bytes: f64,
@@ -43,10 +45,13 @@ pub struct Link {
     pub round_trip: Duration,
     pub buffer: Duration,
     pub loss: f64,
+    /// The most that is added to the round trip, for a spell at a time.
+    pub jitter: Duration,
     pub packet_bytes: u64,
     pub pairs: Vec<Pair>,
     pub rival: Option<TcpTransfer>,
     empty_at: Time,
+    extra_delay: Duration,
     random: SmallRng,
 }
 
@@ -75,6 +80,7 @@ impl Link {
             meter: Meter::new(Time::default(), round_trip),
             demand_mbit: f64::INFINITY,
             only_spare: false,
+            probing: false,
             flow: Flow::default(),
             paced_bytes: 0.0,
             waiting_bytes: 0.0,
@@ -85,10 +91,12 @@ impl Link {
             round_trip,
             buffer: round_trip.max(Duration::from_millis(50)),
             loss: 0.0,
+            jitter: Duration::ZERO,
             packet_bytes: if mbit > 200.0 { 9000 } else { 1500 },
             pairs: (0..pairs).map(pair).collect(),
             rival: None,
             empty_at: Time::default(),
+            extra_delay: Duration::ZERO,
             random: SmallRng::seed_from_u64(1),
         }
     }
@@ -123,6 +131,9 @@ impl Link {
     /// Returns the queue at its end.
     fn tick(&mut self) -> Duration {
         let (mut pairs, mut rival) = (std::mem::take(&mut self.pairs), self.rival.take());
+        if !self.jitter.is_zero() && self.random.random_ratio(1, TICKS_A_SPELL) {
+            self.extra_delay = self.jitter.mul_f64(self.random.random::<f64>().powi(2));
+        }
         for _ in 0..STEPS_A_TICK {
             self.now = self.now + TICK / STEPS_A_TICK;
             pairs.iter_mut().for_each(|pair| self.step_pair(pair));
@@ -142,7 +153,10 @@ impl Link {
                 only_spare: pair.only_spare,
                 ..pair.flow.counters
             };
-            pair.meter.record(sample, LinkContext { siblings, ..LinkContext::default() });
+            pair.meter.record(
+                sample,
+                LinkContext { siblings, probing: pair.probing, ..LinkContext::default() },
+            );
         }
         (self.pairs, self.rival) = (pairs, rival);
         self.empty_at - self.now
@@ -190,7 +204,8 @@ impl Link {
             self.empty_at = self.empty_at.max(self.now) + packet_time;
         }
         let arrives = fits && !self.random.random_bool(self.loss);
-        flow.in_flight.push_back((self.now, self.empty_at + self.round_trip, arrives));
+        let due = self.empty_at + self.round_trip + self.extra_delay;
+        flow.in_flight.push_back((self.now, due, arrives));
     }
 
     /// When the next packet whose fate is known was sent, and whether it arrived.

@@ -112,6 +112,23 @@ fn neither_light_traffic_nor_a_cut_changes_the_estimate() {
     assert_near(link.run(1.0).mbit, 1000.0);
 }
 
+/// A standing 8 ms is what the other direction's own queue adds to the round trip.
+#[test]
+fn neither_jitter_nor_a_queue_on_the_way_back_slows_a_link_or_lowers_its_estimate() {
+    for (mbit, round_trip_ms, loss) in [(1000.0, 5, 0.0), (200.0, 28, 0.0), (500.0, 145, 0.01)] {
+        for (jitter_ms, standing_ms) in [(30, 0), (0, 8)] {
+            let mut link = Link::new(mbit, round_trip_ms, 2);
+            link.loss = loss;
+            link.run(5.0);
+            link.jitter = Duration::from_millis(jitter_ms);
+            link.round_trip += Duration::from_millis(standing_ms);
+            let outcome = link.run(30.0);
+            assert!(outcome.mbit > 0.95 * mbit, "{mbit} {jitter_ms} {outcome:?}");
+            assert_near(link.estimate_mbit(), mbit);
+        }
+    }
+}
+
 #[test]
 fn a_longer_path_is_learnt() {
     for (more_ms, only_spare, seconds) in [(6, false, 5.0), (60, false, 10.0), (60, true, 250.0)] {
@@ -177,6 +194,7 @@ impl Probed {
     fn tick(&mut self, demand_mbit: f64) -> bool {
         let filled = self.prober.fills(Self::LINK);
         self.bench.pairs[0].demand_mbit = if filled { f64::INFINITY } else { demand_mbit };
+        self.bench.pairs[0].probing = filled;
         self.bench.run(TICK.as_secs_f64());
         let (now, reverse) = (self.bench.now, self.reverse_mbit.map(Rate::from_mbit));
         let link = ProbeTarget {
@@ -220,6 +238,28 @@ fn a_stall_during_the_first_probe_does_not_decide_the_estimate() {
     }
 }
 
+/// Loss that was not yet known to be usual once ended such a probe at a twentieth of the rate.
+#[test]
+fn the_first_probe_of_a_long_lossy_link_outlasts_jitter() {
+    let mut link = Probed::new(Some(10.0));
+    link.bench = Link::unmeasured(700.0, 112, 1);
+    (link.bench.loss, link.bench.jitter) = (0.005, Duration::from_millis(30));
+    link.run(8, 0.0);
+    assert!((600.0..820.0).contains(&link.bench.estimate_mbit()), "{}", link.bench.estimate_mbit());
+}
+
+#[test]
+fn a_low_estimate_is_disproved_although_the_delay_never_goes() {
+    let mut link = Probed::new(Some(100.0));
+    link.run(5, f64::INFINITY);
+    link.bench.mbit = 30.0;
+    link.run(3, f64::INFINITY);
+    link.bench.round_trip += Duration::from_millis(20);
+    link.bench.mbit = 100.0;
+    link.run(15, f64::INFINITY);
+    assert_near(link.bench.estimate_mbit(), 100.0);
+}
+
 #[test]
 fn a_busy_link_is_retried_but_seldom_while_that_is_rationed() {
     let mut link = Probed::new(Some(100.0));
@@ -242,6 +282,7 @@ fn usage(links: &[(f64, f64)]) -> SiteUsage {
     let links = links.iter().map(usage).collect();
     SiteUsage {
         links,
+        skew: Duration::ZERO,
         has_unhindered_link,
         by_one_gateway: false,
         gateway_carries_easily: Rate::default(),
@@ -264,6 +305,17 @@ fn links_that_fall_short_together_show_an_uplink_until_more_gets_through() {
     assert_near(send_for(&mut finder, 0.25, &usage(&SQUEEZED)).unwrap().mbit(), 1000.0);
     assert_near(finder.uplink().inbound.unwrap().mbit(), 1000.0);
     assert_eq!(send_for(&mut finder, 1.0, &usage(&[(1000.0, 1000.0), (1000.0, 1000.0)])), None);
+}
+
+#[test]
+fn an_old_report_beside_a_new_one_neither_hides_an_uplink_nor_disproves_it() {
+    let reported = |links| SiteUsage { skew: Duration::from_millis(500), ..usage(links) };
+    let one_after_the_other = reported(&[(30.0, 30.0), (30.0, 30.0)]);
+    let mut finder = UplinkFinder::default();
+    send_for(&mut finder, 0.25, &one_after_the_other);
+    assert!(send_for(&mut finder, 1.0, &reported(&[(15.0, 30.0), (15.0, 30.0)])).is_some());
+    assert!(send_for(&mut finder, 0.25, &one_after_the_other).is_some());
+    assert_eq!(send_for(&mut finder, 1.0, &one_after_the_other), None, "so much really passes");
 }
 
 #[test]
