@@ -4,6 +4,8 @@ One file for each key decision: the problem and how it was known, the options wi
 wrong guesses, and the choice. Each was written when the decision was made, and its figures are of that
 time; [the present ones](../docs/results/performance.md) are elsewhere.
 
+Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/README.md). [The work that CI refused](the-work-that-was-refused.md) says what was kept of it.
+
 ## The night
 
 - [The first version](first-version.md)

@@ -81,3 +81,22 @@ and 1.050 floors with them, and 1.052, 1.047 and 1.046 without. A broadcast that
 - **A megabyte crossed the relay during a direct transfer**, in one of nine runs of all the tests on two cores. I expected another retry, and a log line showed none. In one of 156
   further runs, 1.0 MB came in the first 0.4 s and 680 bytes after: it was the last probe's padding, still in the sockets. The sender cannot see those
   of the far side, so the links now count as measured half a second later. In 624 runs the most was then 826 bytes.
+
+## A peak that never passed
+
+A site with an uplink of 30 Mb/s went without it in about one run of 24, even after 20 s in which both of its links were plainly squeezed.
+
+Three guesses were wrong: that the job was too short (80 MB failed as often as 16), that the links' bests had been measured while both were full
+(giving each a job alone made it worse), and that the probes run together for too short a time. The last is true in a quarter of the runs,
+but traffic should then show the uplink.
+
+Logging every condition of the finder at every tick showed the cause. An uplink must carry nearly the most that has ever passed. But links *into* a site
+are reported by their far ends, four times a second and not in step. When one probe ended and another began, an old 29 Mb/s was added to a
+new 12. That made a peak of 37 to 44 in five runs of 24, and nothing could ever reach four fifths of it. The same sums could make a true uplink be forgotten.
+
+| option | |
+| --- | --- |
+| Let the peak fade | The uplink stays hidden until it has, and a starved machine's dip later passes for an uplink. Not built. |
+| **An inbound total counts only once it has outlasted two reports** | Chosen. Outbound rates are the gateway's own, and count at once. |
+
+With this change alone, the test passed 120 runs of 120 at loads of 100 to 260, with a single job of 16 MB as its only chance.

@@ -164,6 +164,9 @@ pub struct Hold {
     pub priority: Priority,
     /// Where it is to be cached too.
     pub placement: Option<cache::Placement>,
+    /// It has already come from another site once in this job.
+    #[serde(default)]
+    pub is_again: bool,
 }
 
 /// A host that is fetching a job's files.

@@ -40,12 +40,13 @@ unsafe extern "C" fn connect(socket: c_int, to: *const sockaddr, bytes: socklen_
 /// `address` is an IPv4 or IPv6 socket address.
 pub unsafe fn is_at_another_site(address: *const sockaddr) -> bool {
     // SAFETY: both kinds are at least this long.
-    let (Some(address), Some(world)) = (unsafe { read_address(address, ADDRESS_BYTES) }, world())
-    else {
-        return false;
-    };
+    unsafe { read_address(address, ADDRESS_BYTES) }.is_some_and(|it| is_another_sites(*it.ip()))
+}
+
+fn is_another_sites(host: Ipv4Addr) -> bool {
+    let Some(world) = world() else { return false };
     let here = world.site_of[world.rank as usize];
-    world.addresses.iter().zip(&world.site_of).any(|(at, &site)| at == address.ip() && site != here)
+    world.addresses.iter().zip(&world.site_of).any(|(&at, &site)| at == host && site != here)
 }
 
 /// A job at one site has none, and its sockets are left alone.
@@ -55,7 +56,9 @@ fn has_tunnel() -> bool {
 
 /// The local address to connect to instead, if `to` is a rank at another site.
 fn tunnel_for(to: SocketAddrV4) -> Option<sockaddr_in> {
-    let node = NODE.get().filter(|_| !to.ip().is_loopback() && has_tunnel())?;
+    // Sites that are tried out on one host have only loopback addresses.
+    let may_be_remote = || !to.ip().is_loopback() || is_another_sites(*to.ip());
+    let node = NODE.get().filter(|_| has_tunnel() && may_be_remote())?;
     answer::<Option<SocketAddrV4>>(node.ask(&Request::Connect(to))).map(to_c)
 }
 

@@ -6,6 +6,9 @@ use gridspan_lab::testing::{site, wait_until};
 
 use crate::{MPIS, SOURCES, User, signal};
 
+/// Without this, a site that is silent for a moment at the submission rightly gives way to another.
+const TWO_SITES: &str = "--sites north,east";
+
 fn hellos(sites: [&str; 4]) -> Vec<String> {
     sites.iter().enumerate().map(|(rank, site)| format!("rank {rank} of 4 at {site}")).collect()
 }
@@ -15,14 +18,18 @@ fn both_mpis_make_one_world_of_three_sites() {
     let user = User::at("north");
     for mpi in MPIS {
         user.compile("mpicc", mpi, "trials.c", "trials");
-        assert_eq!(user.mpirun("-n 4 ./trials hello"), hellos(["north", "north", "east", "east"]));
+        let plain = format!("-n 4 {TWO_SITES} ./trials hello");
+        assert_eq!(user.mpirun(&plain), hellos(["north", "north", "east", "east"]));
         // Behind a shell, which MPI it needs cannot be known beforehand.
-        let wrapped = user.mpirun("-np 4 --map-by round-robin sh -c './trials hello'");
+        let wrapped = user
+            .mpirun("-np 4 --sites north,east,west --map-by round-robin sh -c './trials hello'");
         assert_eq!(wrapped, hellos(["north", "east", "west", "north"]));
         // Its node knows a rank by descent, whatever group or session a wrapper has moved it to.
-        let moved = "-n 4 sh -c 'timeout 200 setsid -w ./trials hello; exit $?'";
+        let moved =
+            &format!("-n 4 {TWO_SITES} sh -c 'timeout 200 setsid -w ./trials hello; exit $?'");
         assert_eq!(user.mpirun(moved), hellos(["north", "north", "east", "east"]));
-        let orphaned = "-n 4 sh -c '( (sleep 0.2; exec ./trials hello) &) | cat'";
+        let orphaned =
+            &format!("-n 4 {TWO_SITES} sh -c '( (sleep 0.2; exec ./trials hello) &) | cat'");
         assert_eq!(user.mpirun(orphaned), hellos(["north", "north", "east", "east"]));
 
         let crossed = || ["north", "west"].map(|from| user.lab.bytes_between(from, "east"));
@@ -196,7 +203,7 @@ fn ranks_bring_their_own_software() {
          mpicc.mpich -o app/bin/trials -Lapp/lib -ltrials"
     ));
     for program in ["trials", "app/bin/trials"] {
-        let said = user.mpirun(&format!("-n 4 --software app {program} hello"));
+        let said = user.mpirun(&format!("-n 4 {TWO_SITES} --software app {program} hello"));
         assert_eq!(said, hellos(["north", "north", "east", "east"]));
     }
     user.run("sed -i 's/GLIBC_2\\.34/GLIBC_2.99/' app/bin/trials");

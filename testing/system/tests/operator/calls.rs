@@ -78,6 +78,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Get(read.clone().into()), "*g>g g>n n>g n>n"),
         (
             Call::Hold(Hold {
+                is_again: false,
                 id: HoldId(1),
                 attempt: 0,
                 read: read.clone(),

@@ -181,3 +181,25 @@ fn ranks_run_on_one_node_that_uses_ipv6_and_on_several_say_why_they_cannot() {
     assert_eq!(world.run(USER, &format!("{mpirun} -n 1 echo ran")), "ran\n");
     world.fails(USER, &format!("{mpirun} -n 2 true"), "need IPv4");
 }
+
+#[test]
+fn ranks_reach_each_other_between_sites_that_are_all_on_one_loopback_address() {
+    let world = &mut World::whole("");
+    let ports = SITES.map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    for (site, port) in SITES.iter().zip(ports) {
+        let (node, address) = (format!("{site}/node/n1"), port.local_addr().unwrap());
+        let invitation = world.invite(&format!("{site}/node"));
+        world.run(&node, &format!("gridspan join --name n1 --listen {address} {invitation}"));
+        drop(port);
+        world.start(&node);
+    }
+    world.wait_for_nodes(6);
+    SITES.iter().for_each(|site| world.kill(&format!("{site}/node/n0")));
+    world.wait_for_nodes(3);
+    let ring = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/mpi/ring.cpp");
+    for mpi in ["mpich", "openmpi"] {
+        let build = format!("mkdir -p job; cd job; mpicxx.{mpi} -o ring {ring}");
+        let script = format!("{build}; timeout 100 gridspan mpirun -n 3 ./ring");
+        assert_eq!(world.run(USER, &script), "2 3\n", "{mpi}");
+    }
+}

@@ -86,14 +86,48 @@ impl Consortium {
     #[track_caller]
     fn different_chunks_crossing(&self, job: impl FnOnce()) -> usize {
         fs::write(self.world.outside("attempts"), "").unwrap();
-        let (entered, refetched) = (self.entered("east"), self.refetched());
-        job();
+        let (crossed, again) = self.crossings(job);
         let attempts = fs::read_to_string(self.world.outside("attempts")).unwrap();
         let second_attempts =
             attempts.lines().count() - BTreeSet::from_iter(attempts.lines()).len();
-        let again = self.refetched() - refetched;
         assert!(again <= second_attempts, "{again} crossed again, for {second_attempts} attempts");
-        (self.entered("east") - entered) / CHUNK_BYTES - again
+        crossed - again
+    }
+
+    /// How many chunks cross during the job, and how many of those had crossed before in it.
+    fn crossings(&self, job: impl FnOnce()) -> (usize, usize) {
+        // The two counts are read one after the other, and a last chunk may arrive in between.
+        let counts = || loop {
+            let (refetched, entered) = (self.refetched(), self.entered("east"));
+            if refetched == self.refetched() {
+                break (entered, refetched);
+            }
+        };
+        let before = counts();
+        job();
+        let after = counts();
+        ((after.0 - before.0) / CHUNK_BYTES, after.1 - before.1)
+    }
+
+    /// Runs a job whose first attempt at one chunk hangs, when half of the survey is cached. Each
+    /// kernel runs `first` before anything else. Returns how many chunks crossed again.
+    #[track_caller]
+    fn hang_at_an_uncached_chunk(&self, survey: &str, first: &str) -> usize {
+        let cached = Vec::from_iter(self.objects().iter().map(|object| fs::read(object).unwrap()));
+        let bytes = fs::read(self.world.exported(survey)).unwrap();
+        let missing = bytes.chunks(CHUNK_BYTES).find(|chunk| cached.iter().all(|it| it != chunk));
+        fs::write(self.world.exported("missing"), missing.unwrap()).unwrap();
+        let sum = self.world.lab.run("north", "cksum < missing");
+        let kernel = format!(
+            r#"{first}; [ "$(cksum)" = "{}" ] && mkdir $OUTSIDE/hung && sleep 600; echo"#,
+            sum.trim()
+        );
+        let (crossed, again) = self.crossings(|| {
+            self.world.submit("hangs", &format!("-i {survey} {SPLIT} --reduce concat"), &kernel);
+            self.world.result("hangs");
+        });
+        assert_eq!(crossed - again, CHUNKS / 2, "{crossed} crossed, {again} of them again");
+        again
     }
 
     fn refetched(&self) -> usize {
@@ -277,24 +311,29 @@ fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way
     }
     assert_eq!(it.cache("east")["disks"].as_array().unwrap().len(), 2);
 
-    // The first attempt hangs at a chunk that the cache has no room for.
-    let cached = Vec::from_iter(it.objects().iter().map(|object| fs::read(object).unwrap()));
-    let survey = fs::read(it.world.exported("other")).unwrap();
-    let missing = survey.chunks(CHUNK_BYTES).find(|chunk| cached.iter().all(|it| it != chunk));
-    fs::write(it.world.exported("missing"), missing.unwrap()).unwrap();
-    let sum = it.world.lab.run("north", "cksum < missing");
-    let kernel =
-        format!(r#"[ "$(cksum)" = "{}" ] && mkdir $OUTSIDE/hung && sleep 600; echo"#, sum.trim());
-    let (entered, refetched) = (it.entered("east"), it.refetched());
-    it.world.submit("hangs", &format!("-i other {SPLIT} --reduce concat"), &kernel);
-    it.world.result("hangs");
-    let (crossed, again) =
-        ((it.entered("east") - entered) / CHUNK_BYTES, it.refetched() - refetched);
-    assert!(again > 0 && crossed - again == CHUNKS / 2, "{crossed} crossed, {again} of them again");
+    // The gateway still has the chunk if its first attempt had to wait on the node for a slot.
+    it.hang_at_an_uncached_chunk("other", ":");
 
     let staging = it.world.lab.attempt("north", &format!("gridspan stage -i survey {SPLIT}"));
     assert_eq!(staging.status.code(), Some(5), "{staging:?}");
     assert!(String::from_utf8_lossy(&staging.stderr).contains("16 at east"), "{staging:?}");
+}
+
+#[test]
+fn a_chunk_that_the_cache_has_no_room_for_crosses_again_for_a_second_attempt() {
+    let a_slot_for_each = ONE_FAR_SITE.replace("nodes = 4,", "nodes = 4, slots = 8,");
+    let it = Consortium::new(&a_slot_for_each, |options| {
+        options.cache_on_nodes = true;
+        options.cache_mib.insert(site("east"), (CHUNKS * CHUNK_BYTES / 2) as u64 >> 20);
+    });
+    it.run("survey", "/dev/null");
+    it.wait_for_copies("survey", CHUNKS / 2, &[]);
+    // No attempt waits for a slot, since all run at once.
+    let await_all = format!(
+        "touch $OUTSIDE/began-$GRIDSPAN_CHUNK; \
+         until [ $(ls $OUTSIDE | grep -c began) = {CHUNKS} ]; do sleep .2; done"
+    );
+    assert!(it.hang_at_an_uncached_chunk("survey", &await_all) > 0);
 }
 
 #[test]

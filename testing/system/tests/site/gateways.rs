@@ -185,8 +185,10 @@ fn an_uplink_is_found_through_a_gateway_that_could_carry_far_more() {
     let links = || world.lab.run("north", "gridspan links");
     wait_until("the gateways are measured", || links().contains("The gateways of north"));
     for holder in ["east", "west"] {
-        fs::write(world.lab.dir(site(holder)).join("input"), noise(40_000_000)).unwrap();
+        fs::write(world.lab.dir(site(holder)).join("input"), noise(8_000_000)).unwrap();
     }
     world.submit("job", &format!("-i east:input -i west:input {JOB}"), "cksum");
-    wait_until("the uplink is found", || links().contains("north share"));
+    world.result("job");
+    let links = links();
+    assert!(links.contains("north share"), "{links}");
 }

@@ -22,21 +22,28 @@ const BINARY: &str = env!("GRIDSPAN_PROGRAM");
 pub enum Release {
     Previous,
     Current,
+    /// This code, numbered as the next release, so that it has a newer version of the protocol.
+    Next,
 }
 
-static PREVIOUS: LazyLock<PathBuf> = LazyLock::new(|| {
+static PREVIOUS: LazyLock<PathBuf> = LazyLock::new(|| build(&[]));
+static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build(&["--next"]));
+
+fn build(arguments: &[&str]) -> PathBuf {
     let above = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();
     let mut scripts = above.map(|it| it.join("scripts/build-previous-release"));
-    let built = Command::new(scripts.find(|it| it.exists()).unwrap()).output().unwrap();
+    let built =
+        Command::new(scripts.find(|it| it.exists()).unwrap()).args(arguments).output().unwrap();
     assert!(built.status.success(), "{}", said(&built));
     String::from_utf8(built.stdout).unwrap().trim().into()
-});
+}
 
 impl Release {
     pub fn program(self) -> PathBuf {
         match self {
             Self::Previous => PREVIOUS.join("gridspan"),
             Self::Current => BINARY.into(),
+            Self::Next => NEXT.join("gridspan"),
         }
     }
 
@@ -44,6 +51,11 @@ impl Release {
     pub fn number(self) -> String {
         let printed = said(&Command::new(self.program()).arg("--version").output().unwrap());
         printed.split_whitespace().last().unwrap().into()
+    }
+
+    /// Of the protocol.
+    pub fn version(self) -> u8 {
+        self.number().split('.').nth(1).unwrap().parse().unwrap()
     }
 
     /// Replaces the files as a package manager does, while the old ones may be running.
@@ -65,20 +77,22 @@ impl Release {
 /// A lab, and the folder of programs that each of its hosts has.
 pub struct Consortium {
     pub lab: TestLab,
+    pub old: Release,
+    pub new: Release,
     installations: TempDir,
 }
 
 impl Consortium {
-    /// Three sites, founded by the previous release.
-    pub fn of_the_previous_release() -> Self {
+    /// Three sites, founded by the `old` release, which the `new` one will replace.
+    pub fn found(old: Release, new: Release) -> Self {
         let installations = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let lab = TestLab::up_with(BINARY, THREE_SITES, |options| {
             for host in options.all_hosts() {
-                Release::Previous.install_in(&installations.path().join(host.hostname()));
+                old.install_in(&installations.path().join(host.hostname()));
             }
             options.installations = Some(installations.path().into());
         });
-        Self { lab, installations }
+        Self { lab, old, new, installations }
     }
 
     pub fn install(&self, at: &str, roles: &[Role], release: Release) {
@@ -125,10 +139,10 @@ impl Consortium {
         self.lab.event(r#"{ do = "heal" }"#);
     }
 
-    /// Runs a command of the current release from the home of the site's first gateway.
+    /// Runs a command of the new release from the home of the site's first gateway.
     pub fn operate(&self, at: &str, arguments: &str) -> Result<String, String> {
         let host = self.hosts(at, Role::Gateway)[0];
-        let mut command = self.lab.exec_on(host.site, host.name, BINARY);
+        let mut command = self.lab.exec_on(host.site, host.name, self.new.program());
         command.args(arguments.split(' ')).arg("--home").arg(self.lab.folder().home(&host));
         let output = command.output().unwrap();
         if output.status.success() { Ok(said(&output)) } else { Err(said(&output)) }

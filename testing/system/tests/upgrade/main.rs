@@ -6,7 +6,7 @@ use std::fs;
 
 use consortium::{Consortium, Release, Release::*};
 use gridspan_lab::testing::{site, wait_until};
-use gridspan_model::{Role, version::ProtocolVersion};
+use gridspan_model::Role;
 use serde_json::Value;
 
 const SITES: [&str; 3] = ["north", "east", "west"];
@@ -63,7 +63,7 @@ impl Users<'_> {
     fn work(&mut self, at: &str) {
         let before = self.night_computed();
         wait_until("the night has gone on", || self.night_computed() > before);
-        for client in [Previous, Current] {
+        for client in [self.consortium.old, self.consortium.new] {
             let id = format!("job{}", self.saved.len());
             let job = format!("--id {id} -i {id} --split bytes:2 --reduce concat -o out -- cat");
             let script = format!("printf {id} >{id}; timeout 120 gridspan run {job} && cat out");
@@ -77,7 +77,7 @@ impl Users<'_> {
 
     /// One rank at each site. Its collectives cross between whatever releases the sites have.
     fn run_ranks(&self) {
-        for client in [Previous, Current] {
+        for client in [self.consortium.old, self.consortium.new] {
             let script = "timeout 120 gridspan mpirun -n 3 --map-by round-robin ./ring";
             assert_eq!(self.consortium.run("north", client, script), "2 3\n");
         }
@@ -86,10 +86,21 @@ impl Users<'_> {
 
 #[test]
 fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
-    assert_ne!(Previous.number(), Current.number());
+    upgrade(Previous, Current);
+}
+
+/// The previous release may have this one's version of the protocol, and then there is none to raise.
+#[test]
+fn the_next_release_raises_the_version_and_then_shuts_this_one_out() {
+    assert_eq!(Next.version(), Current.version() + 1);
+    upgrade(Current, Next);
+}
+
+fn upgrade(old: Release, new: Release) {
+    assert_ne!(old.number(), new.number());
     // Between two builds of one release there is no version to raise.
-    let is_new_version = !Previous.number().starts_with(&format!("0.{}.", ProtocolVersion::NEWEST));
-    let consortium = Consortium::of_the_previous_release();
+    let is_new_version = old.version() != new.version();
+    let consortium = Consortium::found(old, new);
     let (lab, north) = (&consortium.lab, consortium.lab.dir(site("north")));
     fs::write(north.join("survey"), bytes(&survey().concat())).unwrap();
     fs::write(north.join("model"), "salt").unwrap();
@@ -98,29 +109,29 @@ fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
         concat!("mpicxx.mpich -o ring ", env!("CARGO_MANIFEST_DIR"), "/tests/mpi/ring.cpp"),
     );
     let mut users = Users { consortium: &consortium, saved: Vec::new() };
-    users.submit_night(Previous);
+    users.submit_night(old);
     users.work("north");
 
     // The files are replaced some time before the daemons are restarted.
-    consortium.install("east", &[Role::Node], Current);
+    consortium.install("east", &[Role::Node], new);
     for at in SITES {
         if is_new_version {
             let refusal = consortium.operate("north", "upgrade finish").unwrap_err();
             assert!(refusal.contains("older release") && refusal.contains(at), "{refusal}");
         }
-        consortium.replace(at, Current);
+        consortium.replace(at, new);
         users.work(at);
         if at == "north" {
             users.run_ranks();
         }
     }
     // A retry by the new client is the same job.
-    users.submit_night(Current);
+    users.submit_night(new);
 
     // Only the new release has written the latest entries, and the old one reads them.
-    consortium.replace("north", Previous);
+    consortium.replace("north", old);
     users.work("north");
-    consortium.replace("north", Current);
+    consortium.replace("north", new);
     assert!(lab.crashes().unwrap().is_empty(), "{:?}", lab.crashes());
     for at in SITES {
         let log = consortium.log(&consortium.member(at, Role::Replica));
@@ -139,7 +150,7 @@ fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
     if is_new_version {
         the_previous_release_is_shut_out(&consortium);
     }
-    consortium.run("west", Current, "gridspan fetch job0 -o out");
+    consortium.run("west", new, "gridspan fetch job0 -o out");
 }
 
 fn raise_the_version(consortium: &Consortium) {
@@ -159,7 +170,7 @@ fn raise_the_version(consortium: &Consortium) {
 
     consortium.operate("north", "upgrade finish").unwrap();
     let status = consortium.operate("west", "upgrade status").unwrap();
-    assert!(status.contains(&format!("is at version {}.", ProtocolVersion::NEWEST)), "{status}");
+    assert!(status.contains(&format!("is at version {}.", consortium.new.version())), "{status}");
 }
 
 /// A replica stops and leaves its disk alone, and nodes are refused. Neither harms the others.
@@ -178,7 +189,7 @@ fn the_previous_release_is_shut_out(consortium: &Consortium) {
         consortium.lab.status().is_ok_and(|status| status.nodes(site("west")) == 0)
     });
     let disk = consortium.disk(&replica);
-    consortium.install("west", &[Role::Replica, Role::Node], Previous);
+    consortium.install("west", &[Role::Replica, Role::Node], consortium.old);
     consortium.start_again();
     wait_until("the replica says why it stops", || {
         consortium.log(&replica).contains("from a newer release")
@@ -187,7 +198,7 @@ fn the_previous_release_is_shut_out(consortium: &Consortium) {
     assert!(consortium.disk(&replica) == disk, "the old release has changed the disk");
     assert_eq!(consortium.lab.status().unwrap().nodes(site("west")), 0);
 
-    consortium.install("west", &[Role::Replica, Role::Node], Current);
+    consortium.install("west", &[Role::Replica, Role::Node], consortium.new);
     consortium.restart("west", "nodes");
     consortium.operate("west", "upgrade wait --timeout 2m").unwrap();
     assert!(consortium.lab.crashes().unwrap().iter().all(|crash| crash.member == replica));

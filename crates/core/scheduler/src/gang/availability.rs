@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{JobId, Peer, Role, Site, Time, mpi::Mpi};
+use gridspan_model::{JobId, Needs, Peer, Role, Site, Time, mpi::Mpi};
 
-use crate::View;
+use crate::{View, scheduler::fit};
 use gridspan_protocol::gang::Availability;
 
 /// A gateway that has missed ten reports is taken to be out of reach.
@@ -102,6 +102,21 @@ impl AvailabilityTable {
                 sum.saturating_add(away).saturating_add(latest.slots(&work.needs, |_| true).into()),
             )
         })
+    }
+
+    /// Why the job's ranks fit on none of the nodes that are known, if that is so. A submission is
+    /// refused for this, but not while any site's nodes are unknown.
+    pub fn shortfall(&self, view: View, work: &Mpi) -> Option<String> {
+        let kinds = view.catalog.leaderships().filter_map(|leadership| {
+            let groups = self.latest(leadership.gateway)?.groups.iter();
+            let kinds = Vec::from_iter(groups.map(|group| group.resources.clone()));
+            Some((leadership.gateway.site, kinds))
+        });
+        let kinds = BTreeMap::from_iter(kinds);
+        let sites = kinds.iter().map(|(site, kinds)| (*site, Some(&kinds[..])));
+        let sites = sites.filter(|(site, _)| work.sites.is_empty() || work.sites.contains(site));
+        let needs = Needs { sites: BTreeSet::new(), ..work.needs.clone() };
+        fit::refusal(&needs, &sites.collect(), |site| view.catalog.most_nodes(site))
     }
 
     /// What the gateway last said, however long ago.

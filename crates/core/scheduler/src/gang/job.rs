@@ -256,7 +256,13 @@ impl GangJob {
                 availabilities.most_slots(view, &self.work),
             ) {
                 Ok(needed) => needed,
-                Err(why) => return Some(self.end(Outcome::Failed(why), 1)),
+                Err(too_many) => {
+                    return Some(match availabilities.shortfall(view, &self.work) {
+                        // The code with which it would have been refused.
+                        Some(why) => self.end(Outcome::Failed(why), 2),
+                        None => self.end(Outcome::Failed(too_many), 1),
+                    });
+                }
             },
         };
         let (is_short, waited) = (found.slots < needed, now - self.waiting_since);

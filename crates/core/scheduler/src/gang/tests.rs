@@ -348,6 +348,21 @@ fn a_job_waits_aside_for_nodes_that_are_away_unless_even_they_are_too_few() {
 }
 
 #[test]
+fn a_job_that_was_accepted_but_fits_on_no_node_fails_as_it_would_have_been_refused() {
+    let mut all = Consortium::new();
+    let mut unfit = JobSpec::clone(&all.catalog.job(JOB).unwrap().spec);
+    let Work::Mpi(work) = &mut unfit.work else { unreachable!() };
+    Arc::make_mut(work).needs.tags.insert("big".parse().unwrap());
+    unfit.name = "unfit".into();
+    all.catalog.apply(Command::Submit(Arc::new(unfit)));
+    all.pass(10);
+    let ending = all.catalog.job(JobId(2)).unwrap().ending.clone().unwrap();
+    let Outcome::Failed(why) = &ending.outcome else { panic!("{:?}", ending.outcome) };
+    assert!(why.contains("at a a node lacks the tag big"), "{why}");
+    assert_eq!(ending.job_record.progress.mpi.as_ref().unwrap().exit_code, Some(2));
+}
+
+#[test]
 fn a_job_that_has_queued_for_long_outlasts_a_sites_brief_absence() {
     let mut all = Consortium { is_full: true, ..Consortium::new() };
     all.pass(60);

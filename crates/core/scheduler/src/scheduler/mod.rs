@@ -11,7 +11,7 @@ mod cross_check;
 mod ending;
 mod failures;
 mod fairness;
-mod fit;
+pub(crate) mod fit;
 mod forecast;
 mod inheritance;
 mod job;

@@ -64,7 +64,7 @@ pub fn fetch(
     let raises = tracked.priority.subscribe();
     let me = context.fabric.peer();
     // If a node has failed to read it, the gateway reads it itself, and so learns why.
-    let stays_in_file = from.site == me.site && job.is_first_fetch(chunk);
+    let stays_in_file = from.site == me.site && job.note_fetch(chunk);
     let is_here = via == me || from.site == me.site;
     let route = job.manifest.access.route(Route::Any);
     let open = move |context: &Context| match is_here {
@@ -99,8 +99,8 @@ pub fn fetch(
             let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
             let room = job.cache.reserve(chunk, &read, host);
             let placement = room.as_ref().map(|room| room.placement.clone());
-            let bytes = read.bytes();
-            let hold = Hold { id: tracked.id, attempt, read, from, priority, placement };
+            let is_again = from.site != me.site && job.has_fetched(chunk);
+            let hold = Hold { id: tracked.id, attempt, read, from, priority, placement, is_again };
             let stream = stream.unwrap_or_else(|| open(&context));
             let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here {
                 let (blob, arrival) = receive(&context, stream, hold, raises).await?;
@@ -111,8 +111,7 @@ pub fn fetch(
             };
             if from.site != me.site {
                 job.note_compression(arrival.compression_ratio);
-                let is_again = !job.is_first_fetch(chunk);
-                context.metrics.refetched_bytes.inc_by(if is_again { bytes } else { 0 });
+                job.note_fetch(chunk);
             }
             room.filter(|_| arrival.is_cached).into_iter().for_each(|room| room.fulfil(&context));
             let get = Get::new(BlobName::Chunk(tracked.id), whole);
@@ -152,12 +151,14 @@ pub async fn receive(
 async fn receive_chunk(
     context: &Arc<Context>,
     stream: io::Result<Stream>,
-    Hold { read, placement, .. }: Hold,
+    Hold { read, placement, is_again, .. }: Hold,
 ) -> Result<(Arc<Blob>, Arrival), SourceFault> {
     let mut answer = Answer::ask(stream, read.clone().into()).await?;
     let terms = answer.terms().cloned();
     let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
     let buffered = buffer::receive(context, &read, &mut answer).await?;
+    // Where it was counted as imported, since the leader may have stopped waiting for it.
+    context.metrics.refetched_bytes.inc_by(if is_again { read.bytes() } else { 0 });
     let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
     let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
     if let Some(put) = put {

@@ -112,7 +112,12 @@ impl GatewayJob {
         *self.time_left.lock().unwrap() = time_left;
     }
 
-    pub fn is_first_fetch(&self, chunk: Chunk) -> bool {
+    pub fn has_fetched(&self, chunk: Chunk) -> bool {
+        self.fetched.lock().unwrap().contains(chunk)
+    }
+
+    /// Returns whether it is the chunk's first.
+    pub fn note_fetch(&self, chunk: Chunk) -> bool {
         let mut fetched = self.fetched.lock().unwrap();
         let is_first = !fetched.contains(chunk);
         fetched.insert(chunk..chunk + 1);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use gridspan_model::{Rate, Uplink};
 
-use super::{between, faster, scaled, total};
+use super::{between, faster, scaled, slower, total};
 
 /// Rates are compared over this span.
 pub const WINDOW: Duration = Duration::from_millis(200);
@@ -45,6 +45,9 @@ impl LinkUsage {
 /// One direction of a site's links at one moment.
 pub struct SiteUsage {
     pub links: Vec<LinkUsage>,
+    /// How much older one link's rate may be than another's. When one link takes over from another,
+    /// their rates add up for so long to more than has ever passed.
+    pub skew: Duration,
     pub has_unhindered_link: bool,
     /// One of several gateways is carrying nearly all of it.
     pub by_one_gateway: bool,
@@ -58,7 +61,10 @@ struct Direction {
     /// The cap has been met only through one gateway of several.
     met_by_one_gateway: bool,
     gateway_carries_easily: Rate,
+    /// The most that has passed.
     peak: Rate,
+    /// The least total in the present span of the links' skew, and how long that span has lasted.
+    span: Option<(Rate, Duration)>,
     squeezed_for: Duration,
     unfelt_for: Duration,
 }
@@ -99,7 +105,8 @@ impl UplinkFinder {
 impl Direction {
     fn observe(&mut self, elapsed: Duration, usage: &SiteUsage) {
         let rate = total(usage.links.iter().map(|link| link.rate));
-        self.peak = faster(self.peak, rate);
+        let passed = self.surely_passed(elapsed, rate, usage);
+        self.peak = faster(self.peak, passed);
         self.gateway_carries_easily = usage.gateway_carries_easily;
         let best_if_short =
             |link: &LinkUsage| Some(total([link.rate, link.shortfall?].into_iter()));
@@ -123,7 +130,17 @@ impl Direction {
         } else if self.cap.is_some_and(|cap| rate > scaled(cap, CROWDED)) {
             self.unfelt_for += elapsed;
         }
-        self.cap.take_if(|cap| self.unfelt_for >= UNFELT_FOR || *cap < scaled(rate, MARGIN));
+        self.cap.take_if(|cap| self.unfelt_for >= UNFELT_FOR || *cap < scaled(passed, MARGIN));
+    }
+
+    /// What one link carries, or a total that has outlasted the skew.
+    fn surely_passed(&mut self, elapsed: Duration, total: Rate, usage: &SiteUsage) -> Rate {
+        let (least, lasted) = self.span.get_or_insert((total, Duration::ZERO));
+        *least = slower(*least, total);
+        *lasted += elapsed;
+        let steady = self.span.take_if(|(_, lasted)| *lasted >= usage.skew);
+        let steady = steady.map(|(least, _)| least).unwrap_or_default();
+        usage.links.iter().map(|link| link.rate).fold(steady, faster)
     }
 
     /// The gateway's own limit is often measured after the links, so this is decided anew each time.

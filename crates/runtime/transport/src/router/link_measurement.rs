@@ -24,7 +24,7 @@ const SUBSCRIPTION: Duration = Duration::from_millis(500);
 const MAX_SUBSCRIBERS: usize = 1024;
 
 /// How often everybody else gets one.
-const BUSY_REPORTS: Duration = Duration::from_millis(250);
+pub const BUSY_REPORTS: Duration = Duration::from_millis(250);
 const IDLE_REPORTS: Duration = Duration::from_secs(2);
 
 /// The span over which a link's use is reported.

@@ -11,7 +11,7 @@ use gridspan_model::{
     Link, Network, Peer, Priority, Rate, Role, Site, Time, Uplink, config::Config,
 };
 
-use super::Router;
+use super::{Router, link_measurement::BUSY_REPORTS};
 use crate::{
     frame::{Incarnation, PRIORITIES, Report},
     measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, scaled, share},
@@ -296,6 +296,11 @@ impl View {
             .any(|link| link.usage.is_unhindered(link.capacity.unwrap_or_default()));
         SiteUsage {
             links: self.usages(topology, is_its),
+            // Links into the site are measured, and reported, by their far ends.
+            skew: match way {
+                Way::In => BUSY_REPORTS * 2,
+                Way::Out => Duration::ZERO,
+            },
             has_unhindered_link,
             by_one_gateway: by_gateway.len() > 1
                 && by_gateway.values().any(|it| *it > ALONE * total),

@@ -242,6 +242,7 @@ fn usage(links: &[(f64, f64)]) -> SiteUsage {
     let links = links.iter().map(usage).collect();
     SiteUsage {
         links,
+        skew: Duration::ZERO,
         has_unhindered_link,
         by_one_gateway: false,
         gateway_carries_easily: Rate::default(),
@@ -264,6 +265,17 @@ fn links_that_fall_short_together_show_an_uplink_until_more_gets_through() {
     assert_near(send_for(&mut finder, 0.25, &usage(&SQUEEZED)).unwrap().mbit(), 1000.0);
     assert_near(finder.uplink().inbound.unwrap().mbit(), 1000.0);
     assert_eq!(send_for(&mut finder, 1.0, &usage(&[(1000.0, 1000.0), (1000.0, 1000.0)])), None);
+}
+
+#[test]
+fn an_old_report_beside_a_new_one_neither_hides_an_uplink_nor_disproves_it() {
+    let reported = |links| SiteUsage { skew: Duration::from_millis(500), ..usage(links) };
+    let one_after_the_other = reported(&[(30.0, 30.0), (30.0, 30.0)]);
+    let mut finder = UplinkFinder::default();
+    send_for(&mut finder, 0.25, &one_after_the_other);
+    assert!(send_for(&mut finder, 1.0, &reported(&[(15.0, 30.0), (15.0, 30.0)])).is_some());
+    assert!(send_for(&mut finder, 0.25, &one_after_the_other).is_some());
+    assert_eq!(send_for(&mut finder, 1.0, &one_after_the_other), None, "so much really passes");
 }
 
 #[test]

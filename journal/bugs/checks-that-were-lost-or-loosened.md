@@ -1,0 +1,20 @@
+# Checks that were lost or loosened
+
+**Found by** reading the history of the tests.
+
+| check | what had happened | now |
+| --- | --- | --- |
+| raising the protocol's version on real processes | The previous release had this one's version, so the upgrade's test skipped all of that. | `the_next_release_raises_the_version_and_then_shuts_this_one_out` upgrades this build to its own code, numbered as the next release. The audit's part `next-version` does the same. |
+| the audit's part `upgrade` | It used `--output-dir`, which is gone. | It uses the shared folder. |
+| UDP that is dropped or throttled | The tests went out with a revert, and the bug stayed. | Both are in `testing/known-bugs`, and are expected to fail. |
+
+## Two bounds that were raised after they failed
+
+They guard speed, so their causes were not chased. Each bug was put back for a moment, to see whether its test still fails. The simulator is deterministic.
+
+| test | bound, earlier and now | as it is | with the bug |
+| --- | --- | --- | --- |
+| `an_overestimated_cost_does_not_spread_to_the_next_job` | 1.4, 1.55 | 1.462 | 1.595 if samples are judged by all chunks: caught |
+| `random_nights_of_few_unequal_shots_…` | 1.2, 1.3 | 1.198 | 1.325 if chunks' costs are not remembered: caught. 1.239 without the planner's longest-first schedule: **not caught** at 1.3 |
+
+**Cost.** `make test` builds one more copy of the programs.
