@@ -102,7 +102,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             Step::Point(rank) => (rank, vec![Change::Point]),
             Step::Save => {
                 let Some(tree) = mirror.checkpoint(saved + 1) else { continue };
-                save(tree);
+                tree.into_iter().for_each(save);
                 saved += 1;
                 mirror.release(saved);
                 continue;

@@ -126,6 +126,7 @@ fn mpi() -> Work {
         programs: Default::default(),
 inherited: Default::default(),
 in_place: None,
+        counts_restarts_anew: Default::default(),
     }))
 }
 

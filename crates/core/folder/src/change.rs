@@ -49,8 +49,7 @@ pub struct Source {
 /// A stretch of a file, and its source. `None` is a hole.
 pub type Stretch = (Range<u64>, Option<Source>);
 
-/// One step in a folder's history. Any change can be applied to any tree, since a checkpoint
-/// leaves some out.
+/// One step in a folder's history. Any change can be applied to any tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// Some of what the user has in a folder. The inodes are numbered from `first`.

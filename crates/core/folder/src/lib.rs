@@ -8,6 +8,7 @@ mod change;
 mod clock;
 mod locks;
 mod mirror;
+mod omissions;
 mod operation;
 mod saving;
 #[cfg(test)]
@@ -18,6 +19,7 @@ pub use change::*;
 pub use clock::Clock;
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;
+pub use omissions::Entangled;
 pub use operation::{Operation, Refusal};
 pub use saving::{Packed, Span};
 pub use tree::{Found, Freed, Inode, Tree, mount_points};

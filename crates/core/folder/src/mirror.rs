@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use gridspan_model::mpi::Rank;
 
-use crate::{Change, Freed, Logged, Tree};
+use crate::{Change, Entangled, Freed, InodeId, Logged, Tree, omissions::Omissions};
 
 /// The log of one incarnation, as far as one site has heard it.
 pub struct Mirror {
@@ -68,26 +68,35 @@ impl Mirror {
 
     /// `None` until every rank's point is in the log, and again once it has been released.
     ///
-    /// A rank may have used a file or a folder that another made after its own point. The
-    /// checkpoint then holds that too, without what the other wrote to it.
-    pub fn checkpoint(&self, number: u64) -> Option<Tree> {
+    /// A rank may have written in a file or a folder that another made after its own point, as it
+    /// would have made it itself. The checkpoint then holds that too, without what the other wrote
+    /// to it. If a rank has relied on a late change in any other way, there is no such checkpoint.
+    pub fn checkpoint(&self, number: u64) -> Option<Result<Tree, Entangled>> {
         if number <= self.saved || self.points.iter().any(|&taken| taken < number) {
             return None;
         }
-        let (mut inodes, mut names, mut held) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (epoch, logged) in self.unsettled.iter().rev() {
-            let (inode, taken, given) = logged.change.touches();
-            let is_made = matches!(logged.change, Change::Make { .. });
-            let is_needed = given.is_some_and(|name| names.remove(name))
-                || (is_made && inode.is_some_and(|it| inodes.contains(&it)));
-            if *epoch < number || is_needed {
-                inodes.extend(taken.iter().chain(&given).map(|it| it.folder).chain(inode));
-                names.extend(taken);
-                held.push(logged);
+        let mut used = BTreeSet::new();
+        for (epoch, Logged { change, .. }) in self.unsettled.iter().rev() {
+            if *epoch < number || is_needed(change, &used) {
+                let (inode, _, given) = change.touches();
+                used.extend(given.map(|it| it.folder).into_iter().chain(inode));
             }
         }
-        let mut tree = self.settled.clone();
-        held.into_iter().rev().for_each(|logged| tree.apply(logged, &mut Vec::new()));
-        Some(tree)
+        let (mut tree, mut omissions) = (self.settled.clone(), Omissions::default());
+        for (epoch, logged @ Logged { change, .. }) in &self.unsettled {
+            let is_late = *epoch >= number;
+            if is_late && !is_needed(change, &used) {
+                omissions.leave_out(&tree, change);
+            } else if omissions.admit(&tree, change, is_late) {
+                tree.apply(logged, &mut Vec::new());
+            } else {
+                return Some(Err(Entangled::new(&tree, change)));
+            }
+        }
+        Some(Ok(tree))
     }
+}
+
+fn is_needed(change: &Change, used: &BTreeSet<InodeId>) -> bool {
+    matches!(change, Change::Make { inode, .. } if used.contains(inode))
 }

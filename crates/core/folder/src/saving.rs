@@ -66,8 +66,12 @@ impl Packed {
         used.retain(|pack, used| {
             2 * *used >= pack.bytes && !(are_many && pack.bytes < small_bytes)
         });
-        let is_kept =
-            |it: &(_, Source)| matches!(it.1.store, Store::Pack(it) if used.contains_key(&it));
+        self.forget(|pack| !used.contains_key(&pack));
+    }
+
+    /// The bytes of these packs are lacking from now on.
+    pub fn forget(&mut self, is_forgotten: impl Fn(Blob) -> bool) {
+        let is_kept = |it: &(_, Source)| matches!(it.1.store, Store::Pack(it) if !is_forgotten(it));
         for parts in self.0.values_mut() {
             *parts = std::mem::take(parts).into_iter().filter(is_kept).collect();
         }

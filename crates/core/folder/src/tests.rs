@@ -234,9 +234,9 @@ impl Job {
         tree.relocate(&packed.of(&spans));
     }
 
-    /// Saves it, and returns what a restart would find.
+    /// Saves it, and returns what a restart would find. `None` if it is not taken yet, or skipped.
     fn save_checkpoint(&mut self, number: u64) -> Option<Files> {
-        let mut tree = self.mirror.checkpoint(number)?;
+        let mut tree = self.mirror.checkpoint(number)?.ok()?;
         let spans = tree.written();
         self.pack(&mut tree, spans);
         let freed = self.mirror.release(number);
@@ -305,7 +305,10 @@ proptest! {
         let (mut job, mut files, mut saved) = (Job::new(), submitted(), 0);
         for (rank, act, saves) in history {
             prop_assert_eq!(job.perform(rank, &act).is_some(), model(&mut files, &act), "{:?}", act);
-            saved += u64::from(saves && job.save_checkpoint(saved + 1).is_some());
+            if saves && job.mirror.checkpoint(saved + 1).is_some() {
+                saved += 1;
+                job.save_checkpoint(saved);
+            }
             prop_assert_eq!(&job.files(job.mirror.head()), &files);
         }
         prop_assert_eq!(job.deliver(), files);
@@ -322,7 +325,10 @@ proptest! {
         let (mut job, mut saved) = (Job::new(), 0);
         for (done, (rank, act, saves)) in history.iter().enumerate() {
             job.perform(*rank, act);
-            let Some(found) = saves.then(|| job.save_checkpoint(saved + 1)).flatten() else { continue };
+            if !saves || job.mirror.checkpoint(saved + 1).is_none() {
+                continue;
+            }
+            let found = job.save_checkpoint(saved + 1).expect("ranks that keep apart skip none");
             let (mut files, mut points) = (submitted(), [0; RANKS as usize]);
             for (rank, act, _) in &history[..=done] {
                 let points = &mut points[*rank as usize];
@@ -333,6 +339,60 @@ proptest! {
             prop_assert!(points.iter().all(|&taken| taken >= saved));
             prop_assert_eq!(found, files);
         }
+    }
+
+    /// One machine can do what the ranks did before their points, and nothing more than to make
+    /// the folders that they then used. It is left with the checkpoint's files.
+    #[test]
+    fn a_checkpoint_is_a_state_that_one_machine_could_reach(history in history(false)) {
+        let (mut job, mut early, mut has_taken) = (Job::new(), Vec::new(), [false; RANKS as usize]);
+        for (rank, act, _) in history {
+            let is_done = job.perform(rank, &act).is_some();
+            has_taken[rank as usize] |= matches!(act, Act::Point);
+            early.extend((is_done && !has_taken[rank as usize]).then_some(act));
+        }
+        (0..RANKS).for_each(|rank| job.log(rank, Change::Point));
+        let Some(found) = job.save_checkpoint(1) else { return Ok(()) };
+        let mut files = submitted();
+        for act in early {
+            if let Act::MakeFolder(path) | Act::Write(path, ..) | Act::Truncate(path, _) | Act::Move(_, path) = &act {
+                for (end, _) in path.match_indices('/') {
+                    files.entry(path[..end].into()).or_insert(None);
+                }
+            }
+            if let Act::Truncate(path, _) = &act {
+                files.entry(path.clone()).or_insert(Some(Vec::new()));
+            }
+            let is_idle = matches!(&act, Act::Move(from, to) if from == to);
+            prop_assert!(is_idle || model(&mut files, &act), "{:?}", act);
+        }
+        prop_assert_eq!(found, files);
+    }
+}
+
+/// Rank 0 does the first list after its point, and rank 1 then the second before its own.
+#[test]
+fn a_checkpoint_is_skipped_if_a_rank_relied_on_what_another_did_after_its_point() {
+    let move_to = |from: &str, to: &str| Act::Move(from.into(), to.into());
+    let write = |path: &str, at| Act::Write(path.into(), Some(at), "new".into());
+    let cases = [
+        (move_to("0/a", "1/b"), Act::Remove("0".into())),
+        (move_to("0/a", "0/kept"), move_to("1/a", "0/a")),
+        (move_to("0/a", "0/kept"), write("0/a", 0)),
+        (move_to("0/a", "0/b"), move_to("0/b", "0/c")),
+        (move_to("0", "moved"), write("moved/b", 0)),
+        (write("0/b", 0), move_to("0/b", "0/c")),
+        (write("0/a", 0), write("0/a", 2)),
+        (Act::Truncate("0/a".into(), 0), write("0/a", 4)),
+    ];
+    for (late, early) in cases {
+        let mut job = Job::new();
+        let history =
+            [(0, &Act::Point), (0, &late), (1, &early), (1, &Act::Point), (2, &Act::Point)];
+        history.iter().for_each(|(rank, act)| job.perform(*rank, act).unwrap());
+        assert_eq!(job.save_checkpoint(1), None, "{late:?}, {early:?}");
+        (0..RANKS).for_each(|rank| job.log(rank, Change::Point));
+        assert_eq!(job.save_checkpoint(2), Some(job.files(job.mirror.head())));
     }
 }
 

@@ -255,8 +255,13 @@ impl Tree {
 
     /// Whether `folder` is `outer`, or lies in it.
     pub(crate) fn encloses(&self, outer: InodeId, folder: InodeId) -> bool {
+        self.ancestors(folder).any(|id| id == outer)
+    }
+
+    /// The inode itself, and then each folder above it.
+    pub(crate) fn ancestors(&self, id: InodeId) -> impl Iterator<Item = InodeId> {
         let parent = |id: &InodeId| Some(self.inodes.get(id)?.parent).filter(|it| it != id);
-        std::iter::successors(Some(folder), parent).any(|id| id == outer)
+        std::iter::successors(Some(id), parent)
     }
 
     fn discover(&mut self, id: InodeId, parent: InodeId, found: Found) -> &mut Inode {
@@ -320,7 +325,7 @@ impl Tree {
         self.inodes.entry(at.folder).and_modify(|it| _ = it.entries.insert(at.name.clone(), id));
     }
 
-    /// A folder takes along whatever is in it, which only a checkpoint can have left there.
+    /// A folder takes along whatever is in it, though no rank can remove one that is not empty.
     fn unbind(&mut self, at: &Place, time: Modified, freed: &mut Vec<Freed>) {
         let Some(folder) = self.inodes.get_mut(&at.folder) else { return };
         folder.modified = time;

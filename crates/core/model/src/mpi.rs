@@ -14,7 +14,7 @@ use crate::{
     HostId, Needs, Peer, Site,
     folder::SharedFolder,
     job::Blob,
-    version::{Requires, Since},
+    version::{Ignorable, Requires, Since},
 };
 
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
@@ -68,6 +68,9 @@ pub struct Mpi {
     pub inherited: Inherited,
     #[serde(default)]
     pub in_place: Option<InPlace>,
+    /// Whether `max_restarts` counts only the restarts since the last new checkpoint.
+    #[serde(default)]
+    pub counts_restarts_anew: Ignorable<bool>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.

@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Checkpoints, Contents, Failure, FileSet, TunnelRequest, Waiting},
+    gang::{Checkpoints, Contents, Failure, FileSet, Layout, TunnelRequest, Waiting},
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub enum ChannelToProxy {
     Block(BlockWanted),
     /// Joins the site's tree of readers. The parent comes back, as an `Option<Reader>`.
     Parent(Reader),
+    /// Answered with `()` once the site has been saving nothing for a while.
+    Idle,
 }
 
 /// Where a rank launcher passes on the blocks that it reads.
@@ -86,6 +88,9 @@ pub struct LaunchSpec {
     /// How many of the node's slots they have: one each, unless a restart has found too few.
     pub slots: usize,
     pub checkpoint: u64,
+    /// Goes with the restart files in `ranks`.
+    #[serde(default)]
+    pub layouts: BTreeMap<Rank, Layout>,
 }
 
 /// A message from a site proxy on the control channel.
@@ -116,6 +121,8 @@ pub enum FromRankLauncher {
     Failed(Failure),
     Lost(String),
     Stopped,
+    /// In place of `Listed`: this checkpoint is not to be saved, for this reason.
+    Skipped(u64, String),
 }
 
 /// Where a rank has printed.

@@ -1,68 +1,144 @@
 //! Takes a checkpoint when the program asks, or when it finishes writing a file that matches.
 //!
 //! A file is finished when the last descriptor through which this process could write it is closed,
-//! or when it is renamed into place.
+//! or when it is renamed into place. HDF5 and Fortran open a file for reading and writing only to
+//! look at it. That finishes nothing, if the file is as it was.
 
 use std::{
+    cell::Cell,
+    collections::BTreeMap,
     env,
     ffi::{CStr, CString, OsStr, c_char, c_int, c_uint},
     fs,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-use gridspan_rank::protocol::{CHECKPOINT_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request};
+use gridspan_rank::protocol::{
+    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request,
+};
 
-use crate::{NODE, answer};
+use crate::{NODE, answer, stamp::Stamp};
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
+
+thread_local!(static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) });
 
 /// The files whose completion takes a checkpoint.
 struct Watch {
     pattern: CString,
     /// Whether the file alone is the checkpoint, and not the whole folder.
     alone: bool,
-    folder: PathBuf,
+    /// Under `--checkpoint-on`, ranks other than 0 only help to finish a file of MPI-IO.
+    takes: bool,
+    /// The rank's own folder and the job's. The pattern may match a path within either.
+    folders: Vec<PathBuf>,
     /// The rank's process id. A forked child that closes inherited descriptors takes no checkpoint.
     process: u32,
+    /// The open files that the process may only be looking at, as it found them.
+    looked_at: Mutex<BTreeMap<PathBuf, Stamp>>,
 }
 
 pub fn initialize() {
     let read = |name| CString::new(env::var(name).ok()?).ok();
     let (each, on) = (read(EACH_VARIABLE), read(ON_VARIABLE));
     let alone = on.is_some();
-    if let (Some(pattern), Some(folder)) = (on.or(each), env::var_os(CHECKPOINT_VARIABLE)) {
-        let process = std::process::id();
-        WATCH.get_or_init(|| Watch { pattern, alone, folder: folder.into(), process });
-    }
+    let Some(pattern) = on.or(each) else { return };
+    let takes = !alone || env::var_os("GRIDSPAN_RANK").is_none_or(|rank| rank == "0");
+    let folders = [CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE].into_iter().flat_map(env::var_os);
+    let folders = folders.map(|it| fs::canonicalize(&it).unwrap_or(it.into())).collect();
+    let process = std::process::id();
+    WATCH.get_or_init(|| Watch {
+        pattern,
+        alone,
+        takes,
+        folders,
+        process,
+        looked_at: <_>::default(),
+    });
 }
 
+/// `None` if what this thread now opens, closes or renames takes no checkpoint.
 fn watch() -> Option<&'static Watch> {
-    WATCH.get().filter(|watch| watch.process == std::process::id())
+    WATCH.get().filter(|it| it.takes && it.process == std::process::id() && !IS_UNCOUNTED.get())
+}
+
+/// Makes a call that opens and closes files for a library's own purposes.
+pub fn uncounted<T>(call: impl FnOnce() -> T) -> T {
+    let before = IS_UNCOUNTED.replace(true);
+    let outcome = call();
+    IS_UNCOUNTED.set(before);
+    outcome
+}
+
+/// The file's whole path, if it matches. All ranks give the same answer.
+pub fn matching(path: &Path) -> Option<PathBuf> {
+    let watch = WATCH.get().filter(|_| !IS_UNCOUNTED.get())?;
+    fs::canonicalize(path).ok().filter(|path| watch.matches(path))
+}
+
+/// Takes the checkpoint for a matching file.
+pub fn finished(path: PathBuf) {
+    if let (Some(node), Some(watch)) = (NODE.get(), watch())
+        && path.is_file()
+    {
+        answer::<()>(node.ask(&Request::Checkpoint(watch.alone.then_some(path))));
+    }
 }
 
 impl Watch {
     fn matches(&self, path: &Path) -> bool {
-        let forms =
-            [path.file_name().map(Path::new), path.strip_prefix(&self.folder).ok(), Some(path)];
-        forms.into_iter().flatten().any(|form| {
+        let within = self.folders.iter().flat_map(|folder| path.strip_prefix(folder));
+        let within = within.flat_map(|it| [it.to_owned(), Path::new(".").join(it)]);
+        within.chain(path.file_name().map(PathBuf::from)).chain([path.into()]).any(|form| {
             let Ok(form) = CString::new(form.as_os_str().as_bytes()) else { return false };
             // SAFETY: both are C strings.
             unsafe { libc::fnmatch(self.pattern.as_ptr(), form.as_ptr(), libc::FNM_PATHNAME) == 0 }
         })
     }
 
-    fn finished(&self, path: PathBuf) {
-        if let Some(node) = NODE.get().filter(|_| path.is_file()) {
-            answer::<()>(node.ask(&Request::Checkpoint(self.alone.then_some(path))));
-        }
+    fn looked_at(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Stamp>> {
+        self.looked_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
+
+    /// Whether a file that has just been closed was only looked at. What is written through a
+    /// mapping may not show yet.
+    fn was_only_looked_at(&self, path: &Path) -> bool {
+        let is_mapped = || {
+            let maps = uncounted(|| fs::read("/proc/self/maps")).unwrap_or_default();
+            maps.split(|&byte| byte == b'\n').any(|line| {
+                line.ends_with(path.as_os_str().as_bytes())
+                    && line.windows(5).any(|it| it == b"rw-s ")
+            })
+        };
+        let found = self.looked_at().remove(path);
+        found.is_some() && found == Stamp::of(path) && !is_mapped()
+    }
+}
+
+/// Notes how a file was opened, and returns the descriptor. To empty a file, to make one, or to open
+/// one only for writing is to write it.
+pub fn opened(descriptor: c_int, flags: c_int) -> c_int {
+    let may_write = descriptor >= 0 && flags & libc::O_ACCMODE != libc::O_RDONLY;
+    let Some(watch) = may_write.then(watch).flatten() else { return descriptor };
+    let Some(path) = written_through(descriptor).filter(|path| watch.matches(path)) else {
+        return descriptor;
+    };
+    if flags & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDWR {
+        watch.looked_at().remove(&path);
+    } else if !is_open(&path, Some(descriptor)) {
+        match Stamp::settled(&path).filter(|it| it.bytes > 0 || flags & libc::O_CREAT == 0) {
+            Some(stamp) => watch.looked_at().insert(path, stamp),
+            None => watch.looked_at().remove(&path),
+        };
+    }
+    descriptor
 }
 
 /// Reports a checkpoint file that could not be closed, which ends the rank. If the rank went on,
 /// its checkpoints would be numbered one behind those of the other ranks.
-fn report_failed_close(file: PathBuf, errno: c_int) {
+pub fn report_failed_close(file: PathBuf, errno: c_int) {
     if let Some(node) = NODE.get() {
         answer::<()>(node.ask(&Request::CheckpointFailed { file, errno }));
     }
@@ -77,9 +153,11 @@ fn written_through(descriptor: c_int) -> Option<PathBuf> {
     path.is_absolute().then_some(path)
 }
 
-fn is_still_open(path: &Path) -> bool {
+/// Whether the process can write to the file, other than through the descriptor `besides`.
+fn is_open(path: &Path, besides: Option<c_int>) -> bool {
     let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    let mut descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let mut descriptors = descriptors.filter(|&descriptor| Some(descriptor) != besides);
     descriptors.any(|descriptor| written_through(descriptor).is_some_and(|open| open == path))
 }
 
@@ -90,10 +168,11 @@ fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     let Some(path) = path else { return code };
     // SAFETY: each thread has its own `errno`.
     let errno = unsafe { *libc::__errno_location() };
-    match (is_still_open(&path), code) {
+    match (is_open(&path, None), code) {
         // SAFETY: as above.
         (true, _) => unsafe { *libc::__errno_location() = errno },
-        (false, 0..) => watch.finished(path),
+        (false, 0..) if watch.was_only_looked_at(&path) => {}
+        (false, 0..) => finished(path),
         (false, _) => report_failed_close(path, errno),
     }
     code
@@ -117,6 +196,37 @@ unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
     let descriptor = watch().map_or(-1, |_| unsafe { libc::fileno(file) });
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
     closing(descriptor, || unsafe { next!("fclose", Close)(file) })
+}
+
+macro_rules! note_streams {
+    ($($name:ident)*) => {$(
+        /// # Safety
+        /// As for the C function of this name.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
+            type Open = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut libc::FILE;
+            // SAFETY: the signature is the C function's, and the arguments are the caller's.
+            let file = unsafe { next!(stringify!($name), Open)(path, mode) };
+            if !file.is_null() && WATCH.get().is_some() {
+                // SAFETY: the stream is open, so its mode was a C string.
+                let (descriptor, mode) = unsafe { (libc::fileno(file), CStr::from_ptr(mode)) };
+                opened(descriptor, flags_of(mode.to_bytes()));
+            }
+            file
+        }
+    )*};
+}
+
+note_streams! { fopen fopen64 }
+
+/// As much of what the mode of `fopen` stands for as [`opened`] needs.
+fn flags_of(mode: &[u8]) -> c_int {
+    match (mode.first(), mode.contains(&b'+')) {
+        (Some(b'r'), false) => libc::O_RDONLY,
+        (Some(b'r'), true) => libc::O_RDWR,
+        (Some(b'a'), true) => libc::O_RDWR | libc::O_CREAT,
+        _ => libc::O_WRONLY,
+    }
 }
 
 /// A shell ends a redirection by putting the old descriptor back over it.
@@ -182,7 +292,7 @@ unsafe fn renamed(code: c_int, within: c_int, name: *const c_char) -> c_int {
         _ => format!("/proc/self/fd/{within}").into(),
     };
     if let Some(path) = fs::canonicalize(directory.join(name)).ok().filter(|it| watch.matches(it)) {
-        watch.finished(path);
+        finished(path);
     }
     code
 }

@@ -16,7 +16,7 @@ use std::{
 use gridspan_model::mpi::Abi;
 use gridspan_rank::protocol::FOLDER_VARIABLE;
 
-use crate::{Word, abi, fail, waiting, world};
+use crate::{Word, abi, checkpoint, fail, mpi_io, waiting, world};
 
 const STANDARD_WORLD: Word = 0x101;
 const MPICH_WORLD: Word = 0x4400_0000;
@@ -64,9 +64,13 @@ unsafe extern "C" fn PMPI_File_open(
     let is_one_node = env::var_os("OMPI_COMM_WORLD_LOCAL_SIZE") == env::var_os("GRIDSPAN_RANKS");
     ADDED_FLAGS.set(if is_shared && !only_reads && !is_one_node { libc::O_DSYNC } else { 0 });
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
-    let code =
-        waiting(|| unsafe { next!("PMPI_File_open", Open)(communicator, name, mode, info, file) });
+    let open = || unsafe { next!("PMPI_File_open", Open)(communicator, name, mode, info, file) };
+    let code = checkpoint::uncounted(|| waiting(open));
     ADDED_FLAGS.set(0);
+    if code == 0 && !only_reads {
+        // SAFETY: the call has stored the file's handle, which is a pointer in every ABI.
+        unsafe { mpi_io::opened(communicator, path, *(file as *const Word)) };
+    }
     code
 }
 
@@ -92,8 +96,10 @@ macro_rules! add_flags {
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
             type Call = unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int;
+            let flags = flags | ADDED_FLAGS.get();
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
-            unsafe { next!(stringify!($name), Call)(path, flags | ADDED_FLAGS.get(), mode) }
+            let descriptor = unsafe { next!(stringify!($name), Call)(path, flags, mode) };
+            checkpoint::opened(descriptor, flags)
         }
     )*};
 }

@@ -19,9 +19,11 @@ pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
 pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 /// The folder that all the job's ranks share.
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
+/// The folder in which the rank was started, within which a pattern may match a file's path.
+pub const DIRECTORY_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_DIRECTORY";
 /// The pattern of `--checkpoint-each`.
 pub const EACH_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_EACH";
-/// The pattern of `--checkpoint-on`, for rank 0 alone.
+/// The pattern of `--checkpoint-on`.
 pub const ON_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_ON";
 
 /// Set if messages may reach the rank through shared memory or RDMA, which do not wake a sleeper.
@@ -60,6 +62,10 @@ pub enum Request {
     Loaded(Build),
     /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
     Finalizing { waited: Duration, elapsed: Duration },
+    /// Answered with the number of the rank's latest checkpoint, as a `u64`.
+    CheckpointsTaken,
+    /// The rank will never take the checkpoints up to this one. Answered with `()`.
+    SkipCheckpoints(u64),
 }
 
 /// The origin of a stream that another rank has opened.

@@ -95,6 +95,7 @@ pub fn arrive_as(
         programs: Default::default(),
         inherited: Default::default(),
         in_place: None,
+        counts_restarts_anew: Default::default(),
     };
     let spec = Arc::new(JobSpec {
         name: name.clone(),

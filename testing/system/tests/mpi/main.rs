@@ -1,6 +1,7 @@
 //! MPI jobs as their users see them: through `gridspan mpirun`, on three sites of two nodes.
 
 mod changes;
+mod checkpoints;
 mod conflicts;
 mod environment;
 mod errors;

@@ -89,7 +89,7 @@ fn the_ranks_of_a_node_share_memory_and_may_run_different_programs() {
 
 /// Rank 0 adds one to its byte after its checkpoint, and before its neighbour's.
 #[test]
-fn a_restart_from_a_checkpoint_that_holds_a_later_mapped_write_does_not_succeed() {
+fn a_checkpoint_that_may_hold_a_later_mapped_write_is_skipped() {
     let user = two_nodes_of_three_cores_a_site();
     let program = r#"
 import mmap, os, sys, time
@@ -113,12 +113,9 @@ if is_first:
     let options = "-n 2 --sites east --mpi openmpi --checkpoint-each state";
     let mut job =
         user.start("blurred", &format!("{options} /usr/bin/python3 count.py {}", user.gate()));
-    wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    wait_until("it is skipped", || user.read("blurred.err").contains("wrote through mappings"));
     user.open_gate();
-    job.expect_exit(1);
-    assert!(
-        user.read("blurred.err").contains("wrote through mappings"),
-        "{}",
-        user.read("blurred.err")
-    );
+    job.expect_exit(0);
+    assert_eq!(job.status()["mpi"]["incarnations"][1]["from_checkpoint"], 0);
+    assert_eq!(user.read("counts"), "\x01\x01");
 }

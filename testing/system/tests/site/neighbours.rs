@@ -89,6 +89,24 @@ fn without_namespaces_the_files_are_still_guarded_and_doctor_says_what_is_not() 
     );
 }
 
+/// A checkpoint's copies lie outside the scratch space that is measured.
+#[test]
+fn a_checkpoint_copies_a_file_once_and_no_more_than_the_scratch_limit() {
+    let lab = lab(NodeConfig { scratch_limit_mib: Some(4), ..NodeConfig::default() });
+    let cases = [
+        ("head -c 2M /dev/zero >f; for i in 1 2 3; do ln -s f soft$i; ln f hard$i; done", 0, ""),
+        ("truncate -s 2M 1 2 3", 1, "exceed the node's limit of scratch space"),
+    ];
+    for (files, code, words) in cases {
+        let script = format!("cd $GRIDSPAN_CHECKPOINT; {files}; :>state");
+        let job =
+            format!("timeout 120 gridspan mpirun -n 1 --checkpoint-each state sh -c '{script}'");
+        let output = lab.attempt("north", &job);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(code) && said.contains(words), "{said}");
+    }
+}
+
 #[test]
 fn a_rank_that_forks_or_writes_without_end_is_stopped_by_name() {
     let lab = lab(NodeConfig {

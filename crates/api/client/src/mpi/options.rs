@@ -81,7 +81,7 @@ pub struct MpiOptions {
     /// Checkpoint each such file that rank 0 writes; after a restart every rank has the last one
     #[arg(long, value_name = "GLOB")]
     checkpoint_on: Option<String>,
-    /// How often to restart after losing a rank, a node or a site [default: 5, or 0 with --in-place]
+    /// How often to restart after losing a rank, a node or a site [default: 5 since the last new checkpoint, or 0 with --in-place]
     #[arg(long, value_name = "N")]
     max_restarts: Option<u32>,
     /// For how long a site, a node or a rank may be silent before the job restarts without it
@@ -211,6 +211,7 @@ impl Client {
             programs: Since(programs),
             inherited,
             in_place,
+            counts_restarts_anew: Since(options.max_restarts.is_none()),
         })))
     }
 

@@ -6,12 +6,15 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::SavedChanges,
+    folder::{Modified, RawPath, SavedChanges},
     job::Blob,
     mpi::{Folder, Rank, Transcript},
-    version::{Requires, Since},
+    version::{Ignorable, Requires, Since},
 };
 use serde::{Deserialize, Serialize};
+
+/// A file set's list is one entry of the log, and must fit a frame with room to spare.
+pub const MAX_FILES: usize = 50_000;
 
 /// A message names this many lost files for each reason, and counts the rest.
 const NAMED_FILES: usize = 20;
@@ -28,6 +31,23 @@ pub struct Contents {
     /// The ranks' changes to their shared folder.
     #[serde(default)]
     pub changes: Since<3, SavedChanges>,
+    /// What else is to be known of the ranks' own folders in `folders`.
+    #[serde(default)]
+    pub layouts: Ignorable<BTreeMap<Rank, Layout>>,
+}
+
+/// Every name in a rank's own folder, with what it is and when it was last written.
+pub type Layout = BTreeMap<PathBuf, (Shape, Modified)>;
+
+/// What a name in a [`Layout`] is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Shape {
+    File,
+    Folder,
+    /// A symbolic link, with its target.
+    Link(RawPath),
+    /// Another name of the file that has this one.
+    HardLink(PathBuf),
 }
 
 /// Whose files a folder holds.
@@ -55,6 +75,7 @@ pub enum Loss {
     /// It was written before the checkpoint that the job restarted from.
     Restart,
     /// The checkpoint that the job restarted from may hold later writes to a file in this folder.
+    /// Only in earlier logs, since such a checkpoint is now skipped.
     Mapping(Requires<3>),
     /// It is in the ranks' own `/tmp` or `/var/tmp`, and may be scratch or an output.
     Temporary,
@@ -83,10 +104,12 @@ impl Contents {
         self.written.extend(other.written);
         self.lost.extend(other.lost);
         self.changes.extend(other.changes.0);
+        self.layouts.extend(other.layouts.0);
     }
 
     pub fn file_count(&self) -> usize {
-        self.folders.values().map(BTreeMap::len).sum::<usize>() + self.written.len()
+        let files = self.folders.values().map(BTreeMap::len).sum::<usize>();
+        files.max(self.layouts.values().map(BTreeMap::len).sum()) + self.written.len()
     }
 
     /// All that is stored for it.

@@ -7,7 +7,7 @@ pub mod record;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use call::*;
-pub use contents::{Contents, FileGroup, FolderId, Loss};
+pub use contents::{Contents, FileGroup, FolderId, Layout, Loss, MAX_FILES, Shape};
 use gridspan_model::{
     JobId, Needs, Peer, Resources,
     mpi::{Incarnation, Mpi, Part},
@@ -128,6 +128,10 @@ pub struct GangStatus {
     pub loss: Option<String>,
     /// Of the ranks that have finished.
     pub waiting: Waiting,
+    /// The latest checkpoint that this site was asked for and will not list, since a restart from
+    /// it might go wrong.
+    #[serde(default)]
+    pub skipped: u64,
 }
 
 /// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.

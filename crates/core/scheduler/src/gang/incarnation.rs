@@ -9,11 +9,9 @@ use gridspan_model::{
 };
 
 use gridspan_protocol::gang::{
-    Contents, Failure, FileSet, GangCommand, GangStatus, RECOVERY_TIME, Record, Step, Waiting,
+    Contents, Failure, FileSet, GangCommand, GangStatus, MAX_FILES, RECOVERY_TIME, Record, Step,
+    Waiting,
 };
-
-/// A file set's list is one entry of the log, and must fit a frame with room to spare.
-const MAX_FILES: usize = 50_000;
 
 /// What the sites report of one incarnation's ranks, and the command that they are to carry out.
 pub struct LiveIncarnation {
@@ -129,8 +127,11 @@ impl LiveIncarnation {
     }
 
     /// One file set is saved at a time. Checkpoints taken meanwhile are passed over for the latest.
+    /// So is one that any site has skipped.
     fn next_command(&self, record: &Record, finished: bool) -> Option<GangCommand> {
-        let is_new = |&number: &u64| number > record.checkpoint.number;
+        let skipped = self.statuses().map(|status| status.skipped);
+        let passed = skipped.fold(record.checkpoint.number, u64::max);
+        let is_new = |&number: &u64| number > passed;
         match (record.draft.as_ref().map(|&(file_set, _)| file_set), self.command) {
             (Some(FileSet::Outputs), _) => Some(GangCommand::Store(FileSet::Outputs)),
             _ if finished => Some(GangCommand::List(FileSet::Outputs)),

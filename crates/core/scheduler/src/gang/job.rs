@@ -30,6 +30,9 @@ const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// Outlasts a change of a site's leader, during which its nodes cannot be counted.
 const COUNTING_TIME: Duration = Duration::from_secs(6);
 
+/// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
+const MOST_RESTARTS: usize = 100;
+
 /// A cancelled job whose files have not been listed by now ends without them.
 const CANCELLING_TIME: Duration = Duration::from_secs(60);
 
@@ -240,7 +243,7 @@ impl GangJob {
     ) -> Option<Command> {
         let Mpi { ranks, map_by, max_restarts, .. } = *self.work;
         let halted = record.incarnations.last().and_then(|it| it.halted.as_ref());
-        if let Some(why) = halted.filter(|_| record.next().0 > max_restarts) {
+        if let Some(why) = halted.filter(|_| self.counted_halts(record) > max_restarts as usize) {
             let mut why = format!("{why}, and --max-restarts {max_restarts} allows no more");
             if record.checkpoint.contents.changes.manifest.is_some() {
                 why += &format!(". Its files are those of checkpoint {}", record.checkpoint.number);
@@ -294,6 +297,19 @@ impl GangJob {
             }
         });
         None
+    }
+
+    /// The halts that count against `--max-restarts`. Unless the user has given that, they are only
+    /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
+    fn counted_halts(&self, record: &Record) -> usize {
+        let halts = record.incarnations.len();
+        if !*self.work.counts_restarts_anew || halts > MOST_RESTARTS {
+            return halts;
+        }
+        let newest_first = record.incarnations.iter().rev();
+        let futile = newest_first.take_while(|it| it.from_checkpoint == record.checkpoint.number);
+        // The halt of the start that saved the checkpoint came after it, too.
+        halts.min(futile.count() + 1)
     }
 
     /// How many slots its first start needs, or why it fails. There are `slots` in reach, and at

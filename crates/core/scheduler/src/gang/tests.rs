@@ -7,6 +7,7 @@ use gridspan_model::{
     job::{Blob, JobSpec, Work},
     mpi::{File, Folder, Incarnation, MapBy, Mpi, Part, Rank, Trigger},
     status::Outcome,
+    version::Since,
 };
 use gridspan_protocol::gang::*;
 
@@ -70,6 +71,7 @@ impl Consortium {
             programs: Default::default(),
             inherited: Default::default(),
             in_place: None,
+            counts_restarts_anew: Since(true),
         }));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {
@@ -147,9 +149,9 @@ impl Consortium {
         commands.into_iter().for_each(|command| self.catalog.apply(command));
     }
 
-    /// Changes the status of the site's ranks in the first incarnation, and lets a second pass.
+    /// Changes the status of the site's ranks in the latest incarnation, and lets a second pass.
     fn set_status(&mut self, site: usize, change: impl FnOnce(&mut GangStatus)) {
-        let gang = GangId { job: JOB, incarnation: Incarnation(0) };
+        let gang = GangId { job: JOB, incarnation: Incarnation(self.record().next().0 - 1) };
         let mut status =
             GangStatus { started: true, ..self.site_agents[site].report()[&gang].clone() };
         change(&mut status);
@@ -171,6 +173,15 @@ impl Consortium {
             _ => None,
         };
         self.effects[site].iter().filter_map(launch).collect()
+    }
+
+    fn save(&mut self, number: u64) {
+        (0..2).for_each(|site| self.set_status(site, |it| it.taken = Some(number)));
+        self.list(FileSet::Checkpoint(number));
+        for site in 0..2 {
+            self.set_status(site, |it| it.stored = Some(FileSet::Checkpoint(number)));
+        }
+        assert_eq!(self.record().checkpoint.number, number);
     }
 
     fn list(&mut self, file_set: FileSet) {
@@ -222,6 +233,36 @@ fn a_checkpoint_counts_only_once_every_site_has_stored_the_one_that_all_have_tak
     all.set_status(1, |it| it.loss = Some("a node died".into()));
     all.pass(3);
     assert_eq!(all.launches(0), [(0, 0), (1, 3)]);
+}
+
+#[test]
+fn a_checkpoint_that_one_site_skips_replaces_none_and_holds_up_none() {
+    let mut all = Consortium::running();
+    all.save(1);
+    (0..2).for_each(|site| all.set_status(site, |it| it.taken = Some(2)));
+    let listed = Some((FileSet::Checkpoint(2), folders(FileGroup::Rank(0), 2)));
+    all.set_status(0, |it| it.listed = listed);
+    all.set_status(1, |it| it.skipped = 2);
+    assert_eq!((all.record().checkpoint.number, all.record().drafted().count()), (1, 0));
+    all.save(3);
+}
+
+#[test]
+fn only_the_restarts_since_the_last_new_checkpoint_count_against_the_usual_limit() {
+    let mut all = Consortium::running();
+    let halt = |all: &mut Consortium| {
+        all.set_status(0, |it| it.loss = Some("a node died".into()));
+        all.pass(3);
+    };
+    for number in 1..=8 {
+        all.save(number);
+        halt(&mut all);
+    }
+    for _ in 0..5 {
+        assert_eq!(all.outcome(), None);
+        halt(&mut all);
+    }
+    assert!(matches!(all.outcome(), Some(Outcome::Failed(why)) if why.contains("allows no more")));
 }
 
 #[test]

@@ -52,6 +52,8 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     }
     now.pins.clone_from(&earlier.pins);
     now.inherited.clone_from(&earlier.inherited);
+    // An earlier build's job lacks it, though its command was the same.
+    now.counts_restarts_anew = earlier.counts_restarts_anew;
     // Hosts come and go, and their exports with them.
     if let (Some(now), Some(earlier)) = (&mut *now.folder, &*earlier.folder) {
         now.exports.clone_from(&earlier.exports);

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,6 +12,8 @@ use gridspan_model::{
     job::Blob,
     mpi::{File, SOFTWARE_PATH, stays_inside},
 };
+use gridspan_protocol::gang::{Layout, Shape};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tokio::task::spawn_blocking;
 
 use super::RankLauncher;
@@ -128,6 +130,41 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
             create_parent(&root.join(name))?;
             fetch(launcher, file, &root.join(name)).await?;
         }
+        if let Some(layout) = launcher.spec.layouts.get(&rank) {
+            lay_out(&root, layout)?;
+        }
+    }
+    Ok(())
+}
+
+/// Adds the folders and the links to the files, and gives them all their times.
+fn lay_out(root: &Path, layout: &Layout) -> Result<()> {
+    for (name, (shape, _)) in layout {
+        let first = if let Shape::HardLink(first) = shape { first } else { name };
+        ensure!(
+            stays_inside(name) && stays_inside(first),
+            "the checkpoint names {name:?}, which is outside its folder"
+        );
+        create_parent(&root.join(name))?;
+        match shape {
+            Shape::Folder => fs::create_dir_all(root.join(name))?,
+            Shape::HardLink(first) => fs::hard_link(root.join(first), root.join(name))?,
+            Shape::File | Shape::Link(_) => {}
+        }
+    }
+    // Only now that every folder exists, so that nothing is made by way of a link.
+    for (name, (shape, _)) in layout {
+        if let Shape::Link(target) = shape {
+            symlink(&**target, root.join(name))?;
+        }
+    }
+    for (name, &(_, modified)) in layout {
+        let time = Timespec {
+            tv_sec: modified.div_euclid(1_000_000_000),
+            tv_nsec: modified.rem_euclid(1_000_000_000),
+        };
+        let times = Timestamps { last_access: time, last_modification: time };
+        utimensat(CWD, root.join(name), &times, AtFlags::SYMLINK_NOFOLLOW)?;
     }
     Ok(())
 }

@@ -1,30 +1,47 @@
 //! Lists folders as the ranks see them: a node saves for its ranks only what they could read.
 
 use std::{
+    collections::BTreeMap,
+    fs::Metadata,
     io,
-    path::{Path, PathBuf},
+    os::unix::fs::MetadataExt,
+    path::{Component, Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use gridspan_executor::sandbox::View;
+use gridspan_model::folder::RawPath;
+use gridspan_protocol::gang::{Layout, MAX_FILES, Shape};
 
-/// Each file's name within its folder, and its path on the host.
-pub type Files = Vec<(PathBuf, PathBuf)>;
+use crate::folder_protocol::nanoseconds;
 
-/// A link to a file counts as that file. A link to a folder is passed over unless `through_links`.
-pub fn files_under(view: &View, root: &Path, through_links: bool) -> Result<Files> {
-    let root = view.resolve(root).with_context(|| root.display().to_string())?;
-    let mut lister = Lister { view, through_links, ancestors: Vec::new(), files: Vec::new() };
-    lister.list(root, Path::new(""))?;
-    Ok(lister.files)
+/// What is in a folder.
+#[derive(Default)]
+pub struct Listing {
+    /// Each file's name within the folder, and its path on the host. One with several names is
+    /// here once.
+    pub files: Vec<(PathBuf, PathBuf)>,
+    pub layout: Layout,
+}
+
+/// A link that leads to a file or a folder outside `root` counts as that, which may be gone after a
+/// restart. Any other stays a link.
+pub fn list(view: &View, root: &Path) -> Result<Listing> {
+    let resolved = view.resolve(root).with_context(|| root.display().to_string())?;
+    let (ancestors, first_names, listing) = Default::default();
+    let mut lister = Lister { view, root: resolved.clone(), ancestors, first_names, listing };
+    lister.list(resolved, Path::new(""))?;
+    Ok(lister.listing)
 }
 
 struct Lister<'a> {
     view: &'a View,
-    through_links: bool,
+    root: PathBuf,
     /// The folders that are being listed, to which a link may lead back.
     ancestors: Vec<PathBuf>,
-    files: Files,
+    /// By device and inode.
+    first_names: BTreeMap<(u64, u64), PathBuf>,
+    listing: Listing,
 }
 
 impl Lister<'_> {
@@ -37,15 +54,11 @@ impl Lister<'_> {
         };
         for entry in entries {
             let name = prefix.join(entry.file_name());
-            let is_link = entry.file_type().is_ok_and(|kind| kind.is_symlink());
-            let path = if is_link { self.follow(&entry.path()) } else { Ok(entry.path()) };
-            match path.and_then(|path| Ok((path.metadata()?, path))) {
-                Ok((found, path)) if found.is_file() => {
-                    name.to_str().with_context(|| format!("the name {name:?} is not UTF-8"))?;
-                    self.files.push((name, path));
-                }
-                Ok((_, path)) if self.ancestors.contains(&path) => {}
-                Ok((found, path)) if found.is_dir() && (!is_link || self.through_links) => {
+            match self.examine(&name, entry.path()) {
+                Ok((_, found, Some(target))) => self.add(name, &found, Shape::Link(target))?,
+                Ok((path, found, None)) if found.is_file() => self.add_file(name, path, &found)?,
+                Ok((path, found, None)) if found.is_dir() && !self.ancestors.contains(&path) => {
+                    self.add(name.clone(), &found, Shape::Folder)?;
                     self.list(path, &name)?
                 }
                 Err(error) if !leads_nowhere(&error) => {
@@ -58,16 +71,74 @@ impl Lister<'_> {
         Ok(())
     }
 
+    /// What is to be saved under a name, with its target if that is a link.
+    fn examine(
+        &self,
+        name: &Path,
+        path: PathBuf,
+    ) -> io::Result<(PathBuf, Metadata, Option<RawPath>)> {
+        let own = path.symlink_metadata()?;
+        if !own.is_symlink() {
+            return Ok((path, own, None));
+        }
+        let (target, depth) = (path.read_link()?, name.components().count() - 1);
+        // The folder has another path after a restart.
+        let from_here = |absolute: &Path| {
+            let inside = absolute.strip_prefix(&self.root).ok()?;
+            let inside = if inside.as_os_str().is_empty() { Path::new(".") } else { inside };
+            Some(Path::new(&"../".repeat(depth)).join(inside))
+        };
+        let is_in_place = path == self.root.join(name);
+        let target = match self.follow(&path).and_then(|end| Ok((end.metadata()?, end))) {
+            Ok((found, end)) => match from_here(&end) {
+                Some(_) if is_in_place && stays_within(&target, depth) => target,
+                Some(relative) => from_here(&target).unwrap_or(relative),
+                None if found.is_file() || found.is_dir() => return Ok((end, found, None)),
+                None => target,
+            },
+            Err(error) if leads_nowhere(&error) => from_here(&target).unwrap_or(target),
+            Err(error) => return Err(error),
+        };
+        Ok((path, own, Some(RawPath::new(target))))
+    }
+
+    fn add_file(&mut self, name: PathBuf, path: PathBuf, found: &Metadata) -> Result<()> {
+        let first = self.first_names.entry((found.dev(), found.ino())).or_insert(name.clone());
+        if *first != name {
+            let shape = Shape::HardLink(first.clone());
+            return self.add(name, found, shape);
+        }
+        self.listing.files.push((name.clone(), path));
+        self.add(name, found, Shape::File)
+    }
+
+    fn add(&mut self, name: PathBuf, found: &Metadata, shape: Shape) -> Result<()> {
+        name.to_str().with_context(|| format!("the name {name:?} is not UTF-8"))?;
+        ensure!(self.listing.layout.len() < MAX_FILES, "it would have over {MAX_FILES} files");
+        self.listing.layout.insert(name, (shape, nanoseconds(found.modified()?)));
+        Ok(())
+    }
+
     /// A link to something hidden is refused only if it would otherwise be saved.
     fn follow(&self, link: &Path) -> io::Result<PathBuf> {
-        let would_be_saved = || link.is_file() || (self.through_links && link.is_dir());
         self.view.resolve(link).map_err(|error| match error.kind() {
-            io::ErrorKind::PermissionDenied if !would_be_saved() => {
+            io::ErrorKind::PermissionDenied if !link.is_file() && !link.is_dir() => {
                 io::Error::from_raw_os_error(libc::ENOENT)
             }
             _ => error,
         })
     }
+}
+
+/// Whether the target of a link that lies `depth` folders down never climbs above the top.
+fn stays_within(target: &Path, depth: usize) -> bool {
+    let step = |depth: usize, part| match part {
+        Component::Normal(_) => Some(depth + 1),
+        Component::CurDir => Some(depth),
+        Component::ParentDir => depth.checked_sub(1),
+        Component::RootDir | Component::Prefix(_) => None,
+    };
+    target.components().try_fold(depth, step).is_some()
 }
 
 fn leads_nowhere(error: &io::Error) -> bool {

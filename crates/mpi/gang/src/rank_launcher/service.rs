@@ -176,6 +176,13 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
                 std::future::pending().await
             }
         },
+        Request::CheckpointsTaken => {
+            wire::write(&mut stream, &launcher.snapshots.latest(from).unwrap_or_default()).await
+        }
+        Request::SkipCheckpoints(last) => {
+            snapshots::skip(launcher, from, last).await;
+            wire::write(&mut stream, &()).await
+        }
         Request::CheckpointFailed { file, errno } => {
             let error = anyhow::Error::from(io::Error::from_raw_os_error(errno));
             launcher

@@ -1,62 +1,68 @@
 //! Copies of the ranks' files, which stay as they were while they are saved in the background.
 
 use std::{
-    collections::BTreeMap,
-    fs, io,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{self, Read},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, OnceLock, Weak},
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use gridspan_model::{
     job::Blob,
     mpi::{File, Folder, Rank, Trigger},
-    version::Requires,
 };
-use gridspan_protocol::gang::{Contents, FileGroup, FileSet, Loss};
+use gridspan_protocol::gang::{Contents, FileGroup, FileSet, Layout};
+use gridspan_transport::wire;
 use tempfile::{NamedTempFile, TempPath};
-use tokio::{sync::watch, task::spawn_blocking, time::timeout};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use super::{
     RankLauncher,
-    listing::{Files, files_under},
+    listing::{self, Listing},
     private,
 };
 use crate::{
     identify, lock,
-    protocol::{FromRankLauncher, LaunchSpec, Stream},
+    protocol::{ChannelToProxy, FromRankLauncher, LaunchSpec, Stream},
 };
 
-/// A rank that is this many checkpoints ahead of the one being saved waits, which bounds the disk
-/// that they take. Each save skips to the latest, so only a very eager program meets this.
-const MAX_UNSAVED: u64 = 32;
+/// Bounds the disk that a rank's checkpoints take. A rank that has this many waits for the saving,
+/// and if nothing is being saved each new one replaces the one before. Each save skips to the
+/// latest, so only a very eager program meets this, or a rank that is far ahead of another.
+const MAX_UNSAVED: usize = 32;
 
 /// A rank that has waited for this long is told why.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(60);
-
-type Folders = BTreeMap<FileGroup, Folder>;
 
 /// The copies of checkpoints that one rank launcher holds until they are saved.
 pub struct Snapshots {
     state: Mutex<State>,
     /// The checkpoint that is being saved.
     wanted: watch::Sender<u64>,
+    /// The node's limit on a job's scratch space. A rank's copies lie outside that space, and so
+    /// are held to it here.
+    limit_bytes: OnceLock<u64>,
 }
 
 #[derive(Default)]
 struct State {
     /// The number of each rank's latest checkpoint, for the ranks that take any.
     latest: BTreeMap<Rank, u64>,
-    checkpoints: BTreeMap<(u64, Rank), Snapshot>,
+    checkpoints: BTreeMap<(Rank, u64), Snapshot>,
     /// Snapshots share one copy of a file that has not changed.
     copies: BTreeMap<Blob, Weak<TempPath>>,
+    /// The ranks that have waited for room in vain, and have had little since.
+    impatient: BTreeSet<Rank>,
 }
 
 #[derive(Default)]
 struct Snapshot {
     folder: Folder,
+    layout: Layout,
     copies: Vec<Arc<TempPath>>,
 }
 
@@ -66,17 +72,61 @@ impl Snapshots {
         let takers = spec.ranks.keys().filter(|&&rank| takes(rank));
         let latest = takers.map(|&rank| (rank, spec.checkpoint)).collect();
         let state = Mutex::new(State { latest, ..State::default() });
-        Self { state, wanted: watch::Sender::new(spec.checkpoint) }
+        Self { state, wanted: watch::Sender::new(spec.checkpoint), limit_bytes: OnceLock::new() }
+    }
+
+    pub fn limit_to(&self, bytes: Option<u64>) {
+        self.limit_bytes.get_or_init(|| bytes.unwrap_or(u64::MAX));
+    }
+
+    /// `None` for a rank that takes no checkpoints.
+    pub fn latest(&self, rank: Rank) -> Option<u64> {
+        lock(&self.state).latest.get(&rank).copied()
     }
 
     pub fn open(&self, blob: Blob) -> Option<io::Result<fs::File>> {
         Some(fs::File::open(&*lock(&self.state).copies.get(&blob)?.upgrade()?))
     }
+
+    fn limit_bytes(&self) -> u64 {
+        self.limit_bytes.get().copied().unwrap_or(u64::MAX)
+    }
+
+    /// The rank's checkpoints after the one that is being saved, and whether they are all that it
+    /// may have.
+    fn unsaved(&self, state: &State, rank: Rank, wanted: u64) -> (Vec<u64>, bool) {
+        let unsaved = state.checkpoints.range((rank, wanted + 1)..=(rank, u64::MAX));
+        let files = unsaved.clone().flat_map(|(_, snapshot)| snapshot.folder.values());
+        let blobs = BTreeSet::from_iter(files.map(|file| file.blob));
+        let is_large = blobs.iter().map(|blob| blob.bytes).sum::<u64>() > self.limit_bytes();
+        let numbers = Vec::from_iter(unsaved.map(|(&(_, number), _)| number));
+        let is_full = is_large || numbers.len() >= MAX_UNSAVED;
+        (numbers, is_full)
+    }
+
+    /// Returns the latest checkpoint that all ranks here have taken, and whether this rank is to
+    /// wait for room.
+    fn add(&self, rank: Rank, snapshot: Snapshot) -> (u64, bool) {
+        let (wanted, state) = (*self.wanted.borrow(), &mut *lock(&self.state));
+        let (unsaved, was_full) = self.unsaved(state, rank, wanted);
+        match unsaved.last() {
+            Some(&last) if was_full => _ = state.checkpoints.remove(&(rank, last)),
+            _ if unsaved.len() < 2 => _ = state.impatient.remove(&rank),
+            _ => {}
+        }
+        let latest = state.latest.entry(rank).or_default();
+        *latest += 1;
+        state.checkpoints.insert((rank, *latest), snapshot);
+        let waits = self.unsaved(state, rank, wanted).1 && !state.impatient.contains(&rank);
+        (state.latest.values().copied().min().unwrap_or_default(), waits)
+    }
 }
 
 /// Snapshots the rank's folder, or else one file.
 pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) -> Result<()> {
-    if file.is_some() != matches!(launcher.spec.work.trigger, Trigger::On(_)) {
+    if file.is_some() != matches!(launcher.spec.work.trigger, Trigger::On(_))
+        || launcher.snapshots.latest(rank).is_none()
+    {
         return Ok(());
     }
     #[cfg(feature = "planted")]
@@ -85,51 +135,90 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
     }
     let root = launcher.scratch.checkpoint(rank);
     let mut local_copy = None;
-    let files = match file {
+    let listing = match file {
         Some(path) => {
             let name = path.strip_prefix(&root).ok().or(path.file_name().map(Path::new));
             let name = name.context("the file has no name")?.to_owned();
             local_copy = launcher.copy_if_shared(&path, &launcher.scratch.temporary()).await?;
-            vec![(name, local_copy.as_deref().map_or(path, Path::to_owned))]
+            let files = vec![(name, local_copy.as_deref().map_or(path, Path::to_owned))];
+            Listing { files, ..Listing::default() }
         }
-        None => files_under(launcher.view()?, &root, true)?,
+        None => listing::list(launcher.view()?, &root)?,
     };
     if let Some(folder) = launcher.folder.get() {
         folder.return_copy(rank).await?;
-        folder.mark_point(rank).await;
     }
-    launcher.flushes.mark_checkpoint(rank).await;
-    let snapshot = copy(launcher, files).await?;
+    mark(launcher, rank).await;
+    let snapshot = copy(launcher, listing).await?;
     drop(local_copy);
-    let (number, by_all) = {
-        let state = &mut *lock(&launcher.snapshots.state);
-        let latest = state.latest.get_mut(&rank).context("only rank 0 takes checkpoints")?;
-        *latest += 1;
-        state.checkpoints.insert((*latest, rank), snapshot);
-        (*latest, state.latest.values().copied().min().unwrap_or_default())
-    };
+    let (by_all, waits) = launcher.snapshots.add(rank, snapshot);
     launcher.say(FromRankLauncher::Taken(by_all)).await;
-    wait_for_room(launcher, rank, number).await;
+    if waits {
+        wait_for_room(launcher, rank).await;
+    }
     Ok(())
 }
 
-async fn wait_for_room(launcher: &RankLauncher, rank: Rank, number: u64) {
-    let mut wanted = launcher.snapshots.wanted.subscribe();
-    while timeout(EXPLAIN_AFTER, wanted.wait_for(|wanted| number < wanted + MAX_UNSAVED))
-        .await
-        .is_err()
-    {
-        let text = format!(
-            "gridspan: rank {rank} waits at checkpoint {number}: saving is far behind, \
-             or another rank takes no checkpoints\n"
-        );
-        launcher.say(FromRankLauncher::Printed { stream: Stream::Error, bytes: text.into() }).await;
+/// Counts the checkpoints up to `last` as the rank's, with no snapshots. None of them can be saved.
+pub async fn skip(launcher: &RankLauncher, rank: Rank, last: u64) {
+    while launcher.snapshots.latest(rank).is_some_and(|latest| latest < last) {
+        mark(launcher, rank).await;
+        lock(&launcher.snapshots.state).latest.entry(rank).and_modify(|latest| *latest += 1);
+    }
+}
+
+/// What the rank writes or prints from now on belongs after its next checkpoint.
+async fn mark(launcher: &RankLauncher, rank: Rank) {
+    if let Some(folder) = launcher.folder.get() {
+        folder.mark_point(rank).await;
+    }
+    launcher.flushes.mark_checkpoint(rank).await;
+}
+
+/// A rank waits for the saving, but never for another rank, which may be waiting for it.
+async fn wait_for_room(launcher: &RankLauncher, rank: Rank) {
+    let (snapshots, mut wanted) = (&launcher.snapshots, launcher.snapshots.wanted.subscribe());
+    let room = async {
+        loop {
+            let number = *wanted.borrow_and_update();
+            if !snapshots.unsaved(&lock(&snapshots.state), rank, number).1 {
+                break;
+            }
+            let _ = wanted.changed().await;
+        }
+    };
+    let idle =
+        async { wire::read::<()>(&mut launcher.mux.open(&ChannelToProxy::Idle).await?).await };
+    let explain = async {
+        loop {
+            sleep(EXPLAIN_AFTER).await;
+            let bytes =
+                format!("gridspan: rank {rank} waits: saving its checkpoints is far behind\n");
+            launcher
+                .say(FromRankLauncher::Printed { stream: Stream::Error, bytes: bytes.into() })
+                .await;
+        }
+    };
+    tokio::select! {
+        () = room => {}
+        _ = idle => {
+            lock(&snapshots.state).impatient.insert(rank);
+        }
+        () = explain => {}
     }
 }
 
 pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
+    let restart_files = match file_set {
+        FileSet::Checkpoint(number) => match list_checkpoint(&launcher, number) {
+            Ok(contents) => contents,
+            Err(why) => return launcher.say(FromRankLauncher::Skipped(number, why)).await,
+        },
+        FileSet::Outputs | FileSet::Printed => Contents::default(),
+    };
     match contents(&launcher, file_set).await {
-        Ok(contents) => {
+        Ok(mut contents) => {
+            contents.extend(restart_files);
             launcher.flushes.flush().await;
             launcher.say(FromRankLauncher::Listed(file_set, contents)).await;
         }
@@ -138,53 +227,56 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
 }
 
 async fn contents(launcher: &Arc<RankLauncher>, file_set: FileSet) -> Result<Contents> {
-    let unreadable = "the ranks' files cannot be read";
-    let folders = match file_set {
-        FileSet::Checkpoint(number) => list_checkpoint(&launcher.snapshots, number)?,
-        FileSet::Outputs | FileSet::Printed => Folders::new(),
-    };
     let inspected = launcher.clone();
     let unsaved = spawn_blocking(move || private::unsaved(&inspected)).await?;
-    let (mut contents, spec) =
-        (Contents { folders, ..unsaved.context(unreadable)? }, &launcher.spec);
+    let mut contents = unsaved.context("the ranks' files cannot be read")?;
     if let Some(folder) = launcher.folder.get() {
         contents.lost.extend(folder.losses_of_copies(file_set).await?);
-    }
-    // With `--checkpoint-on` all ranks' changes count, whoever made them.
-    if let (FileSet::Checkpoint(number), Some(folder)) = (file_set, launcher.folder.get())
-        && !matches!(spec.work.trigger, Trigger::On(_))
-        && folder.is_blurred(number - spec.checkpoint)
-    {
-        contents.lost.insert((Loss::Mapping(Requires), spec.work.directory.clone()));
     }
     Ok(contents)
 }
 
-fn list_checkpoint(snapshots: &Snapshots, number: u64) -> Result<Folders> {
+/// The ranks' restart files, or why the checkpoint must be skipped.
+fn list_checkpoint(launcher: &RankLauncher, number: u64) -> Result<Contents, String> {
+    let (snapshots, spec) = (&launcher.snapshots, &launcher.spec);
+    // With `--checkpoint-on` all ranks' changes count, whoever made them.
+    let is_blurred = !matches!(spec.work.trigger, Trigger::On(_))
+        && launcher.folder.get().is_some_and(|it| it.is_blurred(number - spec.checkpoint));
     snapshots.wanted.send_replace(number);
     let state = &mut *lock(&snapshots.state);
-    state.checkpoints.retain(|&(taken, _), _| taken >= number);
+    state.checkpoints.retain(|&(_, taken), _| taken >= number);
     state.copies.retain(|_, copy| copy.strong_count() > 0);
-    let folder = |&rank: &Rank| {
-        let snapshot = state.checkpoints.get(&(number, rank));
+    if is_blurred {
+        return Err("ranks of one node wrote through mappings of one file while only some had \
+                    taken it. Give each rank a file of its own, or call msync and a barrier before \
+                    each checkpoint and a barrier after it"
+            .into());
+    }
+    let mut contents = Contents::default();
+    for &rank in state.latest.keys() {
+        let snapshot = state.checkpoints.get(&(rank, number));
         let snapshot =
-            snapshot.with_context(|| format!("rank {rank} has no checkpoint {number}"))?;
-        Ok((FileGroup::Rank(rank), snapshot.folder.clone()))
-    };
-    state.latest.keys().map(folder).collect()
+            snapshot.ok_or(format!("rank {rank} is out of step with the other ranks"))?;
+        contents.folders.insert(FileGroup::Rank(rank), snapshot.folder.clone());
+        contents.layouts.insert(rank, snapshot.layout.clone());
+    }
+    Ok(contents)
 }
 
-async fn copy(launcher: &RankLauncher, files: Files) -> Result<Snapshot> {
+async fn copy(launcher: &RankLauncher, Listing { files, layout }: Listing) -> Result<Snapshot> {
     let (store, view) = (launcher.scratch.copies(), launcher.view()?.clone());
+    let mut room_bytes = launcher.snapshots.limit_bytes();
     let copy_all = move || -> Result<Vec<_>> {
         let copy = |(name, path): (_, PathBuf)| {
-            let copied = view.open(&path).and_then(|file| copy_file(file, &store));
+            let copied = view.open(&path).map_err(Into::into);
+            let copied = copied.and_then(|file| copy_file(file, &store, &mut room_bytes));
             Ok((name, copied.with_context(|| path.display().to_string())?))
         };
         files.into_iter().map(copy).collect()
     };
     let copied = spawn_blocking(copy_all).await??;
-    let (mut snapshot, mut state) = (Snapshot::default(), lock(&launcher.snapshots.state));
+    let mut snapshot = Snapshot { layout, ..Snapshot::default() };
+    let mut state = lock(&launcher.snapshots.state);
     for (name, (file, copy)) in copied {
         let known = state.copies.entry(file.blob).or_default();
         let copy = known.upgrade().unwrap_or_else(|| Arc::new(copy));
@@ -195,9 +287,14 @@ async fn copy(launcher: &RankLauncher, files: Files) -> Result<Snapshot> {
     Ok(snapshot)
 }
 
-fn copy_file(mut original: fs::File, store: &Path) -> io::Result<(File, TempPath)> {
+fn copy_file(original: fs::File, store: &Path, room_bytes: &mut u64) -> Result<(File, TempPath)> {
     let mut copy = NamedTempFile::new_in(store)?;
-    io::copy(&mut original, copy.as_file_mut())?;
+    let bytes = io::copy(&mut (&original).take(room_bytes.saturating_add(1)), copy.as_file_mut())?;
+    ensure!(
+        bytes <= *room_bytes,
+        "a rank's restart files exceed the node's limit of scratch space"
+    );
+    *room_bytes -= bytes;
     let executable = original.metadata()?.permissions().mode() & 0o111 != 0;
     Ok((File { blob: identify(copy.path())?, executable }, copy.into_temp_path()))
 }

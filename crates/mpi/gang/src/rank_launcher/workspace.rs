@@ -19,7 +19,8 @@ use gridspan_model::{
     software::Software,
 };
 use gridspan_rank::protocol::{
-    CHECKPOINT_VARIABLE, EACH_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE, SOCKET_VARIABLE,
+    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
+    SOCKET_VARIABLE,
 };
 use gridspan_software::Installed;
 use tokio::task::spawn_blocking;
@@ -59,6 +60,7 @@ impl Workspace {
             launcher.scratch.private().into(),
             demand,
         );
+        launcher.snapshots.limit_to(policy.limits.scratch_bytes);
         let software = unpack_software(launcher).await?;
         policy.readable.extend(software.iter().map(|it| it.path.clone()));
         policy.counted.push(launcher.scratch.root().into());
@@ -143,10 +145,11 @@ impl Workspace {
         command.env("GRIDSPAN_RANK", rank.to_string());
         command.env(SOCKET_VARIABLE, service::socket_name(launcher, rank));
         command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank));
+        command.env(DIRECTORY_VARIABLE, directory_of(launcher, rank));
         match &launcher.spec.work.trigger {
             Trigger::Each(pattern) => command.env(EACH_VARIABLE, pattern),
-            Trigger::On(pattern) if rank == 0 => command.env(ON_VARIABLE, pattern),
-            Trigger::On(_) | Trigger::Call => &mut command,
+            Trigger::On(pattern) => command.env(ON_VARIABLE, pattern),
+            Trigger::Call => &mut command,
         };
         command
     }

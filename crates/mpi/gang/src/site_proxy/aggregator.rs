@@ -7,7 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_model::{NodeId, mpi::Rank};
+use gridspan_model::{
+    NodeId,
+    mpi::{Rank, Trigger},
+};
 use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, Waiting};
 use gridspan_transport::wire;
 use tokio::{
@@ -16,7 +19,13 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{SiteProxy, event::Event, fences::Fences, files, folder::Folder};
+use super::{
+    SiteProxy,
+    event::Event,
+    fences::Fences,
+    files,
+    folder::{self, Folder},
+};
 use crate::protocol::{FromRankLauncher, ToRankLauncher};
 
 /// A node that was told to start its rank launcher and has not done so by now is dead or frozen.
@@ -112,14 +121,17 @@ impl<'a> Aggregator<'a> {
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
-                self.status.stored = Some(file_set)
+                self.status.stored = Some(file_set);
+                self.proxy.is_saving.send_replace(false);
             }
             Event::NotStored(file_set, why) if self.has_listed(file_set) => {
                 self.handle(Event::Lost(why))
             }
             Event::Listed(file_set, listing) if self.asked == Some(file_set) => {
                 self.status.listed = Some((file_set, Arc::new(listing)));
+                self.proxy.is_saving.send_replace(false);
             }
+            Event::Skipped(number, why) => self.skip(number, &why),
             Event::Listed(..) | Event::Stored(_) | Event::NotStored(..) => {}
             Event::Lost(why) => drop(self.status.loss.get_or_insert(why)),
         }
@@ -146,11 +158,13 @@ impl<'a> Aggregator<'a> {
                 }
                 self.finish_listing();
             }
+            FromRankLauncher::Skipped(number, why) => self.skip(number, &why),
             FromRankLauncher::Finished(waiting) => {
                 self.finished.insert(node, waiting);
                 self.status.waiting = self.finished.values().copied().sum();
                 self.status.finished = self.finished.len() == self.proxy.launchers.len();
                 if self.status.finished {
+                    self.say_if_none_was_taken();
                     self.end_output();
                 }
             }
@@ -175,6 +189,31 @@ impl<'a> Aggregator<'a> {
         self.proxy.folder.iter().for_each(Folder::end);
     }
 
+    /// The last checkpoint that was saved stays. Only the first is explained, since a program may
+    /// do the same at every step.
+    fn skip(&mut self, number: u64, why: &str) {
+        if self.asked != Some(FileSet::Checkpoint(number)) {
+            return;
+        }
+        if self.status.skipped == 0 {
+            let note = format!("checkpoint {number} is skipped, and later ones may be: {why}");
+            self.proxy.print_note(&note);
+        }
+        (self.status.skipped, self.listing) = (number, None);
+        self.proxy.is_saving.send_replace(false);
+    }
+
+    fn say_if_none_was_taken(&self) {
+        let (launch, site) = (&self.proxy.launch, self.proxy.me().site);
+        if let Trigger::Each(pattern) | Trigger::On(pattern) = &launch.work.trigger
+            && (launch.checkpoint.number, self.status.taken) == (0, Some(0))
+        {
+            self.proxy.print_note(&format!(
+                "the job took no checkpoint: a rank at {site} wrote no file that matches `{pattern}`"
+            ));
+        }
+    }
+
     fn has_listed(&self, file_set: FileSet) -> bool {
         self.status.listed.as_ref().is_some_and(|(listed, _)| *listed == file_set)
     }
@@ -184,6 +223,10 @@ impl<'a> Aggregator<'a> {
             return;
         }
         std::mem::take(&mut self.superseded).cancel();
+        self.proxy.is_saving.send_replace(true);
+        if let FileSet::Checkpoint(number) = file_set {
+            folder::pass_over(self.proxy, number);
+        }
         let asked = match file_set {
             FileSet::Checkpoint(_) | FileSet::Outputs => {
                 self.proxy.launchers.keys().copied().collect()
@@ -207,6 +250,7 @@ impl<'a> Aggregator<'a> {
     fn store(&mut self, file_set: FileSet) {
         match self.status.listed.clone().filter(|(listed, _)| *listed == file_set) {
             Some((_, folders)) => {
+                self.proxy.is_saving.send_replace(true);
                 self.proxy.spawn(files::store(self.proxy.clone(), file_set, folders))
             }
             None => {

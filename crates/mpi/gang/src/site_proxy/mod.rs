@@ -56,6 +56,8 @@ struct SiteProxy {
     over: CancellationToken,
     terminal: Terminal,
     cache: files::Cache,
+    /// Whether the site is listing or storing a file set.
+    is_saving: watch::Sender<bool>,
     spool: Arc<Spool>,
     base: Base,
     folder: Option<folder::Folder>,
@@ -190,6 +192,7 @@ impl SiteProxy {
             terminal,
             cache,
             base: Base::default(),
+            is_saving: watch::Sender::default(),
         })
     }
 

@@ -65,6 +65,10 @@ async fn answer(proxy: Arc<SiteProxy>, node: NodeId, incoming: Incoming) -> io::
         }
         ChannelToProxy::Folder => folder::serve_mount(&proxy, node, &mut channel).await?,
         ChannelToProxy::Block(wanted) => return folder::supply(&proxy, wanted, &mut channel).await,
+        ChannelToProxy::Idle => {
+            files::idle(&proxy).await;
+            wire::write(&mut channel, &()).await?
+        }
         ChannelToProxy::Network => {
             wire::write(&mut channel, &proxy.services.fabric().network()).await?
         }
@@ -123,5 +127,12 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
     let ranks = proxy.launchers[&node].ranks.iter().map(restored).collect();
     let (owner, parts) = (proxy.launch.owner, proxy.launch.parts.clone());
     let slots = proxy.launchers[&node].slots;
-    LaunchSpec { owner, work, parts, ranks, slots, checkpoint: checkpoint.number }
+    let layout = |&rank: &Rank| {
+        Some((
+            rank,
+            checkpoint.contents.layouts.get(&work.trigger.checkpointing_rank(rank))?.clone(),
+        ))
+    };
+    let layouts = proxy.launchers[&node].ranks.iter().filter_map(layout).collect();
+    LaunchSpec { owner, work, parts, ranks, slots, checkpoint: checkpoint.number, layouts }
 }

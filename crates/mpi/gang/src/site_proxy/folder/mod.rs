@@ -38,7 +38,7 @@ use self::{blocks::Blocks, saving::Saving, sequencer::Sequencer};
 pub use self::{
     blocks::supply,
     mounts::serve_mount,
-    saving::{list, store},
+    saving::{doubt, list, pass_over, store},
 };
 use super::{SiteProxy, event::Event};
 use crate::{

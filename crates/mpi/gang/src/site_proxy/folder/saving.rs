@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridspan_folder::{Packed, Span, Store, Tree};
+use gridspan_folder::{Entangled, Packed, Span, Store, Tree};
 use gridspan_model::{
     Digest, codec,
     folder::{Change, ChangeSet, Content, Entry, SavedChanges},
@@ -96,6 +96,26 @@ pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
         Ok(bytes)
     };
     Ok(Some(codec::decode(&files::retry(proxy, load).await?)?))
+}
+
+/// Gives up the checkpoints before this one, which may have been listed and then skipped.
+pub fn pass_over(proxy: &SiteProxy, number: u64) {
+    let Some(folder) = &proxy.folder else { return };
+    // A pack that was never stored would be made of bytes that may now be freed.
+    let unstored = std::mem::take(&mut *lock(&folder.saving.unstored));
+    lock(&folder.saving.packed).forget(|pack| unstored.contains_key(&pack));
+    let mut state = folder.state();
+    let freed = state.mirror.release(number.saturating_sub(1));
+    state.free(proxy, freed);
+}
+
+/// Why the folder has no such checkpoint, if it has none. All sites come to the same answer.
+pub async fn doubt(proxy: &SiteProxy, number: u64) -> Option<String> {
+    let tree = tree_if_any(proxy, proxy.folder.as_ref()?, FileSet::Checkpoint(number)).await;
+    Some(format!(
+        "a rank changed {:?} before its checkpoint, on top of what another had done after its own",
+        tree.err()?.name
+    ))
 }
 
 /// Names the blobs that this site answers for in a file set, and adds to what it has `lost`.
@@ -216,13 +236,21 @@ pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) 
     Ok(())
 }
 
-/// Waits until the log has every change that belongs to the file set.
 async fn tree_of(proxy: &SiteProxy, folder: &Folder, file_set: FileSet) -> Tree {
+    tree_if_any(proxy, folder, file_set).await.expect("a checkpoint that is in doubt is not listed")
+}
+
+/// Waits until the log has every change that belongs to the file set.
+async fn tree_if_any(
+    proxy: &SiteProxy,
+    folder: &Folder,
+    file_set: FileSet,
+) -> Result<Tree, Entangled> {
     let mut applied = folder.applied.subscribe();
     loop {
         let tree = match file_set {
             FileSet::Checkpoint(number) => folder.state().mirror.checkpoint(number),
-            _ => folder.state().mirror.last(proxy.launch.parts.len()),
+            _ => folder.state().mirror.last(proxy.launch.parts.len()).map(Ok),
         };
         match tree {
             Some(tree) => return tree,
