@@ -41,6 +41,7 @@ fn direct(count: u64, order: JobDirective) -> Event {
         open: vec![JOB],
         jobs: vec![order],
         gangs: Vec::new(),
+        voters: Vec::new(),
     };
     Event::Message { from: peer(0, Role::Replica), message: Message::Directive(directive) }
 }

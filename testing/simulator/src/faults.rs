@@ -288,12 +288,14 @@ impl World {
         self.faults.injected.note(what, 1);
     }
 
-    /// Waits, as an operator would, until the status shows all replicas voting, and the copies are repaired.
+    /// Waits, as an operator would, until the status shows all replicas recovered.
     pub fn await_recovery(&mut self, pid: Pid) {
         let incarnation = self.processes[pid].incarnation;
         self.ask(self.processes[pid].site, Request::Cluster, move |world, response| {
             let voting = match response {
-                Response::Cluster(status) => status.replicas.iter().filter(|r| r.voting).count(),
+                Response::Cluster(status) => {
+                    status.replicas.iter().filter(|it| it.voting && it.has_results).count()
+                }
                 _ => 0,
             };
             match voting == world.disks.len()

@@ -134,6 +134,28 @@ fn empty_old_and_corrupt_disks_get_the_log_and_the_result_back() {
 }
 
 #[test]
+fn a_replica_that_votes_without_its_results_is_not_shown_as_recovered() {
+    let consortium = Consortium::with_a_result();
+    consortium.wait_for_copies();
+    // The last replica cannot write a copy until its folder is back.
+    let folder = consortium.data("e").join("blob_store");
+    let aside = folder.with_extension("aside");
+    fs::rename(&folder, &aside).unwrap();
+    fs::write(&folder, "").unwrap();
+    let status = || String::from_utf8(consortium.lab.attempt("a", "gridspan status").stdout);
+    wait_until("status names it", || status().unwrap().contains("recovering: e/replica/replica0"));
+    let doctor = consortium.lab.attempt("a", "gridspan doctor");
+    assert_eq!(doctor.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("replica0 has not recovered"));
+    assert!(!consortium.lab.attempt("a", "gridspan upgrade wait --timeout 1s").status.success());
+
+    fs::remove_file(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    consortium.lab.run("a", "gridspan upgrade wait");
+    assert!(consortium.sound_copy("e").is_some());
+}
+
+#[test]
 fn a_fetch_pieces_the_result_together_from_damaged_copies_which_are_then_repaired() {
     fetch_from_damaged_copies(|_| ());
 }

@@ -40,3 +40,13 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [Stri
     table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
     if table.is_empty() { String::new() } else { format!("{}\n", table.trim_fmt()) }
 }
+
+/// What a replica has to do before it has recovered.
+pub fn debt(replica: &gridspan_protocol::request::ReplicaStatus) -> String {
+    match replica.lacking_bytes {
+        0 => "has yet to account for its copies of the saved data".into(),
+        bytes => {
+            format!("has yet to copy or check {} of saved data", indicatif::DecimalBytes(bytes))
+        }
+    }
+}

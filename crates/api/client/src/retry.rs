@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridspan_protocol::{
     client_api::ApiRequest,
-    request::{Request, Response},
+    request::{Request, Response, STILL_COPYING},
 };
 use gridspan_transport::heartbeat;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,6 +25,10 @@ const LONG_ATTEMPT: Duration = heartbeat::SILENCE.saturating_mul(3);
 /// Limits the retries of work that always fails at its end, as it does on full disks.
 const MAX_LONG_ATTEMPTS: u32 = 4;
 
+/// How long a submission waits while the replicas copy its files from each other. It is less than an
+/// upload's lease.
+const COPYING_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+
 impl Client {
     pub(crate) async fn confirm(&self) -> Result<(), Error> {
         self.read(Request::Confirm).await.map(drop)
@@ -43,6 +47,7 @@ impl Client {
     /// refusal is reported as an unknown outcome.
     pub(crate) async fn change(&self, request: Request) -> Result<Response, Error> {
         let mut deadline = Instant::now() + RETRY_TIMEOUT;
+        let copying_deadline = Instant::now() + COPYING_TIMEOUT;
         let mut may_have_committed = false;
         loop {
             let attempt = timeout_at(deadline + RETRY_TIMEOUT, self.request(request.clone())).await;
@@ -52,6 +57,9 @@ impl Client {
             };
             if !may_have_committed && matches!(error, Error::Unknown(_)) {
                 (may_have_committed, deadline) = (true, deadline + RETRY_TIMEOUT);
+            }
+            if matches!(&error, Error::Unavailable(why) if why == STILL_COPYING) {
+                deadline = deadline.max(copying_deadline.min(Instant::now() + RETRY_TIMEOUT));
             }
             if !error.is_transient() || Instant::now() >= deadline {
                 return Err(match error {

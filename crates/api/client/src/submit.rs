@@ -121,6 +121,7 @@ impl Client {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<(T, Instant), Error> {
+        let work = self.keeping_uploads(work);
         tokio::try_join!(work, async { self.confirm().await.map(|()| Instant::now()) })
     }
 

@@ -1,20 +1,71 @@
 //! Sends files that no site exports to the replicas, where they are known by their digests.
 
-use std::{fs::File, path::Path};
+use std::{cell::RefCell, fs::File, path::Path, time::Duration};
 
 use gridspan_model::{
     Digest,
     job::{Blob, Kernel, SiteFile},
 };
-use gridspan_protocol::client_api::ApiRequest;
+use gridspan_protocol::{
+    client_api::ApiRequest,
+    request::{MOST_KEPT_UPLOADS, Request},
+};
 use gridspan_storage::input::FileSource;
 use tokio::io::AsyncReadExt;
 
 use crate::{Client, Error, gateways::STEP_BYTES};
 
+/// The replicas keep an upload for 15 minutes, so many renewals in a row may fail.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+tokio::task_local! {
+    /// What has been sent, or is being sent, for the job that is being prepared.
+    static UPLOADS: RefCell<Vec<Blob>>;
+}
+
+fn note_upload(blob: Blob) {
+    let _ = UPLOADS.try_with(|uploads| uploads.borrow_mut().push(blob));
+}
+
+/// Runs `work`, and now and then has all that it has uploaded renewed.
+async fn renewing<T, F: Future>(
+    every: Duration,
+    work: impl Future<Output = T>,
+    renew: impl Fn(Vec<Blob>) -> F,
+) -> T {
+    let renewals = async {
+        loop {
+            tokio::time::sleep(every).await;
+            let uploads = UPLOADS.with(|uploads| uploads.borrow().clone());
+            for blobs in uploads.chunks(MOST_KEPT_UPLOADS) {
+                renew(blobs.to_vec()).await;
+            }
+        }
+    };
+    // The work is a large future, which would be copied on the stack at each level.
+    let work = Box::pin(work);
+    let both = async {
+        tokio::select! {
+            outcome = work => outcome,
+            () = renewals => unreachable!("the renewals never end"),
+        }
+    };
+    UPLOADS.scope(RefCell::default(), both).await
+}
+
 impl Client {
+    /// Has the replicas keep what `work` uploads for as long as it runs. If that fails, the scheduler
+    /// refuses the job.
+    pub(crate) fn keeping_uploads<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
+        renewing(RENEW_EVERY, work, |blobs| self.read(Request::KeepUploads(blobs)))
+    }
+
     pub(crate) async fn upload_all(&self, bytes: &[u8]) -> Result<Blob, Error> {
         let blob = Blob { digest: Digest(blake3::hash(bytes).into()), bytes: bytes.len() as u64 };
+        note_upload(blob);
         self.retry_from_start(|| self.upload_bytes(bytes, blob)).await.map(|()| blob)
     }
 
@@ -38,6 +89,7 @@ impl Client {
         let digest = hashed.expect("hashing does not panic");
         let digest = digest.map_err(|error| Error::in_file(&file.path, error))?;
         let blob = Blob { digest, bytes: file.bytes };
+        note_upload(blob);
         self.retry_from_start(|| self.upload_once(&file, blob)).await?;
         Ok(blob)
     }
@@ -88,4 +140,25 @@ pub(crate) async fn digest_as_sent(
 
 fn digest_of(path: &Path) -> std::io::Result<Digest> {
     Ok(Digest(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_kernel_is_renewed_for_as_long_as_its_model_is_being_sent() {
+        let [kernel, model] = [1, 2].map(|n| Blob { digest: Digest([n; 32]), bytes: 1 });
+        let (renewals, mut renewed) = mpsc::channel(1);
+        let work = async {
+            note_upload(kernel);
+            note_upload(model);
+            for _ in 0..3 {
+                assert_eq!(renewed.recv().await.unwrap(), [kernel, model]);
+            }
+        };
+        renewing(Duration::from_millis(1), work, |blobs| renewals.send(blobs)).await;
+    }
 }

@@ -33,8 +33,9 @@ impl Incarnations {
         self.0.get(&identity).copied().unwrap_or_default()
     }
 
-    pub fn count(&self) -> u64 {
-        self.0.values().fold(0, |sum, it| sum.wrapping_add(it.count))
+    /// Changes with every restart, also with one from an old disk, which repeats a count.
+    pub fn fingerprint(&self) -> u64 {
+        self.0.values().fold(0, |sum, it| sum.wrapping_add(it.count).wrapping_add(it.nonce))
     }
 
     pub fn begin(&mut self, identity: Identity, nonce: u64) {

@@ -20,7 +20,7 @@ mod timing;
 pub use durable::{Durable, Index, Write};
 use gridspan_model::{codec, version::ProtocolVersion};
 pub use members::{Members, objection_to_retiring};
-pub use message::Envelope;
+pub use message::{Envelope, RollCallSupport};
 pub use node::{Confirmation, Consensus, Event, Start};
 pub use outbox::{Effect, WriteNumber};
 use serde::{Serialize, de::DeserializeOwned};

@@ -16,6 +16,19 @@ pub struct Envelope {
     pub(crate) from: Identity,
     pub(crate) incarnations: Incarnations,
     pub(crate) body: Body,
+    /// The log does not read this. It is here because older builds pass over a field that they do
+    /// not know, and complain of a message.
+    #[serde(default)]
+    pub roll_calls: RollCallSupport,
+}
+
+/// Whose builds, as far as an envelope's sender knows, can be asked which blobs they hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum RollCallSupport {
+    #[default]
+    None,
+    Sender,
+    AllMembers,
 }
 
 /// The contents of an [`Envelope`].

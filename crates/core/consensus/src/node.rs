@@ -162,7 +162,12 @@ impl<M: Machine> Consensus<M> {
     /// Changes whenever this replica hears that one has restarted. A leader hears it before that
     /// replica has caught up.
     pub fn restarts(&self) -> u64 {
-        self.stage.durable().header.incarnations.count()
+        self.stage.durable().header.incarnations.fingerprint()
+    }
+
+    /// The index of the last entry here, which may not be committed yet.
+    pub fn last_entry(&self) -> Index {
+        self.stage.durable().log.end().index
     }
 
     pub fn applied(&self) -> Index {
@@ -214,7 +219,7 @@ impl<M: Machine> Consensus<M> {
     }
 
     fn receive(&mut self, peer: Peer, envelope: Envelope) {
-        let Envelope { from, incarnations, body } = envelope;
+        let Envelope { from, incarnations, body, .. } = envelope;
         self.learn(&incarnations);
         let durable = self.stage.durable();
         let (me, known) = (durable.identity, &durable.header.incarnations);

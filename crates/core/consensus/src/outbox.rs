@@ -77,6 +77,11 @@ impl Outbox {
 fn addressed(from: &Durable, to: Peer, body: Body) -> Effect {
     Effect::Send(
         to,
-        Envelope { from: from.identity, incarnations: from.header.incarnations.clone(), body },
+        Envelope {
+            from: from.identity,
+            incarnations: from.header.incarnations.clone(),
+            body,
+            roll_calls: <_>::default(),
+        },
     )
 }

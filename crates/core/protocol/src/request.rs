@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridspan_model::{
     Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
     codec::Encoded,
-    job::JobSpec,
+    job::{Blob, JobSpec},
     mpi::{Folder, Transcript},
     status::{JobRecord, Outcome, Progress, Stall},
     version::ProtocolVersion,
@@ -18,6 +18,12 @@ use crate::{
     recovery::{Resumption, Verified},
     series::{Reuse, Series},
 };
+
+/// Why a job is not accepted yet, although it will be if its client keeps asking.
+pub const STILL_COPYING: &str = "the replicas are still copying or checking the job's files";
+
+/// One [`Request::KeepUploads`] renews no more leases than this.
+pub const MOST_KEPT_UPLOADS: usize = 1000;
 
 /// A request to the scheduler. Every request may be repeated, at any replica. A job is named as its
 /// owner named it.
@@ -68,6 +74,8 @@ pub enum Request {
     CancelJob(String, JobId),
     /// As `Remove`, unless the name has passed to a job with another number, which is left alone.
     RemoveJob(String, JobId),
+    /// Renews the leases of files that were uploaded for a job which is still being prepared.
+    KeepUploads(Vec<Blob>),
 }
 
 /// What an operator asks about all users' jobs.
@@ -166,6 +174,9 @@ pub struct ClusterStatus {
     pub open_jobs: u64,
     pub stalled: Vec<StalledJob>,
     pub version: ProtocolVersion,
+    /// How many saved files no replica has any more.
+    #[serde(default)]
+    pub lost_files: u64,
 }
 
 impl ClusterStatus {
@@ -194,8 +205,12 @@ pub struct ReplicaStatus {
     pub peer: Peer,
     /// It is a voter, has caught up, and has lately answered the leader.
     pub voting: bool,
-    /// It has a sound copy of every result that was saved before the voters last changed.
+    /// It has recovered: it has verified its copy of every result, checkpoint and job's file that was
+    /// saved before a replica last restarted, or the voters or their leader changed.
     pub has_results: bool,
+    /// How much saved data it has yet to copy or to verify, as far as the scheduler has heard.
+    #[serde(default)]
+    pub lacking_bytes: u64,
 }
 
 /// One site, in a [`ClusterStatus`].
@@ -218,6 +233,9 @@ pub struct JobSummary {
     pub submitted_at: Duration,
     pub outcome: Option<Outcome>,
     pub progress: Progress,
+    /// No replica has one of the files that were saved for it.
+    #[serde(default)]
+    pub has_lost_files: bool,
 }
 
 impl Request {

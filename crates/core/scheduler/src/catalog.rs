@@ -139,6 +139,17 @@ impl Entry {
         self.gang.live().filter(|_| has_folder).map(|(incarnation, _)| incarnation)
     }
 
+    /// What the replicas keep for it.
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = Blob> {
+        self.gang.saved().chain(match &self.ending {
+            // An MPI job's result is only a summary of its files, and is not stored.
+            Some(ending) if self.resumable().is_none() => {
+                Vec::from_iter(self.divisible().and(ending.outcome.result()))
+            }
+            _ => self.spec.work.uploads(),
+        })
+    }
+
     pub(crate) fn belongs_to(&self, user: Peer) -> bool {
         self.spec.owner == user
     }
@@ -361,18 +372,7 @@ impl Catalog {
     /// What every replica's blob store should hold: results, and the uploads of jobs that may yet
     /// run.
     pub fn blobs(&self) -> BTreeSet<Blob> {
-        let mut blobs = BTreeSet::new();
-        for entry in self.jobs.values() {
-            blobs.extend(entry.gang.saved());
-            match &entry.ending {
-                Some(ending) if entry.resumable().is_none() => {
-                    // An MPI job's result is only a summary of its files, and is not stored.
-                    blobs.extend(entry.divisible().and(ending.outcome.result()))
-                }
-                _ => blobs.extend(entry.spec.work.uploads()),
-            }
-        }
-        blobs
+        self.jobs.values().flat_map(Entry::blobs).collect()
     }
 
     /// The uploads of each user's latest jobs, which the next will probably offer again.

@@ -6,7 +6,7 @@
 mod bounds;
 pub mod cache;
 pub mod catalog;
-mod copies;
+pub mod copies;
 pub mod gang;
 pub mod gateway;
 pub mod message;

@@ -3,6 +3,8 @@
 use gridspan_protocol::message::{Directive, Holdings, Reducers, Report};
 use serde::{Deserialize, Serialize};
 
+use crate::copies::{self, roll_call};
+
 /// One of the protocol's messages, or one of Raft's. It may be lost, late or doubled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -16,9 +18,14 @@ pub enum Message {
     Holdings(Holdings),
     /// From a replica to the others: how many more bytes its disk can store.
     Room(u64),
-    /// From a replica to the scheduler: its blob store has every blob that the log named up to
-    /// here.
+    /// In place of `Copies`, where either replica is of a build without roll calls: its blob store
+    /// has every blob that the log named up to here.
     Stored(gridspan_consensus::Index),
     /// Between replicas, about the log.
     Consensus(gridspan_consensus::Envelope),
+    /// From a replica to the scheduler.
+    Copies(copies::Report),
+    /// Between replicas, as is its answer.
+    RollCall(roll_call::Question),
+    Present(roll_call::Answer),
 }

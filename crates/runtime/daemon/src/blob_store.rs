@@ -1,6 +1,6 @@
 //! Saves blobs on the replicas, and loads them back.
 
-use std::{collections::BTreeSet, fs::File, io, ops::Range, path::Path, time::Duration};
+use std::{fs::File, io, ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -9,7 +9,10 @@ use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
 };
-use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
+use gridspan_scheduler::{
+    copies::{are_at_two_sites, is_saved},
+    replica::scrubber::UPLOAD_LEASE,
+};
 use gridspan_transport::{Fabric, wire};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
@@ -72,9 +75,13 @@ pub async fn save_for(
     Ok(())
 }
 
+/// With all replicas at one site nothing can be saved. The scheduler then says so, when it is asked
+/// to count on the file.
 fn is_enough(holders: &[Peer], replicas: &[Peer]) -> bool {
-    let sites = |peers: &[Peer]| peers.iter().map(|peer| peer.site).collect::<BTreeSet<_>>().len();
-    holders.len() > replicas.len() / 2 && sites(holders) >= sites(replicas).min(2)
+    match are_at_two_sites(replicas.iter().copied()) {
+        true => is_saved(holders.iter().copied(), replicas),
+        false => holders.len() > replicas.len() / 2,
+    }
 }
 
 async fn offer(

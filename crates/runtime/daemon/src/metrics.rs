@@ -39,6 +39,7 @@ pub struct ReplicaMetrics {
     leading: IntGauge,
     has_leader: IntGauge,
     caught_up: IntGauge,
+    recovered: IntGauge,
     open_jobs: IntGauge,
 }
 
@@ -106,6 +107,11 @@ impl ReplicaMetrics {
             leading: gauge(&registry, "scheduler", "Whether this replica is the scheduler")?,
             has_leader: gauge(&registry, "scheduler_known", "Whether it knows of a scheduler")?,
             caught_up: gauge(&registry, "replica_caught_up", "Whether it may vote and answer")?,
+            recovered: gauge(
+                &registry,
+                "replica_recovered",
+                "Whether it has the data that it owes",
+            )?,
             open_jobs: gauge(&registry, "open_jobs", "Jobs that have not ended")?,
         };
         Page::new(registry, fabric, data)?.serve(REPLICA_ADDRESS).await?;
@@ -116,6 +122,7 @@ impl ReplicaMetrics {
         self.leading.set((replica.leader() == Some(me)).into());
         self.has_leader.set(replica.leader().is_some().into());
         self.caught_up.set(replica.catalog().is_some().into());
+        self.recovered.set(replica.has_recovered().into());
         self.open_jobs
             .set(replica.catalog().map_or(0, |catalog| catalog.open_jobs().count()) as i64);
     }

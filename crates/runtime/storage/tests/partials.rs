@@ -420,6 +420,20 @@ fn draft_of(folder: &TempDir, partials: &Partials) -> (BlobStore, Draft) {
     (blob_store, draft)
 }
 
+#[test]
+fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
+    let (folder, partials) = store(1, sums(4, true));
+    let mut file = partials.scratch().unwrap();
+    file.write_all(include_bytes!("0.2.0/partial")).unwrap();
+    let parts = [PartialId::leaf(0)];
+    partials.adopt(parts[0], file).unwrap();
+    let (_blob_store, mut draft) = draft_of(&folder, &partials);
+    draft.update(&parts).unwrap();
+    let on_disk = std::fs::read_dir(folder.path().join("saved")).unwrap().next().unwrap().unwrap();
+    std::fs::write(on_disk.path(), [7; 16]).unwrap();
+    assert!(matches!(draft.complete(&parts, &ChunkSet::default()), Err(Error::Disk(_))));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 

@@ -18,12 +18,13 @@ impl World {
 
     pub(super) fn serve_scrubber(&mut self, incarnation: Incarnation, effect: Effect) {
         match effect {
-            Effect::Repair(blob) => {
+            Effect::Repair(blob) | Effect::Rescue(blob) => {
+                let is_urgent = matches!(effect, Effect::Rescue(_));
                 self.copy_blob(
                     incarnation,
                     blob,
                     self.replicas_in_view(incarnation),
-                    Priority::Background,
+                    if is_urgent { Priority::Urgent } else { Priority::Background },
                     move |world, outcome| {
                         world.tell_scrubber(
                             incarnation,

@@ -10,6 +10,7 @@ mod launching;
 mod losses;
 mod one_site;
 mod origin;
+mod packs;
 mod placing;
 mod programs;
 mod restarts;

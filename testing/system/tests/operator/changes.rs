@@ -66,6 +66,22 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
 }
 
 #[test]
+fn a_replica_that_is_listed_and_has_not_joined_holds_up_no_upload() {
+    let mut world = World::whole("");
+    world.add("d/gateway/g0");
+    world.invite("d/replica/r0");
+    wait_for_voters(&world, json!(["a", "b", "c"]));
+    world.kill("c/replica/r0");
+    wait_until("the other two have a leader", || {
+        let status = world.status("");
+        let replicas = status["replicas"].as_array().into_iter().flatten();
+        replicas.filter(|it| it["voting"] == true).count() == 2
+    });
+    let job = "--tasks 1 --broadcast copy=model --reduce concat -o again -- cat {copy}";
+    world.run(USER, &format!("seq 9 >model && timeout 100 gridspan run {job} && cmp again model"));
+}
+
+#[test]
 fn nodes_follow_their_site_to_a_new_gateway() {
     let mut world = World::whole("");
     world.begin_job("a");

@@ -111,6 +111,7 @@ pub fn logs(status: &JobStatus) -> Value {
 pub fn cluster(cluster: &ClusterStatus) -> Value {
     let jobs = cluster.jobs.iter().map(|job| {
         let mut entry = summary(&job.name, job.outcome.as_ref(), &job.progress);
+        entry["has_lost_files"] = json!(job.has_lost_files);
         entry["number"] = json!(job.job);
         entry["submitted_at"] = json!(job.submitted_at.as_secs_f64());
         entry
@@ -123,6 +124,7 @@ pub fn cluster(cluster: &ClusterStatus) -> Value {
         "sick": cluster.network.sick.0.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "jobs": jobs.collect::<Vec<_>>(),
         "open_jobs": cluster.open_jobs,
+        "lost_files": cluster.lost_files,
     })
 }
 

@@ -6,10 +6,11 @@ use gridspan_model::{
     mpi::MpiProgress,
     status::{NoteKind, Outcome, Progress, Stall, list_chunks},
 };
+use gridspan_scheduler::copies::are_at_two_sites;
 use indicatif::DecimalBytes;
 
 use super::json::state;
-use crate::terminal::{table, time};
+use crate::terminal::{debt, table, time};
 
 pub fn job(status: &JobStatus) -> String {
     let progress = &status.job_record.progress;
@@ -168,6 +169,23 @@ pub fn chunk_logs(chunk: u64, logs: &gridspan_client::ChunkLogs) -> String {
     text
 }
 
+/// A line for each way in which saved data has fewer copies than it should.
+fn risks(cluster: &ClusterStatus) -> Vec<String> {
+    let recovering = cluster.replicas.iter().filter(|it| it.voting && !it.has_results);
+    let recovering = recovering.map(|replica| {
+        let (peer, debt) = (replica.peer, debt(replica));
+        format!("recovering: {peer} {debt}. Until then, restore or replace no other replica\n")
+    });
+    let is_at_one_site = !are_at_two_sites(cluster.replicas.iter().map(|it| it.peer));
+    let one_site = is_at_one_site.then(|| {
+        let site = cluster.scheduler.site;
+        format!("not safe: all replicas are at {site}, so jobs wait for one at a second site\n")
+    });
+    let lost = cluster.jobs.iter().filter(|job| job.has_lost_files);
+    let lost = lost.map(|job| format!("job {}: no replica has one of its files\n", job.name));
+    recovering.chain(one_site).chain(lost).collect()
+}
+
 pub fn cluster(cluster: &ClusterStatus) -> String {
     let voting = cluster.replicas.iter().filter(|replica| replica.voting).count();
     let sites = cluster.sites.iter();
@@ -187,9 +205,14 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         Some(format!("job {}: {}\n", job.name, stall(job.progress.stall.as_ref()?)))
     });
     let sick = cluster.network.sick.0.iter().map(|part| format!("sick: {part}\n"));
-    let stalls: String = stalls.chain(sick).collect();
+    let stalls: String = stalls.chain(sick).chain(risks(cluster)).collect();
+    let recovering = match cluster.replicas.iter().filter(|it| it.voting && !it.has_results).count()
+    {
+        0 => String::new(),
+        count => format!(" ({count} not yet recovered)"),
+    };
     format!(
-        "scheduler {}, {voting} of {} replicas voting, {} open jobs\n\n{}\n{}{stalls}",
+        "scheduler {}, {voting} of {} replicas voting{recovering}, {} open jobs\n\n{}\n{}{stalls}",
         cluster.scheduler,
         cluster.replicas.len(),
         cluster.open_jobs,

@@ -303,12 +303,30 @@ impl Diagnosis {
             let remedy = "let it catch up; if it never does, its log says what it waits for";
             self.warning(format!("{} does not vote", replica.peer), remedy);
         }
+        if cluster.lost_files > 0 {
+            let trouble = format!("no replica has {} of the saved files", cluster.lost_files);
+            let remedy =
+                "`gridspan status` shows each user which of their jobs to remove and run again";
+            self.problem(trouble, remedy);
+        }
         cluster.stalled.iter().for_each(|job| self.stalled(job));
         for site in cluster.sites.iter().filter(|site| site.nodes == 0) {
             let remedy = "start some with `gridspan up`, or with `sbatch gridspan-nodes.sbatch`";
             self.warning(format!("{} has no nodes", site.site), remedy);
         }
     }
+}
+
+/// The replicas that run and have not recovered, each with the reason.
+pub fn unrecovered(members: &[Health], overview: &Overview) -> BTreeMap<Peer, String> {
+    let Ok(cluster) = &overview.cluster else { return BTreeMap::new() };
+    let in_reach =
+        cluster.replicas.iter().filter(|it| overview.network.reachable.contains(&it.peer));
+    let owing = in_reach.filter(|it| !it.has_results);
+    let owing = owing.map(|it| (it.peer, format!("it {}", terminal::debt(it))));
+    // For a moment the scheduler takes a replica with an empty disk for its predecessor.
+    let waiting = members.iter().filter_map(|it| Some((it.peer, it.waiting.clone()?)));
+    owing.chain(waiting).collect()
 }
 
 const SAME_VERSION: &str =

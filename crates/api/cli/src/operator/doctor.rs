@@ -1,11 +1,14 @@
 //! `doctor`: gathers the evidence, and prints the diagnosis.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, process::ExitCode};
+use std::{
+    collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::PathBuf, process::ExitCode,
+    time::Duration,
+};
 
 use anyhow::Result;
 use gridspan_daemon::health;
 use gridspan_executor::sandbox::{Isolation, why_none_is_served};
-use gridspan_model::Role;
+use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
     health::{Health, Overview},
@@ -14,10 +17,13 @@ use gridspan_transport::Home;
 
 use super::{
     HomeOption,
-    diagnosis::{Diagnosis, Finding, Severity},
+    diagnosis::{Diagnosis, Finding, Severity, unrecovered},
     query,
 };
 use crate::terminal;
+
+/// After a restart or an election it takes a moment until the replicas have all reported.
+const TIME_TO_REPORT: Duration = Duration::from_secs(2);
 
 /// The arguments of `gridspan doctor`.
 #[derive(clap::Args)]
@@ -74,13 +80,16 @@ impl Doctor {
         );
         // A sick member holds that up for long enough to be found meanwhile.
         let overview = query::<Overview>(&home, Call::Overview).await;
+        let mut members = others.unwrap_or_default();
+        if let Ok(overview) = &overview {
+            examine_recovery(&home, unrecovered(&members, overview), diagnosis).await;
+        }
         if own.peer.role == Role::Node {
             let may_use_namespaces = home.config.node.namespaces != Some(false);
             let isolation = Isolation::best(&std::env::temp_dir(), may_use_namespaces);
             own.unenforced = isolation.gaps().into_iter().map(String::from).collect();
             own.mount_failure = why_none_is_served(&std::env::temp_dir(), isolation);
         }
-        let mut members = others.unwrap_or_default();
         let examined = members.len();
         members.push(own);
         diagnosis.members(&members);
@@ -118,5 +127,25 @@ impl Doctor {
                 );
             }
         }
+    }
+}
+
+/// Names those of the `suspects` that have still not recovered at a second look.
+async fn examine_recovery(
+    home: &Home,
+    mut suspects: BTreeMap<Peer, String>,
+    diagnosis: &mut Diagnosis,
+) {
+    if suspects.is_empty() {
+        return;
+    }
+    tokio::time::sleep(TIME_TO_REPORT).await;
+    let members = query::<Vec<Health>>(home, Call::ClusterHealth).await.unwrap_or_default();
+    if let Ok(overview @ Overview { cluster: Ok(_), .. }) = query(home, Call::Overview).await {
+        suspects = unrecovered(&members, &overview);
+    }
+    for (peer, why) in suspects {
+        let remedy = "restore or replace no other replica until `gridspan upgrade wait` returns";
+        diagnosis.problem(format!("{peer} has not recovered: {why}"), remedy);
     }
 }

@@ -1,13 +1,13 @@
 //! The steps by which a replica leaves without putting a saved result at risk: first it loses its
 //! vote, then the others copy what they lack, and only then is it cut off.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_identity::Amendment;
 use gridspan_model::{Peer, membership::site_with_half};
 use gridspan_protocol::{call::Call, health::Health, request::ReplicaStatus};
-use gridspan_scheduler::replica::objection_to_retiring;
+use gridspan_scheduler::{copies::is_saved, replica::objection_to_retiring};
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,9 +39,8 @@ pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
             );
         }
         let holders = || replicas.iter().filter(|it| it.voting && it.has_results);
-        let sites: BTreeSet<_> = holders().map(|it| it.peer.site).collect();
-        holders().count() == replicas.len()
-            || (2 * holders().count() > replicas.len() && sites.len() >= 2)
+        let all = Vec::from_iter(replicas.iter().map(|it| it.peer));
+        holders().count() == all.len() || is_saved(holders().map(|it| it.peer), &all)
     })
     .await
 }

@@ -32,7 +32,7 @@ const NAMED_MEMBERS: usize = 8;
 pub enum Upgrade {
     /// Show the consortium's version, and which release each site's hosts run
     Status(HomeOption),
-    /// Wait until every replica votes. Run it after restarting one, and before stopping the next
+    /// Wait until every replica has recovered. Run it after restarting one, and before stopping the next
     Wait {
         #[command(flatten)]
         at: HomeOption,
@@ -66,7 +66,7 @@ impl Upgrade {
                 let home = at.load()?;
                 let count =
                     keep_trying(timeout, async || Fleet::look(&home).await?.voters()).await?;
-                println!("All {count} replicas vote.");
+                println!("All {count} replicas vote, and have their copies of the saved data.");
             }
             Self::Finish { at, without_absent } => finish(&at.load()?, without_absent).await?,
         }
@@ -118,7 +118,7 @@ impl Fleet {
         Ok(Self { cluster, members, absent })
     }
 
-    /// How many replicas there are, if all of them vote.
+    /// How many replicas there are, if all of them have recovered.
     fn voters(&self) -> Result<usize> {
         for replica in &self.cluster.replicas {
             let peer = replica.peer;
@@ -127,6 +127,17 @@ impl Fleet {
                 Some(Health { waiting: Some(why), .. }) => bail!("{peer} does not vote: {why}"),
                 Some(_) => ensure!(replica.voting, "{peer} does not vote: it has not caught up"),
             }
+            ensure!(
+                replica.has_results,
+                "{peer} has not recovered: it {}",
+                terminal::debt(replica)
+            );
+        }
+        // One that has lost its disk is off the scheduler's list for a moment.
+        if let Some((peer, why)) =
+            self.members.iter().find_map(|it| Some((it.peer, it.waiting.as_ref()?)))
+        {
+            bail!("{peer} does not vote: {why}");
         }
         Ok(self.cluster.replicas.len())
     }

@@ -26,6 +26,21 @@ fn forgetful_majority(trust_disk: bool) -> (World, usize) {
     (world, forgetful)
 }
 
+/// Each start from one backup has the same count.
+#[test]
+fn the_leader_notices_every_restart_from_the_same_backup() {
+    let mut world = settled(3, 0);
+    let leader = world.leader().unwrap();
+    let restored = all_but(&world, leader)[0];
+    let backup = world.hosts[restored].disk.clone();
+    for _ in 0..8 {
+        let before = world.process(leader).restarts();
+        world.restart_from(restored, backup.clone());
+        world.until(|world| world.list(restored).is_some());
+        assert_ne!(world.process(leader).restarts(), before);
+    }
+}
+
 #[test]
 fn a_rolled_back_replica_waits_and_says_why() {
     let (mut world, forgetful) = forgetful_majority(false);
@@ -86,7 +101,12 @@ fn a_replica_that_has_forgotten_its_vote_does_not_cast_another() {
     let (msg_type, (log_term, index)) = (MessageType::MsgRequestVote, from.end());
     let request = Message { msg_type, to, term, log_term, index, ..Message::default() };
     let body = Body::Raft(Box::new(RaftMessage::from_raft(request)));
-    let envelope = Envelope { from: from.identity, incarnations: from.header.incarnations, body };
+    let envelope = Envelope {
+        from: from.identity,
+        incarnations: from.header.incarnations,
+        body,
+        roll_calls: <_>::default(),
+    };
     let now = Time(std::time::Duration::from_millis(world.now_ms));
     world.act(forgetful, |it| it.handle(now, Event::Message { from: peer(rival), envelope }));
     world.run(15);

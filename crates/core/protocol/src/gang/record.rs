@@ -26,8 +26,8 @@ pub enum Step {
     Halt(String),
     /// The user has cancelled the job, which ends once its shared folder is saved.
     Cancel(Requires<3>),
-    /// The drafted files were stored, but a replica may have lost its disk since. So all replicas
-    /// are to copy them before they are sealed.
+    /// Only builds without roll calls write this: all replicas are to copy the drafted files before
+    /// they are sealed.
     Replicate(Requires<3>, FileSet),
     /// As `Cancel`, for an operator, with the note that tells the job's owner so.
     CancelWithNote(Requires<3>, String),

@@ -26,6 +26,9 @@ pub struct Directive {
     pub gangs: Vec<gang::GangDirective>,
     /// The consortium's version of the protocol.
     pub version: ProtocolVersion,
+    /// The replicas on which a file must be saved. Older builds name none.
+    #[serde(default)]
+    pub voters: Vec<Peer>,
 }
 
 /// A directive's sequence number: the scheduler's Raft term, then a count within that term.

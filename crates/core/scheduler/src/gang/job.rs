@@ -13,7 +13,6 @@ use super::{
     availability::{AvailabilityTable, FRESHNESS},
     incarnation::{LiveIncarnation, Verdict},
     placement,
-    sealing::Sealing,
 };
 use crate::tuning::SLOW_ROUND;
 use crate::{
@@ -42,7 +41,6 @@ pub struct GangJob {
     spec: Arc<JobSpec>,
     work: Arc<Mpi>,
     run: Option<(Incarnation, LiveIncarnation)>,
-    sealing: Sealing,
     /// The incarnation that this scheduler has proposed to start.
     placed: Option<Incarnation>,
     waiting_since: Time,
@@ -65,7 +63,6 @@ impl GangJob {
             spec,
             work,
             run,
-            sealing: Sealing::default(),
             placed,
             waiting_since: now,
             fitted: now,
@@ -125,7 +122,7 @@ impl GangJob {
             self.run = live.map(|(number, it)| {
                 (number, LiveIncarnation::new(now, self.work.clone(), &it.parts))
             });
-            (self.waiting_since, self.sealing) = (now, Sealing::default());
+            self.waiting_since = now;
         }
         let at_s = wall_clock.saturating_sub(self.spec.submitted_at).as_secs_f64();
         let halts = record.incarnations.iter().filter_map(|it| it.halted.as_ref());
@@ -224,9 +221,7 @@ impl GangJob {
             silent.iter().find(|&&gateway| availabilities.has_died(now, view, self.id, gateway));
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
         Some(match halt.or_else(|| run.next_verdict(now, record))? {
-            Verdict::Commit(step) => {
-                Command::Gang(gang, self.sealing.vet(now, view, record, step)?)
-            }
+            Verdict::Commit(step) => Command::Gang(gang, step),
             Verdict::Fail(_) if *record.is_cancelled => self.end(Outcome::Cancelled, 1),
             // `MPI_Abort` may be given 0, or 256.
             Verdict::Fail(it) => self.end(Outcome::Failed(it.message), it.exit_code.max(1)),

@@ -10,7 +10,6 @@ mod gang_scheduler;
 mod incarnation;
 mod job;
 mod placement;
-mod sealing;
 mod site_agent;
 #[cfg(test)]
 mod tests;

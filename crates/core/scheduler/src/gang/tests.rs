@@ -15,7 +15,6 @@ use super::{placement::place, *};
 use crate::{
     View,
     catalog::{Catalog, Command},
-    copies::Copies,
 };
 use gridspan_protocol::message::Leadership;
 
@@ -111,15 +110,12 @@ impl Consortium {
             reachable: reachable.map(|site| gateway(SITES[site])).collect(),
             ..Network::default()
         };
-        let (replica, mut copies) =
-            (Peer { role: Role::Replica, ..gateway("a") }, Copies::default());
-        copies.record(replica, 0);
+        let replica = Peer { role: Role::Replica, ..gateway("a") };
         let view = View {
             members: &[],
             catalog: &self.catalog,
             network,
             voters: &[replica],
-            copies: &copies,
             draining: &Default::default(),
             wall_clock: self.now.0,
         };

@@ -49,6 +49,7 @@ pub struct Gateway {
     /// The leader is not told of their nodes, which would take chunks and never finish them.
     hung_hosts: BTreeSet<HostId>,
     scheduler: Option<Peer>,
+    voters: Vec<Peer>,
     applied: Serial,
     version: Option<ProtocolVersion>,
     next_report: Time,
@@ -66,6 +67,7 @@ impl Gateway {
             sessions: BTreeMap::new(),
             hung_hosts: BTreeSet::new(),
             scheduler: None,
+            voters: Vec::new(),
             applied: Serial::default(),
             version: None,
             next_report: Time::default(),
@@ -78,6 +80,11 @@ impl Gateway {
 
     pub fn scheduler(&self) -> Option<Peer> {
         self.scheduler
+    }
+
+    /// The replicas that vote, or none until a scheduler has named them.
+    pub fn voters(&self) -> &[Peer] {
+        &self.voters
     }
 
     /// The consortium's version, once a scheduler has given it.
@@ -185,6 +192,7 @@ impl Gateway {
             self.next_report = self.site.now;
         }
         self.applied = directive.serial;
+        self.voters.clone_from(&directive.voters);
         self.version = Some(directive.version);
         self.site.leaders.clone_from(&directive.leaders);
         self.site.reducers.clone_from(&directive.reducers);

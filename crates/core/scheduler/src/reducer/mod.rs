@@ -12,7 +12,10 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gridspan_model::{ChunkSet, JobId, Network, Peer, Role, Time, Tree, job::Growth};
+use gridspan_model::{
+    ChunkSet, JobId, Network, Peer, Role, Time, Tree,
+    job::{Blob, Growth},
+};
 pub use interface::*;
 use partial_set::PartialSet;
 
@@ -93,6 +96,11 @@ impl Reducer {
     /// What the replicas that are in touch hold of a job.
     pub fn inventories(&self, now: Time, view: View, job: JobId) -> Vec<(Peer, &Inventory)> {
         live_inventories(&self.inventories, now, view, job)
+    }
+
+    /// The copy here has turned out damaged, so it no longer counts and is made again.
+    pub fn forget_result(&mut self, result: Blob) {
+        self.partial_sets.values_mut().for_each(|partial_set| partial_set.forget_result(result));
     }
 
     pub fn handle(&mut self, now: Time, view: View, event: Event) {

@@ -157,6 +157,10 @@ impl PartialSet {
         self.changed = true;
     }
 
+    pub fn forget_result(&mut self, result: Blob) {
+        self.changed |= self.result.take_if(|(made, _)| *made == result).is_some();
+    }
+
     pub fn pull_failed(&mut self, now: Time, id: PartialId) {
         self.pulls.fail(now, id);
     }

@@ -63,6 +63,20 @@ fn a_result_is_reported_with_the_input_of_the_files_that_were_read() {
     assert_eq!(set.holding().inputs, read);
 }
 
+#[test]
+fn a_result_that_is_found_damaged_before_its_job_ends_stops_counting_and_is_made_again() {
+    let (now, network, reducers) = (Time::default(), &Network::default(), &Reducers::default());
+    let result = Blob { digest: Digest([1; 32]), bytes: 1 };
+    let inputs = InputDigest::of(0, result.digest);
+    let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(1), None);
+    set.store(PartialId::leaf(0), Extent { bytes: 1, cells: 0..1, first_nan: None, inputs });
+    set.finished(now, Ok((result, inputs)));
+    set.forget_result(result);
+    assert_eq!(set.holding().result, None);
+    let effects = set.advance(Context { now, network, reducers, inventories: &[] });
+    assert!(matches!(effects[..], [Effect::Finish { .. }]), "{effects:?}");
+}
+
 #[cfg(feature = "planted")]
 #[test]
 #[should_panic(expected = "[Discard")]

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use gridspan_model::{Peer, Role, Time, version::Requires};
 
-use super::{Effect, Replica, operations::cancellation};
-use crate::{catalog::Command, message::Message};
+use super::{Replica, operations::cancellation};
+use crate::catalog::Command;
 
-/// Nothing here is urgent, and each round looks at every open job and every blob.
+/// Nothing here is urgent, and each round looks at every open job.
 const INTERVAL: Duration = Duration::from_millis(500);
 
 impl Replica {
@@ -18,7 +18,6 @@ impl Replica {
             return;
         }
         self.next_membership_round = now + INTERVAL;
-        self.report_copies();
         self.retire_dismissed();
         self.cancel_revoked();
     }
@@ -32,15 +31,6 @@ impl Replica {
                 peers.filter(|&peer| peer.role == Role::User && !membership.is_revoked(peer));
             let command = Command::TakeOver(Requires, users.map(Peer::user).collect());
             lead.has_proposed_takeover = self.log.propose(&command).is_some();
-        }
-    }
-
-    fn report_copies(&mut self) {
-        let index = self.scrubber.stored_through();
-        match self.log.leader() {
-            Some(leader) if leader == self.me => self.environment.copies.record(leader, index),
-            Some(leader) => self.effects.push_back(Effect::Send(leader, Message::Stored(index))),
-            None => {}
         }
     }
 

@@ -7,8 +7,10 @@ mod operations;
 mod requests;
 mod responses;
 mod retry;
+mod roll_calls;
 mod room;
 pub mod scrubber;
+mod sealing;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -27,17 +29,22 @@ pub use interface::*;
 pub(crate) use validate::validate_divisible;
 pub use validate::validate_survey;
 
-use self::{requests::Requests, room::Rooms, scrubber::Scrubber, watchdog::Watchdog};
+use self::{
+    requests::Requests, room::Rooms, scrubber::Scrubber, sealing::Seals, watchdog::Watchdog,
+};
 use crate::{
     View,
     bounds::Bounded,
     catalog::{Catalog, Command},
-    copies::Copies,
+    copies::{
+        Copies, Report,
+        roll_call::{RollCalls, Subject},
+    },
     message::Message,
     reducer::{self, Reducer},
     scheduler::{self, Scheduler},
 };
-use gridspan_protocol::request::Response;
+use gridspan_protocol::{gang::Step, request::Response};
 
 /// A replica's state machine.
 pub struct Replica {
@@ -50,6 +57,8 @@ pub struct Replica {
     reducer: Option<Reducer>,
     collecting: Option<Collection>,
     scrubber: Scrubber,
+    roll_calls: RollCalls,
+    next_report: Time,
     membership: Option<Arc<Membership>>,
     next_membership_round: Time,
     lead: Option<LeaderState>,
@@ -60,6 +69,8 @@ pub struct Replica {
 struct Environment {
     network: Arc<Network>,
     voters: Vec<Peer>,
+    /// By this entry of the log, the voters were as they are now.
+    voters_since: Index,
     copies: Copies,
     members: Vec<Peer>,
     rooms: Rooms,
@@ -73,6 +84,7 @@ struct LeaderState {
     scheduler: Scheduler,
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
     unproposed: VecDeque<Command>,
+    seals: Seals,
     has_proposed_takeover: bool,
     requests: Requests,
     watchdog: Watchdog,
@@ -80,13 +92,12 @@ struct LeaderState {
 
 impl Environment {
     fn view<'a>(&'a self, log: &'a Consensus<Catalog>) -> Option<View<'a>> {
-        let Self { network, voters, copies, draining, wall_clock, .. } = self;
+        let Self { network, voters, draining, wall_clock, .. } = self;
         Some(View {
             members: &self.members,
             catalog: log.state()?.0,
             network,
             voters,
-            copies,
             draining,
             wall_clock: *wall_clock,
         })
@@ -97,6 +108,8 @@ impl Replica {
     pub fn new(now: Time, start: Start) -> Self {
         let mut replica = Self {
             me: start.me,
+            roll_calls: RollCalls::new(start.seed),
+            next_report: now,
             log: Consensus::new(now, start),
             environment: Environment::default(),
             applied: 0,
@@ -140,7 +153,12 @@ impl Replica {
                     lead.scheduler.handle_answers(now, view, answers);
                 }
             }
-            Event::BlobStore(event) => self.scrubber.handle(now, event),
+            Event::BlobStore(event) => {
+                if let (scrubber::Event::Lost(blob), Some(reducer)) = (event, &mut self.reducer) {
+                    reducer.forget_result(blob);
+                }
+                self.scrubber.handle(now, event);
+            }
         }
         self.settle(now);
     }
@@ -168,8 +186,11 @@ impl Replica {
         (self.environment.network, self.environment.wall_clock) = (network, wall_clock);
         self.follow_log(now);
         self.tell_reducer(now, reducer::Event::Tick);
+        self.list_replicas();
         if self.reducer.is_some() {
             self.scrubber.advance(now, self.log.leader().is_some());
+            self.survey_repairs(now);
+            self.report_copies(now);
             self.apply_membership(now);
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
@@ -187,7 +208,8 @@ impl Replica {
 
     fn receive(&mut self, now: Time, from: Peer, message: Message) {
         match (message, from.role) {
-            (Message::Consensus(envelope), _) => {
+            (Message::Consensus(envelope), Role::Replica) => {
+                self.roll_calls.roll.support.insert(from, envelope.roll_calls);
                 self.log.handle(now, consensus::Event::Message { from, envelope });
             }
             (Message::Report(mut report), Role::Gateway) => {
@@ -198,7 +220,21 @@ impl Replica {
                 }
             }
             (Message::Room(bytes), Role::Replica) => _ = self.environment.rooms.insert(from, bytes),
-            (Message::Stored(index), Role::Replica) => self.environment.copies.record(from, index),
+            (Message::Stored(stored_through), Role::Replica)
+                if self.roll_calls.roll.is_older(from) =>
+            {
+                let restarts = self.log.restarts();
+                let report = Report { restarts, stored_through, ..Report::default() };
+                self.environment.copies.record(from, report);
+            }
+            (Message::Copies(report), Role::Replica) => {
+                self.environment.copies.record(from, report)
+            }
+            (Message::RollCall(question), Role::Replica) => {
+                let answer = self.scrubber.answer(now, &question);
+                self.effects.push_back(Effect::Send(from, Message::Present(answer)));
+            }
+            (Message::Present(answer), Role::Replica) => self.roll_calls.hear(from, answer),
             (message, Role::Replica) => {
                 self.tell_reducer(now, reducer::Event::Message { from, message })
             }
@@ -216,14 +252,25 @@ impl Replica {
     /// be done now is left for a tick.
     fn settle(&mut self, now: Time) {
         self.follow_log(now);
+        self.follow_epoch(now);
         if self.catalog().is_some_and(|catalog| !catalog.is_taken_over()) {
             self.propose_takeover();
         } else {
             self.schedule(now);
             self.serve_requests(now);
         }
+        self.roll_calls.retain(|subject| match (subject, &self.lead) {
+            (Subject::Submission(ticket), Some(lead)) => lead.requests.is_open(ticket),
+            (Subject::Draft(gang), Some(lead)) => lead.seals.holds(gang),
+            _ => subject == Subject::Repairs,
+        });
+        self.call_rolls(now);
+        let roll_calls = self.roll_call_support();
         self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
-            consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
+            consensus::Effect::Send(to, mut envelope) => {
+                envelope.roll_calls = roll_calls;
+                Effect::Send(to, Message::Consensus(envelope))
+            }
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
         }));
         while let Some(output) = self.reducer.as_mut().and_then(Reducer::poll) {
@@ -246,15 +293,12 @@ impl Replica {
             }
             return;
         };
-        let copies = &mut self.environment.copies;
-        (copies.applied, copies.disks.restarts) = (self.log.applied(), self.log.restarts());
         if std::mem::replace(&mut self.applied, self.log.applied()) == self.applied {
             return;
         }
         let voters: Vec<Peer> = members.voting_peers().collect();
         if voters != self.environment.voters {
-            (self.environment.voters, self.environment.copies.disks.voters_since) =
-                (voters, self.applied);
+            (self.environment.voters, self.environment.voters_since) = (voters, self.applied);
         }
         self.scrubber.follow(now, catalog, self.applied);
         let jobs = Collection::of(catalog);
@@ -271,6 +315,7 @@ impl Replica {
             term,
             scheduler: Scheduler::new(now, term),
             unproposed: VecDeque::new(),
+            seals: Seals::default(),
             has_proposed_takeover: false,
             requests: Requests::default(),
             watchdog: Watchdog::default(),
@@ -296,12 +341,19 @@ impl Replica {
                 scheduler::Effect::Plan(questions) => {
                     self.effects.push_back(Effect::Plan(questions))
                 }
+                scheduler::Effect::Propose(Command::Gang(gang, Step::Seal(file_set))) => {
+                    lead.seals.hold(now, view.catalog, &mut self.roll_calls, gang, file_set)
+                }
                 scheduler::Effect::Propose(command) => lead.unproposed.push_back(command),
             }
         }
+        // A seal that cannot be proposed at once is dropped. The scheduler asks for it again, and it
+        // gets a new roll call.
+        let released = lead.seals.release(now, view.catalog, &self.roll_calls);
         while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some()
         {
         }
+        released.iter().for_each(|command| _ = self.log.propose(command));
     }
 
     fn refuse(&mut self, ticket: Ticket) {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Site, Time,
-    job::{JobSpec, NamedFile, Origin, Work},
+    job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::Outcome,
     version::Requires,
 };
@@ -17,14 +17,20 @@ use super::{
     responses::LeaderView,
     retry::difference,
     room::{require_room, require_two_sites},
+    scrubber::UPLOAD_LEASE,
     validate::{validate, validate_reuse},
 };
-use crate::catalog::{Catalog, Command, Ending, Entry};
+use crate::{
+    catalog::{Catalog, Command, Ending, Entry},
+    copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
+};
 use gridspan_protocol::{
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
     recovery::{Installation, Resumption, Verified},
-    request::{Request, Response, different_job, objection_to_version},
+    request::{
+        MOST_KEPT_UPLOADS, Request, Response, STILL_COPYING, different_job, objection_to_version,
+    },
     series::Series,
 };
 
@@ -35,6 +41,10 @@ const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 /// A job is refused only if it still fits on no node after this long. A site's leader that has just
 /// started reports its nodes while they are still connecting.
 const TIME_TO_FIT: Duration = Duration::from_secs(1);
+
+/// A gateway gives up on an answer after five seconds. So a job whose files are not saved by now is
+/// refused, and its client asks again.
+const TIME_TO_COUNT_COPIES: Duration = Duration::from_secs(3);
 
 /// Smooth enough for a progress bar, and it tells the waiter that the leader is alive.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -48,6 +58,7 @@ pub struct Requests {
 }
 
 struct Open {
+    ticket: Ticket,
     user: Peer,
     request: Request,
     /// When it was first found to be a job that fits on no node.
@@ -62,7 +73,7 @@ enum Stage {
         number: Confirmation,
         asked_at: Time,
     },
-    /// Stays here only while the log takes no proposals.
+    /// Stays here only while the log takes no proposals, or a new job's files are being counted.
     Confirmed,
     /// A new job that fits on no node waits here, and then begins again.
     Unfit,
@@ -82,7 +93,12 @@ enum Step {
 
 impl Requests {
     pub fn add(&mut self, ticket: Ticket, user: Peer, request: Request) {
-        self.open.insert(ticket, Open { user, request, unfit_since: None, stage: Stage::New });
+        self.open
+            .insert(ticket, Open { ticket, user, request, unfit_since: None, stage: Stage::New });
+    }
+
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket)
     }
 
     pub fn remove(&mut self, ticket: Ticket) {
@@ -105,11 +121,30 @@ impl Replica {
         let authority = self.membership.as_ref().map(|membership| membership.authority);
         let membership = self.membership.as_deref();
         let (watchdog, copies) = (&lead.watchdog, &self.environment.copies);
-        let known =
-            LeaderView { now, me, scheduler, network, watchdog, authority, membership, copies };
+        let (seals, scrubber) = (&lead.seals, &self.scrubber);
+        let known = LeaderView {
+            now,
+            me,
+            scheduler,
+            network,
+            watchdog,
+            authority,
+            membership,
+            copies,
+            seals,
+            scrubber,
+        };
         let environment = &self.environment;
-        let mut pass =
-            Pass { now, log: &mut self.log, known, environment, confirmed_at, confirmation: None };
+        let mut pass = Pass {
+            now,
+            log: &mut self.log,
+            known,
+            environment,
+            roll_calls: &mut self.roll_calls,
+            renewals: Vec::new(),
+            confirmed_at,
+            confirmation: None,
+        };
         open.retain(|&ticket, open| {
             loop {
                 let (response, last) = match pass.step(open) {
@@ -128,6 +163,9 @@ impl Replica {
                 return !last;
             }
         });
+        for blobs in pass.renewals.chunks(PAGE_BLOBS).map(<[_]>::to_vec).collect::<Vec<_>>() {
+            self.ask_replicas(now, Question { blobs, pin: UPLOAD_LEASE, ..Question::default() });
+        }
     }
 }
 
@@ -137,6 +175,9 @@ struct Pass<'a> {
     log: &'a mut Consensus<Catalog>,
     known: LeaderView<'a>,
     environment: &'a Environment,
+    roll_calls: &'a mut RollCalls,
+    /// The uploads whose leases are to begin again.
+    renewals: Vec<Blob>,
     confirmed_at: &'a mut Option<Time>,
     /// The one confirmation that serves all that are new in this pass.
     confirmation: Option<Confirmation>,
@@ -193,6 +234,10 @@ impl Pass<'_> {
     fn act(&mut self, open: &Open) -> Step {
         let (name, whole_job_record) = match &open.request {
             Request::Confirm => return Step::End(Response::Confirmed),
+            Request::KeepUploads(blobs) => {
+                self.renewals.extend(blobs.iter().take(MOST_KEPT_UPLOADS));
+                return Step::End(Response::Confirmed);
+            }
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
             Request::Submit(spec) => return self.submit(open, spec, Command::Submit(spec.clone())),
             Request::SubmitToSeries(spec, reuse) => {
@@ -307,7 +352,8 @@ impl Pass<'_> {
         open.unfit_since.is_some_and(|since| self.now - since >= TIME_TO_FIT)
     }
 
-    /// Proposes a new or resumed job, unless it fits on no node or its result on too few disks.
+    /// Proposes a new or resumed job, unless it fits on no node, its result on too few disks, or
+    /// its files are not saved.
     fn admit(&mut self, open: &Open, work: &Work, command: Command) -> Step {
         let needs = match work {
             Work::Divisible(work) => &work.needs,
@@ -326,9 +372,38 @@ impl Pass<'_> {
         let has_partials =
             matches!(&command, Command::Resume(it) if !it.inheritance.partials.is_empty());
         match require_room(work, has_partials, voters, rooms) {
-            Ok(()) => self.propose(command),
+            Ok(()) => self.await_files(open.ticket, work).unwrap_or_else(|| self.propose(command)),
             Err(why) => Step::End(Response::Rejected(why)),
         }
+    }
+
+    /// `None` once the replicas have said that they hold the job's files, and will keep them.
+    fn await_files(&mut self, ticket: Ticket, work: &Work) -> Option<Step> {
+        let subject = Subject::Submission(ticket);
+        let call = match self.roll_calls.get(subject) {
+            Some(call) => call,
+            None => {
+                let blobs = BTreeSet::from_iter(work.uploads());
+                let named = blobs.iter().filter(|blob| self.known.scrubber.is_named(blob));
+                let named = named.copied().collect();
+                self.roll_calls.begin(self.now, subject, blobs, named)
+            }
+        };
+        let is_late = self.now - call.began >= TIME_TO_COUNT_COPIES;
+        let unavailable = |why: &str| Response::Unavailable { leader: None, why: why.into() };
+        Some(Step::End(match call.standing() {
+            // The log has taken no proposal for so long that the replicas may not keep them.
+            Standing::Saved if is_late => unavailable(STILL_COPYING),
+            Standing::Saved => return None,
+            Standing::Lost => Response::Rejected(
+                "the replicas no longer have one of the job's files: if it is another job's \
+                 result, that job has been removed, and otherwise submit the job again"
+                    .into(),
+            ),
+            _ if !is_late => return Some(Step::Stay),
+            Standing::Unseen => unavailable("no replica in reach has one of the job's files"),
+            Standing::Short => unavailable(STILL_COPYING),
+        }))
     }
 
     fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>, command: Command) -> Step {

@@ -10,7 +10,7 @@ use gridspan_model::{
     status::{JobRecord, Outcome, Progress},
 };
 
-use super::watchdog::Watchdog;
+use super::{scrubber::Scrubber, sealing::Seals, watchdog::Watchdog};
 use crate::copies::Copies;
 use crate::{
     catalog::{Catalog, Entry},
@@ -34,6 +34,8 @@ pub struct LeaderView<'a> {
     pub authority: Option<Peer>,
     pub membership: Option<&'a Membership>,
     pub(super) copies: &'a Copies,
+    pub(super) seals: &'a Seals,
+    pub(super) scrubber: &'a Scrubber,
 }
 
 impl LeaderView<'_> {
@@ -82,7 +84,8 @@ impl LeaderView<'_> {
                 .map(|peer| ReplicaStatus {
                     peer,
                     voting: log.is_voting(peer),
-                    has_results: self.copies.are_complete_at(peer),
+                    has_results: self.copies.has_recovered(peer),
+                    lacking_bytes: self.copies.report_of(peer).lacking_bytes,
                 })
                 .collect(),
             sites: catalog
@@ -93,6 +96,7 @@ impl LeaderView<'_> {
             jobs,
             stalled: self.stalled(catalog, user),
             open_jobs: catalog.open_jobs().count() as u64,
+            lost_files: self.copies.report_of(self.me).lost_blobs,
         }))
     }
 
@@ -110,6 +114,8 @@ impl LeaderView<'_> {
             submitted_at: entry.spec.submitted_at,
             outcome: outcome(entry),
             progress: self.progress(job, entry),
+            has_lost_files: self.copies.report_of(self.me).lost_blobs > 0
+                && entry.blobs().any(|blob| self.scrubber.is_lost(&blob)),
         }
     }
 
@@ -129,7 +135,13 @@ impl LeaderView<'_> {
         let survey = survey(entry);
         let skipped = survey.map(|it| it.numbers_of(&skipped)).unwrap_or_default();
         let first_nan = survey.zip(progress.first_nan).map(|(it, chunk)| it.number_of(chunk));
-        Progress { stall, computed, saved, skipped, first_nan, ..progress.clone() }
+        let waiting_for = match self.seals.delays(self.now, job) {
+            true => {
+                Some("its files are not yet on a majority of the replicas, at two sites".into())
+            }
+            false => progress.waiting_for.clone(),
+        };
+        Progress { stall, computed, saved, skipped, first_nan, waiting_for, ..progress.clone() }
     }
 
     /// The stalled jobs, alarms first. Only a gateway may ask, and it shows each user their own.

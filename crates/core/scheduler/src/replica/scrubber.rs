@@ -3,13 +3,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Bound,
     time::Duration,
 };
 
 use gridspan_consensus::Index;
 use gridspan_model::{JobId, Rate, Time, job::Blob};
 
-use crate::catalog::Catalog;
+use crate::{
+    catalog::Catalog,
+    copies::{
+        Report,
+        roll_call::{Answer, CopyState, Question},
+    },
+};
 
 /// How long an upload is kept for the job that is about to name it. A blob that is found at a start
 /// gets the same, since it may be one.
@@ -18,7 +25,10 @@ pub const UPLOAD_LEASE: Duration = Duration::from_secs(15 * 60);
 /// A blob that the catalog has just named is often still being made or uploaded here.
 const REPAIR_AFTER: Duration = Duration::from_secs(2);
 
-/// Enough to hide round trips when there are many small blobs.
+/// The leader says again and again that it wants a blob, for as long as it does.
+const WANTED_FOR: Duration = Duration::from_secs(10);
+
+/// Enough to hide round trips when there are many small blobs. As many urgent ones may run beside.
 const REPAIRS_AT_ONCE: usize = 4;
 
 /// A blob that nothing names goes after this long in touch with a leader, by which time the catalog
@@ -55,9 +65,25 @@ pub enum Event {
 pub enum Effect {
     /// Copy it from the other replicas, with the links' spare capacity.
     Repair(Blob),
+    /// The same, before other bulk traffic, and in place of a `Repair` that is under way. The loss of
+    /// one site would destroy the blob, or an entry of the log waits for it.
+    Rescue(Blob),
     /// Read all of it, against its hash.
     Scrub(Blob),
     Drop(Blob),
+}
+
+/// What the other replicas have of a blob that is missing here.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Prospect {
+    /// It is at two sites.
+    Safe,
+    /// It is at one.
+    AtRisk,
+    /// None that has answered has it.
+    Unseen,
+    /// All have answered, and none has it.
+    Lost,
 }
 
 #[derive(Default)]
@@ -70,9 +96,13 @@ pub(super) struct Scrubber {
     /// uploads.
     spared: BTreeSet<Blob>,
     held: BTreeMap<Blob, Held>,
-    /// When to try next.
-    missing: BTreeMap<Blob, Time>,
-    repairing: BTreeSet<Blob>,
+    missing: BTreeMap<Blob, Missing>,
+    /// The last of them about which the other replicas were asked.
+    surveyed: Option<Blob>,
+    /// Blobs that an entry of the log waits for, and until when.
+    wanted: BTreeMap<Blob, Time>,
+    /// Each with whether it is urgent.
+    repairing: BTreeMap<Blob, bool>,
     applied: Index,
     scrubbing: bool,
     next_scrub: Time,
@@ -87,6 +117,20 @@ struct Held {
     damaged: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Missing {
+    next_attempt: Time,
+    prospect: Option<Prospect>,
+    has_failed: bool,
+}
+
+impl Missing {
+    /// The repair is tried first, since damaged copies can often be pieced together.
+    fn is_lost(&self) -> bool {
+        self.has_failed && self.prospect == Some(Prospect::Lost)
+    }
+}
+
 impl Scrubber {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
@@ -96,11 +140,12 @@ impl Scrubber {
             Event::Leased(blob, lease) => self.hold(now, blob, lease),
             Event::Lost(blob) => {
                 self.held.entry(blob).and_modify(|held| held.damaged = true);
-                self.missing.insert(blob, now);
+                self.missing.entry(blob).or_default().next_attempt = now;
             }
             Event::Repaired { blob, sound } => {
                 self.repairing.remove(&blob);
-                self.missing.insert(blob, now + REPAIR_AFTER);
+                let missing = self.missing.entry(blob).or_default();
+                (missing.next_attempt, missing.has_failed) = (now + REPAIR_AFTER, !sound);
                 if sound {
                     self.hold(now, blob, DROP_AFTER);
                 }
@@ -128,7 +173,8 @@ impl Scrubber {
         self.spared.extend(catalog.jobs().flat_map(|(_, entry)| entry.gang.drafted()));
         self.made.retain(|&(job, _)| catalog.job(job).is_some_and(|entry| entry.ending.is_none()));
         for &blob in self.named.keys().filter(|blob| lacks(&self.held, blob)) {
-            self.missing.entry(blob).or_insert(now + REPAIR_AFTER);
+            let next_attempt = now + REPAIR_AFTER;
+            self.missing.entry(blob).or_insert(Missing { next_attempt, ..Missing::default() });
         }
     }
 
@@ -147,14 +193,65 @@ impl Scrubber {
         }
         let expired = self.held.extract_if(.., |_, held| held.keep_until <= now);
         self.effects.extend(expired.map(|(blob, _)| Effect::Drop(blob)));
+        self.wanted.retain(|_, until| now < *until);
         self.repair(now);
         self.scrub(now);
     }
 
-    /// The blob store has every blob that the log had named by this entry, and still names.
-    pub fn stored_through(&self) -> Index {
-        let lacking = self.named.iter().filter(|(blob, _)| lacks(&self.held, blob));
-        lacking.map(|(_, since)| since.saturating_sub(1)).min().unwrap_or(self.applied)
+    pub fn report(&self) -> Report {
+        let mut report = Report { stored_through: self.applied, ..Report::default() };
+        for (blob, &since) in self.named.iter().filter(|it| self.copy_of(it.0) != CopyState::Sound)
+        {
+            if self.is_lost(blob) {
+                report.lost_blobs += 1;
+                continue;
+            }
+            // A damaged copy may have been counted on, however lately it was named.
+            let is_damaged = self.held.get(blob).is_some_and(|held| held.damaged);
+            let through = if is_damaged { 0 } else { since.saturating_sub(1) };
+            report.stored_through = report.stored_through.min(through);
+            report.lacking_bytes = report.lacking_bytes.saturating_add(blob.bytes);
+        }
+        report
+    }
+
+    pub fn is_named(&self, blob: &Blob) -> bool {
+        self.named.contains_key(blob)
+    }
+
+    pub fn is_lost(&self, blob: &Blob) -> bool {
+        lacks(&self.held, blob) && self.missing.get(blob).is_some_and(Missing::is_lost)
+    }
+
+    pub fn answer(&mut self, now: Time, question: &Question) -> Answer {
+        for (place, &blob) in (0..=u16::MAX).zip(&question.blobs) {
+            if let Some(held) = self.held.get_mut(&blob) {
+                held.keep_until = held.keep_until.max(now + question.pin.min(UPLOAD_LEASE));
+            }
+            if question.wanted.contains(&place) && self.copy_of(&blob) != CopyState::Sound {
+                self.wanted.insert(blob, now + WANTED_FOR);
+                self.missing.entry(blob).or_default();
+            }
+        }
+        let copies = question.blobs.iter().map(|blob| self.copy_of(blob)).collect();
+        Answer { number: question.number, copies }
+    }
+
+    /// Each call goes on where the last one stopped.
+    pub fn next_missing(&mut self, count: usize) -> BTreeSet<Blob> {
+        let after = self.surveyed.map_or(Bound::Unbounded, Bound::Excluded);
+        let next = self.missing.range((after, Bound::Unbounded)).chain(&self.missing);
+        let next = Vec::from_iter(next.map(|(&blob, _)| blob).take(count.min(self.missing.len())));
+        self.surveyed = next.last().copied();
+        next.into_iter().collect()
+    }
+
+    pub fn learn(&mut self, blob: Blob, prospect: Prospect) {
+        let Some(missing) = self.missing.get_mut(&blob) else { return };
+        // A blob is not found again merely because a replica that lacked it is now away.
+        if (missing.prospect, prospect) != (Some(Prospect::Lost), Prospect::Unseen) {
+            missing.prospect = Some(prospect);
+        }
     }
 
     pub fn poll(&mut self) -> Option<Effect> {
@@ -167,18 +264,42 @@ impl Scrubber {
         *held = Held { keep_until, checked_at: Some(now), damaged: false };
     }
 
+    fn copy_of(&self, blob: &Blob) -> CopyState {
+        match self.held.get(blob) {
+            None | Some(Held { damaged: true, .. }) => CopyState::Absent,
+            Some(Held { checked_at: None, .. }) => CopyState::Unverified,
+            Some(_) => CopyState::Sound,
+        }
+    }
+
     fn repair(&mut self, now: Time) {
-        self.missing.retain(|blob, _| self.named.contains_key(blob) && lacks(&self.held, blob));
-        for (&blob, _) in self.missing.iter().filter(|&(_, &due)| due <= now) {
-            if self.repairing.len() < REPAIRS_AT_ONCE && self.repairing.insert(blob) {
-                self.effects.push_back(Effect::Repair(blob));
+        self.missing.retain(|blob, _| {
+            (self.named.contains_key(blob) || self.wanted.contains_key(blob))
+                && lacks(&self.held, blob)
+        });
+        // Those that have failed come last, or a few hopeless ones would take every turn.
+        let due = |has_failed| {
+            let all = self.missing.iter();
+            all.filter(move |(_, it)| it.next_attempt <= now && it.has_failed == has_failed)
+        };
+        for (&blob, missing) in due(false).chain(due(true)) {
+            let is_urgent =
+                missing.prospect == Some(Prospect::AtRisk) || self.wanted.contains_key(&blob);
+            let is_begun = self.repairing.get(&blob).is_some_and(|&urgent| urgent >= is_urgent);
+            let alike = self.repairing.values().filter(|&&urgent| urgent == is_urgent);
+            if !is_begun && alike.count() < REPAIRS_AT_ONCE {
+                self.repairing.insert(blob, is_urgent);
+                let effect = if is_urgent { Effect::Rescue } else { Effect::Repair };
+                self.effects.push_back(effect(blob));
             }
         }
     }
 
     fn scrub(&mut self, now: Time) {
         let sound = self.held.iter().filter(|(_, held)| !held.damaged);
-        let Some((&blob, held)) = sound.min_by_key(|(_, held)| held.checked_at) else {
+        let turn =
+            |(blob, held): &(&Blob, &Held)| (held.checked_at, !self.wanted.contains_key(blob));
+        let Some((&blob, held)) = sound.min_by_key(turn) else {
             return;
         };
         let due = held.checked_at.is_none_or(|at| now >= self.next_scrub.max(at + SCRUB_AGE));

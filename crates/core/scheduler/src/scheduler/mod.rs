@@ -338,6 +338,7 @@ impl Scheduler {
             reducers: self.selection.for_site(gateway.site, output_bytes.unwrap_or(0)),
             next_job: view.catalog.next_job(),
             open,
+            voters: view.voters.to_vec(),
         }
     }
 }

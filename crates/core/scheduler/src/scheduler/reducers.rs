@@ -1,14 +1,11 @@
 //! Which replicas collect the partials, and when a result counts as saved.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
 
 use crate::tuning::SLOW;
-use crate::{View, reducer::Inventory};
+use crate::{View, copies::is_saved, reducer::Inventory};
 use gridspan_protocol::message::Reducers;
 
 /// How often the flows from the sites to the replicas are worked out again.
@@ -135,9 +132,7 @@ pub fn saved_result(view: View, inventories: &[(Peer, &Inventory)]) -> Option<Ou
                 .chunk_by(|a, b| a.0.site == b.0.site)
                 .any(|site| site.iter().all(|c| holds(&c)));
         }
-        let sites: BTreeSet<_> =
-            inventories.iter().filter(holds).map(|(peer, _)| peer.site).collect();
-        inventories.iter().filter(holds).count() >= majority(view) && sites.len() >= 2
+        is_saved(inventories.iter().filter(holds).map(|&(peer, _)| peer), view.voters)
     })
 }
 

@@ -107,6 +107,7 @@ impl Driver {
             self.context.fabric.credentials().adopt_version(version);
         }
         publish(&self.context.scheduler, self.gateway.scheduler());
+        publish(&self.context.voters, self.gateway.voters().to_vec());
         let config = self.context.fabric.config();
         let sites = config.sites.iter().map(|site| site.name);
         let leaders = sites.filter_map(|site| Some((site, self.gateway.leader_of(site)?)));

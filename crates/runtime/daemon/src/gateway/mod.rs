@@ -71,6 +71,7 @@ pub struct Context {
     enrolment: Arc<EnrolmentService>,
     metrics: metrics::GatewayMetrics,
     scheduler: watch::Sender<Option<Peer>>,
+    voters: watch::Sender<Vec<Peer>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     hosts: Hosts,
     checkups: checkups::Checkups,
@@ -116,6 +117,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         site_proxies: SiteProxies::default(),
         folder_clients: <_>::default(),
         scheduler: watch::Sender::default(),
+        voters: watch::Sender::default(),
         leaders: watch::Sender::default(),
         hosts,
         checkups: <_>::default(),
@@ -148,6 +150,13 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
 impl Context {
     pub fn scheduler(&self) -> watch::Receiver<Option<Peer>> {
         self.scheduler.subscribe()
+    }
+
+    /// The replicas on which files are saved. Until a scheduler has named them, the charter's list
+    /// stands in.
+    pub fn voters(&self) -> Vec<Peer> {
+        let voters = self.voters.borrow().clone();
+        if voters.is_empty() { self.fabric.config().replicas().collect() } else { voters }
     }
 
     pub fn leader_of(&self, site: Site) -> Option<Peer> {

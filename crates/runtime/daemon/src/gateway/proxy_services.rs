@@ -40,8 +40,7 @@ impl Services for Context {
         path: &'a Path,
         lease: Duration,
     ) -> BoxFuture<'a, io::Result<()>> {
-        let replicas = Vec::from_iter(self.fabric.config().replicas());
-        async move { blob_store::save_for(&self.fabric, &replicas, blob, path, lease).await }
+        async move { blob_store::save_for(&self.fabric, &self.voters(), blob, path, lease).await }
             .boxed()
     }
 

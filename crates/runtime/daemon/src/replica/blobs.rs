@@ -59,8 +59,10 @@ pub async fn give(
 pub async fn carry_out(context: Arc<Context>, effect: Effect) {
     let blob_store = context.blob_store.clone();
     match effect {
-        Effect::Repair(blob) => {
-            let outcome = repair(&context, blob).await;
+        Effect::Repair(blob) | Effect::Rescue(blob) => {
+            let is_urgent = matches!(effect, Effect::Rescue(_));
+            let priority = if is_urgent { Priority::Urgent } else { Priority::Background };
+            let outcome = repair(&context, blob, priority).await;
             match &outcome {
                 Ok(()) => tracing::info!(digest = %blob.digest, "repaired a copy"),
                 Err(error) => tracing::warn!(digest = %blob.digest, %error, "cannot repair a copy"),
@@ -80,7 +82,7 @@ pub async fn carry_out(context: Arc<Context>, effect: Effect) {
     }
 }
 
-async fn repair(context: &Context, blob: Blob) -> io::Result<()> {
+async fn repair(context: &Context, blob: Blob, priority: Priority) -> io::Result<()> {
     // The missing blob may be a result that this replica is still making, so waiting can save the
     // transfer.
     let _ = context.finishing.subscribe().wait_for(|&results| results == 0).await;
@@ -90,7 +92,7 @@ async fn repair(context: &Context, blob: Blob) -> io::Result<()> {
     let network = context.fabric.network();
     let mut sources: Vec<Peer> = network.reachable.iter().copied().collect();
     sources.retain(|&peer| peer.role == Role::Replica && peer != context.fabric.peer());
-    copy(context, blob, &sources, Priority::Background).await
+    copy(context, blob, &sources, priority).await
 }
 
 pub async fn copy(

@@ -6,13 +6,13 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use gridspan_model::{Peer, Time};
+use gridspan_model::{Peer, Time, job::Blob};
 use gridspan_protocol::request::Response;
 use gridspan_scheduler::{
-    replica::{Effect, Event, Replica, Start, Ticket},
+    replica::{Effect, Event, Replica, Start, Ticket, scrubber},
     scheduler::TICK,
 };
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, task::JoinHandle};
 
 use super::{
     Context, Input, QUEUED_INPUTS, blobs,
@@ -34,6 +34,8 @@ pub(super) struct Driver {
     reducer_io: mpsc::UnboundedSender<ReducerCommand>,
     sender: MessageSender,
     listeners: BTreeMap<Ticket, mpsc::Sender<Response>>,
+    /// Those that use spare capacity, and that an urgent one may replace.
+    repairs: BTreeMap<Blob, JoinHandle<()>>,
     leader_status: LeaderStatus,
 }
 
@@ -54,6 +56,7 @@ impl Driver {
             reducer_io: reducer_io::start(context.clone()),
             sender: MessageSender::new(context.fabric.clone()),
             listeners: BTreeMap::new(),
+            repairs: BTreeMap::new(),
             leader_status: LeaderStatus { leader: None, since: Instant::now(), reason: None },
             context,
         }
@@ -121,10 +124,20 @@ impl Driver {
                             .await
                     });
                 }
-                Effect::BlobStore(effect) => {
-                    drop(tokio::spawn(blobs::carry_out(self.context.clone(), effect)))
-                }
+                Effect::BlobStore(effect) => self.serve_scrubber(effect),
             }
+        }
+    }
+
+    fn serve_scrubber(&mut self, effect: scrubber::Effect) {
+        self.repairs.retain(|_, task| !task.is_finished());
+        let task = tokio::spawn(blobs::carry_out(self.context.clone(), effect));
+        match effect {
+            scrubber::Effect::Repair(blob) => drop(self.repairs.insert(blob, task)),
+            scrubber::Effect::Rescue(blob) => {
+                self.repairs.remove(&blob).iter().for_each(JoinHandle::abort)
+            }
+            scrubber::Effect::Scrub(_) | scrubber::Effect::Drop(_) => {}
         }
     }
 

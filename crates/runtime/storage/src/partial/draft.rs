@@ -76,6 +76,16 @@ impl Draft {
         left_out: &ChunkSet,
     ) -> Result<InputDigest, Error> {
         let (parts, steps) = self.follow(parts, left_out)?;
+        // The tiles that stay may have been written hours ago.
+        let all = Tiles::from(0..self.sections.bytes().div_ceil(TILE_BYTES));
+        let old = Vec::from_iter(all.without(&self.stale).ranges().flatten());
+        let share = old.len().div_ceil(thread_count(old.len()).max(1)).max(1);
+        let blob = &self.blob;
+        thread::scope(|scope| {
+            let checks = old.chunks(share).map(|tiles| scope.spawn(move || blob.verify(tiles)));
+            let checks = Vec::from_iter(checks);
+            checks.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
+        })?;
         self.make(&self.stale.clone(), &parts, &steps)?;
         Ok(parts.iter().map(|part| part.contents().inputs).sum())
     }

@@ -53,12 +53,12 @@ fn a_result_is_kept_and_repaired_for_as_long_as_its_job_is() {
 
     scrubber.handle(now, scrubber::Event::Lost(RESULT));
     for sound in [false, true] {
-        assert_eq!(scrubber.stored_through(), 1);
+        assert_eq!(scrubber.report().stored_through, 0);
         assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Repair(RESULT)]);
         scrubber.handle(now, scrubber::Event::Repaired { blob: RESULT, sound });
     }
 
-    assert_eq!(scrubber.stored_through(), 2);
+    assert_eq!(scrubber.report().stored_through, 2);
 
     catalog.apply(Command::Remove(JobId(1)));
     scrubber.follow(now, &catalog, 3);

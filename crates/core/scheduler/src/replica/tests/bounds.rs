@@ -54,6 +54,7 @@ fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
         open: vec![JobId(1)],
         jobs: vec![order],
         gangs: Vec::new(),
+        voters: Vec::new(),
     });
     let (mut gateway, from) = (Gateway::new(me, 1 << 20), peer("a", Role::Replica, "r"));
     gateway.handle(Time::default(), gateway::Event::Message { from, message });

@@ -2,6 +2,7 @@
 
 mod blob_store;
 mod bounds;
+mod copies;
 mod requests;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -11,7 +12,7 @@ use gridspan_model::{
     job::{Divisible, Input, JobSpec, Kernel, Output, Run, SiteFile, Survey, Work},
 };
 
-use super::{Durable, Effect, Event, Replica, Start, Ticket};
+use super::{Durable, Effect, Event, Replica, Start, Ticket, scrubber};
 use crate::{message::Message, scheduler::TICK};
 use gridspan_protocol::{
     message::Serial,
@@ -65,6 +66,8 @@ struct Cluster {
     leader_cut_off: bool,
     responses: Vec<(Ticket, Response)>,
     tickets: u64,
+    /// What each replica has told its blob store to do.
+    blob_store: Vec<(usize, scrubber::Effect)>,
     /// Of the latest directive to any gateway.
     directed: Serial,
 }
@@ -89,6 +92,7 @@ impl Cluster {
             leader_cut_off: false,
             responses,
             tickets: 0,
+            blob_store: Vec::new(),
             directed: Serial::default(),
         };
         cluster.run(Duration::from_secs(5));
@@ -131,6 +135,7 @@ impl Cluster {
                     Effect::Respond { ticket, response, .. } => {
                         self.responses.push((ticket, response))
                     }
+                    Effect::BlobStore(effect) => self.blob_store.push((at, effect)),
                     _ => {}
                 }
             }

@@ -48,6 +48,8 @@ pub struct Saving {
     /// How to make each blob that has been listed and is not yet stored.
     unstored: Mutex<BTreeMap<Blob, Recipe>>,
     collected: watch::Sender<Vec<Collected>>,
+    /// The packs of the checkpoint that the incarnation began from. No site can make them again.
+    restored: Mutex<BTreeSet<Blob>>,
 }
 
 #[derive(Clone)]
@@ -95,7 +97,9 @@ pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
         proxy.services.load(manifest, 0..manifest.bytes).read_to_end(&mut bytes).await?;
         Ok(bytes)
     };
-    Ok(Some(codec::decode(&files::retry(proxy, load).await?)?))
+    let tree: Tree = codec::decode(&files::retry(proxy, load).await?)?;
+    *lock(&proxy.shared_folder()?.saving.restored) = tree.packs();
+    Ok(Some(tree))
 }
 
 /// Gives up the checkpoints before this one, which may have been listed and then skipped.
@@ -182,11 +186,9 @@ fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Res
     if let FileSet::Checkpoint(_) = file_set {
         // It is the result of a job that cannot restart.
         let manifest = left_out.is_empty().then(|| keep(codec::encode(&changes))).transpose()?;
-        return Ok(SavedChanges {
-            manifest,
-            tree: Some(keep(codec::encode(tree))?),
-            packs: tree.packs(),
-        });
+        // The ranks may still have a file that this checkpoint lacks, and a later one will name it.
+        let packs = &tree.packs() | &lock(&proxy.shared_folder()?.saving.restored);
+        return Ok(SavedChanges { manifest, tree: Some(keep(codec::encode(tree))?), packs });
     }
     // What the job wrote to a file whose original is lost is delivered beside that file.
     let is_patch =

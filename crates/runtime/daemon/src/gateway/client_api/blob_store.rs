@@ -57,8 +57,7 @@ async fn save(context: &Context, blob: Blob, spool: &NamedTempFile) -> Result<()
     if blocking(hash).await.map_err(failed)? != blob.digest {
         return Err(ApiError::Invalid("a file changed while it was being sent".into()));
     }
-    let replicas: Vec<_> = context.fabric.config().replicas().collect();
-    blob_store::save(&context.fabric, &replicas, blob, spool.path()).await.map_err(failed)
+    blob_store::save(&context.fabric, &context.voters(), blob, spool.path()).await.map_err(failed)
 }
 
 /// The job is named and not the blob, so that the scheduler decides whose result this is.

@@ -1,0 +1,126 @@
+//! A replica's part in counting copies: it reports on its blob store, answers roll calls, and holds
+//! its own, to learn which of its repairs are urgent and which are hopeless.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gridspan_consensus::RollCallSupport;
+use gridspan_model::{Peer, Role, Time};
+
+use super::{Effect, Replica, scrubber::Prospect};
+use crate::{
+    copies::{
+        Epoch, Report, are_at_two_sites,
+        roll_call::{PAGE_BLOBS, Question, Subject},
+    },
+    message::Message,
+    tuning::SLOW_ROUND,
+};
+
+/// Each report looks at every blob.
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+impl Replica {
+    /// Whether this replica has the log, and a verified copy of every blob that it owes.
+    pub fn has_recovered(&self) -> bool {
+        self.catalog().is_some() && self.environment.copies.has_recovered(self.me)
+    }
+
+    pub(super) fn follow_epoch(&mut self, now: Time) {
+        let voters_since = self.environment.voters_since;
+        let epoch = Epoch { voters_since, restarts: self.log.restarts(), leader: self.leader() };
+        if self.environment.copies.follow(epoch, self.log.last_entry()) {
+            self.list_replicas();
+            self.roll_calls.start_over();
+            self.next_report = now;
+        }
+    }
+
+    pub(super) fn list_replicas(&mut self) {
+        let environment = &self.environment;
+        let known = environment.members.iter().chain(&environment.network.reachable).copied();
+        let members = self.log.state().into_iter().flat_map(|(_, members)| members.peers());
+        let roll = &mut self.roll_calls.roll;
+        roll.replicas = known.filter(|peer| peer.role == Role::Replica).chain(members).collect();
+        roll.voters.clone_from(&environment.voters);
+    }
+
+    pub(super) fn report_copies(&mut self, now: Time) {
+        if now < self.next_report {
+            return;
+        }
+        self.next_report = now + REPORT_EVERY;
+        let report = Report { restarts: self.log.restarts(), ..self.scrubber.report() };
+        self.environment.copies.record(self.me, report);
+        if let Some(leader) = self.leader().filter(|&leader| leader != self.me) {
+            let message = match self.can_be_asked(leader) {
+                true => Message::Copies(report),
+                false => Message::Stored(report.stored_through),
+            };
+            self.effects.push_back(Effect::Send(leader, message));
+        }
+    }
+
+    /// Goes round the blobs that are missing here, a page at a time.
+    pub(super) fn survey_repairs(&mut self, now: Time) {
+        if let Some(call) = self.roll_calls.get(Subject::Repairs) {
+            if now - call.began < SLOW_ROUND {
+                return;
+            }
+            let roll = &self.roll_calls.roll;
+            let is_answered_by_all = call.is_answered_by_all(roll);
+            for (blob, holders) in call.holders(roll) {
+                let prospect = match holders.is_empty() {
+                    true if is_answered_by_all => Prospect::Lost,
+                    true => Prospect::Unseen,
+                    false if are_at_two_sites(holders) => Prospect::Safe,
+                    false => Prospect::AtRisk,
+                };
+                self.scrubber.learn(blob, prospect);
+            }
+            self.roll_calls.retain(|subject| subject != Subject::Repairs);
+        }
+        let missing = self.scrubber.next_missing(PAGE_BLOBS);
+        if !missing.is_empty() {
+            self.roll_calls.begin(now, Subject::Repairs, missing, BTreeSet::new());
+        }
+    }
+
+    pub(super) fn call_rolls(&mut self, now: Time) {
+        for question in self.roll_calls.questions(now) {
+            self.ask_replicas(now, question);
+        }
+    }
+
+    pub(super) fn ask_replicas(&mut self, now: Time, question: Question) {
+        for &replica in &self.roll_calls.roll.replicas {
+            let is_in_reach = self.environment.network.reachable.contains(&replica);
+            if replica != self.me && is_in_reach && self.can_be_asked(replica) {
+                self.effects.push_back(Effect::Send(replica, Message::RollCall(question.clone())));
+            }
+        }
+        self.roll_calls.hear(self.me, self.scrubber.answer(now, &question));
+    }
+
+    /// What this replica says in its messages about the log.
+    pub(super) fn roll_call_support(&self) -> RollCallSupport {
+        let roll = &self.roll_calls.roll;
+        let has_it =
+            |peer| peer == self.me || roll.support.contains_key(&peer) && !roll.is_older(peer);
+        match self.log.state().is_some_and(|(_, members)| members.peers().all(has_it)) {
+            true => RollCallSupport::AllMembers,
+            false => RollCallSupport::Sender,
+        }
+    }
+
+    /// Followers seldom hear from each other, and then take the leader's word.
+    fn can_be_asked(&self, replica: Peer) -> bool {
+        let said = |peer| match peer == self.me {
+            true => Some(self.roll_call_support()),
+            false => self.roll_calls.roll.support.get(&peer).copied(),
+        };
+        match said(replica) {
+            Some(support) => support != RollCallSupport::None,
+            None => self.leader().and_then(said) == Some(RollCallSupport::AllMembers),
+        }
+    }
+}
