@@ -50,6 +50,10 @@ pub struct Membership {
     /// Gateways that were dismissed in good standing.
     #[serde(default, rename = "retirement")]
     pub retirements: Vec<Revocation>,
+    /// Every joining of a first replica that the root knew of. A new gateway has the charter before
+    /// it has heard any record.
+    #[serde(default, rename = "founder_joining")]
+    pub founder_joinings: BTreeSet<Member>,
 }
 
 /// What one gateway has decided for its own site.
@@ -212,6 +216,16 @@ impl Membership {
 
     pub fn joinings(&self, peer: Peer) -> impl Iterator<Item = Version> {
         self.members.iter().filter(move |member| member.peer == peer).map(|member| member.joined)
+    }
+
+    /// Whether the replica is a first one, on its first host. Any later host has an empty disk in
+    /// place of one that the log may have counted on.
+    pub fn may_found(&self, replica: Peer) -> bool {
+        let earlier = self.founder_joinings.iter().filter(|member| member.peer == replica);
+        let joinings = self.joinings(replica).chain(earlier.map(|member| member.joined));
+        self.founders.contains(&replica)
+            && BTreeSet::from_iter(joinings).len() == 1
+            && !self.revocations.iter().any(|revocation| revocation.whom.covers(replica))
     }
 
     /// Whoever has this name now, if anybody does.

@@ -190,10 +190,12 @@ pub(crate) fn revoke(revocations: &mut Vec<Revocation>, new: Revocation) {
 /// Catches a misspelt site, gateway or replica. Nodes are not listed, and a user may so far have
 /// only an invitation.
 pub(crate) fn check_listed(known: &Membership, whom: MemberPattern) -> Result<()> {
-    let site = known.site(whom.site).with_context(|| format!("there is no site {}", whom.site))?;
-    let gateways = site.gateway_peers().map(|(peer, _)| peer);
+    let site = known.site(whom.site);
+    let was_listed = known.retirements.iter().any(|retirement| retirement.whom.site == whom.site);
+    ensure!(site.is_some() || was_listed, "there is no site {}", whom.site);
+    let gateways = site.iter().flat_map(|site| site.gateway_peers()).map(|(peer, _)| peer);
     let dismissed = known.retirements.iter().filter_map(|retirement| retirement.whom.peer());
-    let mut listed = gateways.chain(dismissed).chain(site.replica_peers());
+    let mut listed = gateways.chain(dismissed).chain(site.iter().flat_map(|it| it.replica_peers()));
     match whom.peer() {
         Some(peer @ Peer { role: Role::Gateway | Role::Replica, .. })
             if !listed.any(|listed| listed == peer) =>

@@ -42,6 +42,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         root: None,
         pins: Vec::new(),
         retirements: Vec::new(),
+        founder_joinings: Default::default(),
     }
 }
 
@@ -179,9 +180,12 @@ impl Root {
     }
 }
 
-/// The charter with its next version, and the keys of the gateways that have joined.
+/// The charter with its next version, the keys of the gateways that have joined, and the first
+/// replicas that have.
 fn draft(known: &SignedMembership) -> Membership {
+    let founders = known.members.iter().filter(|member| known.founders.contains(&member.peer));
     Membership {
+        founder_joinings: founders.chain(&known.founder_joinings).copied().collect(),
         version: known.latest(None).next(wall_clock()),
         pins: known.pins().collect(),
         ..known.charter().clone()
@@ -189,6 +193,7 @@ fn draft(known: &SignedMembership) -> Membership {
 }
 
 /// A gateway is only retired, so that those whom it has certified have time to renew elsewhere.
+/// So are a whole site's, whose users keep their jobs and results.
 fn dismiss(charter: &mut Membership, whom: MemberPattern) -> Result<()> {
     check_listed(charter, whom)?;
     let record = Revocation { whom, before: charter.version };
@@ -198,9 +203,13 @@ fn dismiss(charter: &mut Membership, whom: MemberPattern) -> Result<()> {
             if let Some(replica) = entry.replica_peers().next() {
                 bail!("dismiss {replica} first");
             }
+            for gateway in Vec::from_iter(entry.gateway_peers().map(|(peer, _)| peer)) {
+                revoke(&mut charter.retirements, Revocation { whom: gateway.into(), ..record });
+            }
             charter.sites.retain(|entry| entry.name != whom.site);
             charter.draining.remove(&whom.site);
-            revoke(&mut charter.revocations, record);
+            let nodes = MemberPattern { role: Some(Role::Node), ..whom };
+            revoke(&mut charter.revocations, Revocation { whom: nodes, ..record });
         }
         (Some(Role::Gateway), Some(name)) => {
             entry.gateways.retain(|gateway| gateway.name != name);

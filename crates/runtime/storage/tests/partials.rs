@@ -376,6 +376,21 @@ fn a_job_inherits_only_the_partials_that_were_made_from_the_input_that_it_names(
 }
 
 #[test]
+fn a_stopped_job_keeps_the_partials_that_the_next_of_its_series_inherits() {
+    let (old_folder, old) = store(2, Output::Concat);
+    let kept = [(leaf(&old, 0, b"x").unwrap(), InputDigest::of(0, Digest([1; 32])))];
+    let new = Partials::new(old_folder.path().join("new"), JobId(2), Tree::new(2), Output::Concat);
+    let new = new.unwrap();
+    new.inherit_copies(old_folder.path(), JobId(1), &kept, |_| false);
+    assert_eq!(new.inventory().unwrap(), []);
+    new.inherit_copies(old_folder.path(), JobId(1), &kept, |_| true);
+    for partials in [old, new] {
+        assert_eq!(partials.inventory().unwrap(), kept);
+        partials.check(kept[0].0).unwrap();
+    }
+}
+
+#[test]
 fn an_output_on_the_disk_is_believed_only_if_it_kept_to_room_that_was_reserved() {
     let (_folder, node) = node(1, Output::Concat, 0);
     let write = |bytes: usize, truncates: bool| {

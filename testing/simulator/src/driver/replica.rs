@@ -85,6 +85,7 @@ impl World {
             root: None,
             pins: Vec::new(),
             retirements: Vec::new(),
+            founder_joinings: <_>::default(),
         }
     }
 

@@ -82,6 +82,27 @@ fn a_replica_that_is_listed_and_has_not_joined_holds_up_no_upload() {
 }
 
 #[test]
+fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
+    let (mut world, dora) = (World::whole(""), "d/user/dora");
+    world.add("d/gateway/g0");
+    world.join(dora, &world.invite(dora));
+    let as_dora = |command: &str| format!("GRIDSPAN_SITE=a timeout 100 gridspan {command}");
+    let fetches = |world: &World| {
+        let output = world.shell(dora, &as_dora("fetch done -o again")).output().unwrap();
+        output.status.success()
+    };
+    wait_until("a has heard of d", || {
+        world.shell(dora, &as_dora("status")).output().unwrap().status.success()
+    });
+    world.run(dora, &as_dora("run --id done --tasks 1 --reduce concat -o done -- echo image"));
+    world.run(AUTHORITY, "gridspan dismiss d");
+    world.kill("d/gateway/g0");
+    assert!(fetches(&world));
+    world.run(AUTHORITY, "gridspan revoke d");
+    wait_until("she is shut out", || !fetches(&world));
+}
+
+#[test]
 fn nodes_follow_their_site_to_a_new_gateway() {
     let mut world = World::whole("");
     world.begin_job("a");

@@ -143,6 +143,29 @@ fn hosts_start_in_any_order_and_a_secret_serves_each_listed_place_once() {
 }
 
 #[test]
+fn a_rebuilt_site_founds_no_log_although_its_gateway_has_heard_from_no_other() {
+    let hosts = Hosts::whole("");
+    let (world, lost) = (&hosts.0, hosts.host("c"));
+    wait_until("a has heard of every replica", || {
+        let known = fs::read_to_string(world.path(hosts.host("a")).join("gateway/membership.toml"));
+        let known = gridspan_transport::SignedMembership::open_own(&known.unwrap(), "").unwrap();
+        known.member(peer("c/replica/r0")).is_some()
+    });
+    world.run("", &format!("gridspan down --folder {lost}; rm -r {lost}"));
+    world.run("", &hosts.order("a", "revoke c/gateway/g0 --root offline/root"));
+    world.run("", "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets");
+    let others = [hosts.host("a"), hosts.host("b")];
+    others.iter().for_each(|host| _ = world.run("", &format!("gridspan down --folder {host}")));
+    world.run("", &hosts.command("c", lost));
+    others.iter().for_each(|host| _ = world.run("", &format!("gridspan up --folder {host}")));
+    let log = || fs::read_to_string(world.path(lost).join("replica.log")).unwrap();
+    wait_until("it has read its disk", || {
+        log().contains("as a new one") || log().contains("read the log")
+    });
+    assert!(log().contains("will join as a new one"), "{}", log());
+}
+
+#[test]
 fn a_mistake_in_the_file_is_named() {
     let (world, good) = (World::empty(), describe_site("a", "a:1", &["r0"]));
     for (file, words) in [

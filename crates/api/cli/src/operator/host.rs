@@ -288,18 +288,15 @@ impl Daemon {
     }
 
     /// A first replica founds the log between its first join and its home's appearing. The gateways'
-    /// records show whether the name has joined before, so an empty disk never founds a second log.
+    /// records and the charter show whether the name has joined before, so an empty disk never founds
+    /// a second log.
     fn finish_joining(&self) -> Result<()> {
         if !Credentials::is_in(&self.draft()) {
             return Ok(());
         }
         let home = Home::load(&self.draft())?;
         let (me, membership) = (home.credentials.peer(), home.credentials.membership());
-        let is_founder = membership.is_some_and(|it| {
-            it.founders.contains(&me)
-                && it.joinings(me).count() == 1
-                && !it.revocations.iter().any(|it| it.whom.covers(me))
-        });
+        let is_founder = membership.is_some_and(|it| it.may_found(me));
         if is_founder && !self.data().exists() {
             let draft = self.home.with_extension("founding");
             let _ = fs::remove_dir_all(&draft);

@@ -237,6 +237,13 @@ impl Dismiss {
         }
         self.at.order(Amendment::Dismiss(self.whom)).await?;
         println!("Dismissed {}.", self.whom);
+        if self.whom.role.is_none() {
+            println!(
+                "Its users keep their jobs and results at the other sites, until their certificates \
+                 expire. Destroy its gateways' keys, or shut out the users too with `gridspan revoke {}`.",
+                self.whom
+            );
+        }
         if self.whom.role == Some(Role::Gateway) {
             println!(
                 "What it has issued stays valid while its holders renew. Destroy its key, or revoke it."

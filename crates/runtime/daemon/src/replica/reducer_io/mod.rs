@@ -94,7 +94,11 @@ impl ReducerIo {
         drop(BackgroundDrop::new(Vec::from_iter(ended)));
         for (&job, work) in jobs {
             if !self.context.jobs.borrow().contains_key(&job) {
-                self.open(job, work.clone(), collection.inheritances.get(&job).cloned()).await;
+                let inheritance = collection.inheritances.get(&job).cloned();
+                let is_stopped =
+                    |job| collection.stopped.as_ref().is_some_and(|it| it.contains(job));
+                let is_kept = inheritance.as_ref().is_some_and(|it| is_stopped(&it.from));
+                self.open(job, work.clone(), inheritance, is_kept).await;
             }
         }
         self.sweep_all_but = Some(collection).filter(|it| it.stopped.is_some());
@@ -118,13 +122,25 @@ impl ReducerIo {
         });
     }
 
-    async fn open(&self, job: JobId, work: Arc<Divisible>, inheritance: Option<Arc<Inheritance>>) {
-        let root = self.folder.clone();
+    /// An inheritance `is_kept` by its own job if that may still be previewed and resumed.
+    async fn open(
+        &self,
+        job: JobId,
+        work: Arc<Divisible>,
+        inheritance: Option<Arc<Inheritance>>,
+        is_kept: bool,
+    ) {
+        let (root, blob_store) = (self.folder.clone(), self.context.blob_store.clone());
         let opened = blocking(move || {
             let partials =
                 Partials::new(root.join(job.to_string()), job, work.tree(), work.output.clone())?;
             if let Some(Inheritance { from, partials: wanted }) = inheritance.as_deref() {
-                partials.inherit(&root.join(from.to_string()), *from, wanted);
+                let folder = root.join(from.to_string());
+                let is_room = |bytes| blob_store.require_room(bytes).is_ok();
+                match is_kept {
+                    true => partials.inherit_copies(&folder, *from, wanted, is_room),
+                    false => partials.inherit(&folder, *from, wanted),
+                }
             }
             partials.list().map(|found| (partials, found))
         });
