@@ -28,6 +28,7 @@ pub enum RollCallSupport {
     #[default]
     None,
     Sender,
+    /// All that are in reach.
     AllMembers,
 }
 

@@ -183,6 +183,9 @@ impl Replica {
 
     fn tick(&mut self, now: Time, network: Arc<Network>, wall_clock: Duration) {
         self.log.handle(now, consensus::Event::Tick(network.clone()));
+        // A replica that goes out of reach may come back as another build.
+        let (before, support) = (&self.environment.network, &mut self.roll_calls.roll.support);
+        support.retain(|it, _| network.reachable.contains(it) || !before.reachable.contains(it));
         (self.environment.network, self.environment.wall_clock) = (network, wall_clock);
         self.follow_log(now);
         self.tell_reducer(now, reducer::Event::Tick);

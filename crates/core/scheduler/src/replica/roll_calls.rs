@@ -104,9 +104,14 @@ impl Replica {
     /// What this replica says in its messages about the log.
     pub(super) fn roll_call_support(&self) -> RollCallSupport {
         let roll = &self.roll_calls.roll;
+        let in_reach = |peer: &Peer| self.environment.network.reachable.contains(peer);
         let has_it =
             |peer| peer == self.me || roll.support.contains_key(&peer) && !roll.is_older(peer);
-        match self.log.state().is_some_and(|(_, members)| members.peers().all(has_it)) {
+        match self
+            .log
+            .state()
+            .is_some_and(|(_, members)| members.peers().filter(in_reach).all(has_it))
+        {
             true => RollCallSupport::AllMembers,
             false => RollCallSupport::Sender,
         }
