@@ -5,7 +5,7 @@ use std::fs;
 
 use gridspan_client::fuzzing::{Target, commit};
 use gridspan_fuzz::{Way, Yard, values};
-use gridspan_model::folder::{Change, ChangeSet, Content, Entry, RawPath};
+use gridspan_model::folder::{Change, ChangeSet, Content, Entry, Origin, RawPath};
 use gridspan_storage::base::{Secrets, original};
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -14,6 +14,8 @@ struct Step {
     /// The job saw what is there now.
     is_known: bool,
     now: Option<(What, u32, i64)>,
+    #[serde(default)]
+    origin: Option<Way>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -44,17 +46,18 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             Entry { mode, modified, content }
         };
         let there = original(&yard.inside.join(&*path(step.path))).ok().flatten();
-        Change {
-            path: path(step.path),
-            was: there.filter(|_| step.is_known),
-            now: step.now.map(entry),
-        }
+        let origin = step.origin.map(path).and_then(|path| {
+            let original = original(&yard.inside.join(&*path)).ok()??;
+            Some(Origin { path, original, is_intact: true })
+        });
+        let was = there.filter(|_| step.is_known);
+        Change { origin, ..Change::new(path(step.path), was, step.now.map(entry)) }
     };
     let changes = ChangeSet { changes: values(input).take(6).map(change).collect() };
     // The second is a fetch into the folder that the first has left.
     for is_own in [true, false] {
         let target = Target::new(&yard.inside, "job", Secrets::default());
-        fs::create_dir_all(&target.state).unwrap();
+        target.make_shelf().unwrap();
         for (number, change) in changes.changes.iter().enumerate() {
             if let Some(Entry { content: Content::File { .. }, .. }) = change.now {
                 fs::write(target.draft(number), "draft").unwrap();

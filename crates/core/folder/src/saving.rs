@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::{Change, ChangeSet, Content, Entry, Extent, Kind, RawPath},
+    folder::{Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath},
     job::Blob,
 };
 use rangemap::RangeMap;
@@ -148,7 +148,7 @@ impl Tree {
 
     /// How the working directory differs from what the job found. Also returns the paths that it
     /// leaves out: files with bytes that no pack holds, and folders that have moved unlisted. The
-    /// user's originals are then the only copies, so none is removed or replaced unnoticed.
+    /// user's originals of those are the only copies, so a delivery is not told that they may go.
     pub fn change_set(&self) -> (ChangeSet, Vec<RawPath>) {
         let originals = self.found.values().filter(|it| self.is_writable(&it.path));
         let mut paths: BTreeMap<_, _> =
@@ -163,23 +163,24 @@ impl Tree {
         let (mut changes, mut first_names, mut left_out) =
             (Vec::new(), BTreeMap::new(), Vec::new());
         let mut only_copies = BTreeSet::new();
+        let relative = |it: &Path| RawPath::new(it.strip_prefix(&*self.directory).unwrap_or(it));
         for (absolute, (was, id)) in paths {
-            let path = RawPath::new(absolute.strip_prefix(&*self.directory).unwrap_or(&absolute));
+            let path = relative(&absolute);
             let was = was.map(|it| it.original.clone());
             let Some(id) = id else {
-                changes.push(Change { path, was, now: None });
+                changes.push(Change::new(path, was, None));
                 continue;
             };
             let inode @ &Inode { mode, modified, .. } = &self.inodes[&id];
             let content = match first_names.get(&id) {
+                _ if self.is_original(&absolute, id) => Content::Unchanged,
                 Some(first) => Content::HardLink(RawPath::clone(first)),
-                None if self.is_original(&absolute, id) => Content::Unchanged,
                 None => match inode.content() {
                     Some(content) => content,
                     None => {
                         if let Some(content) = inode.patch() {
                             let now = Some(Entry { mode, modified, content });
-                            changes.push(Change { path: path.clone(), was, now });
+                            changes.push(Change::new(path.clone(), was, now));
                         }
                         left_out.push(path);
                         only_copies.extend(self.found.get(&id).map(|it| it.path.to_path_buf()));
@@ -187,16 +188,25 @@ impl Tree {
                     }
                 },
             };
-            first_names.entry(id).or_insert_with(|| path.clone());
+            // The result must hold the bytes under some name, and it has none of an unchanged file.
+            if content != Content::Unchanged {
+                first_names.entry(id).or_insert_with(|| path.clone());
+            }
             // A folder's time changes with its entries, and does so again when those are delivered.
             let is_same = was.as_ref().is_some_and(|it| {
                 it.mode == mode && (it.modified == modified || it.kind == Kind::Directory)
             });
             if content != Content::Unchanged || !is_same {
-                changes.push(Change { path, was, now: Some(Entry { mode, modified, content }) });
+                let origin = self.found.get(&id).filter(|_| content != Content::Unchanged);
+                let origin = origin.map(|it| Origin {
+                    path: relative(&it.path),
+                    original: it.original.clone(),
+                    is_intact: inode.version == 0,
+                });
+                let now = Some(Entry { mode, modified, content });
+                changes.push(Change { origin, ..Change::new(path, was, now) });
             }
         }
-        changes.retain(|it| left_out.is_empty() || it.now.is_some());
         for change in &mut changes {
             // A delivery keeps, under another name, what it does not expect to find.
             change.was.take_if(|_| only_copies.contains(&self.directory.join(&*change.path)));

@@ -417,7 +417,20 @@ fn a_folder_that_has_moved_and_cannot_be_listed_is_not_saved_as_an_empty_one() {
     let mut job = Job::new();
     job.perform(0, &Act::Move("0".into(), "moved".into())).unwrap();
     let (set, left_out) = job.mirror.head().change_set();
-    assert_eq!((set.changes, left_out), (vec![], vec![RawPath::new("moved")]));
+    assert_eq!(left_out, [RawPath::new("moved")]);
+    // A delivery keeps and names what it was not told to expect.
+    let [change] = &set.changes[..] else { panic!("{set:?}") };
+    assert_eq!((&change.path, &change.was, &change.now), (&RawPath::new("0"), &None, &None));
+}
+
+#[test]
+fn a_file_that_cannot_be_saved_does_not_cost_the_removal_of_another() {
+    let mut job = Job::new();
+    job.perform(0, &Act::Remove("0/a".into())).unwrap();
+    job.perform(0, &Act::Move("1/a".into(), "1/b".into())).unwrap();
+    let (set, _) = job.mirror.head().change_set();
+    let removal = set.changes.iter().find(|it| it.path == RawPath::new("0/a"));
+    assert!(removal.is_some_and(|it| it.was.is_some() && it.now.is_none()), "{set:?}");
 }
 
 #[test]

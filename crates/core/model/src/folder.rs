@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Site, job::Blob};
+use crate::{Digest, Site, job::Blob};
 
 /// The submitter's files that a job's ranks see, besides its working directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +123,23 @@ pub struct Change {
     pub was: Option<Original>,
     /// `None` if it was removed.
     pub now: Option<Entry>,
+    /// The user's file or folder that is now here, if the job did not make a new one.
+    #[serde(default)]
+    pub origin: Option<Origin>,
+    /// Of the file that `was` here, by which a copy of it is known in another folder. It is made
+    /// from the digests of the file's blocks. Large files have none.
+    #[serde(default)]
+    pub digest: Option<Digest>,
+}
+
+/// What an [`Entry`] began as. It has a group and other names, which the job does not see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// As in a [`Change`].
+    pub path: RawPath,
+    pub original: Original,
+    /// The job has only moved or linked it, and not written to it.
+    pub is_intact: bool,
 }
 
 /// What a job has left at one path.
@@ -174,6 +191,12 @@ impl SavedChanges {
         self.manifest = self.manifest.or(other.manifest);
         self.tree = self.tree.or(other.tree);
         self.packs.extend(other.packs);
+    }
+}
+
+impl Change {
+    pub fn new(path: RawPath, was: Option<Original>, now: Option<Entry>) -> Self {
+        Self { path, was, now, origin: None, digest: None }
     }
 }
 

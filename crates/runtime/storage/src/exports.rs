@@ -93,26 +93,40 @@ pub fn times_show_writes(file: &File) -> bool {
 /// Only the first write to a clean page changes a file's times, so the dirty pages are sent to the
 /// disk. A file system in memory never cleans a page, and another host's pages are out of reach.
 pub fn watch_mappings(file: &File) -> bool {
+    let lease = try_read_lease(file);
+    // Without a writer, a survey that has just been written is spared the wait for the disk.
+    if lease.is_err() {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the descriptor is open, and the call takes numbers and touches no memory.
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
+    }
+    !lease.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+/// Whether a process on this machine has the file open for writing. `None` if Linux does not tell:
+/// of another account's file, or on a network's file system, which may refuse any lease.
+pub fn has_writer(file: &File) -> Option<bool> {
+    const NFS_CIFS_AND_SMB2: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
+    let Err(error) = try_read_lease(file) else { return Some(false) };
+    let kind = nix::sys::statfs::fstatfs(file).ok()?.filesystem_type().0 as u32;
+    (error.kind() == ErrorKind::WouldBlock && !NFS_CIFS_AND_SMB2.contains(&kind)).then_some(true)
+}
+
+/// A read lease is granted only if nobody has the file open for writing. It is given back at once.
+fn try_read_lease(file: &File) -> io::Result<()> {
     const F_SETSIG: libc::c_int = 10;
     let descriptor = file.as_raw_fd();
     // SAFETY: the descriptor is open, and these calls take numbers and touch no memory.
     unsafe {
-        // A read lease is granted only if nobody has the file open for writing, which spares a
-        // survey that has just been written the wait for the disk. If the lease is broken, Linux
-        // sends SIGURG, which is ignored.
-        let has_no_writer = libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0;
-        let has_writer =
-            !has_no_writer && io::Error::last_os_error().kind() == ErrorKind::WouldBlock;
-        match has_no_writer {
-            true => libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK),
-            false => {
-                let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
-                libc::sync_file_range(descriptor, 0, 0, flags)
-            }
-        };
-        !has_writer
+        // If the lease is broken, Linux sends SIGURG, which is ignored.
+        if libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) != 0
+            || libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK);
     }
+    Ok(())
 }
 
 /// Changes whenever the file does, and is the same on every host that sees the file. The inode

@@ -63,6 +63,9 @@ impl Command {
                 "gridspan: these variables look secret, so ranks get them only by -x: {names}"
             );
         }
+        for line in client.clear_leftovers(id).await? {
+            eprintln!("gridspan: an earlier job {id} was never delivered: {line}");
+        }
         let mut mark = client.mark_directory(id)?;
         let submitted = client
             .submit_work(id, self.priority, client.describe_mpi(&self.options, &mut mark))

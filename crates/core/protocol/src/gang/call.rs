@@ -85,6 +85,9 @@ pub struct Written {
     pub bytes: u64,
     /// Differs after each write.
     pub version: u64,
+    /// The permission bits of each part of the path, so the file's own come last.
+    #[serde(default)]
+    pub modes: Vec<u32>,
 }
 
 /// Part of a [`Written`] file.

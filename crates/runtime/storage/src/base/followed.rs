@@ -58,8 +58,9 @@ impl Followed {
     pub fn original(&self, path: &Path, found: Option<Original>) -> Option<Original> {
         let Some(before) = self.before(path) else { return found };
         // The link that keeps it is none of the user's.
-        before.and_then(|(kept, stamp)| {
-            Some(Original { stamp, is_linked: false, ..original(&kept).ok()?? })
+        before.and_then(|(kept, former)| {
+            let kept = original(&kept).ok()??;
+            Some(Original { stamp: stamp_of_kept(former, kept.stamp), is_linked: false, ..kept })
         })
     }
 
@@ -119,6 +120,12 @@ impl Followed {
     fn record(&self, hash: &str) -> Option<(RawPath, Option<u64>)> {
         codec::decode(&fs::read(self.folder.join(hash)).ok()?).ok()
     }
+}
+
+/// A kept file goes by its `former` stamp only while nobody has written to it, as a process can
+/// that had it open. A stamp's lower half is the part that making a link does not change.
+pub(super) fn stamp_of_kept(former: u64, now: u64) -> u64 {
+    if former as u32 == now as u32 { former } else { now }
 }
 
 fn hash(path: &Path) -> String {

@@ -106,12 +106,12 @@ impl Server {
         query: &Query,
     ) -> Reply {
         let Query { path, what } = query;
+        let present = |found: &Metadata| {
+            let now = exports::stamp(found);
+            former.map_or(now, |former| followed::stamp_of_kept(former, now))
+        };
         let file = |stamp| match &handle {
-            Ok(it)
-                if it.found.is_file() && former.unwrap_or(exports::stamp(&it.found)) == stamp =>
-            {
-                Ok(it)
-            }
+            Ok(it) if it.found.is_file() && present(&it.found) == stamp => Ok(it),
             Ok(_) | Err(Refusal::Missing) => Err(Refusal::Changed),
             Err(other) => Err(other.clone()),
         };
@@ -219,6 +219,24 @@ pub fn original(path: &Path) -> io::Result<Option<Original>> {
     let (mode, stamp) = (found.mode() & 0o7777, exports::stamp(&found));
     let is_linked = found.is_file() && found.nlink() > 1;
     Ok(Some(Original { kind, mode, bytes: found.len(), modified, stamp, is_linked }))
+}
+
+/// The digest that a change set has of one of the user's files.
+pub fn digest_of_blocks(blocks: &[Digest]) -> Digest {
+    Digest(blake3::hash(&Vec::from_iter(blocks.iter().flat_map(|it| it.0))).into())
+}
+
+/// As [`digest_of_blocks`], from the file itself.
+pub fn digest_of_file(path: &Path) -> io::Result<Digest> {
+    let file = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+    let mut blocks = Vec::new();
+    loop {
+        let mut hasher = blake3::Hasher::new();
+        if hasher.update_reader(io::Read::take(&file, BLOCK_BYTES))?.count() == 0 {
+            return Ok(digest_of_blocks(&blocks));
+        }
+        blocks.push(Digest(hasher.finalize().into()));
+    }
 }
 
 /// Whether this is the name of what a client keeps for a job.

@@ -100,6 +100,7 @@ impl Client {
 
 fn create_drafts(changes: &ChangeSet, target: &Target) -> io::Result<Packs> {
     let mut packs = Packs::new();
+    target.make_shelf()?;
     target.remove_drafts();
     for (number, change) in changes.changes.iter().enumerate() {
         let Some(Entry {

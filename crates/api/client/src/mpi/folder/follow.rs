@@ -6,10 +6,10 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
     time::Duration,
 };
@@ -20,7 +20,12 @@ use gridspan_protocol::gang::{Console, GangId, Written, WrittenRange};
 use gridspan_storage::base::{Followed, original};
 use tokio::{sync::watch, time::sleep};
 
-use super::Target;
+use super::{
+    Target, claim,
+    files::{Heritage, Writers, identity, identity_at, rename_to_new},
+    shelf::Shelf,
+    target::make_private_folder,
+};
 use crate::{Client, Error, JobStatus, gateways::Connection};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +55,8 @@ struct Seen {
     bytes: HashMap<RawPath, u64>,
     /// The version and the length that have been copied. `None` for a file that is no log.
     copied: HashMap<RawPath, Option<(u64, u64)>>,
+    /// The modes along their paths at the last look.
+    modes: HashMap<RawPath, Vec<u32>>,
 }
 
 impl Client {
@@ -67,7 +74,7 @@ impl Client {
                 loop {
                     sleep(INTERVAL).await;
                     if let Some((gang, gateway)) = now {
-                        let _ = self.copy_logs(gang, gateway, &mut target, &mut seen).await;
+                        let _ = self.copy_logs(job, (gang, gateway), &mut target, &mut seen).await;
                     }
                 }
             };
@@ -80,24 +87,27 @@ impl Client {
 
     async fn copy_logs(
         &self,
-        gang: GangId,
-        gateway: Peer,
+        job: &JobStatus,
+        (gang, gateway): (GangId, Peer),
         target: &mut Target,
         seen: &mut Seen,
     ) -> Result<(), Error> {
         let mut connection = self.open_console(gang, gateway, Console::Written).await?;
         loop {
             connection.send(&None::<WrittenRange>).await?;
-            for Written { path, bytes, version } in connection.answer::<Vec<Written>>().await? {
+            for written in connection.answer::<Vec<Written>>().await? {
+                let Written { path, bytes, version, modes } = written;
+                let has_new_modes =
+                    seen.modes.insert(path.clone(), modes.clone()).as_ref() != Some(&modes);
                 let has_grown = seen.bytes.insert(path.clone(), bytes).is_some_and(|it| it < bytes);
                 let has_room = seen.copied.len() < MAX_FILES << u8::from(has_grown);
                 let copied = match seen.copied.get(&path) {
-                    Some(&Some((known, copied))) if known != version => copied,
+                    Some(&Some((known, copied))) if known != version || has_new_modes => copied,
                     None if has_room && (1..=MAX_LAG_BYTES).contains(&bytes) => 0,
                     _ => continue,
                 };
-                target.lock().await?;
-                let length = copy(&mut connection, target, &path, copied..bytes).await?;
+                claim(target, job).await?;
+                let length = copy(&mut connection, target, (&path, &modes), copied..bytes).await?;
                 seen.copied.insert(path, length.map(|length| (version, length)));
             }
             sleep(INTERVAL).await;
@@ -109,7 +119,7 @@ impl Client {
 async fn copy(
     connection: &mut Connection,
     target: &Target,
-    path: &RawPath,
+    (path, modes): (&RawPath, &[u32]),
     new: Range<u64>,
 ) -> Result<Option<u64>, Error> {
     let starts = [new.start.saturating_sub(OVERLAP_BYTES), 0];
@@ -122,7 +132,10 @@ async fn copy(
             break;
         }
         let overlap = if start == 0 { 0 } else { bytes.len().min(OVERLAP_BYTES as usize) };
-        match target.alone(|| write(target, path, start, bytes.split_at(overlap))).flatten() {
+        match target
+            .alone(|| write(target, (path, modes), start, bytes.split_at(overlap)))
+            .flatten()
+        {
             Ok(true) => return Ok(Some(start + bytes.len() as u64)),
             Ok(false) => {}
             Err(_) => break,
@@ -131,38 +144,64 @@ async fn copy(
     Ok(None)
 }
 
-/// Returns false, and writes nothing, unless the copy has `old` at `start`.
-fn write(target: &Target, path: &Path, start: u64, (old, new): (&[u8], &[u8])) -> io::Result<bool> {
+/// Returns false, and writes nothing, unless the copy has `old` at `start`. `modes` are those of the
+/// parts of `path` in the job. Where they are not known, only the user may read the copy.
+pub(super) fn write(
+    target: &Target,
+    (path, modes): (&Path, &[u32]),
+    start: u64,
+    (old, new): (&[u8], &[u8]),
+) -> io::Result<bool> {
     let mut followed = Followed::load(&target.state);
-    for above in Vec::from_iter(path.ancestors().skip(1)).into_iter().rev().skip(1) {
+    let mode_of = |part: &Path| modes.get(part.iter().count() - 1).map_or(0, |it| it & 0o777);
+    // The bits that let the group and others read, as far as the folders on the way admit them.
+    let mut readers = 0o044;
+    for above in target.folders_above(path).into_iter().skip(1) {
         let place = target.place(above)?;
         if place.path.symlink_metadata().is_err() {
-            followed.begin(above, &place.path).and_then(|()| fs::create_dir(&place.path))?;
+            followed.begin(above, &place.path).and_then(|()| make_private_folder(&place.path))?;
         }
+        let folder = target.folder(above)?;
+        let mode = folder.path.metadata()?.mode();
+        if followed.before(above) == Some(None) {
+            let mode = mode & libc::S_ISGID | mode_of(above) | 0o700;
+            fs::set_permissions(&folder.path, Permissions::from_mode(mode))?;
+        }
+        readers &= mode << 2;
     }
     let place = target.place(path)?;
     let found = place.path.symlink_metadata().ok();
-    // Keeping a file changes its stamp, which would show under its other names.
-    if followed.before(path).is_none()
-        && found.as_ref().is_none_or(|it| it.is_file() && it.nlink() == 1)
-    {
+    // What that process writes would be lost, or be taken for part of the copy.
+    if Writers::default().have(&place.path) {
+        return Err(ErrorKind::ResourceBusy.into());
+    }
+    // Keeping a file changes its stamp, which would show under its other names. And it is kept
+    // outside its folder, which may be all that hides it from others.
+    let may_keep =
+        |it: &fs::Metadata| it.is_file() && it.nlink() == 1 && it.mode() & 0o044 & !readers == 0;
+    if followed.before(path).is_none() && found.as_ref().is_none_or(may_keep) {
         followed.begin(path, &place.path)?;
     }
     if !followed.is_untouched(path, original(&place.path).ok().flatten().as_ref()) {
         return Err(ErrorKind::AlreadyExists.into());
     }
-    if place.path.symlink_metadata().is_ok_and(|it| it.nlink() > 1) {
-        fs::remove_file(&place.path)?;
-    }
+    let kept = followed.before(path).flatten().map(|(kept, _)| kept);
+    let is_new = match place.path.symlink_metadata() {
+        Ok(found) if found.nlink() == 1 => false,
+        Ok(found) if kept.as_deref().and_then(identity_at) == Some(identity(&found)) => {
+            vacate(target, (path, &place.path), &found).map(|()| true)?
+        }
+        Ok(_) => return Err(ErrorKind::AlreadyExists.into()),
+        Err(_) => true,
+    };
     let mut options = File::options();
-    let file = options
-        .read(true)
-        .write(true)
-        .create(true)
-        .custom_flags(libc::O_NOFOLLOW)
-        .open(&place.path);
-    let outcome = file.and_then(|file| {
-        found.map_or(Ok(()), |it| file.set_permissions(it.permissions()))?;
+    options.read(true).write(true).create_new(is_new).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    let file = options.open(&place.path)?;
+    let write = || {
+        if let Some(heritage) = kept.as_deref().filter(|_| is_new).and_then(Heritage::of) {
+            heritage.pass_to(&place.path);
+        }
+        file.set_permissions(Permissions::from_mode(mode_of(path) | 0o600))?;
         let mut there = vec![0; old.len()];
         if file.read_exact_at(&mut there, start).is_err() || there != old {
             return Ok(false);
@@ -170,6 +209,17 @@ fn write(target: &Target, path: &Path, start: u64, (old, new): (&[u8], &[u8])) -
         let at = start + old.len() as u64;
         file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64))?;
         followed.sign(path, &file).map(|()| true)
-    });
+    };
+    let outcome = write();
     followed.note_written(path, &place.path).and(outcome)
+}
+
+/// Takes away the name of a file that is kept, but not that of one which has just replaced it.
+fn vacate(target: &Target, (path, place): (&Path, &Path), kept: &fs::Metadata) -> io::Result<()> {
+    target.make_shelf()?;
+    let held = Shelf::of(target, "".as_ref())?.hold(path, place, None)?;
+    if identity_at(&held) == Some(identity(kept)) {
+        return fs::remove_file(held);
+    }
+    rename_to_new(&held, place).and(Err(ErrorKind::AlreadyExists.into()))
 }

@@ -3,8 +3,10 @@
 
 mod commit;
 mod download;
+mod files;
 mod follow;
 mod serve;
+mod shelf;
 mod target;
 
 #[cfg(feature = "fuzzing")]
@@ -88,9 +90,54 @@ impl Client {
     /// As [`deliver`](Self::deliver), unless an earlier command has done it.
     pub(crate) async fn deliver_once(&self, job: &JobStatus) -> Result<Delivery, Error> {
         match self.own_folder(job).filter(|(work, _)| work.mark.is_some()) {
-            None => Ok(Delivery::NotHere),
-            Some((work, _)) if marker(work).is_none() => Ok(Delivery::Earlier),
+            None => {
+                self.unmark_in_place(job);
+                Ok(Delivery::NotHere)
+            }
+            Some((work, _)) if marker(work).is_none() => {
+                // That command may have been killed just before it had cleared up.
+                let mut target = Target::new(&work.directory, &job.spec.name, self.secrets());
+                if target.has_state() {
+                    target.lock().await?;
+                    abandon(&mut target, &job.spec.name)?.into_result()?;
+                }
+                Ok(Delivery::Earlier)
+            }
             Some(_) => self.deliver(job).await.map(|()| Delivery::Made),
+        }
+    }
+
+    /// A job that has worked in place has nothing to deliver, but its markers must go.
+    fn unmark_in_place(&self, job: &JobStatus) {
+        let Work::Mpi(work) = &job.spec.work else { return };
+        let (Some(in_place), Some(name)) = (&work.in_place, marker_name(work)) else { return };
+        for folder in in_place.writable.iter().chain(&in_place.readable) {
+            let _ =
+                fs::read_link(folder.join(name)).and_then(|_| fs::remove_file(folder.join(name)));
+        }
+    }
+
+    /// Clears away what a removed job of this id has left in the current directory, so that the
+    /// next one finds the folder as the user sees it. Returns a line for each file that is put back.
+    pub async fn clear_leftovers(&self, id: &str) -> Result<Vec<String>, Error> {
+        let Ok(folder) = env::current_dir() else { return Ok(Vec::new()) };
+        let mut target = Target::new(&folder, id, self.secrets());
+        if !target.has_state() || self.find(id).await?.is_some() {
+            return Ok(Vec::new());
+        }
+        let marked_by = folder.join(format!("{STATE_PREFIX}{id}")).read_link().ok();
+        if let Gateways::Dialled { credentials, .. } = &self.gateways
+            && marked_by.is_some_and(|it| it.as_os_str() != &*credentials.peer().to_string())
+        {
+            let why =
+                format!("another user's job {id} has files in this folder: give another --id");
+            return Err(Error::Invalid(why));
+        }
+        target.lock().await?;
+        // Another command may have submitted it meanwhile.
+        match self.find(id).await? {
+            Some(_) => Ok(Vec::new()),
+            None => abandon(&mut target, id).map(commit::Conflicts::into_lines),
         }
     }
 
@@ -122,7 +169,7 @@ impl Client {
         let marker = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0));
         let mut conflicts = commit::Conflicts::default();
         if has_work {
-            target.lock().await.map_err(undelivered)?;
+            conflicts = claim(&mut target, job).await.map_err(undelivered)?;
             if let Some(changes) = &changes {
                 self.download_drafts(id, changes, &target).await.map_err(undelivered)?;
             }
@@ -131,7 +178,7 @@ impl Client {
                 move || commit::commit(target, changes.as_ref(), &id, is_own, marker.as_deref());
             let committed =
                 tokio::task::spawn_blocking(committing).await.expect("it does not panic");
-            conflicts = committed.map_err(undelivered)?;
+            conflicts.extend(committed.map_err(undelivered)?);
         }
         let _ = marker.map(fs::remove_file);
         Ok(conflicts)
@@ -153,11 +200,30 @@ impl Client {
     }
 }
 
+/// Locks the state folder for this job. What another job of the same id has left there is cleared away.
+async fn claim(target: &mut Target, job: &JobStatus) -> Result<commit::Conflicts, Error> {
+    let mut conflicts = commit::Conflicts::default();
+    target.lock().await?;
+    if target.owner().is_some_and(|owner| owner != job.job) {
+        conflicts = abandon(target, &job.spec.name)?;
+        target.lock().await?;
+    }
+    if target.owner().is_none() {
+        target.set_owner(job.job).map_err(|error| Error::in_file(&target.state, error))?;
+    }
+    Ok(conflicts)
+}
+
+fn abandon(target: &mut Target, id: &str) -> Result<commit::Conflicts, Error> {
+    commit::abandon(target, id).inspect(|_| target.unlock())
+}
+
 /// In any other folder than the job's own, a share's files go under their whole paths.
 fn move_shares_inside(changes: &mut ChangeSet) {
     let inside = |path: &mut RawPath| *path = RawPath::new(path.strip_prefix("/").unwrap_or(path));
     for change in &mut changes.changes {
         inside(&mut change.path);
+        change.origin.iter_mut().for_each(|origin| inside(&mut origin.path));
         if let Some(Entry { content: Content::HardLink(first), .. }) = &mut change.now {
             inside(first);
         }
@@ -175,6 +241,9 @@ fn undelivered(job: &JobStatus, folder: &Path, error: Error) -> Error {
 
 /// The marker in the job's folder, which is there from the submission until its changes have been delivered.
 fn marker(work: &Mpi) -> Option<PathBuf> {
-    let name = work.mark.as_ref().filter(|it| it.starts_with(STATE_PREFIX) && !it.contains('/'))?;
-    Some(work.directory.join(name)).filter(|it| it.is_symlink())
+    Some(work.directory.join(marker_name(work)?)).filter(|it| it.is_symlink())
+}
+
+fn marker_name(work: &Mpi) -> Option<&str> {
+    work.mark.as_deref().filter(|it| it.starts_with(STATE_PREFIX) && !it.contains('/'))
 }

@@ -7,18 +7,20 @@ use std::{
     io::{self, ErrorKind},
     os::{
         fd::AsRawFd,
-        unix::fs::{MetadataExt, OpenOptionsExt},
+        unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     },
     path::{Component, Path, PathBuf},
     time::Duration,
 };
 
-use gridspan_model::folder::Share;
+use gridspan_model::{JobId, folder::Share};
 use gridspan_storage::base::{STATE_PREFIX, Secrets, Working, is_state};
 
 use crate::Error;
 
 const LOCK_POLL: Duration = Duration::from_millis(100);
+
+pub const DRAFT_PREFIX: &str = "draft-";
 
 /// A folder under its real name, and one job's state folder inside it.
 pub struct Target {
@@ -33,7 +35,14 @@ pub struct Target {
 /// A name in an open folder. It stays in that folder, whatever is renamed meanwhile.
 pub struct Place {
     pub path: PathBuf,
-    _folder: File,
+    _folder: Option<File>,
+}
+
+/// A path in the state folder, which ranks cannot reach.
+impl From<PathBuf> for Place {
+    fn from(path: PathBuf) -> Self {
+        Self { path, _folder: None }
+    }
 }
 
 impl Target {
@@ -62,6 +71,20 @@ impl Target {
         Ok(())
     }
 
+    /// After the state folder has been removed, with the lock in it.
+    pub fn unlock(&mut self) {
+        self.lock = None;
+    }
+
+    /// The job whose state this is. An id can be used again, so the folder's name does not tell.
+    pub fn owner(&self) -> Option<JobId> {
+        fs::read_to_string(self.state.join("job")).ok()?.parse().ok().map(JobId)
+    }
+
+    pub fn set_owner(&self, job: JobId) -> io::Result<()> {
+        fs::write(self.state.join("job"), job.0.to_string())
+    }
+
     /// Runs `work` while no other job's files are being written here. Blocks.
     pub fn alone<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
         // In one order, so that two commands never wait for each other.
@@ -85,15 +108,33 @@ impl Target {
         held.iter().try_for_each(|(path, _)| fs::remove_file(path)).map(|()| outcome)
     }
 
+    /// Where files wait that are on their way into the folder, or out of it. The site's hosts read
+    /// the state folder, but only the user may enter this one.
+    pub fn shelf(&self) -> PathBuf {
+        self.state.join("shelf")
+    }
+
+    pub fn make_shelf(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.state).and_then(|()| make_private_folder(&self.shelf()))
+    }
+
     /// Where the change of this number waits until all are whole.
     pub fn draft(&self, change: usize) -> PathBuf {
-        self.state.join(format!("draft-{change}"))
+        self.shelf().join(format!("{DRAFT_PREFIX}{change}"))
     }
 
     pub fn remove_drafts(&self) {
-        let found = fs::read_dir(&self.state).into_iter().flatten().flatten();
-        let drafts = found.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"draft-"));
-        drafts.for_each(|it| drop(fs::remove_file(it.path())));
+        remove_drafts_in(&self.shelf());
+    }
+
+    /// The folders that lead to `path`, from the working directory or the share's folder down.
+    pub fn folders_above<'a>(&self, path: &'a Path) -> Vec<&'a Path> {
+        let share = self.shares.iter().find(|share| path.starts_with(&share.path));
+        let top = share.map_or(Path::new(""), Share::folder);
+        let mut folders =
+            Vec::from_iter(path.ancestors().skip(1).take_while(|it| it.starts_with(top)));
+        folders.reverse();
+        folders
     }
 
     /// Whether a job may write at this path, which is relative or in a share.
@@ -114,19 +155,47 @@ impl Target {
         else {
             return Err(io::Error::new(ErrorKind::PermissionDenied, "a job may not write there"));
         };
-        let real: PathBuf = self.root.join(parent).components().collect();
+        let folder = self.folder(parent)?;
+        Ok(Place { path: folder.path.join(name), ..folder })
+    }
+
+    /// The folder itself. Fails with `NotFound` unless it and the way to it are real folders.
+    pub fn folder(&self, folder: &Path) -> io::Result<Place> {
+        step();
+        let real: PathBuf = self.root.join(folder).components().collect();
         let opened =
             File::options().read(true).custom_flags(libc::O_PATH | libc::O_DIRECTORY).open(&real);
         let by_handle =
             |folder: &File| PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
         match opened {
             Ok(folder) if by_handle(&folder).read_link()? == real => {
-                Ok(Place { path: by_handle(&folder).join(name), _folder: folder })
+                Ok(Place { path: by_handle(&folder), _folder: Some(folder) })
             }
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(error),
             _ => Err(io::Error::new(ErrorKind::NotFound, "its folder is gone, or is a link")),
         }
     }
+}
+
+/// Fails if something other than a folder has the name.
+pub fn make_private_folder(path: &Path) -> io::Result<()> {
+    let made = fs::DirBuilder::new().mode(0o700).create(path);
+    made.or_else(|error| {
+        path.symlink_metadata().ok().filter(|it| it.is_dir()).map(drop).ok_or(error)
+    })
+}
+
+pub fn remove_drafts_in(shelf: &Path) {
+    let found = fs::read_dir(shelf).into_iter().flatten().flatten();
+    let drafts =
+        found.filter(|it| it.file_name().as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes()));
+    drafts.for_each(|it| drop(fs::remove_file(it.path())));
+}
+
+/// Marks a moment between two steps of a delivery, at which tests kill it or act as the user.
+pub fn step() {
+    #[cfg(test)]
+    super::commit::tests::at_step();
 }
 
 /// A file system that has no locks is used without. A holder removes the file before it lets go.

@@ -17,11 +17,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use gridspan_model::{
     Digest, Peer, Route,
-    base::{Answer, Listing, Query, Question, Refusal},
+    base::{Answer, BLOCK_BYTES, EXTENT_BLOCKS, Listing, Query, Question, Refusal},
     export::Access,
     folder::{Original, RawPath},
 };
 use gridspan_protocol::gang::{BaseReader, BlockCall};
+use gridspan_storage::base::digest_of_blocks;
 use gridspan_transport::{
     Stream,
     rpc::{self, Bulk},
@@ -164,6 +165,30 @@ impl Base {
             }
         }
         Ok(unchecked.into_iter().collect())
+    }
+
+    /// The digests of those of the files that are as they were listed. The submitter's site makes
+    /// them, so no bytes travel. If that site is silent, this soon does without.
+    pub async fn digests(&self, files: Vec<(RawPath, Original)>) -> HashMap<RawPath, Digest> {
+        let mut found = HashMap::new();
+        let Ok(base) = &self.get() else { return found };
+        let ask = |(path, file): (RawPath, Original)| async move {
+            let mut blocks = Vec::new();
+            for extent in 0..file.bytes.div_ceil(EXTENT_BLOCKS * BLOCK_BYTES) {
+                let what = Question::Extent { stamp: file.stamp, extent, wants_bytes: false };
+                let query = Query { path: path.clone(), what };
+                match base.links.ask(&query, Route::Any, |_| {}).await {
+                    Ok(Answer::Extent(extent, _)) => blocks.extend(extent.digests),
+                    _ => return None,
+                }
+            }
+            Some((path, digest_of_blocks(&blocks)))
+        };
+        let mut answers = stream::iter(files).map(ask).buffer_unordered(8 * CALLS_AT_ONCE).boxed();
+        while let Ok(Some(answer)) = timeout(CHECK_PATIENCE, answers.next()).await {
+            found.extend(answer);
+        }
+        found
     }
 
     pub async fn serve_node(&self, channel: &mut Channel) -> io::Result<()> {

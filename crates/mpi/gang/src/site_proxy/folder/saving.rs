@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_folder::{Entangled, Packed, Span, Store, Tree};
 use gridspan_model::{
     Digest, codec,
-    folder::{Change, ChangeSet, Content, Entry, SavedChanges},
+    folder::{Change, ChangeSet, Content, Entry, Kind, RawPath, SavedChanges},
     job::Blob,
 };
 use gridspan_protocol::gang::{FileSet, Loss};
@@ -40,6 +40,10 @@ const BLOCKS_AT_ONCE: usize = 8;
 
 /// No more are named, since the list goes into the log.
 const MAX_UNCHECKED: usize = 32;
+
+/// The user's site reads this much at most of the files that a job has replaced or removed, so
+/// that the end of a job does not wait for a large one to be hashed.
+const MAX_DIGESTED_BYTES: u64 = 256 << 20;
 
 /// What a site has packed, and at the sequencer what the sites have said of their packs.
 #[derive(Default)]
@@ -165,15 +169,43 @@ pub async fn list(
     if !matches!(file_set, FileSet::Checkpoint(_)) {
         tree = make_whole(proxy, folder, file_set, &mut packed).await?;
     }
-    let proxy = proxy.clone();
-    spawn_blocking(move || {
+    let (tree, (mut changes, left_out)) = spawn_blocking(move || {
         tree.relocate(&packed);
-        write_manifests(&proxy, file_set, &tree)
+        let changes = tree.change_set();
+        (tree, changes)
     })
-    .await?
+    .await?;
+    if !matches!(file_set, FileSet::Checkpoint(_)) {
+        add_digests(proxy, &mut changes).await;
+    }
+    let proxy = proxy.clone();
+    spawn_blocking(move || write_manifests(&proxy, file_set, &tree, changes, left_out)).await?
 }
 
-fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Result<SavedChanges> {
+/// Lets a fetch into another folder tell copies of the user's files from their namesakes.
+async fn add_digests(proxy: &SiteProxy, changes: &mut ChangeSet) {
+    let absolute = |change: &Change| RawPath::new(proxy.launch.work.directory.join(&*change.path));
+    let files = changes.changes.iter().filter_map(|it| Some((absolute(it), it.was.clone()?)));
+    let mut files = Vec::from_iter(files.filter(|(_, was)| was.kind == Kind::File));
+    files.sort_by_key(|(_, was)| was.bytes);
+    let mut total_bytes = 0u64;
+    files.retain(|(_, was)| {
+        total_bytes = total_bytes.saturating_add(was.bytes);
+        total_bytes <= MAX_DIGESTED_BYTES
+    });
+    let mut digests = proxy.base.digests(files).await;
+    for change in &mut changes.changes {
+        change.digest = digests.remove(&absolute(change));
+    }
+}
+
+fn write_manifests(
+    proxy: &SiteProxy,
+    file_set: FileSet,
+    tree: &Tree,
+    changes: ChangeSet,
+    mut left_out: Vec<RawPath>,
+) -> io::Result<SavedChanges> {
     let keep = |bytes: Vec<u8>| {
         let blob = identify_bytes(&bytes[..])?;
         let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
@@ -182,7 +214,6 @@ fn write_manifests(proxy: &SiteProxy, file_set: FileSet, tree: &Tree) -> io::Res
         lock(&proxy.shared_folder()?.saving.unstored).insert(blob, recipe);
         io::Result::Ok(blob)
     };
-    let (changes, mut left_out) = tree.change_set();
     if let FileSet::Checkpoint(_) = file_set {
         // It is the result of a job that cannot restart.
         let manifest = left_out.is_empty().then(|| keep(codec::encode(&changes))).transpose()?;

@@ -36,18 +36,24 @@ pub async fn serve(proxy: &SiteProxy, user: &mut Stream) -> io::Result<()> {
 }
 
 fn list(proxy: &SiteProxy, tree: &Tree) -> Vec<Written> {
-    let top = find(proxy, tree, Path::new("")).map(|id| (RawPath::default(), id));
+    let top = find(proxy, tree, Path::new("")).map(|id| (RawPath::default(), Vec::new(), id));
     let (mut folders, mut files, mut room) =
         (VecDeque::from_iter(top), Vec::new(), SEARCHED_ENTRIES);
-    while let Some((folder, id)) = folders.pop_front() {
+    while let Some((folder, above, id)) = folders.pop_front() {
         for (name, &id) in tree.entries(id).into_iter().flatten().take(room) {
             let path = || RawPath::new(folder.join(&**name));
+            let modes = |own: u32| [&above[..], &[own]].concat();
             room -= 1;
             match tree.inode(id) {
-                Some(it) if it.kind == Kind::Directory => folders.push_back((path(), id)),
-                Some(it) if it.version > 0 && files.len() < LISTED_FILES => {
-                    files.push(Written { path: path(), bytes: it.bytes, version: it.version })
+                Some(it) if it.kind == Kind::Directory => {
+                    folders.push_back((path(), modes(it.mode), id))
                 }
+                Some(it) if it.version > 0 && files.len() < LISTED_FILES => files.push(Written {
+                    path: path(),
+                    bytes: it.bytes,
+                    version: it.version,
+                    modes: modes(it.mode),
+                }),
                 _ => {}
             }
         }

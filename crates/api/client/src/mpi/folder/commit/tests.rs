@@ -1,8 +1,17 @@
-use gridspan_model::folder::RawPath;
-use gridspan_storage::base::Secrets;
+mod interrupted;
+
+use std::{
+    fs::{File, Permissions},
+    io::Write,
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
+};
+
+use gridspan_model::folder::{Content, Entry, Origin, Share};
+use gridspan_storage::base::{Secrets, digest_of_file, original};
 use tempfile::TempDir;
 
-use super::*;
+pub use self::interrupted::at_step;
+use super::{super::follow, *};
 
 /// A user's folder `work`, and the changes of a job that has seen it as it is when each is added.
 struct Scene(TempDir, Vec<(Change, &'static str)>);
@@ -28,7 +37,36 @@ impl Scene {
     fn change(&mut self, name: &str, content: Option<Content>, text: &'static str) {
         let (path, was) = (RawPath::new(name), original(&self.at(name)).ok().flatten());
         let now = content.map(|content| Entry { mode: 0o4755, modified: 1, content });
-        self.1.push((Change { path, was, now }, text));
+        let digest = digest_of_file(&self.at(name)).ok();
+        self.1.push((Change { digest, ..Change::new(path, was, now) }, text));
+    }
+
+    fn last(&mut self) -> &mut Change {
+        &mut self.1.last_mut().unwrap().0
+    }
+
+    /// The file of the last change began as `from`.
+    fn began_as(&mut self, from: &str, is_intact: bool) {
+        let original = original(&self.at(from)).unwrap().unwrap();
+        let entry = self.last().now.as_mut().unwrap();
+        (entry.mode, entry.modified) = (original.mode, original.modified);
+        self.last().origin = Some(Origin { path: RawPath::new(from), original, is_intact });
+    }
+
+    fn follow(&self, name: &str, modes: &[u32], text: &str) -> io::Result<bool> {
+        follow::write(&self.target(), (name.as_ref(), modes), 0, (&[], text.as_bytes()))
+    }
+
+    fn set_mode(&self, name: &str, mode: u32) {
+        fs::set_permissions(self.at(name), Permissions::from_mode(mode)).unwrap();
+    }
+
+    fn mode(&self, name: &str) -> u32 {
+        self.at(name).metadata().unwrap().mode() & 0o7777
+    }
+
+    fn append(&self, name: &str) -> File {
+        File::options().append(true).open(self.at(name)).unwrap()
     }
 
     fn write(&mut self, name: &str, text: &'static str) {
@@ -40,13 +78,17 @@ impl Scene {
     }
 
     fn commit(&self) -> Vec<String> {
-        let target = self.target();
-        fs::create_dir_all(&target.state).unwrap();
+        self.commit_to(self.target(), true).unwrap()
+    }
+
+    fn commit_to(&self, target: Target, is_own: bool) -> Result<Vec<String>, Error> {
+        target.make_shelf().unwrap();
+        target.remove_drafts();
         for (number, (_, text)) in self.1.iter().enumerate().filter(|it| !it.1.1.is_empty()) {
             fs::write(target.draft(number), text).unwrap();
         }
         let changes = ChangeSet { changes: self.1.iter().map(|it| it.0.clone()).collect() };
-        commit(target, Some(&changes), "j", true, Some(&self.at("../marker"))).unwrap().0
+        commit(target, Some(&changes), "j", is_own, Some(&self.at("../marker"))).map(|it| it.0)
     }
 }
 
@@ -95,7 +137,7 @@ fn a_hostile_change_set_touches_nothing_outside_and_no_key() {
         scene.change("jobs-link", Some(Content::Link(RawPath::new("../outside"))), "");
         scene.change(name, Some(content), text);
         let (target, changes) = (scene.target(), scene.1.iter().map(|it| it.0.clone()).collect());
-        fs::create_dir_all(&target.state).and_then(|()| fs::write(target.draft(1), text)).unwrap();
+        target.make_shelf().and_then(|()| fs::write(target.draft(1), text)).unwrap();
         assert!(commit(target, Some(&ChangeSet { changes }), "j", true, None).is_err(), "{name}");
     }
     assert_eq!([scene.text("../outside/file"), scene.text(".ssh/authorized_keys")], ["old"; 2]);
@@ -157,4 +199,143 @@ fn a_folder_that_was_made_for_a_followed_log_is_no_conflict() {
     Followed::load(&scene.target().state).begin("logs".as_ref(), &scene.at("logs")).unwrap();
     fs::create_dir(scene.at("logs")).unwrap();
     assert_eq!(scene.commit(), [""; 0]);
+}
+
+#[test]
+fn a_file_that_is_open_for_writing_keeps_its_inode_or_is_kept_and_named() {
+    let mut scene = Scene::new(&["log", "rewritten", "removed"]);
+    scene.write("log", "old job");
+    scene.began_as("log", false);
+    scene.write("rewritten", "job");
+    scene.change("removed", None, "");
+    let open = ["log", "rewritten", "removed"].map(|name| scene.append(name));
+    assert!(scene.follow("log", &[0o644], "old job").is_err());
+    assert_eq!(scene.commit().len(), 2);
+    open.iter().for_each(|mut file| file.write_all(b" later").unwrap());
+    let texts = ["log", "rewritten", "rewritten.before-j", "removed"].map(|it| scene.text(it));
+    assert_eq!(texts, ["old job later", "job", "old later", "old later"]);
+}
+
+#[test]
+fn what_is_written_to_the_original_of_a_followed_log_is_kept() {
+    let mut scene = Scene::new(&["log"]);
+    scene.write("log", "old job");
+    scene.follow("log", &[0o644], "old job").unwrap();
+    let (kept, _) = Followed::load(&scene.target().state).before("log".as_ref()).flatten().unwrap();
+    File::options().append(true).open(kept).unwrap().write_all(b" user").unwrap();
+    assert_eq!(scene.commit().len(), 1);
+    assert_eq!(["log", "log.before-j"].map(|it| scene.text(it)), ["old job", "old user"]);
+}
+
+#[test]
+fn a_followed_copy_is_as_private_as_the_jobs_file() {
+    let scene = Scene::new(&["input"]);
+    scene.follow("private/token", &[0o700, 0o600], "secret").unwrap();
+    scene.follow("open/log", &[0o755, 0o444], "step").unwrap();
+    let modes = ["private", "private/token", "open", "open/log"].map(|it| scene.mode(it));
+    assert_eq!(modes, [0o700, 0o600, 0o755, 0o644]);
+}
+
+#[test]
+fn a_file_that_was_moved_to_a_refused_name_comes_back_under_a_harmless_one() {
+    let mut scene = Scene::new(&["cluster"]);
+    scene.write(".kube/config", "old");
+    scene.change("cluster", None, "");
+    assert_eq!(scene.commit().len(), 1);
+    assert_eq!([".kube/config", "_.kube_config.from-j"].map(|it| scene.text(it)), ["-", "old"]);
+}
+
+#[test]
+fn a_fetch_displaces_only_copies_of_the_originals_and_links_to_no_namesake() {
+    let names = ["removed", "replaced", "removed-copy", "replaced-copy", "input"];
+    let (mut scene, other) = (Scene::new(&names), Scene::new(&names));
+    ["removed", "removed-copy"].iter().for_each(|name| scene.change(name, None, ""));
+    ["replaced", "replaced-copy"].iter().for_each(|name| scene.write(name, "job"));
+    scene.change("staged", Some(Content::HardLink(RawPath::new("input"))), "");
+    for name in ["removed", "replaced"] {
+        fs::write(other.at(name), "own").unwrap();
+        other
+            .append(name)
+            .set_modified(scene.at(name).metadata().unwrap().modified().unwrap())
+            .unwrap();
+    }
+    assert_eq!(scene.commit_to(other.target(), false).unwrap().len(), 3);
+    let names = ["removed", "replaced.before-j", "removed-copy", "replaced-copy", "staged"];
+    assert_eq!(names.map(|it| other.text(it)), ["own", "own", "-", "job", "-"]);
+}
+
+#[test]
+fn the_jobs_mode_is_not_put_on_a_file_or_folder_that_the_user_has_put_there() {
+    let mut scene = Scene::new(&["settings", "script"]);
+    ["settings", "script"].iter().for_each(|it| scene.change(it, Some(Content::Unchanged), ""));
+    scene.change("folder", Some(Content::Directory), "");
+    fs::write(scene.at("settings"), "secret")
+        .and_then(|()| fs::create_dir(scene.at("folder")))
+        .unwrap();
+    scene.set_mode("settings", 0o600);
+    scene.set_mode("folder", 0o700);
+    symlink("ada", scene.at("../marker")).unwrap();
+    assert_eq!(scene.commit().len(), 2);
+    assert_eq!(["settings", "folder", "script"].map(|it| scene.mode(it)), [0o600, 0o700, 0o755]);
+}
+
+#[test]
+fn a_moved_file_keeps_its_inode_and_a_rewritten_one_its_holes() {
+    let mut scene = Scene::new(&["old/one", "sparse"]);
+    fs::hard_link(scene.at("old/one"), scene.at("old/two")).unwrap();
+    scene.append("sparse").set_len(8 << 20).unwrap();
+    let inode = scene.at("old/one").metadata().unwrap().ino();
+    scene.change("new", Some(Content::Directory), "");
+    for (from, to) in [("old/one", "new/one"), ("old/two", "new/two")] {
+        scene.write(to, "old");
+        scene.began_as(from, true);
+    }
+    ["old", "old/one", "old/two"].iter().for_each(|name| scene.change(name, None, ""));
+    scene.write("sparse", format!("new{}end", "\0".repeat(8 << 20)).leak());
+    scene.began_as("sparse", false);
+    assert_eq!(scene.commit(), [""; 0]);
+    assert_eq!(["new/one", "new/two"].map(|it| scene.at(it).metadata().unwrap().ino()), [inode; 2]);
+    let (sparse, mut end) = (File::open(scene.at("sparse")).unwrap(), [0; 3]);
+    sparse.read_exact_at(&mut end, 3 + (8 << 20)).unwrap();
+    assert!(&end == b"end" && sparse.metadata().unwrap().blocks() < 1000);
+}
+
+#[test]
+fn a_share_on_another_file_system_gets_its_links_and_moved_files() {
+    let (mut scene, share) = (Scene::new(&["input"]), tempfile::tempdir_in("/dev/shm").unwrap());
+    let share = share.path().canonicalize().unwrap();
+    let [dump, last, input] =
+        ["dump", "last", "input"].map(|it| share.join(it).display().to_string());
+    scene.write(&dump, "job");
+    scene.change(&last, Some(Content::HardLink(RawPath::new(&dump))), "");
+    scene.write(&input, "old");
+    scene.began_as("input", true);
+    scene.change("input", None, "");
+    let mut target = scene.target();
+    target.shares.push(Share { path: share.clone(), is_file: false });
+    assert_eq!(scene.commit_to(target, true).unwrap(), [""; 0]);
+    assert_eq!([&last, &input, "input"].map(|it| scene.text(it)), ["job", "old", "-"]);
+    assert_eq!(share.join("dump").metadata().unwrap().nlink(), 2);
+    assert_eq!(fs::read_dir(&share).unwrap().count(), 3);
+}
+
+#[test]
+fn a_delivery_that_cannot_be_finished_is_not_begun() {
+    let mut scene = Scene::new(&["input", "out/table"]);
+    scene.write("a-first", "job");
+    scene.change("input", None, "");
+    scene.write("out/input", "old");
+    fs::rename(scene.at("out"), scene.at("elsewhere")).unwrap();
+    symlink("elsewhere", scene.at("out")).unwrap();
+    assert!(scene.commit_to(scene.target(), true).is_err());
+    assert_eq!(["a-first", "input"].map(|it| scene.text(it)), ["-", "old"]);
+}
+
+#[test]
+fn a_state_folder_that_is_abandoned_leaves_the_copies_and_gives_back_the_originals() {
+    let scene = Scene::new(&["log"]);
+    ["log", "restart"].iter().for_each(|it| _ = scene.follow(it, &[0o644], "job").unwrap());
+    assert_eq!(abandon(&scene.target(), "j").unwrap().0.len(), 1);
+    assert_eq!(["restart", "log", "log.before-j"].map(|it| scene.text(it)), ["job", "job", "old"]);
+    assert!(!scene.target().has_state());
 }
