@@ -19,6 +19,38 @@ fn the_users_files_are_read_on_demand_and_get_the_jobs_changes() {
     a_file_that_changes_after_it_was_read_fails_the_job(user);
     unread_files_wait_for_a_command_and_a_gateway(user);
     a_failed_write_back_is_reported_and_can_be_repeated(user);
+    a_job_does_not_inherit_what_a_removed_one_of_its_id_has_left(user);
+    a_fetch_gives_a_linked_input_and_removes_only_copies(user);
+    wait_clears_up_after_a_killed_command(user);
+}
+
+fn a_job_does_not_inherit_what_a_removed_one_of_its_id_has_left(user: &User) {
+    let line = "echo $$ >pid; exec gridspan mpirun --id night -n 1 sh -c 'echo 7 >restart; exec sleep 600'";
+    let mut job =
+        Running { user, id: "night", command: user.lab.shell("east", line).spawn().unwrap() };
+    wait_until("the file is followed", || user.read("restart") == "7\n");
+    user.run("kill -9 $(cat pid)");
+    job.command.wait().unwrap();
+    user.run("gridspan cancel night");
+    wait_until("it is removed", || {
+        user.lab.attempt("east", "gridspan remove night").status.success()
+    });
+    assert_eq!(user.mpirun("--id night -n 1 cat restart"), ["7"]);
+    assert_eq!(user.read("restart"), "7\n");
+}
+
+fn a_fetch_gives_a_linked_input_and_removes_only_copies(user: &User) {
+    user.run("mkdir other; echo own | tee linked copied >namesake; cp copied other; echo not >other/namesake");
+    user.mpirun("--id tidy -n 1 sh -c 'ln linked staged; rm copied namesake'");
+    let fetch = "test linked -ef staged && gridspan fetch tidy --output other; echo $?; grep -r . other | sort";
+    assert_eq!(user.run(fetch), "5\nother/namesake:not\nother/staged:own\n");
+}
+
+fn wait_clears_up_after_a_killed_command(user: &User) {
+    user.mpirun("--id here --in-place -n 1 true");
+    user.run("ln -s ada .gridspan-job-here; mkdir .gridspan-job-tidy+files");
+    user.run("gridspan wait here && gridspan wait tidy");
+    assert_eq!(user.run("ls -A | grep gridspan-job || true"), "");
 }
 
 /// The bytes that enter `west` during the job, and what it prints.

@@ -18,6 +18,52 @@ fn every_file_is_copied_and_every_change_comes_back() {
     links_holes_and_removals_come_back(user);
     two_ranks_that_change_one_file_fail_the_job_by_name_and_lose_no_byte(user);
     nothing_of_the_hosts_comes_back(user);
+    a_folder_that_another_rank_has_removed_costs_no_file(user);
+    a_private_folder_stays_private_when_it_is_moved(user);
+    stores_through_a_mapping_come_back_also_after_a_checkpoint(user);
+}
+
+/// Rank 0's changes are returned at its checkpoint, before rank 1 writes.
+fn a_folder_that_another_rank_has_removed_costs_no_file(user: &User) {
+    user.run("mkdir spare tables; for n in $(seq 40); do echo precious >tables/$n; done");
+    let second = format!(
+        "until [ -e {} ]; do sleep 0.05; done; echo new >spare/file
+         for table in tables/*; do echo more >>$table; done",
+        user.gate()
+    );
+    let script = format!(
+        "[ $GRIDSPAN_RANK = 1 ] || rmdir spare; :>state$GRIDSPAN_RANK; [ $GRIDSPAN_RANK = 0 ] || {{ {second}; }}"
+    );
+    let mut job = user.start("spare", &format!("{COPIED} -n 2 --checkpoint-each 'state*' sh -c '{script}; until [ -e {} ]; do sleep 0.05; done'", user.gate()));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    user.open_gate();
+    job.expect_exit(1);
+    assert_eq!(user.run("cat tables/* spare/file"), "precious\nmore\n".repeat(40) + "new\n");
+    user.run("rm -r spare* tables state*");
+}
+
+fn a_private_folder_stays_private_when_it_is_moved(user: &User) {
+    user.run("mkdir -m 700 private");
+    user.mpirun(&format!("{COPIED} -n 1 mv private moved"));
+    assert_eq!(user.run("stat -c %a moved"), "700\n");
+}
+
+fn stores_through_a_mapping_come_back_also_after_a_checkpoint(user: &User) {
+    let gate = format!("{}-mapped", user.gate());
+    let program = format!(
+        "import mmap, os, time
+file = open('image', 'w+b'); file.truncate(3); image = mmap.mmap(file.fileno(), 0)
+image[:] = b'one'; open('state', 'w').close()
+while not os.path.exists('{gate}'): time.sleep(0.05)
+image[:] = b'two'"
+    );
+    fs::write(user.path("mapped.py"), program).unwrap();
+    let options = format!("{COPIED} -n 1 --mpi mpich --checkpoint-each state");
+    let mut job = user.start("mapped", &format!("{options} /usr/bin/python3 mapped.py"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    fs::write(gate, "").unwrap();
+    job.expect_exit(0);
+    assert_eq!(user.read("image"), "two");
 }
 
 fn a_rank_finds_the_users_files_also_after_a_restart(user: &User) {

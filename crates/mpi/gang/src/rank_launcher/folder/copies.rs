@@ -3,6 +3,9 @@
 //! At a rank's checkpoints and at its end, what differs in its copy is **returned** to the job's
 //! folder, which is then saved and delivered like any other. A changed file is returned as a new
 //! one, so a name that no longer has the inode that a rank copied shows that another has changed it.
+//!
+//! All of a copy's changed files are first **staged** under names of their own. Only when none can
+//! fail any more do they take the place of what the rank copied.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +26,10 @@ use gridspan_model::{
     mpi::Rank,
 };
 use gridspan_protocol::gang::{FileSet, Loss};
-use gridspan_storage::base::original;
+use gridspan_storage::{
+    base::{STATE_PREFIX, is_state, original},
+    exports::has_writer,
+};
 use rustix::fs::{SeekFrom, seek};
 use tokio::sync::Mutex;
 use walkdir::WalkDir;
@@ -46,7 +52,17 @@ pub struct RankCopy {
     /// By relative path: the inode that it was copied from or returned as, and its state here then.
     known: std::sync::Mutex<BTreeMap<PathBuf, (InodeId, Option<Original>)>>,
     conflicts: std::sync::Mutex<BTreeSet<PathBuf>>,
+    /// The names of staged files, which a return that was cut short may have left.
+    staged: std::sync::Mutex<BTreeSet<RawPath>>,
     returning: Mutex<()>,
+}
+
+/// A file that has been returned, and does not have its name yet.
+struct Staged {
+    at: Place,
+    inode: InodeId,
+    /// Its state in the copy, if any later write would change that.
+    state: Option<Original>,
 }
 
 /// A path that differs in a copy, and what is there now.
@@ -54,7 +70,13 @@ type Difference = (PathBuf, Option<Original>);
 
 impl RankCopy {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, known: <_>::default(), conflicts: <_>::default(), returning: <_>::default() }
+        Self {
+            root,
+            known: <_>::default(),
+            conflicts: <_>::default(),
+            staged: <_>::default(),
+            returning: <_>::default(),
+        }
     }
 
     /// A folder comes before what is in it. Named pipes and sockets hold no data, and are left out.
@@ -124,6 +146,7 @@ impl Folder {
         let is_left_out = |name: &Path| {
             let path = work.directory.join(name);
             name.ends_with("__pycache__")
+                || is_state(name.as_os_str())
                 || shared.copied_without.iter().flatten().any(|it| *it == path)
         };
         for copy in folder.copies.values() {
@@ -147,6 +170,11 @@ impl Folder {
                 entries => entries.map_err(failure)?,
             };
             fs::create_dir(copy.root.join(&name))?;
+            if inode != top {
+                // If a rank moves the folder, it comes back with the mode that it has here.
+                let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o700;
+                fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
+            }
             copy.note(&name, inode, original(&copy.root.join(&name))?);
             for (entry, inode, kind) in entries.into_iter().skip(2) {
                 match (name.join(&*entry), kind) {
@@ -180,32 +208,107 @@ impl Folder {
 
     /// The ranks have ended. Does nothing for ranks that never started.
     pub async fn return_copies(&self) -> Result<()> {
+        let mut outcome = Ok(());
         for &rank in self.copies.keys() {
-            self.return_copy(rank).await?;
+            outcome = outcome.and(self.return_copy(rank).await);
         }
-        Ok(())
+        outcome
     }
 
     pub async fn return_copy(&self, rank: Rank) -> Result<()> {
         let has_started = self.started.borrow().values().any(|&started| started == rank);
         let Some(copy) = self.copies.get(&rank).filter(|_| has_started) else { return Ok(()) };
         let _alone = copy.returning.lock().await;
+        self.drop_staged(copy, rank).await;
         let differences = copy.differences().await?;
+        let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));
+        let (files, others): (Vec<_>, Vec<_>) = made.partition(|(_, now)| now.kind == Kind::File);
+        let stage = |(number, (name, now)): (usize, (PathBuf, Original))| async move {
+            let staged = self.stage(copy, rank, number, &name, now).await;
+            staged.with_context(|| name.display().to_string()).map(|staged| (name, staged))
+        };
+        let staged = stream::iter(files.into_iter().enumerate()).map(stage);
+        let staged: Vec<_> = match staged.buffer_unordered(FILES_AT_ONCE).try_collect().await {
+            Ok(staged) => staged,
+            Err(error) => {
+                self.drop_staged(copy, rank).await;
+                return Err(error);
+            }
+        };
         for (name, now) in differences.iter().rev() {
             self.take_away(copy, rank, name, now.as_ref()).await;
         }
-        let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));
-        let (folders, others): (Vec<_>, Vec<_>) =
-            made.partition(|(_, now)| now.kind == Kind::Directory);
-        let each = |(name, now): (PathBuf, Original)| async move {
+        // From here on, one error must not keep the other files from their names.
+        let make = |(name, now): (PathBuf, Original)| async move {
             self.give_back(copy, rank, &name, now).await.with_context(|| name.display().to_string())
         };
-        stream::iter(folders).then(each).try_collect::<()>().await?;
-        stream::iter(others).map(each).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        let rename = |(name, staged): (PathBuf, Staged)| async move {
+            let from = staged.at.clone();
+            let operation =
+                move |to| Operation::Move { from: from.clone(), to, may_replace: false };
+            let named = self.give_name(copy, rank, &name, &Kind::File, operation).await;
+            named.with_context(|| name.display().to_string())?;
+            lock(&copy.staged).remove(&staged.at.name);
+            copy.note(&name, staged.inode, staged.state);
+            Ok(())
+        };
+        let (folders, links): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|(_, now)| now.kind == Kind::Directory);
+        let mut outcomes: Vec<Result<()>> = stream::iter(folders).then(make).collect().await;
+        outcomes.extend(
+            stream::iter(links).map(make).buffer_unordered(FILES_AT_ONCE).collect::<Vec<_>>().await,
+        );
+        outcomes.extend(
+            stream::iter(staged)
+                .map(rename)
+                .buffer_unordered(FILES_AT_ONCE)
+                .collect::<Vec<_>>()
+                .await,
+        );
+        // A file that has no other name is delivered under a harmless one.
+        lock(&copy.staged).clear();
         if !differences.is_empty() {
             tokio::time::sleep(TICK).await;
         }
-        Ok(())
+        outcomes.into_iter().collect()
+    }
+
+    async fn stage(
+        &self,
+        copy: &RankCopy,
+        rank: Rank,
+        number: usize,
+        name: &Path,
+        now: Original,
+    ) -> Result<Staged> {
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let own_name = format!("{STATE_PREFIX}+rank-{rank}-{number}-{time}");
+        let at = copy.place(own_name.as_ref()).context("the folder was not copied")?;
+        lock(&copy.staged).insert(at.name.clone());
+        let make = Operation::Make {
+            at: at.clone(),
+            kind: Kind::File,
+            mode: now.mode,
+            is_exclusive: true,
+        };
+        let inode = self.operate(rank, make).await.and_then(inode_in).map_err(failure)?.0.id;
+        let file = OpenFile::new(inode);
+        let is_open = self.write_file(&file, rank, &copy.root.join(name), now.bytes).await?;
+        file.set(self, rank, Some(now.bytes), Some(now.mode), Some(now.modified))
+            .await
+            .map_err(failure)?;
+        // A store through a mapping need not change the stamp, so an open file is returned again.
+        Ok(Staged { at, inode, state: (!is_open).then_some(now) })
+    }
+
+    async fn drop_staged(&self, copy: &RankCopy, rank: Rank) {
+        let names = lock(&copy.staged).clone();
+        for name in names {
+            if let Some(at) = copy.place(&name) {
+                let _ = self.operate(rank, Operation::Remove { at, is_folder: false }).await;
+            }
+            lock(&copy.staged).remove(&name);
+        }
     }
 
     /// Removes what the rank copied, but nothing that another rank has put in its place or in it.
@@ -224,6 +327,7 @@ impl Folder {
         lock(&copy.known).remove(name);
     }
 
+    /// Returns a folder or a link.
     async fn give_back(
         &self,
         copy: &RankCopy,
@@ -231,43 +335,81 @@ impl Folder {
         name: &Path,
         now: Original,
     ) -> Result<()> {
-        let mut at = copy.place(name).context("its folder was not returned")?;
-        let inode = loop {
-            let make = Operation::Make {
-                at: at.clone(),
-                kind: now.kind.clone(),
-                mode: now.mode,
-                is_exclusive: true,
-            };
-            match self.operate(rank, make).await {
-                Err(Errno::EEXIST) => {}
-                made => break made.and_then(inode_in).map_err(failure)?.0.id,
-            }
-            match self.look_up(at.clone()).await {
-                // Ranks often all make one folder or link.
-                Ok(there) if there.kind == now.kind && now.kind != Kind::File => break there.id,
-                _ => lock(&copy.conflicts).insert(name.into()),
-            };
-            at.name = RawPath::new(format!("{}.from-rank-{rank}", at.name.display()));
-        };
+        let make =
+            |at| Operation::Make { at, kind: now.kind.clone(), mode: now.mode, is_exclusive: true };
+        let inode = self.give_name(copy, rank, name, &now.kind, make).await?;
         let file = OpenFile::new(inode);
-        if now.kind == Kind::File {
-            // If this is cut short, the next attempt replaces it.
-            copy.note(name, inode, None);
-            self.write_file(&file, rank, &copy.root.join(name), now.bytes).await?;
-        }
-        let bytes = (now.kind == Kind::File).then_some(now.bytes);
-        file.set(self, rank, bytes, Some(now.mode), Some(now.modified)).await.map_err(failure)?;
+        file.set(self, rank, None, Some(now.mode), Some(now.modified)).await.map_err(failure)?;
         copy.note(name, inode, Some(now));
         Ok(())
     }
 
-    /// Holes stay holes.
-    async fn write_file(&self, to: &OpenFile, rank: Rank, path: &Path, length: u64) -> Result<()> {
+    /// Does `operation` at `name`. If another rank has removed its folder, that is a conflict, and
+    /// the folder is made again.
+    async fn give_name(
+        &self,
+        copy: &RankCopy,
+        rank: Rank,
+        name: &Path,
+        kind: &Kind,
+        operation: impl Fn(Place) -> Operation,
+    ) -> Result<InodeId> {
+        let first = self.take_free_name(copy, rank, name, kind, &operation).await;
+        if first.err() != Some(Errno::ENOENT) {
+            return first.map_err(failure);
+        }
+        let mut folders = Vec::from_iter(name.ancestors().skip(1));
+        folders.pop();
+        lock(&copy.conflicts).insert(name.parent().unwrap_or(name).into());
+        for folder in folders.into_iter().rev() {
+            let state = lock(&copy.known).get(folder).and_then(|it| it.1.clone());
+            let mode = state.as_ref().map_or(0o700, |it| it.mode);
+            let make = |at| Operation::Make { at, kind: Kind::Directory, mode, is_exclusive: true };
+            let inode = self.take_free_name(copy, rank, folder, &Kind::Directory, &make).await;
+            copy.note(folder, inode.map_err(failure)?, state);
+        }
+        self.take_free_name(copy, rank, name, kind, &operation).await.map_err(failure)
+    }
+
+    /// Does `operation` at `name`, or beside it if another rank has put something else there.
+    async fn take_free_name(
+        &self,
+        copy: &RankCopy,
+        rank: Rank,
+        name: &Path,
+        kind: &Kind,
+        operation: &impl Fn(Place) -> Operation,
+    ) -> Result<InodeId, Errno> {
+        let mut at = copy.place(name).ok_or(Errno::ENOENT)?;
+        loop {
+            match self.operate(rank, operation(at.clone())).await {
+                Err(Errno::EEXIST) => {}
+                // The caller knows the inode of a file that it has staged.
+                Ok(_) if *kind == Kind::File => return Ok(InodeId(0)),
+                made => return Ok(made.and_then(inode_in)?.0.id),
+            }
+            match self.look_up(at.clone()).await {
+                // Ranks often all make one folder or link.
+                Ok(there) if there.kind == *kind && *kind != Kind::File => return Ok(there.id),
+                _ => lock(&copy.conflicts).insert(name.into()),
+            };
+            at.name = RawPath::new(format!("{}.from-rank-{rank}", at.name.display()));
+        }
+    }
+
+    /// Holes stay holes. Returns whether a rank may have the file open for writing.
+    async fn write_file(
+        &self,
+        to: &OpenFile,
+        rank: Rank,
+        path: &Path,
+        length: u64,
+    ) -> Result<bool> {
         let launcher = self.launcher.upgrade().context("the ranks have ended")?;
         let (view, path) = (launcher.view()?.clone(), path.to_owned());
         let from = Arc::new(blocking(move || view.open(&path)).await?);
         ensure!(from.metadata()?.is_file(), "it is no longer a file");
+        let is_open = has_writer(&from) != Some(false);
         let mut offset = 0;
         while offset < length {
             let start = match seek(&*from, SeekFrom::Data(offset)) {
@@ -281,7 +423,7 @@ impl Folder {
             to.write(self, rank, Some(start), &bytes).await?;
             offset = start + bytes.len() as u64;
         }
-        Ok(())
+        Ok(is_open)
     }
 
     /// The conflicts so far. A checkpoint also lacks the changes of ranks that take none.

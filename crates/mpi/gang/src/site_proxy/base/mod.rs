@@ -168,8 +168,12 @@ impl Base {
     }
 
     /// The digests of those of the files that are as they were listed. The submitter's site makes
-    /// them, so no bytes travel. If that site is silent, this soon does without.
-    pub async fn digests(&self, files: Vec<(RawPath, Original)>) -> HashMap<RawPath, Digest> {
+    /// them, so no bytes travel. It does without the rest once that site has been silent for `patience`.
+    pub async fn digests(
+        &self,
+        files: Vec<(RawPath, Original)>,
+        patience: Duration,
+    ) -> HashMap<RawPath, Digest> {
         let mut found = HashMap::new();
         let Ok(base) = &self.get() else { return found };
         let ask = |(path, file): (RawPath, Original)| async move {
@@ -185,7 +189,7 @@ impl Base {
             Some((path, digest_of_blocks(&blocks)))
         };
         let mut answers = stream::iter(files).map(ask).buffer_unordered(8 * CALLS_AT_ONCE).boxed();
-        while let Ok(Some(answer)) = timeout(CHECK_PATIENCE, answers.next()).await {
+        while let Ok(Some(answer)) = timeout(patience, answers.next()).await {
             found.extend(answer);
         }
         found

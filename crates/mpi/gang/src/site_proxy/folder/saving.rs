@@ -9,6 +9,7 @@ use std::{
     io::{self, Write},
     path::PathBuf,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -44,6 +45,10 @@ const MAX_UNCHECKED: usize = 32;
 /// The user's site reads this much at most of the files that a job has replaced or removed, so
 /// that the end of a job does not wait for a large one to be hashed.
 const MAX_DIGESTED_BYTES: u64 = 256 << 20;
+
+/// How long a result waits for those digests. It outlasts the change of a site's leader, and leaves
+/// time to save the files of a cancelled job.
+const DIGEST_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What a site has packed, and at the sequencer what the sites have said of their packs.
 #[derive(Default)]
@@ -193,7 +198,8 @@ async fn add_digests(proxy: &SiteProxy, changes: &mut ChangeSet) {
         total_bytes = total_bytes.saturating_add(was.bytes);
         total_bytes <= MAX_DIGESTED_BYTES
     });
-    let mut digests = proxy.base.digests(files).await;
+    let mut digests =
+        proxy.base.digests(files, DIGEST_PATIENCE.min(proxy.launch.work.outage_limit)).await;
     for change in &mut changes.changes {
         change.digest = digests.remove(&absolute(change));
     }
