@@ -22,6 +22,18 @@ fn the_users_files_are_read_on_demand_and_get_the_jobs_changes() {
     a_job_does_not_inherit_what_a_removed_one_of_its_id_has_left(user);
     a_fetch_gives_a_linked_input_and_removes_only_copies(user);
     wait_clears_up_after_a_killed_command(user);
+    what_takes_the_place_of_a_share_in_the_ranks_home_is_named(user);
+}
+
+fn what_takes_the_place_of_a_share_in_the_ranks_home_is_named(user: &User) {
+    let script = "rm -r ~/results; mkdir ~/results; echo >~/results/image; sed -i s/a/b/ ~/.notes";
+    let line = format!(
+        "export HOME=$PWD/own; mkdir -p ~/results ~/run; echo a >~/.notes; cd ~/run
+         timeout 120 gridspan mpirun --share ~/results --share ~/.notes -n 1 sh -ec '{script}' 2>&1
+         echo $?"
+    );
+    let said = user.run(&line);
+    assert!(said.contains("~/.notes, ~/results/image") && said.ends_with("\n1\n"), "{said}");
 }
 
 fn a_job_does_not_inherit_what_a_removed_one_of_its_id_has_left(user: &User) {

@@ -21,6 +21,14 @@ fn every_file_is_copied_and_every_change_comes_back() {
     a_folder_that_another_rank_has_removed_costs_no_file(user);
     a_private_folder_stays_private_when_it_is_moved(user);
     stores_through_a_mapping_come_back_also_after_a_checkpoint(user);
+    links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user);
+}
+
+fn links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user: &User) {
+    user.run("echo old >twin1; ln twin1 twin2");
+    user.mpirun(&format!("{COPIED} -n 1 sh -c 'ln -s $PWD/twin1 absolute'"));
+    assert_eq!(user.read("absolute"), "old\n");
+    user.fails(&format!("{COPIED} -n 1 sh -c 'echo more >>absolute'"), 1, "several hard links");
 }
 
 /// Rank 0's changes are returned at its checkpoint, before rank 1 writes.

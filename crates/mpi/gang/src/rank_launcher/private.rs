@@ -4,7 +4,7 @@
 //! a cache. On one cluster, the user would find any other file when the job has ended.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
 };
@@ -29,6 +29,8 @@ pub struct PrivateFolders {
     home: PathBuf,
     temporary: PathBuf,
     exempt: BTreeSet<PathBuf>,
+    /// The links in the home that lead to shared paths, with their targets.
+    links: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl PrivateFolders {
@@ -49,7 +51,9 @@ impl PrivateFolders {
         exempt.extend(entries.filter(|it| !it.file_type().is_dir()).map(DirEntry::into_path));
         folders.extend(in_temporary(sandbox.view(), &launcher.spec.work.directory));
         folders.push((temporary.clone(), TEMPORARY.into()));
-        Self { folders, home, temporary, exempt }
+        let in_home = exempt.iter().filter(|it| it.starts_with(&home));
+        let links = in_home.filter_map(|it| Some((it.clone(), it.read_link().ok()?))).collect();
+        Self { folders, home, temporary, exempt, links }
     }
 
     /// Each file's name and path. Any link counts, and so does a folder that is unreadable.
@@ -72,6 +76,13 @@ impl PrivateFolders {
     }
 
     fn is_harmless(&self, entry: &DirEntry) -> bool {
+        // What a rank has put in the place of such a link was meant for the user, whatever its name.
+        let is_replaced = |(link, target): (&PathBuf, &PathBuf)| {
+            link.symlink_metadata().is_ok() && link.read_link().ok().as_ref() != Some(target)
+        };
+        if self.links.iter().filter(|(link, _)| link.starts_with(entry.path())).any(is_replaced) {
+            return false;
+        }
         let is_setting =
             [&self.home, &self.temporary].iter().any(|it| entry.path().parent() == Some(it))
                 && entry.file_name().as_encoded_bytes().starts_with(b".");

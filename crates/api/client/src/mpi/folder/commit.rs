@@ -170,7 +170,10 @@ impl<'a> Commit<'a> {
         for folder in &self.journal.shelves {
             let Ok(shelf) = Shelf::of(self.target, folder) else { continue };
             shelf.clear();
-            holding.extend(shelf.path.canonicalize().map(|it| it.display().to_string()));
+            // NFS keeps a removed file under a name of its own for as long as it is open.
+            if shelf.held().is_ok_and(|it| !it.is_empty()) {
+                holding.extend(shelf.path.canonicalize().map(|it| it.display().to_string()));
+            }
         }
         let closed = self.finish_folders(&[]).map_err(at(&self.target.root));
         let holding = Some(holding.join(" and ")).filter(|it| !it.is_empty());

@@ -10,10 +10,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
-    os::unix::fs::{FileExt, PermissionsExt, symlink},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -54,6 +54,8 @@ pub struct RankCopy {
     conflicts: std::sync::Mutex<BTreeSet<PathBuf>>,
     /// The names of staged files, which a return that was cut short may have left.
     staged: std::sync::Mutex<BTreeSet<RawPath>>,
+    /// The copies of files that have several hard links in the user's folder, as they were made.
+    linked: std::sync::Mutex<BTreeMap<PathBuf, fs::Metadata>>,
     returning: Mutex<()>,
 }
 
@@ -75,6 +77,7 @@ impl RankCopy {
             known: <_>::default(),
             conflicts: <_>::default(),
             staged: <_>::default(),
+            linked: <_>::default(),
             returning: <_>::default(),
         }
     }
@@ -105,6 +108,25 @@ impl RankCopy {
             Ok(found.into_iter().collect())
         })
         .await
+    }
+
+    /// Fails if a rank has written to a file whose other names would have shown that on one machine.
+    fn check_linked(&self) -> Result<()> {
+        let identity =
+            |it: &fs::Metadata| -> (u64, Option<SystemTime>) { (it.ino(), it.created().ok()) };
+        let written = |it: &fs::Metadata| (it.len(), it.modified().ok());
+        for (name, was) in lock(&self.linked).iter() {
+            let now = self.root.join(name).symlink_metadata();
+            ensure!(
+                !now.is_ok_and(
+                    |now| identity(&now) == identity(was) && written(&now) != written(was)
+                ),
+                "{} has several hard links, and a rank's change reaches only this one. Make the \
+                 other names copies or symbolic links",
+                name.display()
+            );
+        }
+        Ok(())
     }
 
     fn place(&self, name: &Path) -> Option<Place> {
@@ -187,7 +209,7 @@ impl Folder {
         let each = |(name, inode, kind): (PathBuf, InodeId, Kind)| async move {
             let path = copy.root.join(&name);
             if let Kind::Link(target) = kind {
-                symlink(&*target, &path)?;
+                symlink(rebased(&target, &self.directory()?, &copy.root), &path)?;
             } else {
                 let attributes = self.attributes(inode).await.map_err(failure)?;
                 let mut file = File::create_new(&path)?;
@@ -199,6 +221,9 @@ impl Folder {
                     UNIX_EPOCH + Duration::from_nanos(attributes.modified.max(0) as u64),
                 )?;
                 file.set_permissions(Permissions::from_mode(attributes.mode & 0o777))?;
+                if attributes.was_linked {
+                    lock(&copy.linked).insert(name.clone(), file.metadata()?);
+                }
             }
             copy.note(&name, inode, original(&path)?);
             Ok(())
@@ -270,7 +295,7 @@ impl Folder {
         if !differences.is_empty() {
             tokio::time::sleep(TICK).await;
         }
-        outcomes.into_iter().collect()
+        outcomes.into_iter().chain([copy.check_linked()]).collect()
     }
 
     async fn stage(
@@ -335,9 +360,13 @@ impl Folder {
         name: &Path,
         now: Original,
     ) -> Result<()> {
+        let kind = match &now.kind {
+            Kind::Link(to) => Kind::Link(RawPath::new(rebased(to, &copy.root, &self.directory()?))),
+            other => other.clone(),
+        };
         let make =
-            |at| Operation::Make { at, kind: now.kind.clone(), mode: now.mode, is_exclusive: true };
-        let inode = self.give_name(copy, rank, name, &now.kind, make).await?;
+            |at| Operation::Make { at, kind: kind.clone(), mode: now.mode, is_exclusive: true };
+        let inode = self.give_name(copy, rank, name, &kind, make).await?;
         let file = OpenFile::new(inode);
         file.set(self, rank, None, Some(now.mode), Some(now.modified)).await.map_err(failure)?;
         copy.note(name, inode, Some(now));
@@ -397,6 +426,11 @@ impl Folder {
         }
     }
 
+    /// The job's working directory, as the user knows it.
+    fn directory(&self) -> Result<PathBuf> {
+        Ok(self.launcher.upgrade().context("the ranks have ended")?.spec.work.directory.clone())
+    }
+
     /// Holes stay holes. Returns whether a rank may have the file open for writing.
     async fn write_file(
         &self,
@@ -443,6 +477,11 @@ impl Folder {
         lost.truncate(MAX_LOST);
         Ok(lost)
     }
+}
+
+/// The target of a link, with the same path in another folder if it lies in this one.
+fn rebased(target: &Path, from: &Path, to: &Path) -> PathBuf {
+    target.strip_prefix(from).map_or(target.into(), |inside| to.iter().chain(inside).collect())
 }
 
 fn failure(errno: Errno) -> anyhow::Error {

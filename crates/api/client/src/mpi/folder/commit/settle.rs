@@ -126,10 +126,9 @@ impl Commit<'_> {
                 folders.entry(&change.path).or_default().1 = Some(entry);
             }
         }
-        for (folder, (mode, entry)) in folders.into_iter().rev() {
+        for (folder, &(mode, entry)) in folders.iter().rev() {
             let Ok(place) = self.target.folder(folder) else { continue };
-            let (synced, present) =
-                (File::open(&place.path), place.path.metadata()?.mode() & 0o7777);
+            let present = place.path.metadata()?.mode() & 0o7777;
             if let Some(mode) = mode.filter(|it| it | OPEN == present && entry.is_none()) {
                 fs::set_permissions(&place.path, Permissions::from_mode(mode))?;
             }
@@ -137,9 +136,8 @@ impl Commit<'_> {
                 let folder = Pinned::open(&self.target.place(folder)?.path);
                 folder.and_then(|it| it.set_attributes(entry)).or_else(unless_another_owns_it)?;
             }
-            synced.map_or(Ok(()), |it| it.sync_all())?;
         }
-        Ok(())
+        self.sync_folders(folders.into_keys().collect())
     }
 
     fn sync_folders(&self, folders: BTreeSet<&Path>) -> io::Result<()> {
