@@ -44,6 +44,26 @@ fn a_restart_file_of_mpi_io_counts_once_when_all_ranks_have_written_it() {
 }
 
 #[test]
+fn a_restart_file_that_a_full_disk_has_cut_short_replaces_no_checkpoint() {
+    let user = User::with_small_disks("north");
+    let first = at_first(&format!(
+        "echo 1 >state.1; until [ -e {} ]; do sleep 0.05; done; \
+         cat /dev/zero >$TMPDIR/all; echo 2 >state.2; exec sleep 600",
+        user.gate()
+    ));
+    let script = format!("cd $GRIDSPAN_CHECKPOINT; {first}; cat state.*");
+    let options = "-n 1 --sites east,west --checkpoint-on 'state.*'";
+    let mut job = user.start("full", &format!("{options} sh -c '{script}'"));
+    wait_for_checkpoint(&job, 1);
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(job.output(), "1\n");
+    assert!(
+        user.read("full.err").contains("a checkpoint could not be taken: the node's disk is full")
+    );
+}
+
+#[test]
 fn what_counts_as_a_checkpoint_and_what_comes_back() {
     let user = &User::at("north");
     a_library_that_only_looks_at_a_file_takes_no_checkpoint(user);

@@ -133,6 +133,8 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
     if super::planted::misses_checkpoint(launcher, rank) {
         return Ok(());
     }
+    // A write that failed for lack of room leaves a file that is cut short, and closes well.
+    ensure!(!launcher.node.services.is_disk_full(None).await, "the node's disk is full");
     let root = launcher.scratch.checkpoint(rank);
     let mut local_copy = None;
     let listing = match file {
