@@ -155,8 +155,6 @@ impl Command {
                     time_limit,
                     leave_early,
                 };
-                // SAFETY: no other thread runs yet.
-                unsafe { std::env::set_var(node::PMIX_STORE.0, node::PMIX_STORE.1) };
                 let mut file_lister = None;
                 let mut runtime = one_thread();
                 runtime.max_blocking_threads(node::blocking_threads(&home.config.node));

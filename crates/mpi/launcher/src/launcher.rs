@@ -55,14 +55,14 @@ pub struct Launcher {
     /// Whether this node has several ranks, and they are to share memory.
     shares_memory: bool,
     pmi: Option<Arc<pmi::Server>>,
-    pmix: Option<pmix::Namespace>,
+    pmix: Option<pmix::Server>,
     pmi_connections: JoinSet<std::io::Result<()>>,
 }
 
 impl Launcher {
     /// `linkages` are by program. Without one certain MPI the ranks may bring any. They are then
     /// offered PMI-1, and PMIx too if this machine has it.
-    pub fn new(
+    pub async fn new(
         layout: NodeLayout,
         linkages: BTreeMap<usize, Option<Linkage>>,
     ) -> Result<(Self, mpsc::UnboundedReceiver<Request>)> {
@@ -70,10 +70,10 @@ impl Launcher {
         let abis = linkages.values().map(|it| it.as_ref().filter(|it| it.certain).map(|it| it.abi));
         let abi = abis.reduce(|one, other| one.filter(|_| one == other)).flatten();
         let pmix = match abi {
-            Some(Abi::OpenMpi) => Some(pmix::Namespace::register(&layout, requests.clone())?),
+            Some(Abi::OpenMpi) => Some(pmix::Server::start(&layout, requests.clone()).await?),
             Some(Abi::Mpich) => None,
             Some(Abi::Standard(_)) | None => {
-                pmix::Namespace::register(&layout, requests.clone()).ok()
+                pmix::Server::start(&layout, requests.clone()).await.ok()
             }
         };
         let pmi = (abi != Some(Abi::OpenMpi))
@@ -128,12 +128,8 @@ impl Launcher {
                 .trim()
                 .into();
         }
-        if let Some(namespace) = &self.pmix {
-            let variables = namespace.admit(rank)?;
-            let server =
-                variables.iter().find_map(|(_, it)| it.split_once("tcp4://")?.1.parse().ok());
-            server.into_iter().for_each(|server| sandbox.firewall().allow(server));
-            command.envs(variables);
+        if let Some(server) = &mut self.pmix {
+            command.envs(server.admit(rank, sandbox.firewall()));
         }
         let Some(server) = self.pmi.clone() else { return Ok(None) };
         let (ours, theirs) = UnixStream::pair()?;

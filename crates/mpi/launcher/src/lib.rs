@@ -19,7 +19,6 @@ pub use launcher::{Launcher, NodeLayout};
 pub use linkage::{Linkage, locate};
 #[cfg(feature = "fuzzing")]
 pub use pmi::Server as PmiServer;
-pub use pmix::PMIX_STORE;
 pub use process::{Process, ProcessTree};
 use tokio::sync::{mpsc, oneshot};
 

@@ -137,7 +137,8 @@ impl Member<'_> {
             }
         };
         let (linkage, warning) = ([(0, linkage)].into(), &warning);
-        let (mut launcher, mut requests) = Launcher::new(layout, linkage).map_err(start_error)?;
+        let (mut launcher, mut requests) =
+            Launcher::new(layout, linkage).await.map_err(start_error)?;
         let firewalls = Vec::from_iter(kernels.iter().map(|it| it.sandbox.firewall().clone()));
         let mut runs = Vec::new();
         for (mut kernel, &(rank, input, output)) in kernels.into_iter().zip(ranks) {

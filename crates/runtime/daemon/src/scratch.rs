@@ -2,6 +2,7 @@
 
 use std::{
     fs, io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -14,10 +15,12 @@ use crate::health;
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
     let scratch = data.join("scratch");
-    let removed = fs::remove_dir_all(&scratch);
+    let removed = gridspan_executor::remove_tree(&scratch);
     removed
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
         .and_then(|()| fs::create_dir_all(&scratch))
+        // Programs choose the modes of their own files, which no other account may read or run.
+        .and_then(|()| fs::set_permissions(&scratch, fs::Permissions::from_mode(0o700)))
         .and_then(|()| scratch.canonicalize())
         .with_context(|| format!("cannot prepare {}", scratch.display()))
 }

@@ -11,9 +11,10 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use tempfile::TempDir;
-
-use crate::sandbox::{Command, Policy};
+use crate::{
+    ScratchFolder, remove_tree,
+    sandbox::{Command, Policy},
+};
 
 /// A fuller folder is thrown away, since it is read before and after each chunk.
 const MOST_BYTES: u64 = 32 << 20;
@@ -36,13 +37,13 @@ const IN_TEMPORARY: [&str; 2] = ["devito-jitcache-uid", "devito-codepy-uid"];
 pub struct CompiledCode {
     parent: PathBuf,
     /// Each with the digest of what its last kernel left, since a disk may rot.
-    idle: Mutex<Vec<(TempDir, blake3::Hash)>>,
+    idle: Mutex<Vec<(ScratchFolder, blake3::Hash)>>,
 }
 
 /// A folder that one sandbox has.
 pub(crate) struct Lease {
     owner: Arc<CompiledCode>,
-    folder: Option<TempDir>,
+    folder: Option<ScratchFolder>,
     /// `None` while a kernel has it.
     digest: Option<blake3::Hash>,
 }
@@ -57,7 +58,7 @@ impl CompiledCode {
         let idle = self.idle.lock().unwrap().pop();
         let (folder, digest) = match idle {
             Some((folder, digest)) => (folder, Some(digest)),
-            None => (TempDir::with_prefix_in("compiled-", self.parent.canonicalize()?)?, None),
+            None => (ScratchFolder::new("compiled-", &self.parent.canonicalize()?)?, None),
         };
         Ok(Lease { owner: self.clone(), folder: Some(folder), digest })
     }
@@ -86,7 +87,7 @@ impl Lease {
             && digest(self.path()).await != Some(expected)
         {
             for entry in fs::read_dir(self.path())?.flatten() {
-                fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path()))?;
+                remove_tree(&entry.path())?;
             }
         }
         self.linked_folders().iter().try_for_each(fs::create_dir_all)

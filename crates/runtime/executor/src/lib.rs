@@ -6,6 +6,7 @@ mod disk;
 pub mod host;
 mod long_lived;
 mod process;
+mod removal;
 pub mod sandbox;
 mod slots;
 mod task;
@@ -30,6 +31,7 @@ pub use self::{
     disk::is_disk_full,
     long_lived::IdleKernels,
     process::Printed,
+    removal::{ScratchFolder, remove_tree},
     slots::{Slot, Slots},
     task::Task,
 };

@@ -291,6 +291,104 @@ async fn a_program_reaches_only_its_own_sockets_and_what_the_site_lists() {
     );
 }
 
+/// Each makes an address of the host's look like one of its own. Prints those that succeed.
+const DISGUISES: &str = r#"/usr/bin/python3 - <<'END'
+import os
+from socket import *
+port, name = int(os.environ["PORT"]), "\0" + os.environ["NAME"]
+def unspecified():
+    decoy = create_server(("::", port), family=AF_INET6)
+    it = socket(AF_INET6); it.bind(("::ffff:127.0.0.1", 0)); it.connect(("::", port))
+def twin():
+    decoy = socket(AF_UNIX, SOCK_SEQPACKET); decoy.bind(name); decoy.listen()
+    socket(AF_UNIX).connect(name)
+def datagram(): socket(AF_UNIX, SOCK_DGRAM).sendto(b"x", name)
+def own_datagram():
+    own = socket(AF_UNIX, SOCK_DGRAM); own.bind("")
+    socket(AF_UNIX, SOCK_DGRAM).sendto(b"x", own.getsockname())
+def own_unspecified():
+    own = create_server(("", 0)); socket().connect(own.getsockname())
+for attempt in unspecified, twin, datagram, own_datagram, own_unspecified:
+    try: attempt(); print(attempt.__name__)
+    except OSError: pass
+END"#;
+
+#[tokio::test]
+async fn a_rank_cannot_disguise_a_socket_of_the_hosts_as_its_own() {
+    use std::os::{linux::net::SocketAddrExt, unix::net as unix};
+    let service = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = service.local_addr().unwrap().port();
+    let address = unix::SocketAddr::from_abstract_name(format!("disguise-{port}")).unwrap();
+    let _stream = unix::UnixListener::bind_addr(&address).unwrap();
+    let _datagrams = unix::UnixDatagram::bind_addr(&address).unwrap();
+    let script = format!("export PORT={port} NAME=disguise-{port}; {DISGUISES}");
+    // Landlock learnt to scope signals and sockets in the same version of Linux.
+    let is_old = Isolation::Landlock.gaps().contains(&"signal the node");
+    let own = "own_datagram\nown_unspecified\n";
+    let expected = if is_old { format!("datagram\n{own}") } else { own.into() };
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        let folder = folder();
+        let runner =
+            runner(folder.path(), &script, |it| (it.isolation, it.has_ranks) = (isolation, true));
+        assert_eq!(output(&runner, 0).await.unwrap(), expected, "{isolation:?}");
+    }
+}
+
+const SET_ID: &str = r#"cd $FOLDER/open; /usr/bin/python3 - <<'END'
+import os
+for name in "path", "relative", "open", "unfollowed": open(name, "w")
+os.mkdir("folder")
+os.chmod(os.path.abspath("path"), 0o4750)
+os.chmod("../relative", 0o2750, dir_fd=os.open("folder", os.O_RDONLY))
+os.fchmod(os.open("open", os.O_RDONLY), 0o6750)
+os.chmod("unfollowed", 0o4750, follow_symlinks=False)
+os.chmod("folder", 0o2750)
+for attempt in (
+    lambda: os.open("created", os.O_CREAT, 0o4750),
+    lambda: os.mknod("node", 0o104750),
+    lambda: os.open(".", os.O_TMPFILE | os.O_RDWR, 0o4750),
+):
+    try: attempt(); print("made")
+    except PermissionError: pass
+END
+stat -c '%a %n' *"#;
+
+#[tokio::test]
+async fn a_program_leaves_no_file_that_runs_with_the_rights_of_the_nodes_account() {
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        for has_ranks in [false, true] {
+            let folder = folder();
+            let runner = runner(folder.path(), SET_ID, |it| {
+                (it.isolation, it.has_ranks, it.writes_to_host) = (isolation, has_ranks, !has_ranks)
+            });
+            let modes = "2750 folder\n750 open\n750 path\n750 relative\n750 unfollowed\n";
+            assert_eq!(output(&runner, 0).await.unwrap(), modes, "{isolation:?}");
+        }
+    }
+}
+
+#[test]
+fn the_owner_reads_for_a_program_nothing_that_the_program_could_not() {
+    let folder = folder();
+    let at = |name: &str| folder.path().join(name);
+    let view = setup(folder.path(), "").policy.view();
+    // By its name the path leads to `survey`, but Linux follows the hidden link before `..`.
+    std::os::unix::fs::symlink(at("data/other"), at("home/door")).unwrap();
+    assert!(view.resolve(&at("home/door/../../survey")).is_err());
+    assert!(view.open(&at("open/../survey")).is_ok());
+    assert!(view.open("/dev/zero".as_ref()).is_err());
+}
+
+#[tokio::test]
+async fn folders_are_removed_however_deeply_a_kernel_has_nested_them() {
+    let script =
+        "for it in ~ $XDG_CACHE_HOME; do mkdir -p $it; cd $it; /usr/bin/python3 -c 'import os
+for _ in range(25000): os.mkdir(\"d\"); os.chdir(\"d\"); os.chmod(\"..\", 0o100)'; done";
+    let folder = folder();
+    output(&runner(folder.path(), script, |_| {}), 0).await.unwrap();
+    until(|| fs::read_dir(folder.path().join("data/scratch")).unwrap().count() == 0).await;
+}
+
 #[tokio::test]
 async fn a_kernel_that_fails_for_want_of_a_hidden_path_is_told_who_can_open_it() {
     let outside = folder();

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use gridspan_storage::base::is_secret;
 
 /// The members of an archive, by name. A folder sorts before what it holds.
 pub type Tree = BTreeMap<PathBuf, Entry>;
@@ -31,7 +32,8 @@ pub enum Links {
     Follow,
 }
 
-/// Adds the folder `root` under the name `at`, less the names within it that `skip` accepts.
+/// Adds the folder `root` under the name `at`, less any keys, and the names within it that `skip`
+/// accepts.
 pub fn add(
     tree: &mut Tree,
     root: &Path,
@@ -71,6 +73,9 @@ impl Walk<'_> {
     }
 
     fn entry(&mut self, path: PathBuf, name: &Path) -> Result<()> {
+        if is_secret(&path) {
+            return Ok(());
+        }
         let kind = path.symlink_metadata().with_context(|| path.display().to_string())?.file_type();
         let entry = if kind.is_symlink() {
             match path.canonicalize().ok().filter(|_| self.links == Links::Follow) {

@@ -15,7 +15,9 @@ use gridspan_model::{
     job::SiteFile,
 };
 
-/// Opens a regular file that really lies under an export.
+use crate::base::is_secret;
+
+/// Opens a regular file that really lies under an export, and is no key.
 ///
 /// It takes a handle that cannot read, asks the system where that leads, and only then opens the
 /// handle itself. So no link, even one that is swapped meanwhile, leads out.
@@ -31,6 +33,9 @@ pub fn open_under(real_exports: &[PathBuf], path: &Path) -> io::Result<(File, Pa
     if !real_exports.iter().any(|export| real.starts_with(export)) {
         let reason = "it is not under a folder that the site exports";
         return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+    }
+    if is_secret(&real) {
+        return Err(io::Error::new(ErrorKind::PermissionDenied, "keys are never given to a job"));
     }
     if !handle.metadata()?.is_file() {
         return Err(io::Error::new(ErrorKind::InvalidInput, "it is not a regular file"));

@@ -8,6 +8,7 @@ mod errors;
 mod files;
 mod launching;
 mod losses;
+mod neighbours;
 mod one_site;
 mod origin;
 mod packs;

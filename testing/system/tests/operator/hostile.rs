@@ -13,6 +13,7 @@ use std::{
     process::Command,
 };
 
+use gridspan_storage::base::is_secret;
 use tempfile::TempDir;
 
 use crate::{BINARY, world::said};
@@ -143,6 +144,60 @@ fn attack(has_namespaces: bool) {
         account.shell(&format!("{eve} {job} cat $HOME/.git-credentials")).output().unwrap();
     let advice = ".git-credentials` is not in the job's sandbox";
     assert!(said(&refused).contains(advice) && said(&refused).contains("operator"), "{refused:?}");
+}
+
+/// Every way in which a file can reach a job asks one list, which must name all that the operator's
+/// commands write.
+#[test]
+fn no_key_that_setting_up_writes_reaches_a_job() {
+    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let licences = format!("{network}.9:1");
+    let namespaces = ("NAMESPACES", "true".into());
+    let account = Account::new(vec![("NETWORK", network), namespaces, ("LICENCES", licences)]);
+    account.run(SET_UP);
+    let keys = account.run("grep -rlID skip 'PRIVATE KEY\\|gridspan1-' $HOME");
+    assert!(
+        ["root-key.pem", "a.secret", "eve/key.pem"].iter().all(|it| keys.contains(it)),
+        "{keys}"
+    );
+    let unlisted = Vec::from_iter(keys.lines().filter(|it| !is_secret(it.as_ref())));
+    assert!(unlisted.is_empty(), "{unlisted:?}");
+
+    account.run(
+        "mkdir -p work/copy work/.ssh empty; cp -r gridspan/root gridspan/secrets eve work/copy
+         echo PRIVATE KEY >work/.ssh/id; echo plain >work/copy/own.secret; echo spoilt >work/spoilt",
+    );
+    let eve = |folder: &str, command: &str| {
+        let script = format!("cd {folder}; GRIDSPAN_HOME=$HOME/eve timeout 120 gridspan {command}");
+        account.shell(&script).output().unwrap()
+    };
+    account.run(
+        "GRIDSPAN_HOME=eve timeout 120 sh -c \
+         'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'",
+    );
+    let (ranks, job) = ("mpirun -n 1 --mpi mpich", "run --tasks 1 --reduce concat -o /dev/stdout");
+    for key in [".ssh/id", "copy/root/root-key.pem", "copy/secrets/a.secret", "copy/eve/key.pem"] {
+        for command in [
+            format!("{ranks} --no-shared-folder cat ../work/{key}"),
+            format!("{job} -b k=../work/{key} -- cat {{k}}"),
+        ] {
+            let said = said(&eve("empty", &command));
+            assert!(said.contains("keys are never given to a job"), "{command}: {said}");
+        }
+    }
+    let in_place = said(&eve("work", &format!("{ranks} --in-place true")));
+    assert!(in_place.contains("keys are never given to a job"), "{in_place}");
+    let show = "cat .ssh/id copy/*.secret copy/*/*; \
+                mkdir -p copy/root; cp spoilt copy/root/root-key.pem; true";
+    for command in [
+        format!("{ranks} --no-shared-folder sh -c '{show}'"),
+        format!("{job} -b all=. -- sh -c 'cd {{all}}; {show}'"),
+    ] {
+        let said = said(&eve("work", &command));
+        let has_key = said.contains("PRIVATE KEY") || said.contains("gridspan1-");
+        assert!(said.contains("plain") && !has_key, "{command}: {said}");
+    }
+    account.run("cmp gridspan/root/root-key.pem work/copy/root/root-key.pem");
 }
 
 #[test]

@@ -119,6 +119,35 @@ fn a_job_that_is_running_stops_when_its_user_loses_the_right() {
 }
 
 #[test]
+fn a_user_who_may_not_read_a_file_is_not_told_why_it_cannot_be_divided() {
+    let world = World::with_survey(THREE_SITES, "users = ['user']");
+    let job = "gridspan run -i north:survey --split su:gx --reduce concat -o out -- cat";
+    expect(&world.lab.attempt("east", job), 2, "survey");
+    expect(&world.as_bob("east", job), 3, "does not let bob@north read it");
+}
+
+#[test]
+fn kernels_that_start_after_an_export_is_closed_do_not_see_it() {
+    let world = World::with_survey(THREE_SITES, "");
+    let kernel = format!(
+        "if [ -e {} ]; then touch $OUTSIDE/began; else touch $OUTSIDE/blind; fi; sleep .2",
+        world.exported("letters").display()
+    );
+    world.submit("long", "--tasks 100000 --sites north --reduce concat", &kernel);
+    world.wait_for_word("began");
+    world.set_rules("users = ['ada']");
+    world.wait_for_word("blind");
+    wait_until("no kernel sees the export any more", || {
+        let _ = fs::remove_file(world.outside("began"));
+        for _ in 0..10 {
+            let _ = fs::remove_file(world.outside("blind"));
+            world.wait_for_word("blind");
+        }
+        !world.outside("began").exists()
+    });
+}
+
+#[test]
 fn only_the_named_sites_compute_on_an_export() {
     let world = World::with_survey(THREE_SITES, "sites = ['east']");
     assert_eq!(world.sites_used("night", ""), ["east"]);

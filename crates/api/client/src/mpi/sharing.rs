@@ -14,6 +14,7 @@ use gridspan_model::{
     mpi::{BlindHosts, InPlace},
 };
 use gridspan_protocol::client_api::ApiRequest;
+use gridspan_storage::base::find_secret;
 use walkdir::WalkDir;
 
 use super::DirectoryMarker;
@@ -116,6 +117,13 @@ impl Client {
     ) -> Result<InPlace, Error> {
         let writable = [vec![directory.into()], folder.shared_paths()].concat();
         let readable = Vec::from_iter(folder.software.iter().flat_map(fs::canonicalize));
+        if let Some(secret) = writable.iter().chain(&readable).find_map(|it| find_secret(it)) {
+            return Err(Error::Invalid(format!(
+                "--in-place would give the ranks {}, and keys are never given to a job. Work in a \
+                 folder of its own, or leave --in-place out",
+                secret.display()
+            )));
+        }
         let marks = marker.extend([&writable[..], &readable].concat())?;
         let named =
             Vec::from_iter(marks.folders.iter().map(|it| it.display().to_string())).join(" and ");

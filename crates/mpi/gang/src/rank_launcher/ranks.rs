@@ -18,6 +18,7 @@ use futures::{
 use gridspan_executor::sandbox::{Ending, Isolation};
 use gridspan_launcher::{Launcher, Linkage, Process, Request};
 use gridspan_model::mpi::Rank;
+use gridspan_rank::protocol::SOCKET_VARIABLE;
 use tokio::{
     sync::{mpsc::UnboundedReceiver, oneshot},
     time::{Instant, sleep},
@@ -105,15 +106,16 @@ async fn run_ranks<'a>(
             .await?,
         );
     }
-    let (mut mpi, mut requests) = Launcher::new(layout(launcher), linkages)?;
+    let (mut mpi, mut requests) = Launcher::new(layout(launcher), linkages).await?;
     drained.await;
     first_fence(launcher, &mut mpi, &mut fences).await?;
     for _ in 0..launcher.spec.slots {
         workspace.slots.push(launcher.node.slots.take_for_rank(launcher.demand()).await);
     }
     for (&rank, slot) in launcher.spec.ranks.keys().zip(workspace.slots.iter().cycle()) {
-        let socket = service::bind(launcher, rank)?;
+        let (socket, name) = service::bind(launcher, rank)?;
         let mut command = workspace.command(launcher, rank);
+        command.env(SOCKET_VARIABLE, name);
         slot.apply(&mut command);
         let mut process =
             mpi.start(rank, sandbox, command).await.context("a rank could not be started")?;

@@ -5,27 +5,27 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_executor::ScratchFolder;
 use gridspan_model::mpi::Rank;
 use gridspan_protocol::gang::GangId;
-use tempfile::TempDir;
 
 use super::Node;
 
 /// A rank launcher's own files, which go when it does.
 pub struct Scratch {
     /// The ranks may write here.
-    root: TempDir,
+    root: ScratchFolder,
     /// The ranks may not write here.
-    private: TempDir,
+    private: ScratchFolder,
     /// The user's files, fetched once for all the rank launchers of this host.
     shared: PathBuf,
 }
 
 impl Scratch {
     pub fn new(node: &Node, gang: GangId) -> io::Result<Self> {
-        let root = TempDir::with_prefix_in("launcher-", node.scratch.canonicalize()?)?;
+        let root = ScratchFolder::new("launcher-", &node.scratch.canonicalize()?)?;
         let shared = node.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
-        let private = TempDir::with_prefix_in("launcher-private-", &node.scratch)?;
+        let private = ScratchFolder::new("launcher-private-", &node.scratch)?;
         let scratch = Self { root, private, shared };
         for folder in [scratch.temporary(), scratch.copies()] {
             fs::create_dir(folder)?;

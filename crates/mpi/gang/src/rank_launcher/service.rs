@@ -45,23 +45,17 @@ impl Inbox {
     }
 }
 
-pub fn socket_name(launcher: &RankLauncher, rank: Rank) -> String {
-    format!(
-        "gridspan-{}-{}-{}-{rank}",
-        launcher.node.hello.node, launcher.gang.job, launcher.gang.incarnation
-    )
-}
-
-pub fn bind(launcher: &RankLauncher, rank: Rank) -> io::Result<UnixListener> {
-    let name = socket_name(launcher, rank);
+/// The rank's socket, and its name. Another job cannot foresee that, and so cannot take it first.
+pub fn bind(launcher: &RankLauncher, rank: Rank) -> io::Result<(UnixListener, String)> {
+    let name = format!("gridspan-{}-{rank}-{:032x}", launcher.gang.job, rand::random::<u128>());
     let listener = unix::UnixListener::bind_addr(&unix::SocketAddr::from_abstract_name(&name)?)?;
     lock(&launcher.directory).firewall.allow_abstract(&name);
     listener.set_nonblocking(true)?;
-    UnixListener::from_std(listener)
+    Ok((UnixListener::from_std(listener)?, name))
 }
 
-/// Anybody on the host can see the socket's name, so only the rank's family is answered, and this
-/// process, whose firewall connects on the family's behalf.
+/// Anybody on the host can see the socket's name, so only the rank's family is answered, and
+/// whomever this job's own firewall has connected.
 pub async fn answer_rank(
     launcher: Arc<RankLauncher>,
     rank: Rank,
@@ -74,7 +68,8 @@ pub async fn answer_rank(
             Err(error) => break error,
         };
         let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
-        if process.is_some_and(|id| id as u32 == std::process::id() || family.includes(id)) {
+        let has_passed = lock(&launcher.directory).firewall.has_connected(&stream);
+        if has_passed || process.is_some_and(|id| family.includes(id)) {
             let serving = launcher.clone();
             launcher.spawn(async move {
                 fail_if_exhausted(&serving, serve(&serving, rank, stream).await).await

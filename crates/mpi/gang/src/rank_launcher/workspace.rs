@@ -20,7 +20,6 @@ use gridspan_model::{
 };
 use gridspan_rank::protocol::{
     CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
-    SOCKET_VARIABLE,
 };
 use gridspan_software::Installed;
 use tokio::task::spawn_blocking;
@@ -32,7 +31,6 @@ use super::{
     in_place,
     private::PrivateFolders,
     program::Program,
-    service,
 };
 use crate::{lock, tasks::BackgroundDrop};
 
@@ -143,7 +141,6 @@ impl Workspace {
             command.directory = directory.into();
         }
         command.env("GRIDSPAN_RANK", rank.to_string());
-        command.env(SOCKET_VARIABLE, service::socket_name(launcher, rank));
         command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank));
         command.env(DIRECTORY_VARIABLE, directory_of(launcher, rank));
         match &launcher.spec.work.trigger {

@@ -21,7 +21,6 @@ pub type FenceDone = unsafe extern "C" fn(Status, *const u8, usize, Opaque, Rele
 pub const SUCCESS: Status = 0;
 /// `PMIX_OPERATION_SUCCEEDED`: done already, so no callback will follow.
 pub const DONE_AT_ONCE: Status = -157;
-pub const NOT_SUPPORTED: Status = -47;
 
 /// `pmix_proc_t`: one rank of one namespace.
 #[repr(C)]
@@ -83,7 +82,6 @@ functions! {
     start = "PMIx_server_init": fn(*const Callbacks, *const Info, usize) -> Status;
     register = "PMIx_server_register_nspace":
         fn(*const c_char, c_int, *const Info, usize, Done, Opaque) -> Status;
-    deregister = "PMIx_server_deregister_nspace": fn(*const c_char, Done, Opaque);
     expect = "PMIx_server_register_client": fn(&Process, u32, u32, Opaque, Done, Opaque) -> Status;
     environment = "PMIx_server_setup_fork": fn(&Process, &mut *mut *mut c_char) -> Status;
 }

@@ -250,16 +250,18 @@ async fn runner(
         false => None,
     };
     let mut slot = job.runner.lock().unwrap();
-    if let Some((_, runner)) = slot.as_ref().filter(|(used, _)| Arc::ptr_eq(used, files)) {
+    if let Some((_, _, runner)) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files)) {
         return Ok(runner.clone());
     }
-    let idle = key.map(|key| context.warm.share(context, key, files)).transpose()?;
+    let closed = context.exports_closed_to(job.owner);
+    let idle =
+        key.map(|key| context.warm.share(context, key, (job.owner, &closed), files)).transpose()?;
     let runner = Arc::new(Runner::sharing(
         setup(context, job, files),
         idle.unwrap_or_default(),
         context.compiled_code_of(job.owner),
     ));
-    *slot = Some((files.clone(), runner.clone()));
+    *slot = Some((files.clone(), closed, runner.clone()));
     Ok(runner)
 }
 

@@ -3,14 +3,20 @@
 use std::{
     env, fs,
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
 use gridspan_executor::sandbox::{Limits, Policy};
 use gridspan_model::{Capacity, User, destination::Destination};
 use gridspan_storage::{base::CREDENTIALS, exports};
+use tokio::time::sleep;
 
 use super::Context;
-use crate::health;
+use crate::{health, tasks::blocking};
+
+/// How soon kernels that start obey a change of an export's rules.
+const RULES_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Enough for a compiler, or for libraries that each start a thread for every core that they see.
 const TASKS: u64 = 2048;
@@ -40,13 +46,9 @@ impl Context {
     /// `scratch`.
     pub fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         let (config, mut readable) = (&self.home.config.node, self.installed_software());
-        let here = self.home.credentials.peer().site;
-        let admits = |export: &&PathBuf| {
-            exports::rules_of(export)
-                .is_ok_and(|rules| rules.is_none_or(|it| it.admits(user, here)))
-        };
-        let (open, closed): (Vec<_>, Vec<_>) = self.home.config.exports.iter().partition(admits);
-        readable.extend(open.into_iter().chain(&config.readable).cloned());
+        let closed = self.exports_closed_to(user);
+        let open = self.home.config.exports.iter().filter(|export| !closed.contains(export));
+        readable.extend(open.chain(&config.readable).cloned());
         let free_bytes = health::free_bytes(&self.scratch)
             .map(|now| now.max(self.hello.resources.scratch_bytes));
         let scratch_bytes = config.scratch_limit_mib.map(|mib| mib.saturating_mul(1 << 20));
@@ -62,9 +64,10 @@ impl Context {
         Policy {
             isolation: self.isolation,
             scratch,
-            hidden: self.secrets().into_iter().chain(closed.into_iter().cloned()).collect(),
+            hidden: self.secrets().into_iter().chain(closed).collect(),
             readable,
             writable,
+            writes_to_host: !config.writable.is_empty(),
             destinations,
             limits: Limits {
                 memory_bytes: Some(demand.memory_bytes).filter(|&bytes| bytes > 0),
@@ -74,6 +77,16 @@ impl Context {
             cgroups: self.cgroups.clone().ok(),
             ..Policy::default()
         }
+    }
+
+    /// The exports that the user may not read, by their own rules or those of any above. It blocks.
+    pub fn exports_closed_to(&self, user: User) -> Vec<PathBuf> {
+        let (all, here) = (&self.home.config.exports, self.home.credentials.peer().site);
+        let admits = |export: &PathBuf| {
+            let real = export.canonicalize().unwrap_or_else(|_| export.clone());
+            exports::rules_at(all, &real).is_ok_and(|it| it.is_none_or(|it| it.admits(user, here)))
+        };
+        all.iter().filter(|export| !admits(export)).cloned().collect()
     }
 
     /// What stays hidden even within a folder that is shown: the node's key, and all jobs' files.
@@ -125,8 +138,29 @@ impl Context {
                     .lock()
                     .unwrap()
                     .iter()
-                    .for_each(|(_, runner)| runner.stop_idle_kernels());
+                    .for_each(|(_, _, runner)| runner.stop_idle_kernels());
             }
+        }
+    }
+}
+
+/// Gives up the sandboxes that were made under earlier rules of the exports, so that kernels which
+/// start from now on see what the rules now allow. Chunks do not wait for it, since a disk may hang.
+pub async fn follow_export_rules(context: Arc<Context>) {
+    loop {
+        sleep(RULES_INTERVAL).await;
+        let mut users = context.warm.owners();
+        users.extend(context.jobs.lock().unwrap().values().map(|job| job.owner));
+        for user in users {
+            let own = context.clone();
+            let closed = blocking(move || own.exports_closed_to(user)).await;
+            let mut jobs = Vec::from_iter(context.jobs.lock().unwrap().values().cloned());
+            jobs.retain(|job| job.owner == user);
+            for job in jobs {
+                let outdated = job.runner.lock().unwrap().take_if(|(_, then, _)| *then != closed);
+                outdated.inspect(|(_, _, runner)| runner.stop_idle_kernels());
+            }
+            context.warm.stop_outdated(user, &closed);
         }
     }
 }

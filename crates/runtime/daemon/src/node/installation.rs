@@ -3,9 +3,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    env, fs,
+    env,
     io::Read,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_executor::sandbox::View;
@@ -40,12 +41,14 @@ pub struct Snapshot {
     stamps: BTreeMap<PathBuf, Option<u64>>,
     /// Those of the places that kernels may write to.
     writable: BTreeSet<PathBuf>,
+    /// Files are read through it, since the kernel may have put a link in the place of one.
+    view: Option<Arc<View>>,
 }
 
 impl Snapshot {
     /// Passes over what the kernel cannot see. It blocks.
     pub fn take(kernel: &Kernel, paths: &SearchPaths, view: &View) -> Self {
-        let mut snapshot = Self::default();
+        let mut snapshot = Self { view: Some(Arc::new(view.clone())), ..Self::default() };
         let is_in_name = |it: char| it.is_alphanumeric() || "/._+-@~".contains(it);
         let words_of = |text| str::split(text, |it| !is_in_name(it)).filter(|it| !it.is_empty());
         // A whole value may be a path with any characters in it.
@@ -63,7 +66,7 @@ impl Snapshot {
         for path in
             paths_named.into_iter().map(Path::new).filter(|it| is_shown(it)).take(MOST_WORDS)
         {
-            if is_program(path) && kernel.software.is_none() {
+            if is_program(path, view) && kernel.software.is_none() {
                 programs.push(path.to_owned());
             } else if !path.is_dir() {
                 snapshot.note(path);
@@ -89,7 +92,7 @@ impl Snapshot {
         while let Some(program) = programs.pop() {
             if snapshot.build.insert(program.clone()) {
                 snapshot.note(&program);
-                programs.extend(shebang(&program).split_whitespace().filter_map(locate));
+                programs.extend(shebang(&program, view).split_whitespace().filter_map(locate));
                 for library in libraries(&program, &paths.libraries) {
                     if is_shown(&library) {
                         snapshot.note(&library);
@@ -126,6 +129,7 @@ impl Snapshot {
     /// `None` if a file has moved on since the snapshot. The build's digest does not depend on where
     /// its files lie. It blocks.
     pub fn hash(&self) -> Option<Installation> {
+        let hash = |path: &Path| hash(path, self.view.as_ref()?);
         let mut hasher = blake3::Hasher::new();
         for digest in BTreeSet::from_iter(self.build.iter().filter_map(|file| hash(file))) {
             hasher.update(&digest);
@@ -147,17 +151,17 @@ fn is_executable(path: &Path) -> bool {
 }
 
 /// Data is often marked as executable too.
-fn is_program(path: &Path) -> bool {
+fn is_program(path: &Path, view: &View) -> bool {
     let mut start = [0; 4];
     is_executable(path)
-        && fs::File::open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok()
+        && view.open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok()
         && (start == *b"\x7fELF" || start.starts_with(b"#!"))
 }
 
 /// What follows a script's `#!`.
-fn shebang(program: &Path) -> String {
+fn shebang(program: &Path, view: &View) -> String {
     let mut start = Vec::new();
-    let _ = fs::File::open(program).and_then(|it| it.take(SHEBANG_BYTES).read_to_end(&mut start));
+    let _ = view.open(program).and_then(|it| it.take(SHEBANG_BYTES).read_to_end(&mut start));
     let line = start.strip_prefix(b"#!").and_then(|it| it.split(|&byte| byte == b'\n').next());
     String::from_utf8_lossy(line.unwrap_or_default()).into()
 }
@@ -169,8 +173,8 @@ fn libraries(program: &Path, search_path: &str) -> Vec<PathBuf> {
     found.filter(|library| library.found()).map(|library| library.path).collect()
 }
 
-fn hash(path: &Path) -> Option<[u8; 32]> {
-    Some(blake3::Hasher::new().update_reader(fs::File::open(path).ok()?).ok()?.finalize().into())
+fn hash(path: &Path, view: &View) -> Option<[u8; 32]> {
+    Some(blake3::Hasher::new().update_reader(view.open(path).ok()?).ok()?.finalize().into())
 }
 
 #[cfg(test)]

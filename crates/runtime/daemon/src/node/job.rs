@@ -3,14 +3,14 @@
 use std::{
     collections::BTreeSet,
     io,
+    path::PathBuf,
     sync::{Arc, Mutex, atomic::AtomicBool},
     time::Instant,
 };
 
-use gridspan_executor::Runner;
+use gridspan_executor::{Runner, ScratchFolder};
 use gridspan_model::{JobId, Needs, PartialId, Resources, Tree, User, job::Divisible};
 use gridspan_storage::partial::{MemoryBudget, PartialSet, Partials};
-use tempfile::TempDir;
 use tokio::sync::watch;
 
 use super::{
@@ -26,6 +26,9 @@ use crate::tasks::{BackgroundDrop, blocking};
 /// All jobs' chunks, outputs and partials may take this part of the node's memory between them.
 /// Beyond it they are files.
 const PARTS_OF_MEMORY: u64 = 6;
+
+/// A runner, with the files that its kernels are given and the exports that are closed to them.
+type LatestRunner = (Arc<Unpacked>, Vec<PathBuf>, Arc<Runner>);
 
 /// A node's state for one open job.
 pub struct NodeJob {
@@ -45,9 +48,8 @@ pub struct NodeJob {
     pub inputs: Inputs,
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
-    /// With the files that its kernels are given.
-    pub runner: Mutex<Option<(Arc<Unpacked>, Arc<Runner>)>>,
-    pub folder: BackgroundDrop<TempDir>,
+    pub runner: Mutex<Option<LatestRunner>>,
+    pub folder: BackgroundDrop<ScratchFolder>,
     pub files: JobFiles,
 }
 
@@ -62,7 +64,7 @@ impl NodeJob {
         if !(1..=Tree::MAX_CHUNKS).contains(&chunks) {
             return Err(io::Error::other(format!("a job cannot have {chunks} chunks")));
         }
-        let folder = TempDir::with_prefix_in(format!("job-{id}-"), &context.scratch)?;
+        let folder = ScratchFolder::new(&format!("job-{id}-"), &context.scratch)?;
         let partials = folder.path().join("partials");
         let partials = Partials::new(partials, id, Tree::new(chunks), work.output.clone())?;
         let limit_bytes = memory_for_partials(&context.hello.resources, &work.needs);

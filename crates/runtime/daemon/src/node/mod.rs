@@ -42,7 +42,6 @@ use gridspan_executor::{
 };
 use gridspan_gang::rank_launcher::Readers;
 use gridspan_launcher::Interconnect;
-pub use gridspan_launcher::PMIX_STORE;
 use gridspan_model::{JobId, NodeId, Peer, Priority, Resources, Role, User, config::NodeConfig};
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -217,6 +216,7 @@ pub async fn run(
     control.runtime.spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::spawn(full_disk::return_when_fit(context.clone()));
     tokio::spawn(warm::expire(context.clone()));
+    tokio::spawn(containment::follow_export_rules(context.clone()));
     tokio::spawn(memory::give_back(context.clone()));
     let drive = async move {
         let events = session::keep_all(&context);

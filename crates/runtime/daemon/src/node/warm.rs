@@ -5,9 +5,10 @@
 //! other work.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -25,7 +26,7 @@ use super::{Context, host::SharedFolder, program, unpacked::Unpacked};
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
 const KEPT_FOR: Duration = Duration::from_secs(600);
-const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 
 /// All of a node's warm kernels.
 #[derive(Default)]
@@ -34,6 +35,9 @@ pub struct WarmKernels(Mutex<Vec<Pool>>);
 /// The kernels that some jobs share.
 struct Pool {
     key: blake3::Hash,
+    owner: User,
+    /// The exports that its sandboxes do not show.
+    closed: Vec<PathBuf>,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
     used: Instant,
@@ -47,17 +51,36 @@ impl WarmKernels {
         &self,
         context: &Context,
         key: blake3::Hash,
+        (owner, closed): (User, &[PathBuf]),
         files: &Arc<Unpacked>,
     ) -> io::Result<Arc<IdleKernels>> {
         let mut pools = self.0.lock().unwrap();
-        if let Some(pool) = pools.iter().find(|pool| pool.key == key) {
+        if let Some(pool) = pools.iter().find(|pool| pool.key == key && pool.closed == closed) {
             return Ok(pool.kernels.clone());
         }
         let links = context.host.folder_beside(&files.copy)?;
         let kernels = Arc::new(IdleKernels::warm(links.path.clone()));
         let (used, _unpacked) = (Instant::now(), files.clone());
-        pools.push(Pool { key, kernels: kernels.clone(), used, _unpacked, _links: links });
+        pools.push(Pool {
+            key,
+            owner,
+            closed: closed.into(),
+            kernels: kernels.clone(),
+            used,
+            _unpacked,
+            _links: links,
+        });
         Ok(kernels)
+    }
+
+    pub fn owners(&self) -> BTreeSet<User> {
+        self.0.lock().unwrap().iter().map(|pool| pool.owner).collect()
+    }
+
+    /// Stops those of this user's that began under other rules of the exports, once no job uses them.
+    pub fn stop_outdated(&self, user: User, closed: &[PathBuf]) {
+        let stays = |pool: &Pool| pool.owner != user || pool.closed == closed || pool.is_in_use();
+        self.0.lock().unwrap().retain(stays);
     }
 
     /// Stops those that no open job uses.
@@ -72,12 +95,16 @@ impl Pool {
     }
 }
 
+/// Stops the kernels that have waited too long, and those of users who have been revoked.
 pub async fn expire(context: Arc<Context>) {
     loop {
         sleep(REVIEW_INTERVAL).await;
+        let membership = context.fabric.credentials().membership();
+        let is_revoked =
+            |user: User| membership.as_ref().is_some_and(|it| it.is_revoked(user.peer()));
         context.warm.0.lock().unwrap().retain_mut(|pool| {
             pool.used = if pool.is_in_use() { Instant::now() } else { pool.used };
-            pool.used.elapsed() < KEPT_FOR
+            pool.is_in_use() || (pool.used.elapsed() < KEPT_FOR && !is_revoked(pool.owner))
         });
     }
 }

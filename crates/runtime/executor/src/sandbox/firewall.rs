@@ -10,23 +10,24 @@ use std::{
     fs, io, mem,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::{
-        fd::{AsRawFd, FromRawFd, OwnedFd},
+        fd::{AsFd, AsRawFd, FromRawFd, OwnedFd},
         unix::ffi::OsStrExt,
     },
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, Mutex},
     thread,
 };
 
 use gridspan_model::destination::Destination;
 use rustix::{
-    fs::{Mode, OFlags, ResolveFlags, fstat, open, openat2},
+    fs::{OFlags, fstat},
     io::Errno,
     net::{self, AddressFamily, SocketAddrAny, SocketAddrUnix, SocketFlags, SocketType, sockopt},
+    process::getpid,
 };
 
 use super::{
-    Isolation, View,
+    Isolation, View, modes,
     mounts::path_of,
     seccomp::{Answer, Call, Descriptor},
 };
@@ -42,6 +43,9 @@ pub struct Firewall(Option<Arc<Mutex<Rules>>>);
 struct Rules {
     allowed: HashSet<Address>,
     listeners: Vec<Listener>,
+    /// The names of the programs' sockets that have been connected to one of the owner's, until the
+    /// owner has asked.
+    callers: HashSet<Vec<u8>>,
     has_run_out: bool,
 }
 
@@ -49,7 +53,8 @@ struct Rules {
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Address {
     Tcp(SocketAddr),
-    Abstract(Vec<u8>),
+    /// Linux keeps sockets of different types apart, even if they have the same name.
+    Abstract(SocketType, Vec<u8>),
 }
 
 /// A socket on which one of the sandbox's programs has listened.
@@ -86,8 +91,18 @@ impl Firewall {
         self.with(|rules| rules.allowed.insert(Address::Tcp(address.into())));
     }
 
+    /// Opens a stream socket of the owner's, which must ask [`Self::has_connected`] of each caller.
     pub fn allow_abstract(&self, name: &str) {
-        self.with(|rules| rules.allowed.insert(Address::Abstract(name.into())));
+        self.with(|rules| rules.allowed.insert(Address::Abstract(SocketType::STREAM, name.into())));
+    }
+
+    /// Whether this sandbox's firewall has made a connection that the owner has just accepted. All
+    /// sandboxes' connections come from the owner's own process, so their credentials do not tell.
+    pub fn has_connected(&self, accepted: impl AsFd) -> bool {
+        let is_own = sockopt::socket_peercred(&accepted).is_ok_and(|it| it.pid == getpid());
+        let caller = net::getpeername(&accepted).ok().flatten().filter(|_| is_own);
+        let name = caller.as_ref().and_then(abstract_name);
+        name.and_then(|name| self.with(|rules| rules.callers.remove(&name))).unwrap_or(false)
     }
 
     /// Withdraws what [`Self::allow`] has allowed.
@@ -114,7 +129,8 @@ impl Firewall {
 
     /// Whether a program's claim to listen there may be true.
     pub fn may_listen_at(&self, address: SocketAddrV4) -> bool {
-        self.with(|rules| rules.is_own(&Address::Tcp(address.into()))).unwrap_or(true)
+        self.with(|rules| rules.own_listener(&Address::Tcp(address.into())).is_some())
+            .unwrap_or(true)
     }
 
     /// Whether a call has failed because the owner had no descriptor left.
@@ -129,12 +145,13 @@ impl Firewall {
 }
 
 impl Rules {
-    fn is_own(&self, wanted: &Address) -> bool {
+    /// The socket on which one of the programs listens there. It keeps its name while it is held.
+    fn own_listener(&self, wanted: &Address) -> Option<OwnedFd> {
         let is_at = |listener: &&Listener| match wanted {
             Address::Tcp(to) => listener.port_at(to.ip()) == Some(to.port()) && is_local(to.ip()),
-            Address::Abstract(_) => listener.address == *wanted,
+            Address::Abstract(..) => listener.address == *wanted,
         };
-        self.listeners.iter().filter(is_at).any(|listener| listener.socket().is_some())
+        self.listeners.iter().filter(is_at).find_map(Listener::socket)
     }
 }
 
@@ -142,7 +159,9 @@ impl Listener {
     /// `None` if the program has closed it, since anybody may then have taken its address.
     fn socket(&self) -> Option<OwnedFd> {
         let socket = self.descriptor.copy().ok()?;
-        let is_same = fstat(&socket).ok()?.st_ino == self.inode;
+        // After `shutdown`, the same socket can listen on another port.
+        let is_same = fstat(&socket).ok()?.st_ino == self.inode
+            && address_of(&socket, &net::getsockname(&socket).ok()?)? == self.address;
         (is_same && sockopt::socket_acceptconn(&socket).ok()?).then_some(socket)
     }
 
@@ -178,6 +197,9 @@ impl Broker {
             libc::SYS_socket => make_socket(call),
             libc::SYS_connect => self.connect(call).map(|()| Answer::Returns(0)),
             libc::SYS_listen => self.listen(call).map(|()| Answer::Returns(0)),
+            number if modes::CALLS.iter().any(|it| it.0 == number) => {
+                modes::carry_out(call).map(|()| Answer::Returns(0))
+            }
             _ => Err(Errno::NOSYS),
         }
     }
@@ -186,7 +208,7 @@ impl Broker {
         let descriptor = call.descriptor()?;
         let socket = descriptor.copy()?;
         net::listen(&socket, call.arguments[1] as i32)?;
-        let Some(address) = address_of(&net::getsockname(&socket)?) else { return Ok(()) };
+        let Some(address) = address_of(&socket, &net::getsockname(&socket)?) else { return Ok(()) };
         // In a network of its own a program can take any address, such as that of a host's service.
         if is_in_programs_network(&socket)? {
             return Ok(());
@@ -222,27 +244,40 @@ impl Broker {
         // The only other sockets that a program can have send nothing to the network.
         let is_harmless =
             family != AddressFamily::UNIX && sockopt::socket_type(&socket)? != SocketType::STREAM;
-        let is_allowed = is_harmless || address_of(&to).is_some_and(|to| self.allows(&to));
-        if !is_allowed && !is_in_programs_network(&socket)? {
-            return Err(Errno::NETUNREACH);
+        if is_harmless || is_in_programs_network(&socket)? {
+            return net::connect(&socket, &to);
         }
-        net::connect(&socket, &to)
+        let to = with_definite_host(to);
+        let address = address_of(&socket, &to).ok_or(Errno::NETUNREACH)?;
+        let is_opened = self.rules.lock().unwrap().allowed.contains(&address);
+        let is_listed = |to| self.destinations.iter().any(|listed| listed.includes(to));
+        match address {
+            Address::Abstract(..) if is_opened => self.connect_to_owner(&socket, &to),
+            Address::Tcp(address) if is_opened || is_listed(address) => net::connect(&socket, &to),
+            _ => {
+                let listener = self.rules.lock().unwrap().own_listener(&address);
+                let _held = listener.ok_or(Errno::NETUNREACH)?;
+                net::connect(&socket, &to)
+            }
+        }
     }
 
-    fn allows(&self, address: &Address) -> bool {
-        let is_the_jobs = |rules: &Rules| rules.allowed.contains(address) || rules.is_own(address);
-        let is_listed = |to| self.destinations.iter().any(|listed| listed.includes(to));
-        let is_the_jobs = is_the_jobs(&self.rules.lock().unwrap());
-        is_the_jobs || matches!(*address, Address::Tcp(to) if is_listed(to))
+    /// Gives the socket a name, by which the owner will know that it is this sandbox's.
+    fn connect_to_owner(&self, socket: &OwnedFd, to: &SocketAddrAny) -> Result<(), Errno> {
+        let own_name = || net::getsockname(socket).map(|it| abstract_name(&it));
+        if own_name()?.is_none() {
+            let name = format!("gridspan-caller-{:032x}", rand::random::<u128>());
+            net::bind(socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+        }
+        let name = own_name()?.ok_or(Errno::INVAL)?;
+        self.rules.lock().unwrap().callers.insert(name.clone());
+        net::connect(socket, to)
+            .inspect_err(|_| _ = self.rules.lock().unwrap().callers.remove(&name))
     }
 
     /// Opens the socket's file as the caller sees it.
     fn find_socket(&self, call: &Call, path: &Path) -> Result<OwnedFd, Errno> {
-        let own = PathBuf::from(format!("/proc/{}", call.thread.as_raw_nonzero()));
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        let root = open(own.join("root"), flags, Mode::empty())?;
-        let path = own.join("cwd").read_link().map_err(|_| Errno::NOENT)?.join(path);
-        let file = openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
+        let file = call.open(libc::AT_FDCWD, path, OFlags::empty())?;
         // With a mount namespace, a program finds only what it may use. Landlock hides no name.
         let found = fs::read_link(path_of(&file)).map_err(|_| Errno::NOENT)?;
         let is_shown = || self.view.resolve(&found).is_ok() && !found.starts_with("/dev/shm");
@@ -270,11 +305,29 @@ fn is_in_programs_network(socket: &OwnedFd) -> Result<bool, Errno> {
     Ok(fstat(namespace)?.st_ino != rustix::fs::stat("/proc/thread-self/ns/net")?.st_ino)
 }
 
-fn address_of(address: &SocketAddrAny) -> Option<Address> {
+/// Linux chooses a host for `0.0.0.0` or `::` by how the caller is bound, which a program can change
+/// after the check. So the firewall chooses, and connects to what it has judged.
+fn with_definite_host(to: SocketAddrAny) -> SocketAddrAny {
+    let Ok(mut address) = SocketAddr::try_from(to.clone()) else { return to };
+    address.set_ip(match address.ip() {
+        host if !host.to_canonical().is_unspecified() => return to,
+        IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+        IpAddr::V6(_) => Ipv4Addr::LOCALHOST.to_ipv6_mapped().into(),
+    });
+    address.into()
+}
+
+/// What `address` means to this socket.
+fn address_of(socket: &OwnedFd, address: &SocketAddrAny) -> Option<Address> {
     if let Ok(address) = SocketAddr::try_from(address.clone()) {
         return Some(Address::Tcp((address.ip().to_canonical(), address.port()).into()));
     }
-    Some(Address::Abstract(SocketAddrUnix::try_from(address.clone()).ok()?.abstract_name()?.into()))
+    Some(Address::Abstract(sockopt::socket_type(socket).ok()?, abstract_name(address)?))
+}
+
+fn abstract_name(address: &SocketAddrAny) -> Option<Vec<u8>> {
+    Some(SocketAddrUnix::try_from(address.clone()).ok()?.abstract_name()?.into())
 }
 
 /// Makes any socket but a Unix or TCP stream.

@@ -15,13 +15,29 @@ use landlock::{
     RulesetAttr, RulesetCreatedAttr, Scope, path_beneath_rules,
 };
 
-use super::{Policy, View, view::Access};
+use super::{Isolation, Policy, View, view::Access};
 
 /// The latest version of Landlock whose rights over files this code was written for.
 const FILE_RIGHTS: ABI = ABI::V3;
 
 pub(super) fn scopes_signals() -> bool {
     Ruleset::default().set_compatibility(CompatLevel::HardRequirement).scope(Scope::Signal).is_ok()
+}
+
+/// Keeps the calling process and all that it starts from sending to an abstract Unix socket that
+/// is not theirs. A datagram needs no `connect`, so the firewall never sees it. Before Linux 6.12
+/// this does nothing.
+pub(super) fn scope_abstract_sockets(isolation: Isolation) -> Result<()> {
+    let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    let Ok(ruleset) = ruleset.scope(Scope::AbstractUnixSocket) else { return Ok(()) };
+    // Beneath a domain that guards files, one that is silent about moving them may forbid it.
+    let ruleset = match isolation {
+        Isolation::Landlock => (ruleset.handle_access(AccessFs::Refer)?.create()?)
+            .add_rule(PathBeneath::new(fs::File::open("/")?, AccessFs::Refer))?,
+        _ => ruleset.create()?,
+    };
+    ruleset.restrict_self()?;
+    Ok(())
 }
 
 pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {

@@ -8,8 +8,10 @@ mod cgroup;
 mod child;
 mod exec;
 mod firewall;
+mod helper;
 mod isolation;
 mod landlock;
+mod modes;
 mod mounts;
 mod pinned;
 mod protocol;
@@ -42,6 +44,7 @@ pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
     firewall::Firewall,
+    helper::Helper,
     isolation::Isolation,
     pinned::Pinned,
     protocol::{Command, Ending},
@@ -62,6 +65,8 @@ pub struct Policy {
     pub readable: Vec<PathBuf>,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
+    /// Whether any of those is a folder that people use outside the sandbox.
+    pub writes_to_host: bool,
     /// Those of the two lists that a user has named.
     pub pinned: Vec<Pinned>,
     /// A folder that programs see as `/`, with only `readable` and `writable` of the host.
@@ -99,8 +104,14 @@ impl Policy {
     }
 
     fn has_firewall(&self) -> bool {
+        self.has_filter() && !self.has_own_network()
+    }
+
+    /// Whether the owner answers some of the programs' calls: those that could leave a setuid
+    /// file, and those that the firewall judges.
+    fn has_filter(&self) -> bool {
         self.isolation != Isolation::None
-            && !self.has_own_network()
+            && (self.writes_to_host || !self.has_own_network())
             && seccomp::is_available(self.isolation)
     }
 
@@ -180,19 +191,8 @@ impl Folder {
         entries.map(|entry| Ok(entry?.path())).collect()
     }
 
-    /// Restores permissions if it must, since a program may have removed its own.
     fn remove(&self) {
-        if fs::remove_dir_all(&self.0).is_ok() {
-            return;
-        }
-        let mut folders = vec![self.0.clone()];
-        while let Some(folder) = folders.pop() {
-            let _ = fs::set_permissions(&folder, fs::Permissions::from_mode(0o700));
-            let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-            let inner = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
-            folders.extend(inner.map(|entry| entry.path()));
-        }
-        let _ = fs::remove_dir_all(&self.0);
+        let _ = crate::remove_tree(&self.0);
     }
 }
 
@@ -218,7 +218,7 @@ impl Sandbox {
         let mut control = tokio::net::UnixStream::from_std(self.control.try_clone()?)?;
         readiness(protocol::read(&mut control).await?)?;
         self.furniture = self.folder.entries()?;
-        if policy.has_firewall() {
+        if policy.has_filter() {
             let has_spoken = || match protocol::is_silent(&self.control) {
                 true => Err(io::ErrorKind::WouldBlock.into()),
                 false => Ok(()),
@@ -244,7 +244,7 @@ impl Sandbox {
         let folder = Folder::create(policy)?;
         let view = View::new(policy, &folder);
         // The subreaper asks this too, and must find the answer ready.
-        policy.has_firewall();
+        policy.has_filter();
         let cgroup = policy.cgroups.as_ref().map(|it| it.create(policy)).transpose();
         let cgroup = cgroup.inspect_err(|_| folder.remove())?;
         let subreaper = subreaper::fork(policy, &folder, &view, cgroup.as_ref(), theirs)

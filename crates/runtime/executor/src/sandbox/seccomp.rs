@@ -1,9 +1,15 @@
-//! Has Linux pass a sandbox's calls about sockets to the sandbox's owner, which answers them in
-//! [`firewall`](super::firewall). Reading and writing a connected socket is not slowed.
+//! Has Linux pass a sandbox's calls about sockets and setuid files to the sandbox's owner, which
+//! answers them in [`firewall`](super::firewall) and [`modes`]. Reading and writing a connected
+//! socket is not slowed.
 
 use std::{
+    ffi::OsString,
     fs, io, mem,
-    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    os::{
+        fd::{AsRawFd, FromRawFd, OwnedFd},
+        unix::ffi::OsStringExt,
+    },
+    path::{Path, PathBuf},
     sync::OnceLock,
     thread,
 };
@@ -12,6 +18,7 @@ use anyhow::{Context, Result};
 use libc::{c_int, c_long};
 use rustix::{
     event::{PollFd, PollFlags, poll},
+    fs::{Mode, OFlags, ResolveFlags, open, openat2},
     io::Errno,
     process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
 };
@@ -20,13 +27,13 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account};
+use super::{Isolation, account, modes};
 
 /// Whether this host can have a sandbox's calls answered by its owner.
 pub(super) fn is_available(isolation: Isolation) -> bool {
     static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
     // A filter binds only the thread that installs it.
-    let try_filter = || rustix::thread::set_no_new_privs(true).is_ok() && install().is_ok();
+    let try_filter = || rustix::thread::set_no_new_privs(true).is_ok() && install(true).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
     // The owner needs the right to trace. It has every right over a user namespace of its own.
     let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
@@ -38,8 +45,8 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
 
 /// Filters the calling thread and all that it starts. Returns the descriptor on which their calls
 /// arrive. While that is open, no program can install a filter that answers in the owner's place.
-pub(super) fn install() -> Result<OwnedFd> {
-    let mut filter = filter()?;
+pub(super) fn install(has_firewall: bool) -> Result<OwnedFd> {
+    let mut filter = filter(has_firewall)?;
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr().cast() };
     let attempt = |more_flags: libc::c_ulong| {
         // Without the second flag, older versions of Linux slow every filtered program's loops.
@@ -57,7 +64,7 @@ pub(super) fn install() -> Result<OwnedFd> {
     listener.context("cannot install a seccomp filter")
 }
 
-fn filter() -> Result<BpfProgram> {
+fn filter(has_firewall: bool) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
     };
@@ -76,16 +83,34 @@ fn filter() -> Result<BpfProgram> {
         has_bit(1, 8)?,
         is_none_of(2, &[0, libc::IPPROTO_TCP])?,
     ];
-    let mut rules = vec![
+    let about_sockets = [
         (libc::SYS_socket, other_sockets),
         (libc::SYS_connect, vec![]),
         (libc::SYS_listen, vec![]),
         // These would connect a socket without `connect`.
-        (libc::SYS_io_uring_setup, vec![]),
         (libc::SYS_sendto, vec![has_bit(3, libc::MSG_FASTOPEN)?]),
         (libc::SYS_sendmsg, vec![has_bit(2, libc::MSG_FASTOPEN)?]),
         (libc::SYS_sendmmsg, vec![has_bit(3, libc::MSG_FASTOPEN)?]),
     ];
+    // These keep their arguments in memory, where a filter cannot judge them.
+    let mut rules = vec![(libc::SYS_io_uring_setup, vec![]), (libc::SYS_openat2, vec![])];
+    rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
+    let is_set =
+        |argument, bit: c_int| condition(argument, SeccompCmpOp::MaskedEq(bit as u64), bit);
+    for &(number, mode, flags) in modes::CALLS {
+        let mut cases = Vec::new();
+        for bit in modes::SET_ID_BITS {
+            let Some(flags) = flags else {
+                cases.push(has_bit(mode, bit)?);
+                continue;
+            };
+            // Otherwise `open` ignores its mode, which may be anything.
+            for creates in [libc::O_CREAT, libc::O_TMPFILE & !libc::O_DIRECTORY] {
+                cases.push(SeccompRule::new(vec![is_set(mode, bit)?, is_set(flags, creates)?])?);
+            }
+        }
+        rules.push((number, cases));
+    }
     if cfg!(target_arch = "x86_64") {
         // The x32 interface has the same calls under other numbers.
         const X32: c_long = 0x4000_0000;
@@ -152,6 +177,10 @@ impl<'a> Call<'a> {
 
     /// The caller's descriptor that is the call's first argument.
     pub(super) fn descriptor(&self) -> Result<Descriptor, Errno> {
+        self.descriptor_numbered(self.arguments[0] as c_int)
+    }
+
+    pub(super) fn descriptor_numbered(&self, number: c_int) -> Result<Descriptor, Errno> {
         let status = fs::read(format!("/proc/{}/status", self.thread.as_raw_nonzero()));
         let status = status.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::SRCH))?;
         let status = String::from_utf8_lossy(&status);
@@ -160,7 +189,44 @@ impl<'a> Call<'a> {
         let process = pidfd_open(process, PidfdFlags::empty())?;
         // Had the caller ended, its id might now be another process's.
         request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id })?;
-        Ok(Descriptor { process, number: self.arguments[0] as c_int })
+        Ok(Descriptor { process, number })
+    }
+
+    /// A handle on what the caller finds at `path`, starting from its descriptor `folder`.
+    pub(super) fn open(&self, folder: c_int, path: &Path, flags: OFlags) -> Result<OwnedFd, Errno> {
+        let own = PathBuf::from(format!("/proc/{}", self.thread.as_raw_nonzero()));
+        let handle = OFlags::PATH | OFlags::CLOEXEC;
+        let root = open(own.join("root"), handle, Mode::empty())?;
+        let start = match folder {
+            _ if path.is_absolute() => Ok(PathBuf::new()),
+            libc::AT_FDCWD => own.join("cwd").read_link(),
+            _ => own.join(format!("fd/{folder}")).read_link(),
+        };
+        let path = start.map_err(|_| Errno::NOENT)?.join(path);
+        // Had the caller ended, its id might now be another process's.
+        request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id })?;
+        let resolve =
+            || openat2(&root, &path, handle | flags, Mode::empty(), ResolveFlags::IN_ROOT);
+        // Linux gives up on a `..` if anything on the host is renamed or mounted meanwhile.
+        let mut attempts = std::iter::repeat_with(resolve).take(100);
+        attempts.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))
+    }
+
+    /// The path at this address of the caller's memory.
+    pub(super) fn path(&self, address: u64) -> Result<PathBuf, Errno> {
+        // No step crosses the end of a page, after which there may be no memory.
+        const STEP_BYTES: u64 = 256;
+        let mut path = Vec::new();
+        while path.len() < libc::PATH_MAX as usize {
+            let start = address.wrapping_add(path.len() as u64);
+            let mut step = vec![0; (STEP_BYTES - start % STEP_BYTES) as usize];
+            self.read(start, &mut step)?;
+            path.extend(step.iter().take_while(|&&byte| byte != 0));
+            if step.contains(&0) {
+                return Ok(OsString::from_vec(path).into());
+            }
+        }
+        Err(Errno::NAMETOOLONG)
     }
 
     /// Fills `bytes` from the caller's memory.

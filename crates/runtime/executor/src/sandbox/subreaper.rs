@@ -6,6 +6,7 @@
 //! child.
 
 use std::{
+    ffi::CStr,
     io::{self, Read, Write},
     mem,
     os::{
@@ -38,6 +39,7 @@ struct Subreaper {
     launcher: Launcher,
     /// Kept open for as long as any program runs: see [`seccomp::install`].
     calls: Option<OwnedFd>,
+    has_firewall: bool,
     meter: Meter,
     programs: Vec<Program>,
     excess: Option<Excess>,
@@ -113,7 +115,7 @@ fn serve(
     control: UnixStream,
     identity: account::Identity,
 ) {
-    let Ok(control) = detach_from_owner(control) else { return };
+    let Ok(control) = detach_from_owner(control, c"gridspan-reaper") else { return };
     match Subreaper::new(policy, folder, view, &control, identity) {
         Ok(mut subreaper) => {
             protocol::report(&control, &Ok::<(), String>(()));
@@ -128,10 +130,10 @@ fn serve(
 }
 
 /// Drops the owner's descriptors, signal handlers and process group.
-fn detach_from_owner(control: UnixStream) -> io::Result<UnixStream> {
+pub(super) fn detach_from_owner(control: UnixStream, name: &CStr) -> io::Result<UnixStream> {
     const CONTROL: i32 = 3;
     // SAFETY: this process has one thread, and never returns to the code that owns the descriptors
-    // which are closed here. The pointers are to a local set and to literals. After `forget`,
+    // which are closed here. The pointers are to a local set and to C strings. After `forget`,
     // nothing else owns `CONTROL`.
     unsafe {
         let mut all: libc::sigset_t = mem::zeroed();
@@ -140,7 +142,7 @@ fn detach_from_owner(control: UnixStream) -> io::Result<UnixStream> {
         for signal in 1..libc::SIGRTMAX() {
             libc::signal(signal, libc::SIG_DFL);
         }
-        libc::prctl(libc::PR_SET_NAME, c"gridspan-reaper".as_ptr());
+        libc::prctl(libc::PR_SET_NAME, name.as_ptr());
         libc::setpgid(0, 0);
         libc::dup2(control.as_raw_fd(), CONTROL);
         mem::forget(control);
@@ -184,7 +186,11 @@ impl Subreaper {
             start_loopback().context("cannot use a network namespace")?;
         }
         account::restrict(policy)?;
-        let calls = policy.has_firewall().then(seccomp::install).transpose()?;
+        let has_firewall = policy.has_firewall();
+        if has_firewall {
+            landlock::scope_abstract_sockets(policy.isolation)?;
+        }
+        let calls = policy.has_filter().then(|| seccomp::install(has_firewall)).transpose()?;
         process::set_child_subreaper(Some(process::getpid()))?;
         // SAFETY: all zeros is an empty signal set. The descriptor is new and has been checked, so
         // nothing else owns it.
@@ -201,6 +207,7 @@ impl Subreaper {
             child_signals,
             launcher,
             calls,
+            has_firewall,
             meter,
             programs: Vec::new(),
             excess: None,
@@ -243,7 +250,7 @@ impl Subreaper {
         else {
             return;
         };
-        if self.calls.is_some() {
+        if self.has_firewall {
             // The firewall lets no UDP through, so have the C library look names up over TCP.
             command.environment.entry("RES_OPTIONS".into()).or_insert("use-vc".into());
         }

@@ -3,14 +3,14 @@
 
 use std::{
     fs, io,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
     sync::OnceLock,
 };
 
-use rustix::fs::Access as Right;
+use rustix::fs::{Access as Right, FileType, Mode, OFlags, fstat, open};
 
-use super::{Folder, Isolation, Policy};
+use super::{Folder, Isolation, Policy, mounts::path_of};
 
 /// A sandbox with namespaces has its own of each, and finds nothing that the host keeps there.
 pub const TEMPORARY_FOLDERS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
@@ -119,7 +119,8 @@ impl View {
         for path in paths {
             let (mut found, mut links) = (PathBuf::new(), Vec::new());
             let path = std::path::absolute(path).unwrap_or_default();
-            if follow(&path, &mut found, &mut links, &|it| it.read_link()).is_ok() && found.exists()
+            if follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true).is_ok()
+                && found.exists()
             {
                 self.rules.extend(links.into_iter().map(|link| (link, Access::Link)));
                 self.rules.push((found, access));
@@ -167,15 +168,27 @@ impl View {
     /// not exist. Fails with `PermissionDenied` if it is hidden from them.
     pub fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
         let mut found = PathBuf::new();
-        follow(path, &mut found, &mut Vec::new(), &|it| self.on_host(it)?.read_link())?;
+        // What is hidden may be a link, from which `..` leads elsewhere than its name suggests.
+        let may_leave = |it: &Path| {
+            self.rule(it).1 != Access::Hidden
+                || self.rules.iter().any(|rule| rule.0.starts_with(it))
+        };
+        follow(path, &mut found, &mut Vec::new(), &|it| self.on_host(it)?.read_link(), &may_leave)?;
         self.on_host(&found)
     }
 
-    /// Also checks the file that was opened, since a program can change a link at any time.
+    /// Opens a regular file. It checks where a handle leads before it reads, since a program can
+    /// change a link at any time, and a pipe or a device would hold the owner for ever.
     pub fn open(&self, path: &Path) -> io::Result<fs::File> {
-        let file = fs::File::open(self.resolve(path)?)?;
-        let found = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-        if self.on_host(&found)? == found { Ok(file) } else { Err(hidden()) }
+        let handle = open(self.resolve(path)?, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let found = fs::read_link(path_of(&handle))?;
+        if self.on_host(&found)? != found {
+            return Err(hidden());
+        }
+        match FileType::from_raw_mode(fstat(&handle)?.st_mode) {
+            FileType::RegularFile => fs::File::open(path_of(&handle)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file")),
+        }
     }
 
     /// Whether programs may write at a path that [`Self::resolve`] has returned.
@@ -214,10 +227,12 @@ fn follow(
     found: &mut PathBuf,
     links: &mut Vec<PathBuf>,
     read_link: &dyn Fn(&Path) -> io::Result<PathBuf>,
+    may_leave: &dyn Fn(&Path) -> bool,
 ) -> io::Result<()> {
     for part in path.components() {
         match part {
             Component::CurDir => continue,
+            Component::ParentDir if !may_leave(found) => return Err(hidden()),
             Component::ParentDir => _ = found.pop(),
             part => found.push(part),
         }
@@ -227,7 +242,7 @@ fn follow(
                 return Err(io::Error::from_raw_os_error(libc::ELOOP));
             }
             found.pop();
-            follow(&target, found, links, read_link)?;
+            follow(&target, found, links, read_link, may_leave)?;
         }
     }
     Ok(())

@@ -24,7 +24,7 @@ use gridspan_model::{
 
 pub use self::{
     followed::Followed,
-    secrets::{CREDENTIALS, Secrets},
+    secrets::{CREDENTIALS, Secrets, find_secret, is_secret},
 };
 use crate::exports::{self, by_handle};
 

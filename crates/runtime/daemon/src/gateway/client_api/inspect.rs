@@ -46,13 +46,25 @@ pub async fn for_user(
 ) -> Result<Inspected, ApiError> {
     let place = format!("{}:{}", what.site, what.pattern.display());
     let site = what.site;
-    let inspected = anywhere(context, what).await?;
-    if !inspected.rules.admits(user.user(), site) {
+    let plain =
+        Inspection { split: Split::File, hashes_chunks: false, hashes_tiles: None, ..what.clone() };
+    let reads_files =
+        what.split != Split::File || what.hashes_chunks || what.hashes_tiles.is_some();
+    let inspected = anywhere(context, what).await;
+    let is_admitted = match &inspected {
+        Ok(inspected) => inspected.rules.admits(user.user(), site),
+        // Why a file cannot be divided tells of its contents, such as the values in its headers.
+        Err(ApiError::Invalid(_)) if reads_files => {
+            anywhere(context, plain).await?.rules.admits(user.user(), site)
+        }
+        Err(_) => return inspected,
+    };
+    if !is_admitted {
         let why =
             format!("{place}: its export does not let {} read it; ask its owner", user.user());
         return Err(ApiError::Forbidden(why));
     }
-    Ok(inspected)
+    inspected
 }
 
 async fn anywhere(context: &Context, what: Inspection) -> Result<Inspected, ApiError> {
