@@ -127,6 +127,8 @@ pub enum Call {
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,
+    /// Asks another gateway of the site which of these files the user has sent to it.
+    SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -281,7 +283,7 @@ impl Call {
             }
             (Self::Program(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
-            (Self::ForgetHost(_), Gateway, Gateway) => is_same_site,
+            (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,
             (Self::Holdings { host: Some(_), .. }, Node, Gateway | Node) => is_same_site,
             (Self::Holdings { host: None, .. }, Gateway, Gateway) => true,

@@ -76,6 +76,9 @@ pub enum Request {
     RemoveJob(String, JobId),
     /// Renews the leases of files that were uploaded for a job which is still being prepared.
     KeepUploads(Vec<Blob>),
+    /// Whether the user may name these files in a job without having sent them. Answered with
+    /// `Confirmed`, unless one belongs to another user's job and to none of this user's.
+    MayName(Vec<Digest>),
 }
 
 /// What an operator asks about all users' jobs.

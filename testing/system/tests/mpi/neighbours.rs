@@ -5,7 +5,7 @@ use crate::{SOURCES, User};
 /// Every chunk that takes two nodes shares one with any other job.
 const TWO_NODES: &str = r#"
 site = [
-  { name = "north", nodes = 2, cores = 2, replicas = 1 },
+  { name = "north", nodes = 2, slots = 2, replicas = 1 },
   { name = "east",  nodes = 0, replicas = 1 },
   { name = "west",  nodes = 0, replicas = 1 },
 ]

@@ -91,6 +91,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
         (Call::Carry { job, file: FileId(0) }, "g>g"),
         (Call::Upload { job, partial, from: "127.0.0.1:1".parse().unwrap(), to: user }, "g>g"),
+        (Call::SentBy(user.user(), Vec::new()), "g>g"),
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),
         (Call::FileDigest { job, file: FileId(0) }, "*g>g"),

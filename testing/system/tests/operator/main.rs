@@ -13,6 +13,7 @@ mod queue;
 mod services;
 mod setup;
 mod sovereignty;
+mod users;
 mod world;
 
 const BINARY: &str = env!("GRIDSPAN_PROGRAM");

@@ -119,6 +119,23 @@ fn a_job_that_is_running_stops_when_its_user_loses_the_right() {
 }
 
 #[test]
+fn a_kernel_does_not_see_an_export_within_one_that_is_closed_to_its_user() {
+    let outer = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let inner = outer.path().join("raw");
+    fs::create_dir(&inner).unwrap();
+    fs::write(inner.join("shots"), "shots").unwrap();
+    fs::write(outer.path().join("gridspan-export.toml"), "users = ['user']").unwrap();
+    let world = World::with(THREE_SITES, |options| {
+        options.exports = vec![outer.path().into(), inner.clone()]
+    });
+    let shots = inner.join("shots").display().to_string();
+    let peek =
+        format!("gridspan run --tasks 1 --sites north --reduce concat -o out -- cat {shots}");
+    expect(&world.as_bob("east", &peek), 1, "cat: ");
+    expect(&world.lab.attempt("east", &peek), 0, "Done");
+}
+
+#[test]
 fn a_user_who_may_not_read_a_file_is_not_told_why_it_cannot_be_divided() {
     let world = World::with_survey(THREE_SITES, "users = ['user']");
     let job = "gridspan run -i north:survey --split su:gx --reduce concat -o out -- cat";

@@ -4,6 +4,7 @@
 mod interface;
 mod membership;
 mod operations;
+mod ownership;
 mod requests;
 mod responses;
 mod retry;

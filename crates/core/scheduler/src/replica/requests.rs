@@ -14,6 +14,7 @@ use gridspan_model::{
 use super::{
     Effect, Environment, Replica, Ticket,
     operations::{self, Next},
+    ownership::may_name,
     responses::LeaderView,
     retry::difference,
     room::{require_room, require_two_sites},
@@ -237,6 +238,9 @@ impl Pass<'_> {
             Request::KeepUploads(blobs) => {
                 self.renewals.extend(blobs.iter().take(MOST_KEPT_UPLOADS));
                 return Step::End(Response::Confirmed);
+            }
+            Request::MayName(files) => {
+                return Step::End(may_name(self.catalog(), open.user, files));
             }
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
             Request::Submit(spec) => return self.submit(open, spec, Command::Submit(spec.clone())),

@@ -13,7 +13,7 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use rand::seq::IteratorRandom;
 use tokio::io::AsyncWrite;
 
-use super::Context;
+use super::{Context, client_api::ownership};
 use crate::{backoff::Backoff, transfer::within};
 
 /// The timeout for a frozen scheduler that nobody replaces. A commit takes a few round trips.
@@ -41,6 +41,10 @@ pub async fn serve(
     {
         let spec = Arc::make_mut(spec);
         (spec.owner, spec.parent) = (user, parent);
+        let checking = ownership::refusal(context, user, &spec.work);
+        if let Some(refusal) = heartbeat::during(client, checking).await? {
+            return wire::write(client, &Some(Ok::<_, ApiError>(&refusal))).await;
+        }
     }
     let repeats = matches!(request, Request::Wait(_));
     let (mut response, mut exchange) =

@@ -56,6 +56,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             heard
         }
         Call::ForgetHost(host) => calls::reply(stream, &hosts::forget(&context, &host).await).await,
+        Call::SentBy(user, files) => {
+            calls::reply(stream, &context.uploads.sent_by(user, &files)).await
+        }
         Call::Operate(operation) => {
             let response = relay::ask(&context, me, Request::Operate(operation)).await;
             calls::reply(stream, &response).await

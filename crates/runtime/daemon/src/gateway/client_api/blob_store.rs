@@ -27,6 +27,7 @@ use crate::{
 /// no room.
 pub async fn upload(
     context: &Context,
+    user: Peer,
     blob: Blob,
     client: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
@@ -35,7 +36,10 @@ pub async fn upload(
     let Ok(_room) = room else { return Ok(()) };
     let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
     transfer::receive_bytes(client, &mut spool.as_file(), blob.bytes, INTER_SITE_STALL).await?;
-    heartbeat::answer(client, save(context, blob, &spool)).await
+    let saving = async {
+        save(context, blob, &spool).await.map(|()| context.uploads.record(user.user(), blob.digest))
+    };
+    heartbeat::answer(client, saving).await
 }
 
 fn find_room(context: &Context, bytes: u64) -> Result<Reservation, ApiError> {

@@ -5,6 +5,7 @@ mod inspect;
 mod listing_merge;
 mod mpi;
 mod one_chunk;
+pub mod ownership;
 
 mod unfinished;
 mod unseen;
@@ -44,7 +45,7 @@ pub async fn serve(
         ApiRequest::Stage { survey, needs } => {
             super::cache::stage(context, user, survey, needs, stream).await
         }
-        ApiRequest::Upload(blob) => blob_store::upload(context, blob, stream).await,
+        ApiRequest::Upload(blob) => blob_store::upload(context, user, blob, stream).await,
         ApiRequest::Download { job, offset } => {
             blob_store::download(context, user, job, offset, stream).await
         }

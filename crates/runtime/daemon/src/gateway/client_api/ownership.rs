@@ -1,0 +1,96 @@
+//! Keeps a user from naming another's file in a job. The replicas know files only by their digests,
+//! and a digest is no secret: `run` prints it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Mutex,
+};
+
+use futures::future::join_all;
+use gridspan_model::{Digest, Peer, Priority, User, job::Work};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    request::{Request, Response},
+};
+use gridspan_transport::{heartbeat, wire};
+
+use super::{Context, relay};
+use crate::transfer::within;
+
+/// Several times the files that one job may have.
+const REMEMBERED_UPLOADS: usize = 4096;
+
+/// The latest files of which each user has sent this gateway every byte.
+#[derive(Default)]
+pub struct Uploads(Mutex<BTreeMap<User, VecDeque<Digest>>>);
+
+impl Uploads {
+    pub fn record(&self, user: User, file: Digest) {
+        let mut all = self.0.lock().unwrap();
+        let own = all.entry(user).or_default();
+        own.retain(|known| *known != file);
+        own.push_front(file);
+        own.truncate(REMEMBERED_UPLOADS);
+    }
+
+    /// Those of the files that the user has sent.
+    pub fn sent_by(&self, user: User, files: &[Digest]) -> Vec<Digest> {
+        let all = self.0.lock().unwrap();
+        let is_sent = |file: &&Digest| all.get(&user).is_some_and(|own| own.contains(file));
+        files.iter().filter(is_sent).copied().collect()
+    }
+}
+
+/// The answer to a submission that may not go on. Most jobs name only what has just been sent
+/// through this gateway, and then nobody is asked.
+pub async fn refusal(context: &Context, user: Peer, work: &Work) -> Option<Response> {
+    let mut unproven = Vec::from_iter(work.uploads().into_iter().map(|blob| blob.digest));
+    let sent = context.uploads.sent_by(user.user(), &unproven);
+    unproven.retain(|file| !sent.contains(file));
+    let first = ask_scheduler(context, user, &unproven).await?;
+    if !matches!(first, Response::Rejected(_)) {
+        return Some(first);
+    }
+    let call = &Call::SentBy(user.user(), unproven.clone());
+    let ask_partner = async |gateway| {
+        let mut stream =
+            context.call(Machine::Gateway(gateway), Priority::Interactive, call).await?;
+        wire::read::<Vec<Digest>>(&mut stream).await
+    };
+    let asking =
+        context.partners().into_iter().map(|it| within(heartbeat::SILENCE, ask_partner(it)));
+    let sent = Vec::from_iter(join_all(asking).await.into_iter().flatten().flatten());
+    unproven.retain(|file| !sent.contains(file));
+    match ask_scheduler(context, user, &unproven).await? {
+        // The gateway that took the file may only be out of reach.
+        Response::Rejected(why) => Some(Response::Unavailable { leader: None, why }),
+        other => Some(other),
+    }
+}
+
+/// `None` if the user may name these files.
+async fn ask_scheduler(context: &Context, user: Peer, files: &[Digest]) -> Option<Response> {
+    if files.is_empty() {
+        return None;
+    }
+    let ask = |request| relay::ask(context, user, request);
+    let mut answer = ask(Request::MayName(files.into())).await;
+    if matches!(answer, Response::Unknown)
+        && matches!(ask(Request::Confirm).await, Response::Confirmed)
+    {
+        answer = ask(Request::MayName(files.into())).await;
+        // A scheduler that answers all else, and hangs up on this, is of a build that lacks it.
+        if matches!(answer, Response::Unknown)
+            && matches!(ask(Request::Confirm).await, Response::Confirmed)
+        {
+            return None;
+        }
+    }
+    match answer {
+        Response::Confirmed => None,
+        Response::Unknown => {
+            Some(Response::Unavailable { leader: None, why: "the scheduler did not answer".into() })
+        }
+        other => Some(other),
+    }
+}
