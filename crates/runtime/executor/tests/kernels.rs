@@ -383,10 +383,13 @@ fn the_owner_reads_for_a_program_nothing_that_the_program_could_not() {
 async fn folders_are_removed_however_deeply_a_kernel_has_nested_them() {
     let script =
         "for it in ~ $XDG_CACHE_HOME; do mkdir -p $it; cd $it; /usr/bin/python3 -c 'import os
-for _ in range(25000): os.mkdir(\"d\"); os.chdir(\"d\"); os.chmod(\"..\", 0o100)'; done";
-    let folder = folder();
-    output(&runner(folder.path(), script, |_| {}), 0).await.unwrap();
-    until(|| fs::read_dir(folder.path().join("data/scratch")).unwrap().count() == 0).await;
+for _ in range(25000): os.mkdir(\"d\"); os.chdir(\"d\")'; chmod 0 d/d; done";
+    // In memory, since a busy disk takes long over so many folders.
+    let (folder, scratch) = (folder(), TempDir::new_in("/dev/shm").unwrap());
+    output(&runner(folder.path(), script, |it| it.scratch = scratch.path().into()), 0)
+        .await
+        .unwrap();
+    until(|| fs::read_dir(scratch.path()).unwrap().count() == 0).await;
 }
 
 #[tokio::test]

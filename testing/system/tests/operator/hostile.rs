@@ -175,7 +175,7 @@ fn no_key_that_setting_up_writes_reaches_a_job() {
         "GRIDSPAN_HOME=eve timeout 120 sh -c \
          'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'",
     );
-    let (ranks, job) = ("mpirun -n 1 --mpi mpich", "run --tasks 1 --reduce concat -o /dev/stdout");
+    let (ranks, job) = ("mpirun -n 1 --mpi mpich", "run --tasks 1 --reduce concat -o ~/out");
     for key in [".ssh/id", "copy/root/root-key.pem", "copy/secrets/a.secret", "copy/eve/key.pem"] {
         for command in [
             format!("{ranks} --no-shared-folder cat ../work/{key}"),
@@ -191,7 +191,7 @@ fn no_key_that_setting_up_writes_reaches_a_job() {
                 mkdir -p copy/root; cp spoilt copy/root/root-key.pem; true";
     for command in [
         format!("{ranks} --no-shared-folder sh -c '{show}'"),
-        format!("{job} -b all=. -- sh -c 'cd {{all}}; {show}'"),
+        format!("{job} -b all=. -- sh -c 'cd {{all}}; {show}'; cat ~/out"),
     ] {
         let said = said(&eve("work", &command));
         let has_key = said.contains("PRIVATE KEY") || said.contains("gridspan1-");
