@@ -105,9 +105,13 @@ fn a_node_keeps_no_files_of_pmix_that_its_death_would_leave_behind() {
     let parent = |process: &i32| {
         read(process, "status")?.lines().find_map(|it| it.strip_prefix("PPid:\t"))?.parse().ok()
     };
-    let ancestors = successors(parent(&job.processes("GRIDSPAN_RANK=0")[0]), parent);
-    let node = ancestors.flat_map(|it| read(&it, "maps")).find(|maps| maps.contains("libpmix"));
-    assert!(!node.unwrap().contains("/pmix_dstor"));
+    let has_pmix = |process: &i32| read(process, "maps").is_some_and(|it| it.contains("libpmix"));
+    let mut ancestors = successors(parent(&job.processes("GRIDSPAN_RANK=0")[0]), parent);
+    let node = ancestors.find(has_pmix).unwrap();
+    let all = procfs::process::all_processes().unwrap().flatten().map(|it| it.pid);
+    let family = Vec::from_iter(all.filter(|it| *it == node || parent(it) == Some(node)));
+    assert!(family.iter().any(|it| read(it, "comm").is_some_and(|it| it == "gridspan-helper\n")));
+    assert!(!family.iter().flat_map(|it| read(it, "maps")).any(|it| it.contains("/pmix_dstor")));
 }
 
 #[test]

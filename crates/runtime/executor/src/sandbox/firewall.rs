@@ -327,7 +327,9 @@ fn address_of(socket: &OwnedFd, address: &SocketAddrAny) -> Option<Address> {
 }
 
 fn abstract_name(address: &SocketAddrAny) -> Option<Vec<u8>> {
-    Some(SocketAddrUnix::try_from(address.clone()).ok()?.abstract_name()?.into())
+    // A socket that is not bound seems to have an empty name.
+    let address = SocketAddrUnix::try_from(address.clone()).ok()?;
+    address.abstract_name().filter(|name| !name.is_empty()).map(Vec::from)
 }
 
 /// Makes any socket but a Unix or TCP stream.
