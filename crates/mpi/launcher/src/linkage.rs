@@ -2,7 +2,7 @@
 
 use std::{
     env, fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -48,8 +48,9 @@ impl Linkage {
     /// `None` for a program that uses no MPI, on a machine that has none. The program's loader is
     /// run, and that is the user's code too: it gets a rank's sandbox, folder and environment.
     /// `program` is where this process can read the template's program, and `readable` gives that
-    /// place for a library. `own` is the MPI of the environment that the program is in.
-    pub async fn of<F: Future<Output = PathBuf>>(
+    /// place for a library, if ranks can see it.
+    /// `own` is the MPI of the environment that the program is in.
+    pub async fn of<F: Future<Output = Option<PathBuf>>>(
         program: &Path,
         own: Option<(Abi, PathBuf)>,
         asked: Option<Abi>,
@@ -98,14 +99,15 @@ impl Linkage {
     }
 }
 
-async fn linked_mpi<F: Future<Output = PathBuf>>(
+async fn linked_mpi<F: Future<Output = Option<PathBuf>>>(
     program: &Path,
     sandbox: &Sandbox,
     template: &Command,
     readable: impl Fn(PathBuf) -> F,
 ) -> Result<Option<(Abi, PathBuf)>> {
-    Linkage::refuse_static(program)?;
-    if interpreter(program).is_none() {
+    if !off_thread(program, |it| Linkage::refuse_static(it).map(|()| interpreter(it).is_some()))
+        .await??
+    {
         return Ok(None);
     }
     let libraries = loaded_by(program, template.program.as_ref(), sandbox, template).await?;
@@ -114,7 +116,9 @@ async fn linked_mpi<F: Future<Output = PathBuf>>(
         return Ok(mpi);
     }
     for (name, path) in libraries {
-        if !open(&readable(path).await).is_some_and(|mut elf| defines_mpi(&mut elf)) {
+        // The loader is the user's, and may list anything.
+        let Some(path) = readable(path).await else { continue };
+        if !off_thread(&path, |it| open(it).is_some_and(|mut elf| defines_mpi(&mut elf))).await? {
             continue;
         }
         let known = Vec::from_iter(Abi::libraries().map(|(abi, name)| format!("{name} of {abi}")))
@@ -134,7 +138,7 @@ async fn loaded_by(
     sandbox: &Sandbox,
     template: &Command,
 ) -> Result<Vec<Library>> {
-    let program = interpreter(program).context("there is no dynamic loader")?;
+    let program = off_thread(program, interpreter).await?.context("there is no dynamic loader")?;
     let arguments = vec![program.clone().into(), "--list".into(), object.into()];
     let command = Command { program: program.into(), arguments, ..template.clone() };
     let (output, to_output) = plain_pipe()?;
@@ -171,8 +175,17 @@ fn find_preload(abi: Abi) -> Result<PathBuf> {
     })
 }
 
+/// A user's file may be large or slow, and the node has other users' work to do meanwhile.
+async fn off_thread<T: Send + 'static>(path: &Path, read: fn(&Path) -> T) -> Result<T> {
+    let path = path.to_owned();
+    Ok(tokio::task::spawn_blocking(move || read(&path)).await?)
+}
+
+/// It does not wait for a pipe's writer.
 fn open(path: &Path) -> Option<Elf> {
-    Elf::open_stream(fs::File::open(path).ok()?).ok()
+    let file = fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).ok()?;
+    file.metadata().ok().filter(fs::Metadata::is_file)?;
+    Elf::open_stream(file).ok()
 }
 
 fn interpreter(program: &Path) -> Option<PathBuf> {

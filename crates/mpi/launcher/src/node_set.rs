@@ -10,7 +10,7 @@ use std::{
     fs::File,
     io::{self, Seek, SeekFrom},
     net::{Ipv4Addr, SocketAddrV4},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -186,7 +186,8 @@ impl Member<'_> {
         let own = gridspan_rank::libraries::library_of_environment(&program, None);
         // The loader does not search the `PATH`.
         let command = Command { program: program.clone().into(), ..command.clone() };
-        Linkage::of(&program, own, None, sandbox, &command, std::future::ready).await
+        let readable = |path: PathBuf| std::future::ready(sandbox.view().resolve(&path).ok());
+        Linkage::of(&program, own, None, sandbox, &command, readable).await
     }
 }
 

@@ -430,6 +430,15 @@ async fn a_kernel_that_exceeds_a_limit_is_told_which() {
         ("for i in $(seq 30); do sleep 600 & done; wait", "20 processes and threads"),
         ("for i in $(seq 30); do sleep 600 & done; exit 2", "20 processes and threads"),
         ("for i in 1 2 3; do head -c 600K /dev/zero > $i; done; sleep 600", "1 MB of scratch"),
+        (
+            "mkdir -m 300 d; for i in 1 2 3; do head -c 600K /dev/zero > d/$i; done",
+            "1 MB of scratch",
+        ),
+        (
+            "for i in $(seq 20); do mkdir $(printf %0250d 0); cd -P 0*; done; \
+             for i in 1 2 3; do head -c 600K /dev/zero > $i; done",
+            "1 MB of scratch",
+        ),
         ("head -c 2M /dev/zero > file; true", "1 MB of scratch"),
         ("trap '' XFSZ; head -c 2M /dev/zero; true", "1 MB of scratch"),
     ];

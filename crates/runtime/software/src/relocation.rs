@@ -2,6 +2,7 @@
 //! writes the new path in its place.
 
 use std::{
+    collections::HashMap,
     fs, io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -18,6 +19,11 @@ const LIST: &str = ".gridspan-relocations";
 
 /// No script is longer, and a large program need not be read to learn that it is none.
 const MAX_SCRIPT_BYTES: u64 = 1 << 20;
+
+/// The list is a user's, and the node carries it out in its own memory. A real environment names a
+/// file once or twice, and all its files together grow by a few megabytes.
+const MAX_REWRITES_OF_A_FILE: u8 = 8;
+const MAX_GROWTH_BYTES: usize = 256 << 20;
 
 /// A file that holds a path which stands for the software's own.
 #[derive(Serialize, Deserialize)]
@@ -95,10 +101,26 @@ pub fn apply(folder: &Path) -> io::Result<()> {
         |name: &Path| folder.join(name).canonicalize().ok().filter(|it| it.starts_with(&folder));
     let Some(list) = inside(LIST.as_ref()) else { return Ok(()) };
     let list: Vec<Relocation> = postcard::from_bytes(&fs::read(list)?).map_err(io::Error::other)?;
+    let (mut rewrites, mut room_bytes) = (HashMap::new(), MAX_GROWTH_BYTES);
+    let new_path = folder.as_os_str().as_bytes();
     for relocation in list.iter().filter(|it| !it.prefix.is_empty()) {
         let Some(path) = inside(&relocation.file) else { continue };
         let modified = path.metadata()?.modified()?;
-        fs::write(&path, relocation.rewrite(&fs::read(&path)?, folder.as_os_str().as_bytes())?)?;
+        let (bytes, count) = (fs::read(&path)?, rewrites.entry(path.clone()).or_insert(0));
+        *count += 1;
+        // A place takes memory even if the new path is no longer than the old.
+        let each_bytes =
+            new_path.len().saturating_sub(relocation.prefix.len()).max(size_of::<usize>());
+        let growth_bytes =
+            memmem::find_iter(&bytes, &relocation.prefix).count().saturating_mul(each_bytes);
+        if *count > MAX_REWRITES_OF_A_FILE || growth_bytes > room_bytes {
+            let file = relocation.file.display();
+            return Err(io::Error::other(format!(
+                "its own path is to be put into {file} too often"
+            )));
+        }
+        room_bytes -= growth_bytes;
+        fs::write(&path, relocation.rewrite(&bytes, new_path)?)?;
         // Bytecode that holds the old path must not pass for this module's.
         if path.extension().is_none_or(|it| it != "py") {
             fs::File::open(&path)?.set_modified(modified)?;
@@ -136,6 +158,26 @@ impl Relocation {
         }
         new.extend(&bytes[done..]);
         new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_would_make_a_file_grow_without_bound_is_refused() {
+        let is_carried_out = |text: &str, lines: usize| {
+            let folder = tempfile::tempdir().unwrap();
+            let line = || Relocation { file: "note".into(), prefix: "/".into(), is_binary: false };
+            let list = Vec::from_iter(std::iter::repeat_with(line).take(lines));
+            fs::write(folder.path().join(LIST), postcard::to_stdvec(&list).unwrap()).unwrap();
+            fs::write(folder.path().join("note"), text).unwrap();
+            apply(folder.path()).is_ok()
+        };
+        assert!(is_carried_out("/", 2));
+        assert!(!is_carried_out("/", 60));
+        assert!(!is_carried_out(&"/".repeat(MAX_GROWTH_BYTES / 8 + 1), 1));
     }
 }
 

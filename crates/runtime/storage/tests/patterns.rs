@@ -112,3 +112,16 @@ fn a_glob_that_could_match_in_a_closed_folder_is_refused() {
     }
     assert_eq!([beside.unwrap(), plain.unwrap()], ["in/a/day/shot", ""]);
 }
+
+#[test]
+fn a_glob_that_leads_through_the_same_folders_in_countless_ways_is_refused() {
+    let export = tempfile::tempdir().unwrap();
+    for line in 0..100 {
+        std::fs::create_dir(export.path().join(line.to_string())).unwrap();
+    }
+    std::fs::write(export.path().join("shots"), "").unwrap();
+    let source = FileSource { site: "a".parse().unwrap(), exports: vec![export.path().into()] };
+    let find = |levels| source.find(&export.path().join("*/../".repeat(levels) + "shots"));
+    assert_eq!(find(1).unwrap().len(), 100);
+    assert!(find(3).is_err_and(|why| why.contains("the same folders too often")));
+}

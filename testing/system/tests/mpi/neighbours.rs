@@ -63,3 +63,15 @@ fn a_job_reaches_neither_the_socket_nor_the_pmix_server_of_another() {
         2
     );
 }
+
+#[test]
+fn a_node_does_not_wait_for_a_pipe_that_a_programs_loader_lists_as_a_library() {
+    let user = User::on(TWO_NODES, "north");
+    user.run(
+        r#"printf '#!/bin/sh\nmkfifo $TMPDIR/lib; echo "libx.so => $TMPDIR/lib (0x0)"' >loader
+           chmod +x loader; echo 'int main(void) {}' | cc -xc - -o piped -Wl,--dynamic-linker=./loader"#,
+    );
+    // Linux takes no script for a loader, so the job fails once the node tries to start it.
+    user.fails("-n 2 -N 1 --no-shared-folder ./piped", 1, "could not be started");
+    assert_eq!(user.mpirun("-n 2 -N 1 echo ok"), ["ok", "ok"]);
+}

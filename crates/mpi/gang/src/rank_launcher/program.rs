@@ -82,9 +82,12 @@ impl RankLauncher {
     }
 
     /// Where this process can read a library that the ranks have at this path.
-    pub(super) async fn readable(&self, path: PathBuf) -> PathBuf {
+    pub(super) async fn readable(&self, path: PathBuf) -> Option<PathBuf> {
         let copy = self.copy_if_shared(&path, &self.scratch.copies()).await;
-        copy.ok().flatten().and_then(|it| it.keep().ok()).unwrap_or(path)
+        copy.ok()
+            .flatten()
+            .and_then(|it| it.keep().ok())
+            .or_else(|| self.view().ok()?.resolve(&path).ok())
     }
 
     /// A copy in this folder of the node's, if the file is in the shared folder.

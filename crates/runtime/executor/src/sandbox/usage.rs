@@ -1,16 +1,22 @@
 //! Measures, from the subreaper, what a sandbox's programs use.
 
 use std::{
+    collections::BTreeMap,
+    ffi::OsString,
     fmt, fs,
-    os::unix::fs::MetadataExt,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use rustix::process::{Pid, getpid};
+use rustix::{
+    fs::{Mode, OFlags, chmod, fstat, open, openat},
+    io::Errno,
+    process::{Pid, getpid},
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Folder, Isolation, Limits, Policy, shared_memory};
+use super::{Folder, Isolation, Limits, Policy, mounts::path_of, shared_memory};
 
 /// A program can touch a few hundred megabytes in this time.
 const MEMORY_EVERY: Duration = Duration::from_millis(50);
@@ -156,16 +162,9 @@ impl Meter {
     fn scratch_excess(&self, processes: &[Pid]) -> Option<Excess> {
         let limit_bytes = self.limits.scratch_bytes?;
         let device = self.scratch[0].metadata().ok()?.dev();
-        let mut files = std::collections::BTreeMap::new();
-        let mut folders = self.scratch.clone();
-        while let Some(folder) = folders.pop() {
-            for entry in entries(&folder) {
-                let Ok(about) = entry.metadata() else { continue };
-                if about.dev() == device && !is_mount(&entry.path()) {
-                    files.insert(about.ino(), about.blocks());
-                    folders.extend(about.is_dir().then(|| entry.path()));
-                }
-            }
+        let mut files = BTreeMap::new();
+        if !self.scratch.iter().all(|it| count_blocks(it, device, &mut files)) {
+            return Some(Excess::Scratch { limit_bytes });
         }
         // Files that have no name. The first descriptor is the chunk, which is not the program's.
         for id in processes {
@@ -176,6 +175,63 @@ impl Meter {
             files.extend(nameless.map(|about| (about.ino(), about.blocks())));
         }
         (files.values().sum::<u64>() * 512 > limit_bytes).then_some(Excess::Scratch { limit_bytes })
+    }
+}
+
+/// A folder that is being measured, with the folders in it that are still to be.
+struct Visit {
+    handle: OwnedFd,
+    inner: Vec<OsString>,
+    /// Its mode, if a program had closed it to its own account, which is the subreaper's too.
+    closed_mode: Option<Mode>,
+}
+
+impl Visit {
+    fn begin(handle: OwnedFd, device: u64, files: &mut BTreeMap<u64, u64>) -> Result<Self, Errno> {
+        let (path, listable) = (path_of(&handle), Mode::RUSR | Mode::XUSR);
+        let mode = Mode::from_bits_truncate(fstat(&handle)?.st_mode);
+        let was_closed = !mode.contains(listable) && chmod(&path, mode | listable).is_ok();
+        let mut visit = Self { handle, inner: Vec::new(), closed_mode: was_closed.then_some(mode) };
+        let listing =
+            fs::read_dir(path).map_err(|it| Errno::from_io_error(&it).unwrap_or(Errno::IO));
+        for entry in listing?.flatten() {
+            let Ok(about) = entry.metadata() else { continue };
+            if about.dev() == device && !is_mount(&entry.path()) {
+                files.insert(about.ino(), about.blocks());
+                visit.inner.extend(about.is_dir().then(|| entry.file_name()));
+            }
+        }
+        Ok(visit)
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        if let Some(mode) = self.closed_mode {
+            let _ = chmod(path_of(&self.handle), mode);
+        }
+    }
+}
+
+/// Notes the blocks of each inode in a folder. It goes by descriptors, since no path reaches what is
+/// nested very deeply. Returns false if something is nested so deeply that they run out.
+fn count_blocks(top: &Path, device: u64, files: &mut BTreeMap<u64, u64>) -> bool {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let (mut visits, mut next) = (Vec::new(), open(top, flags, Mode::empty()));
+    loop {
+        match next.and_then(|handle| Visit::begin(handle, device, files)) {
+            Err(Errno::MFILE) => return false,
+            visit => visits.extend(visit),
+        }
+        next = loop {
+            let Some(visit) = visits.last_mut() else { return true };
+            match visit.inner.pop() {
+                Some(name) => {
+                    break openat(&visit.handle, name, flags | OFlags::NOFOLLOW, Mode::empty());
+                }
+                None => _ = visits.pop(),
+            }
+        };
     }
 }
 

@@ -4,7 +4,7 @@
 //! that is not UTF-8, and under `**` finds a file again at each turn of a loop of links.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     fs::{self, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -16,6 +16,13 @@ use glob::{MatchOptions, Pattern};
 /// The most files that one glob may match. A host and a gateway each need about 200 bytes a file
 /// while they list them.
 const MAX_FILES: usize = 4_000_000;
+
+/// The most entries that a search may look at in folders where it has been before, with the same
+/// part of the pattern. Links and `..` can lead it through a few folders in countless ways.
+const MAX_REPEATED_ENTRIES: usize = 200_000;
+
+/// Bounds the memory in which a search notes where it has been.
+const MAX_FOLDERS: usize = 4_000_000;
 
 const ANY_DEPTH: &str = "**";
 
@@ -83,6 +90,9 @@ pub struct Walk {
     /// The device and inode of each folder that the present `**` is inside.
     inside: Vec<(u64, u64)>,
     is_glob: bool,
+    /// Each folder that has been listed, by device and inode, with how many parts were then left.
+    listed: HashSet<(u64, u64, usize)>,
+    repeated_entries: usize,
 }
 
 impl Walk {
@@ -101,12 +111,14 @@ impl Walk {
             (Some(folder), [part, ..]) if part.as_str() == ANY_DEPTH => {
                 self.descend(path, &folder, parts)
             }
-            (Some(_), [part, rest @ ..]) if is_glob(part.as_str().as_ref()) => {
+            (Some(folder), [part, rest @ ..]) if is_glob(part.as_str().as_ref()) => {
                 let is_match = |name: &str| part.matches_with(name, AS_A_SHELL);
-                entries(path, is_match)?.iter().try_for_each(|(entry, is_file)| match rest {
-                    [] if *is_file => self.add(entry),
-                    _ => self.follow(entry, rest),
-                })
+                self.entries(path, &folder, parts, is_match)?.iter().try_for_each(
+                    |(entry, is_file)| match rest {
+                        [] if *is_file => self.add(entry),
+                        _ => self.follow(entry, rest),
+                    },
+                )
             }
             (Some(_), [part, rest @ ..]) => {
                 let path = path.join(part.as_str());
@@ -125,7 +137,7 @@ impl Walk {
         self.follow(path, &parts[1..])?;
         self.inside = above;
         self.inside.push(identity);
-        let below = entries(path, |name| !name.starts_with('.'))?;
+        let below = self.entries(path, folder, parts, |name| !name.starts_with('.'))?;
         below.iter().try_for_each(|(entry, _)| self.follow(entry, parts))?;
         self.inside.pop();
         Ok(())
@@ -158,18 +170,35 @@ impl Walk {
             Err(error) => Err(at(path, error)),
         }
     }
-}
 
-/// Each with whether it is a regular file, which a folder usually knows without being asked again.
-fn entries(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<(PathBuf, bool)>> {
-    let mut wanted = Vec::new();
-    for entry in fs::read_dir(folder).map_err(|error| at(folder, error))? {
-        let entry = entry.map_err(|error| at(folder, error))?;
-        if is_wanted(&entry.file_name().to_string_lossy()) {
-            wanted.push((entry.path(), entry.file_type().is_ok_and(|it| it.is_file())));
+    /// Each with whether it is a regular file, which a folder usually knows without being asked again.
+    fn entries(
+        &mut self,
+        path: &Path,
+        folder: &Metadata,
+        parts: &[Pattern],
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> io::Result<Vec<(PathBuf, bool)>> {
+        let is_repeated = !self.listed.insert((folder.dev(), folder.ino(), parts.len()));
+        if self.listed.len() > MAX_FOLDERS {
+            return Err(io::Error::other(format!("it searches more than {MAX_FOLDERS} folders")));
         }
+        if is_repeated && self.repeated_entries > MAX_REPEATED_ENTRIES {
+            return Err(io::Error::other(
+                "it leads through the same folders too often, by links, `..` or several `**`",
+            ));
+        }
+        let mut wanted = Vec::new();
+        self.repeated_entries += usize::from(is_repeated);
+        for entry in fs::read_dir(path).map_err(|error| at(path, error))? {
+            let entry = entry.map_err(|error| at(path, error))?;
+            self.repeated_entries += usize::from(is_repeated);
+            if is_wanted(&entry.file_name().to_string_lossy()) {
+                wanted.push((entry.path(), entry.file_type().is_ok_and(|it| it.is_file())));
+            }
+        }
+        Ok(wanted)
     }
-    Ok(wanted)
 }
 
 fn at(path: &Path, error: io::Error) -> io::Error {
