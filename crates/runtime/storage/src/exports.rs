@@ -78,7 +78,8 @@ pub fn rules_of(export: &Path) -> io::Result<Option<Rules>> {
         Ok(text) => {
             toml::from_str(&text).map_err(|error| refusal(error.message().to_owned())).map(Some)
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        // A link that leads nowhere may be to rules on a disk that is not mounted.
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
         Err(error) => Err(refusal(error.to_string())),
     }
 }
@@ -200,6 +201,8 @@ mod tests {
         let users = Some(["bob".parse().unwrap()].into());
         assert_eq!(rules().unwrap(), Rules { users, keep: false, ..Rules::default() });
         fs::write(&inner_rules, "user = ['bob']").unwrap();
+        assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
+        fs::remove_file(&inner_rules).and_then(|()| symlink("missing", &inner_rules)).unwrap();
         assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
     }
 }
