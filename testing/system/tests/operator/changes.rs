@@ -70,6 +70,8 @@ fn a_replica_that_is_listed_and_has_not_joined_holds_up_no_upload() {
     let mut world = World::whole("");
     world.add("d/gateway/g0");
     world.invite("d/replica/r0");
+    // The gateways hear of the new charter with the root's next order.
+    world.run(AUTHORITY, "gridspan drain d --no-wait");
     wait_for_voters(&world, json!(["a", "b", "c"]));
     world.kill("c/replica/r0");
     wait_until("the other two have a leader", || {
