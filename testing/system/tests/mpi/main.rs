@@ -11,7 +11,6 @@ mod losses;
 mod neighbours;
 mod one_site;
 mod origin;
-mod packs;
 mod placing;
 mod programs;
 mod restarts;
