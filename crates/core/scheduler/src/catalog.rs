@@ -19,7 +19,7 @@ use gridspan_model::{
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
     version::{InForce, ProtocolVersion, Requires, Since},
 };
-use gridspan_protocol::message::Leadership;
+use gridspan_protocol::message::{Leadership, TAINTED};
 use serde::{Deserialize, Serialize};
 
 use gridspan_protocol::{
@@ -131,6 +131,12 @@ impl Entry {
     pub(crate) fn resumable(&self) -> Option<&Arc<Divisible>> {
         self.divisible()
             .filter(|_| self.ending.as_ref().is_some_and(|it| it.outcome.result().is_none()))
+    }
+
+    /// Whether it has failed because the cross-check found, too late, that its work may be wrong.
+    pub(crate) fn is_tainted(&self) -> bool {
+        let outcome = self.ending.as_ref().map(|it| &it.outcome);
+        matches!(outcome, Some(Outcome::Failed(why)) if why.ends_with(TAINTED))
     }
 
     /// The incarnation whose shared folder is to be saved before the job ends as cancelled.

@@ -30,10 +30,13 @@ impl Entry {
         self.has_sound_blocks().then(|| Arc::new(Keys { trusts_stamps: false, ..keys.clone() }))
     }
 
-    /// False if its kernels may have read other files or programs than its keys stand for.
+    /// False if its kernels may have read other files or programs than its keys stand for, or if
+    /// work that was found wrong is among them.
     fn has_sound_blocks(&self) -> bool {
         let files = BTreeSet::from_iter(self.kept.file_digests.iter().map(|&(file, _)| file));
-        files.len() == self.kept.file_digests.len() && self.kept.misfit.is_none()
+        files.len() == self.kept.file_digests.len()
+            && self.kept.misfit.is_none()
+            && !self.is_tainted()
     }
 }
 

@@ -159,3 +159,26 @@ impl Cluster {
         self.latest(ticket)
     }
 }
+
+#[test]
+fn work_that_was_found_wrong_is_not_offered_to_its_series() {
+    use gridspan_model::status::Outcome;
+    use gridspan_protocol::{
+        message::TAINTED,
+        series::{Keys, Reuse},
+    };
+
+    use crate::catalog::{Catalog, Command, Ending};
+
+    for (why, offered) in [("a chunk has failed", 1), (TAINTED, 0)] {
+        let mut catalog = Catalog::default();
+        let job = catalog.next_job();
+        let keys = Some(Arc::new(Keys { chunks: 10, blocks: Vec::new(), trusts_stamps: true }));
+        let reuse = Reuse { keys, inheritance: None, file_digests: Default::default() };
+        let spec = spec("monday", |work| work.series = Some("night".into()));
+        catalog.apply(Command::SubmitToSeries(spec, reuse));
+        let ending = Ending { outcome: Outcome::Failed(why.into()), job_record: Arc::default() };
+        catalog.apply(Command::End { job, ending });
+        assert_eq!(catalog.series(user("ada"), "night").len(), offered);
+    }
+}

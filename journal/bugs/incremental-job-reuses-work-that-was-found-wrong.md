@@ -1,0 +1,13 @@
+# An incremental job reused work that had been found wrong
+
+**Found by** the outside test of the core.
+
+**Seen** A job failed for wrong work, and the next in its series inherited that work.
+
+**Cause** Only `resume` looked at why the job had failed.
+
+**Fix** The series offers no such job.
+
+**Test** `work_that_was_found_wrong_is_not_offered_to_its_series`, in `crates/core/scheduler/src/replica/tests/mod.rs`.
+
+**Cost** The next job computes again all that the failed one had done.
