@@ -15,6 +15,18 @@ fn changes_outlast_a_cancelled_job_a_last_restart_and_a_full_disk() {
     user.run("echo a >first; ln first second");
     user.fails("-n 1 sh -c 'echo more >>first'", 2, "several hard links");
     a_full_disk_costs_a_restart(user);
+    so_it_does_without_a_shared_folder(user);
+}
+
+fn so_it_does_without_a_shared_folder(user: &User) {
+    let script = "[ $GRIDSPAN_RESTARTS = 1 ] || cat /dev/zero >$TMPDIR/all 2>&-
+                  seq 100000 >table.new 2>&-; mv table.new table";
+    let job = format!(
+        "timeout 300 gridspan mpirun --no-shared-folder -n 1 --sites west sh -c '{script}'"
+    );
+    let rows =
+        user.run(&format!("mkdir copied; cd copied; echo old >table; {job} && wc -l <table"));
+    assert_eq!(rows, "100000\n");
 }
 
 fn scratch_files_stay_in_their_site_and_go_back_to_the_disk(user: &User) {

@@ -207,11 +207,12 @@ pub(super) fn write(
             return Ok(false);
         }
         let at = start + old.len() as u64;
-        file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64))?;
-        followed.sign(path, &file).map(|()| true)
+        file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64)).map(|()| true)
     };
     let outcome = write();
-    followed.note_written(path, &place.path).and(outcome)
+    // Also after an error. On a full disk the signature is all that marks the copy as no edit.
+    let signed = followed.sign(path, &file);
+    followed.note_written(path, &place.path).and(signed).and(outcome)
 }
 
 /// Takes away the name of a file that is kept, but not that of one which has just replaced it.

@@ -246,6 +246,11 @@ impl Folder {
         let _alone = copy.returning.lock().await;
         self.drop_staged(copy, rank).await;
         let differences = copy.differences().await?;
+        let launcher = self.launcher.upgrade().context("the ranks have ended")?;
+        // A program that does not check its writes has then left short files, and ended well.
+        if !differences.is_empty() && launcher.node.services.is_disk_full(None).await {
+            return Err(std::io::Error::from_raw_os_error(libc::ENOSPC).into());
+        }
         let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));
         let (files, others): (Vec<_>, Vec<_>) = made.partition(|(_, now)| now.kind == Kind::File);
         let stage = |(number, (name, now)): (usize, (PathBuf, Original))| async move {

@@ -228,6 +228,19 @@ fn what_is_written_to_the_original_of_a_followed_log_is_kept() {
 }
 
 #[test]
+fn a_copy_that_could_be_neither_written_nor_recorded_is_no_conflict() {
+    let mut scene = Scene::new(&["log"]);
+    scene.write("log", "old job");
+    let target = scene.target();
+    Followed::load(&target.state).begin("log".as_ref(), &scene.at("log")).unwrap();
+    // Both writes fail, as they do on a full disk.
+    fs::create_dir(target.state.join("followed.draft")).unwrap();
+    assert!(follow::write(&target, ("log".as_ref(), &[0o644]), 1 << 63, (b"", b"job")).is_err());
+    assert_eq!(scene.text("log"), "");
+    assert_eq!((scene.commit(), scene.text("log")), (vec![], "old job".into()));
+}
+
+#[test]
 fn a_followed_copy_is_as_private_as_the_jobs_file() {
     let scene = Scene::new(&["input"]);
     scene.follow("private/token", &[0o700, 0o600], "secret").unwrap();
