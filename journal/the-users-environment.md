@@ -31,6 +31,7 @@ A blob would have cost each start an upload and a load, and lain on the same dis
 Sending every global would overwrite `HERE = dirname(__file__)` and a warm kernel's caches. An import hook misses modules that were imported before
 Gridspan. So two new interpreters import the modules, and what differs from both is sent. What differs between the two, such as an unseeded
 generator, must not be sent: every kernel would draw the same numbers. It gets a warning. The result is kept for the process's later jobs.
+Comparing value by value proved wrong in eleven ways, and [the modules are now compared as one graph](bugs/python-rebinding-a-dict-overwrites-the-old-one-on-the-nodes.md).
 
 ## Rows that a restart prints again
 

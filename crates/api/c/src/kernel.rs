@@ -28,6 +28,9 @@ static CHUNKS: Mutex<Option<Chunks>> = Mutex::new(None);
 /// The current chunk's input and output.
 static CURRENT: Mutex<Option<(Mmap, File)>> = Mutex::new(None);
 
+/// The variables that came with the last chunk, which the next may not have.
+static VARIABLES: Mutex<Vec<(String, String)>> = Mutex::new(Vec::new());
+
 #[unsafe(no_mangle)]
 pub extern "C" fn gridspan_next_chunk(chunk: Option<&mut Chunk>) -> c_int {
     match chunk.ok_or_else(|| null("chunk")).and_then(|chunk| take(chunk).map_err(failed)) {
@@ -51,14 +54,27 @@ fn take(chunk: &mut Chunk) -> io::Result<bool> {
     let Some(given) = or_fail_chunk(chunks.take()) else { return Ok(false) };
     // SAFETY: the node leaves the file alone until the chunk is declared complete.
     let input = or_fail_chunk(unsafe { Mmap::map(&given.input) });
-    for (name, value) in &given.variables {
-        // SAFETY: the header says that no other thread may use the environment during this call.
-        unsafe { std::env::set_var(name, value) };
-    }
     let (number, chunks) = (given.number, given.chunks);
+    let mut variables = given.variables;
+    variables.push(("GRIDSPAN_CHUNK".into(), number.to_string()));
+    variables.extend((chunks > 0).then(|| ("GRIDSPAN_CHUNKS".into(), chunks.to_string())));
+    replace_variables(variables);
     *chunk = Chunk { number, chunks, input: input.as_ptr(), input_bytes: input.len() };
     *current = Some((input, given.output));
     Ok(true)
+}
+
+fn replace_variables(variables: Vec<(String, String)>) {
+    let mut last = VARIABLES.lock().unwrap();
+    for (name, _) in last.iter() {
+        // SAFETY: the header says that no other thread may use the environment during this call.
+        unsafe { std::env::remove_var(name) };
+    }
+    for (name, value) in &variables {
+        // SAFETY: as above.
+        unsafe { std::env::set_var(name, value) };
+    }
+    *last = variables;
 }
 
 /// # Safety
@@ -112,5 +128,18 @@ unsafe fn borrowed<'a>(start: *const u8, length: usize) -> Result<&'a [u8], Erro
         _ if start.is_null() => Err(null("the output")),
         // SAFETY: the caller lends so many bytes.
         _ => Ok(unsafe { slice::from_raw_parts(start, length) }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_does_not_keep_the_last_chunks_variables() {
+        replace_variables(vec![("GRIDSPAN_KEY".into(), "77".into())]);
+        assert_eq!(std::env::var("GRIDSPAN_KEY").unwrap(), "77");
+        replace_variables(Vec::new());
+        assert_eq!(std::env::var_os("GRIDSPAN_KEY"), None);
     }
 }

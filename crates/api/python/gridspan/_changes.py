@@ -1,177 +1,116 @@
-"""Finds the values that a program has changed in its modules since it imported them.
+"""Works out the edits that make freshly imported modules hold what this program's modules hold.
 
-The nodes import each module afresh, so they would otherwise compute with what its source says. To
-learn what that is, two new interpreters import it here too, with as little of the environment as a
-node has. What differs between those two, such as a process id, is left to each process.
+Each object here is paired with at most one of the same kind in the fresh import. A paired object is named
+to the nodes by its way, and edited there until its parts are the same. Every other object is sent. Whichever
+pairs are chosen, the nodes then have the same objects, referring to each other in the same manner.
 """
 
-import hashlib
-import importlib
-import os
-import pickle
-import subprocess
 import sys
-import tempfile
-import warnings
-from collections.abc import Iterable, Iterator, Mapping
-from pathlib import Path
-from types import ModuleType
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
 from typing import Any
 
-import cloudpickle
-
-from ._errors import InvalidJob
-
-# A module's name, and then the attributes or keys that lead to a value.
-Place = tuple[Any, ...]
-Prints = dict[Place, bytes]
-
-# Classes, and objects that cannot be pickled whole, are compared part by part down to this depth.
-_DEPTH = 4
-_KEPT_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "HOME", "PYTHONHOME", "PYTHONDONTWRITEBYTECODE")
-# Set in the new interpreters, where a module that submits a job as it is imported must not.
-_FRESH = "GRIDSPAN_FRESH_IMPORT"
-
-_fresh: dict[tuple[Any, ...], list[Prints]] = {}
+from ._fresh import Import
+from ._graph import Atom, Reader, Vertex, Way
+from ._restore import Edit
 
 
-def find(own: set[str], installed: set[str], names: set[str], env: Mapping[str, str]) -> dict[Place, Any]:
-    """The changed values in the user's `own` packages. Of `installed` ones only the settings count:
-    plain values whose names are in capitals, or are among the `names` that the function uses."""
-    if _FRESH in os.environ:
-        raise InvalidJob("a job is submitted as its module is imported: put it under `if __name__ == ...`")
-    packages = own | installed
-    loaded = {name: it for name, it in list(sys.modules.items()) if name.partition(".")[0] in packages}
-    now: dict[Place, Any] = {}
-    for name, module in sorted(loaded.items()):
-        if name.partition(".")[0] in own:
-            now.update(_values(module, (name,)))
-        else:
-            now.update(it for it in _settings(module, name) if it[0][1].isupper() or it[0][1] in names)
-    if not now:
-        return {}
-    first, second = _fresh_prints(sorted({place[0] for place in now}), own, env)
-    changed = {}
-    for place, value in now.items():
-        # A module that cannot be imported afresh will say why on the nodes.
-        if place[:1] not in first or place not in first and place[0].partition(".")[0] not in own:
+@dataclass
+class Changes:
+    ways: dict[int, tuple[Any, Way]] = field(default_factory=dict)
+    """By their ids, the objects that the nodes have already."""
+    edits: list[Edit] = field(default_factory=list)
+    unsteady: list[Way] = field(default_factory=list)
+    """The values that differ at every import."""
+
+
+@dataclass
+class _Pair:
+    value: Any
+    parts: dict[Any, Any]
+    vertex: Vertex
+
+
+def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
+    """Of installed modules only the settings count whose names are in capitals, or among `names`."""
+    changes, pairs = Changes(), _pair(reader, fresh.vertices)
+
+    def differs(pair: _Pair, key: Any) -> bool:
+        part, theirs = pair.parts[key], pair.vertex.parts.get(key)
+        if isinstance(theirs, int):
+            return theirs not in pairs or pairs[theirs].value is not part
+        if theirs and theirs.value is None and theirs.type == type(part).__qualname__:
+            changes.unsteady.append((*pair.vertex.way, key)[:2])
+            return False
+        return theirs is None or theirs != reader.atom(part, pair.vertex.way)
+
+    def is_changed(pair: _Pair) -> bool:
+        return list(pair.parts) != list(pair.vertex.parts) or any(differs(pair, key) for key in pair.parts)
+
+    # What cannot be edited is replaced if it has changed, which in turn changes whatever holds it.
+    holders = defaultdict(list)
+    for index, pair in pairs.items():
+        for part in pair.vertex.parts.values():
+            if isinstance(part, int):
+                holders[part].append(index)
+    pending = list(pairs)
+    while pending:
+        index = pending.pop()
+        if index in pairs and not _can_be_edited(pairs[index], differs) and is_changed(pairs[index]):
+            del pairs[index]
+            pending += holders[index]
+
+    changes.unsteady.clear()
+    for pair in pairs.values():
+        way, form, theirs = pair.vertex.way, pair.vertex.form, pair.vertex.parts
+        keys, gone = list(pair.parts), [key for key in theirs if key not in pair.parts]
+        is_own = reader.is_own(way[0])
+        if len(way) > 1:
+            changes.ways[id(pair.value)] = pair.value, way
+        if not is_own:
+            keys, gone = [key for key in keys if key in theirs and (key.isupper() or key in names)], []
+        if form not in ("attributes", "items") and is_changed(pair):
+            changes.edits.append(Edit(way, form, {"contents": pair.value.copy()}, [], None))
+        elif form in ("attributes", "items"):
+            is_unsure = is_own and not fresh.is_like_a_node and (len(way) == 1 or form == "items")
+            new = {
+                key: pair.parts[key]
+                for key in keys
+                if differs(pair, key) or is_unsure and _is_plain_value(key, theirs[key])
+            }
+            order = keys if form == "items" and keys != list(theirs) else None
+            if new or gone or order:
+                changes.edits.append(Edit(way, form, new, gone, order))
+    return changes
+
+
+def _can_be_edited(pair: _Pair, differs: Callable[[_Pair, Any], bool]) -> bool:
+    fixed = [key for key in ("__closure__", "__class__") if key in pair.parts and pair.vertex.form == "attributes"]
+    return pair.vertex.form not in ("tuple", "whole") and not any(differs(pair, key) for key in fixed)
+
+
+def _is_plain_value(key: Any, part: Atom | int) -> bool:
+    """A number or a string that is neither Python's own nor a path to the modules."""
+    is_plain = isinstance(part, Atom) and isinstance(part.value, str) and part.type != "module"
+    return is_plain and not str(key).startswith("__")
+
+
+def _pair(reader: Reader, vertices: list[Vertex]) -> dict[int, _Pair]:
+    """By the index of the vertex: the objects that are found by the same keys here and there."""
+    pairs: dict[int, _Pair] = {}
+    taken: set[int] = set()
+    pending = deque((sys.modules[it.way[0]], index) for index, it in enumerate(vertices) if len(it.way) == 1)
+    while pending:
+        value, index = pending.popleft()
+        vertex = vertices[index]
+        if index in pairs or id(value) in taken:
             continue
-        if first.get(place) != second.get(place):
-            warnings.warn(f"{_name(place)} differs at every import, so each node has its own", stacklevel=4)
-        elif first.get(place) != _print(value):
-            if _pickled(value) is None:
-                raise InvalidJob(
-                    f"{_name(place)} has changed since its module was imported, and cannot be sent to "
-                    "the nodes: set it in the function, or in the module's source"
-                )
-            changed[place] = value
-    return changed
-
-
-def apply(changed: Mapping[Place, Any]) -> None:
-    """On a node. An object is changed in place where it can be, since others may refer to it."""
-    for (name, *way, last), value in changed.items():
-        holder: Any = importlib.import_module(name)
-        for step in way:
-            holder = _parts(holder)[step]
-        old = _parts(holder).get(last)
-        if type(old) is type(value) is dict and old is not value:
-            old.clear()
-            old.update(value)
-        elif type(old) is type(value) is list:
-            old[:] = value
-        elif isinstance(holder, dict):
-            holder[last] = value
-        else:
-            setattr(holder, last, value)
-
-
-def _name(place: Place) -> str:
-    return ".".join(map(str, place))
-
-
-def _parts(value: Any) -> Mapping[Any, Any]:
-    return value if isinstance(value, dict) else getattr(value, "__dict__", {})
-
-
-def _values(holder: Any, place: Place) -> Iterator[tuple[Place, Any]]:
-    for key, value in list(_parts(holder).items()):
-        is_pythons = not isinstance(holder, dict) and str(key).startswith(("__", "_abc_", "@"))
-        # A class's methods and properties are part of its source.
-        is_source = isinstance(holder, type) and hasattr(value, "__get__") and _is_from(holder, value)
-        if is_pythons or is_source or isinstance(value, ModuleType) or not isinstance(key, (str, int)):
-            continue
-        is_own_class = isinstance(value, type) and value.__module__ == place[0]
-        if len(place) < _DEPTH and (is_own_class or _parts(value) and _pickled(value) is None):
-            yield from _values(value, (*place, key))
-        else:
-            yield (*place, key), value
-
-
-def _is_from(holder: type, member: Any) -> bool:
-    return getattr(member, "__module__", None) != "__main__" or holder.__module__ == "__main__"
-
-
-def _settings(module: ModuleType, name: str) -> Iterator[tuple[Place, Any]]:
-    for key, value in list(_parts(module).items()):
-        if isinstance(value, (int, float, complex, str)) and not key.startswith("_"):
-            yield (name, key), value
-
-
-def _pickled(value: Any) -> bytes | None:
-    try:
-        return bytes(cloudpickle.dumps(sorted(map(repr, value)) if isinstance(value, set) else value))
-    except Exception:
-        return None
-
-
-def _print(value: Any) -> bytes:
-    """Two values that cannot be pickled count as equal if they are of one type."""
-    return hashlib.blake2b(_pickled(value) or type(value).__qualname__.encode()).digest()
-
-
-def _fresh_prints(names: list[str], own: set[str], env: Mapping[str, str]) -> list[Prints]:
-    files = (getattr(sys.modules[name], "__file__", None) for name in names)
-    dates = tuple((file, os.stat(file).st_mtime_ns) for file in files if file and os.path.exists(file))
-    key = (tuple(names), dates, str(env))
-    if key not in _fresh:
-        variables = {name: os.environ[name] for name in _KEPT_VARIABLES if name in os.environ}
-        variables.update({name: str(value) for name, value in env.items()})
-        variables.update(PYTHONPATH=os.pathsep.join(map(os.path.abspath, sys.path)), PYTHONHASHSEED="0")
-        with tempfile.TemporaryDirectory(prefix="gridspan-") as folder:
-            outputs = [Path(folder, ".first"), Path(folder, ".second")]
-            code = "import sys, gridspan._changes as changes; changes._report(*sys.argv[1:])"
-            children = [
-                subprocess.Popen(
-                    [sys.executable, "-c", code, output, ",".join(own), *names],
-                    cwd=folder,
-                    env={**variables, _FRESH: "1"},
-                    stdin=subprocess.DEVNULL,
-                    stdout=subprocess.DEVNULL,
-                    stderr=subprocess.DEVNULL,
-                )
-                for output in outputs
-            ]
-            if any([child.wait() for child in children]):
-                raise InvalidJob(f"Python ends when it imports {', '.join(names)} afresh, as a node would")
-            _fresh[key] = [pickle.loads(output.read_bytes()) for output in outputs]
-    return _fresh[key]
-
-
-def _report(output: str, own: str, *names: str) -> None:
-    """In a new interpreter: writes what each module holds once all have been imported."""
-    modules = dict(_imported(names))
-    prints: Prints = {(name,): b"" for name in modules}
-    for name, module in modules.items():
-        is_own = name.partition(".")[0] in own.split(",")
-        values = _values(module, (name,)) if is_own else _settings(module, name)
-        prints.update((place, _print(value)) for place, value in values)
-    Path(output).write_bytes(pickle.dumps(prints))
-
-
-def _imported(names: Iterable[str]) -> Iterator[tuple[str, ModuleType]]:
-    for name in names:
-        try:
-            yield name, importlib.import_module(name)
-        except Exception:
-            continue
+        kind, _, parts = reader.open(value)
+        if kind == vertex.kind:
+            pairs[index] = _Pair(value, parts, vertex)
+            taken.add(id(value))
+            for key, theirs in vertex.parts.items():
+                if isinstance(theirs, int) and key in parts and reader.atom(parts[key]) is None:
+                    pending.append((parts[key], theirs))
+    return pairs

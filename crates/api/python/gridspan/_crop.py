@@ -49,6 +49,10 @@ def describe(
 
 def _as_crop(value: Any, array: Any) -> Crop:
     if isinstance(value, Crop):
+        if isinstance(array, numpy.ndarray):
+            is_shaped = array.shape in (tuple(value.shape), (numpy.prod(value.shape),))
+            if array.dtype != numpy.dtype(value.dtype) or not is_shaped:
+                raise ValueError(f"the array is {array.dtype} of {array.shape}, not {value.dtype} of {value.shape}")
         return value
     if isinstance(array, numpy.ndarray):
         return Crop(array.dtype, array.shape, value)

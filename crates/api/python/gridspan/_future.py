@@ -9,7 +9,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Literal
 
 from . import _native
 from ._errors import InvalidJob, JobFailed
@@ -35,7 +35,9 @@ class Future(concurrent.futures.Future[Any]):
         self.id = id
         self._job, self._layout, self._progress_bar, self._tidy = job, layout, progress_bar, tidy
         # Held while cancelling, so that the collector cannot report the cancellation as a failure.
-        self._settling = threading.RLock()
+        # Callbacks run without it, since they may cancel other futures, whose callbacks cancel this one.
+        self._settling = threading.Lock()
+        self._outcome: Literal["cancelled", "ended"] | None = None
         self._collector = threading.Thread(target=self._collect, daemon=True)
         if isinstance(job, _native.LocalJob):
             atexit.register(self._abandon)
@@ -63,15 +65,19 @@ class Future(concurrent.futures.Future[Any]):
     def cancel(self) -> bool:
         """Stops the job, even while it runs. False if it had ended."""
         with self._settling:
-            if self.done():
-                return self.cancelled()
-            if isinstance(self._job, _native.LocalJob):
-                self._job.cancel()
-            elif not self._job.cancel(self.id):
-                return False
-            super().cancel()
+            is_first = self._outcome is None
+            if is_first:
+                if isinstance(self._job, _native.LocalJob):
+                    self._job.cancel()
+                elif not self._job.cancel(self.id):
+                    return False
+                self._outcome = "cancelled"
+        if self._outcome != "cancelled":
+            return False
+        super().cancel()
+        if is_first:
             self.set_running_or_notify_cancel()
-            return True
+        return True
 
     def preview(self) -> tuple[Any, list[int]]:
         """What has been saved so far, and the numbers of the chunks that it lacks."""
@@ -120,16 +126,20 @@ class Future(concurrent.futures.Future[Any]):
                 output = self._job.result(self.id, self._layout.output)
             result = self._layout.whole(output)
         except Exception as error:
-            with self._settling:
-                if not self.cancelled():
-                    self.set_exception(_with_advice(error))
+            if self._end():
+                self.set_exception(_with_advice(error))
         else:
-            with self._settling:
-                if not self.cancelled():
-                    self.set_result(result)
+            if self._end():
+                self.set_result(result)
         finally:
             self._tidy()
             atexit.unregister(self._abandon)
+
+    def _end(self) -> bool:
+        """False if the job was cancelled first."""
+        with self._settling:
+            self._outcome = self._outcome or "ended"
+            return self._outcome == "ended"
 
     def _abandon(self) -> None:
         """A local job ends with its program, and leaves no kernel or file behind."""

@@ -12,15 +12,19 @@ from typing import Any, Literal
 import numpy
 from numpy.typing import DTypeLike, NDArray
 
-from . import _changes, _crop, _future, _native, _pickling
+from . import _crop, _future, _native, _pickling
 from ._errors import InvalidJob, argument
 from ._future import Future
-from ._kernel import CHANGES, MODULES, TASK, Chunk, Task
+from ._kernel import MODULES, TASK, Chunk, Task, is_masked
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 
-# This very interpreter on the nodes that have it, and else the one on their PATH.
-_LAUNCH = 'python=$(command -v "$0" || echo python3); exec "$python" -u -m gridspan._serve "$@"'
+# This very interpreter on the nodes that have it, and else the one on their PATH. With one seed for their
+# hashes, all kernels order a set alike.
+_LAUNCH = (
+    'python=$(command -v "$0" || echo python3); export PYTHONHASHSEED="${PYTHONHASHSEED-0}"; '
+    'exec "$python" -u -m gridspan._serve "$@"'
+)
 _NO_SOFTWARE = "none"
 
 
@@ -118,7 +122,8 @@ def submit(
         crop_options, cropped = _crop.describe(crop or {}, broadcast or {}, folder)
         options += crop_options
         files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
-        task = Task(function, arrays_out, windows, tuple(name for name in arrays if name not in cropped), cropped)
+        whole = tuple(name for name in arrays if name not in cropped)
+        task = Task(function, arrays_out, windows, reduce.startswith("concat"), whole, cropped)
         temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder)}
         files.update(temporary)
         if costs is not None:
@@ -128,6 +133,9 @@ def submit(
         options += [f"--broadcast={name}={path}" for name, path in files.items()]
         options += ["--", "sh", "-c", _LAUNCH, *_words("python", python)]
         options += ["{}.{}".format(*sys.version_info), *(f"{name}={{{name}}}" for name in files)]
+        for option in options:
+            with argument(ascii(option), "use names and values in UTF-8"):
+                option.encode()
         if local:
             needs_client = any(path.startswith("job:") for path in files.values())
             job = _native.LocalJob(options, connect(home) if needs_client else None)
@@ -235,7 +243,7 @@ def _broadcast_files(
                 raise ValueError(f"`{name}` cannot be a name")
             if isinstance(value, (str, os.PathLike)):
                 files[name] = os.fspath(value)
-            elif isinstance(value, numpy.ma.MaskedArray):
+            elif isinstance(value, numpy.ma.MaskedArray) or is_masked(value):
                 raise TypeError(f"`{name}` would lose its mask")
             elif name in cropped:
                 arrays[name] = str(folder / f"{number}.cells")
@@ -251,15 +259,7 @@ def _code_files(task: Task, modules: list[str], env: Mapping[str, str], folder: 
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-        pickled, needed, names = _pickling.pickle(task)
-        (folder / TASK).write_bytes(pickled)
-    with argument("modules", "make its files readable"):
-        own, installed = _pickling.copy_own_modules(needed, modules, folder / MODULES)
-    if changed := _changes.find(own, installed, names, env):
-        pickled, needed, _ = _pickling.pickle(changed)
-        _pickling.copy_own_modules(needed, [], folder / MODULES)
-        # Beside the modules, so that kernels are not kept warm for a job with other values.
-        _pickling.write_dated(folder / MODULES / CHANGES, pickled)
+    _pickling.write(task, modules, env, folder)
     return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}
 
 
@@ -271,9 +271,9 @@ def _outputs(
         if layout.dtype is None:
             raise InvalidJob("dtype: give the result's dtype and shape, or name several with results=")
         if reduce in ("concat", "concat:su", "concat:segy"):
-            return [f"--reduce={reduce}"], {None: (layout.dtype, ())}
+            return [f"--reduce={reduce}"], {None: (layout.dtype, layout.shape or ())}
         options = [f"--reduce={layout.reduced_by(reduce)}", f"--cells={layout.cells()}"]
-        return options, {None: (layout.dtype, layout.shape or ())}
+        return options, {None: (layout.dtype.newbyteorder("<"), layout.shape or ())}
     if layout.dtype is not None or layout.shape is not None or reduce != "sum":
         raise InvalidJob("results: each has its own dtype, shape and reduce, so leave those out")
     options = []
@@ -284,5 +284,5 @@ def _outputs(
             own = Layout.of(result.dtype, result.shape)
             sizes = f":{'x'.join(map(str, own.shape))}" if own.shape else ""
             options.append(f"--result={name}={own.reduced_by(result.reduce)}{sizes}")
-            arrays[name] = (numpy.dtype(own.dtype), own.shape or ())
+            arrays[name] = (numpy.dtype(own.dtype).newbyteorder("<"), own.shape or ())
     return options, arrays

@@ -5,6 +5,7 @@ import math
 import mmap
 import os
 import struct
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -17,8 +18,10 @@ from . import _crop, _native
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
-# Among those modules, the file with the values that the user has changed in any.
+# Among those modules, the file that says which to import, and tells their states apart.
 CHANGES = "gridspan-changes.pickle"
+# Set for a kernel that is handed its chunks one by one.
+_LONG_LIVED = "GRIDSPAN_LONG_LIVED"
 
 
 @dataclass(frozen=True)
@@ -54,9 +57,15 @@ class Chunk:
         return numpy.frombuffer(self.data, dtype)
 
     def write(self, cells: ArrayLike, dtype: DTypeLike) -> None:
-        """Appends cells to the chunk's output. A float is not cut to an integer, nor an integer wrapped."""
-        array, wanted = _plain(cells), numpy.dtype(dtype).newbyteorder("<")
-        if array.size and array.dtype.kind not in ("biuf" if wanted.kind == "f" else "biu"):
+        """Appends cells to the chunk's output, little-endian as the reducers take them.
+
+        A float is not cut to an integer, nor an integer wrapped.
+        """
+        self._append(cells, numpy.dtype(dtype).newbyteorder("<"))
+
+    def _append(self, cells: ArrayLike, wanted: numpy.dtype[Any]) -> None:
+        array = _plain(cells)
+        if array.size and array.dtype.kind not in {"c": "biufc", "f": "biuf"}.get(wanted.kind, "biu"):
             raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
         if array.size and wanted.kind in "iu" and not numpy.can_cast(array.dtype, wanted):
             low, high, room = int(array.min()), int(array.max()), numpy.iinfo(wanted.name)
@@ -73,6 +82,16 @@ class Chunk:
 
 
 _source = functools.cache(_native.Chunks)
+# The variables that came with the last chunk.
+_variables: set[str] = set()
+# What was standard output, if it has been set aside.
+_first_output: list[int] = []
+
+
+def set_output_aside() -> None:
+    """Keeps what is printed out of the result: a kernel with one chunk has its output on standard output."""
+    _first_output.append(os.dup(1))
+    os.dup2(2, 1)
 
 
 def next_job() -> bool:
@@ -90,7 +109,12 @@ def chunks(
     source, site = _source(), os.environ["GRIDSPAN_SITE"]
     while taken := source.take():
         number, count, input, output, variables = taken
-        os.environ.update(variables, GRIDSPAN_CHUNKS=str(count))
+        if _first_output and _LONG_LIVED not in os.environ:
+            output = _first_output[0]
+        while _variables:
+            os.environ.pop(_variables.pop(), None)
+        _variables.update(name for name, _ in variables)
+        os.environ.update(variables, GRIDSPAN_CHUNK=str(number), GRIDSPAN_CHUNKS=str(count))
         if not count:
             del os.environ["GRIDSPAN_CHUNKS"]
         has_data = os.fstat(input).st_size > 0
@@ -107,6 +131,7 @@ class Task:
     results: Mapping[str | None, tuple[DTypeLike, tuple[int, ...]]]
     """The type and shape of each named result, or under `None` of the only one."""
     windows: bool
+    is_concatenated: bool
     arrays: tuple[str, ...]
     """The names of the broadcast files that hold arrays."""
     cropped: Mapping[str, str]
@@ -115,8 +140,6 @@ class Task:
     def serve(self, files: Mapping[str, Path]) -> None:
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}
         for chunk in chunks(files, arrays):
-            # The chunk has its own descriptor for its output, which a `print` must not reach.
-            os.dup2(2, 1)
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
             if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
@@ -127,8 +150,11 @@ class Task:
                 dtype, shape = self.results[None]
                 # Cells in the wrong order would pass every later check.
                 if not self.windows and _axes(shape) > 1 and _axes(numpy.shape(output)) > 1:
-                    _shaped("result", _plain(output).squeeze(), tuple(it for it in shape if it > 1))
-                self._write(chunk, output, dtype, 0)
+                    if self.is_concatenated:
+                        _check_concatenated(numpy.shape(output), shape)
+                    else:
+                        _shaped("result", _plain(output).squeeze(), tuple(it for it in shape if it > 1))
+                self._write(chunk, output, dtype, shape, 0)
             else:
                 self._write_named(chunk, output)
 
@@ -145,28 +171,59 @@ class Task:
                 value = [(0, _shaped(name, value, shape))] if is_whole else list(value)
                 if any(not 0 <= first <= size - numpy.size(cells) for first, cells in value):
                     raise ValueError(f"a window of `{name}` lies outside it: keep to its {size} cells")
-            self._write(chunk, value if self.windows else _shaped(name, value, shape), dtype, first_cell)
+            self._write(chunk, value if self.windows else _shaped(name, value, shape), dtype, shape, first_cell)
             first_cell += size
 
-    def _write(self, chunk: Chunk, output: Any, dtype: DTypeLike, first_cell: int) -> None:
+    def _write(self, chunk: Chunk, output: Any, dtype: DTypeLike, shape: tuple[int, ...], first_cell: int) -> None:
         if self.windows:
             for first, cells in output:
+                _check_window(first, numpy.shape(cells), shape)
                 chunk.write_window(first_cell + first, cells, dtype)
         elif isinstance(output, (bytes, bytearray, memoryview)):
             chunk.write(numpy.frombuffer(output, "u1"), "u1")
         else:
-            chunk.write(output, dtype)
+            chunk._append(output, numpy.dtype(dtype))
+
+
+def is_masked(value: Any) -> bool:
+    # Importing `numpy.ma` would slow every kernel's start.
+    if isinstance(value, (list, tuple)):
+        return "numpy.ma" in sys.modules and any(map(is_masked, value))
+    return isinstance(value, numpy.ndarray) and bool(numpy.any(getattr(value, "mask", False)))
 
 
 def _plain(value: Any) -> NDArray[Any]:
-    # Importing `numpy.ma` would slow every kernel's start.
-    if isinstance(value, numpy.ndarray) and numpy.any(getattr(value, "mask", False)):
+    if is_masked(value):
         raise TypeError("the cells would lose their mask: return `array.filled(value)`")
     return numpy.asarray(value)
 
 
 def _axes(shape: tuple[int, ...]) -> int:
-    return sum(size > 1 for size in shape)
+    """Those of more than one cell. A size of -1 is one that is not known yet."""
+    return sum(size > 1 or size < 0 for size in shape)
+
+
+def _steps(shape: tuple[int, ...], below: int) -> set[int]:
+    """How many cells lie between one row and the next, one plane and the next, and so on."""
+    return {step for axis in range(len(shape)) if 1 < (step := math.prod(shape[axis + 1 :])) < below}
+
+
+def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:
+    """The result's shape may join axes of a chunk's array, or split them, but not cut across them."""
+    ours, theirs = _steps(given, math.prod(given)), _steps(shape, math.prod(given))
+    if not (ours <= theirs or theirs <= ours):
+        raise ValueError(f"the output has the shape {given}, which is no part of {shape}: transpose it, or ravel it")
+
+
+def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) -> None:
+    """A window's cells follow one another, so one with several axes must consist of whole rows."""
+    if _axes(given) > 1 and _axes(shape) > 1:
+        steps = _steps(given, math.prod(given))
+        if steps != _steps(shape, math.prod(given)) or first % max(steps, default=1):
+            raise ValueError(
+                f"a window of the shape {given} at cell {first} is not whole rows of {shape}: "
+                "return a window for each row, or ravel it if its cells do follow one another"
+            )
 
 
 def _shaped(name: str | None, value: Any, shape: tuple[int, ...]) -> NDArray[Any]:

@@ -1,40 +1,88 @@
-"""Pickles a job's function, and finds the user's own modules that it needs.
+"""Pickles a job's function with the state of the user's own modules, and finds the modules that it needs.
 
-Those are sent as source files, and imported on the nodes. Installed packages are not sent.
+Those are sent as source files, and imported on the nodes. The environment's packages are not sent.
 """
 
 import ast
 import dis
+import functools
 import importlib.util
 import io
 import os
+import pickle
 import re
 import shutil
+import site
 import sys
 import sysconfig
-from collections.abc import Iterable, Iterator
+import warnings
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
+import numpy
 
-from ._errors import InvalidJob
+from . import _changes, _fresh, _graph, _restore
+from ._errors import InvalidJob, argument
+from ._kernel import CHANGES, MODULES, TASK
 
 _TAG = re.compile("[0-9a-f]{32}")
 # A package's tables and templates go with its code. A larger file is data, to be broadcast.
 _LARGEST_DATA_BYTES = 1 << 20
 # The date of a source file is part of its archive, and touching it must not make another job.
 _FIXED_DATE_S = 1_000_000_000
+_CACHED = type(functools.cache(len))
+
+
+class _Call:
+    """Is unpickled as the result of a call."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self.reduced = function, arguments
+
+    def __reduce__(self) -> Any:
+        return self.reduced
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Notes the modules that the pickle refers to or imports."""
 
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
+    def __init__(self, reader: _graph.Reader, changes: _changes.Changes) -> None:
+        self.file = io.BytesIO()
+        super().__init__(self.file)
+        self.reader, self.changes = reader, changes
         self.modules: set[str] = set()
         self.names: set[str] = set()
+        self.calls: dict[int, tuple[Any, _Call]] = {}
+
+    def sequel(self) -> "_Pickler":
+        """For a second pickle, which refers to this one's objects in place of copying them."""
+        sequel, memo = _Pickler(self.reader, self.changes), self.memo.copy()
+        sequel.modules, sequel.names, sequel.globals_ref = self.modules, self.names, self.globals_ref
+        stood_for = {id(call): value for value, call in self.calls.values()}
+        for number, pickled in memo.values():
+            value = stood_for.get(id(pickled), pickled)
+            sequel.calls[id(value)] = value, _Call(_restore.sent, number)
+        return sequel
+
+    def persistent_id(self, value: Any) -> _Call | None:
+        """Unlike `reducer_override`, this is also asked about sets, lists and dictionaries."""
+        if type(value) in (str, bytes, int, float, tuple):
+            return None
+        if id(value) not in self.calls:
+            if id(value) in self.changes.ways:
+                call = _Call(_restore.at, self.changes.ways[id(value)][1])
+            elif type(value) in (set, frozenset):
+                # In the order of this process's hashes, a retry would be another job.
+                call = _Call(type(value), _graph.in_order(value))
+            elif type(value) is dict and (name := _graph.name_in_process(value)) and self.reader.is_own(name[0]):
+                call = _Call(_restore.attribute, *name)
+            else:
+                return None
+            self.calls[id(value)] = value, call
+        return self.calls[id(value)][1]
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
@@ -43,7 +91,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.names.update(value.co_names)
             steps = dis.get_instructions(value)
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
-        reduced = super().reducer_override(value)
+        elif type(value) is numpy.ndarray and id(value.base) in self.changes.ways and not value.dtype.hasobject:
+            if (offset := _graph.offset_in_base(value)) is not None:
+                return _restore.view, (value.base, value.shape, value.dtype, offset, value.strides, value.flags.writeable)
+        reduced = self._by_value(value) or super().reducer_override(value)
         if reduced is NotImplemented:
             # What is pickled by its name is imported from its module. That includes callable objects
             # such as those of `functools.cache`.
@@ -57,46 +108,143 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         untagged = (None if isinstance(it, str) and _TAG.fullmatch(it) else it for it in arguments)
         return (make, tuple(untagged), *rest)
 
+    def _by_value(self, value: Any) -> Any:
+        """Code of the user's modules that the nodes' import does not make, so that its name would mislead."""
+        if type(value) is CellType:
+            return _restore.cell, (), self.reader.open(value)[2], None, None, _restore.fill
+        if type(value) is FunctionType:
+            module = _graph.name_in_process(value.__globals__)
+            if module and self.reader.is_own(module[0]):
+                names = "__defaults__", "__kwdefaults__", "__name__", "__qualname__", "__module__", "__doc__"
+                state = {name: getattr(value, name) for name in (*names, "__annotations__", *vars(value))}
+                arguments = value.__code__, module[0], value.__closure__
+                return _restore.function, arguments, state, None, None, _restore.fill
+            return self._dynamic_function_reduce(value) if self.reader.is_own(value.__module__) else None
+        if isinstance(value, type) and self.reader.is_own(value.__module__):
+            return sys.modules[cloudpickle.Pickler.__module__]._dynamic_class_reduce(value)
+        if type(value) is _CACHED and self.reader.is_own(value.__module__):
+            return _restore.cached, (value.__wrapped__, value.cache_parameters())
+        return None
 
-def pickle(value: Any) -> tuple[bytes, set[str], set[str]]:
-    """The value's bytes, the modules that it needs, and the names that its code uses."""
-    file = io.BytesIO()
-    pickler = _Pickler(file)
-    pickler.dump(value)
-    return file.getvalue(), pickler.modules, pickler.names
+
+def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path) -> None:
+    """Writes the task and the user's own modules to `folder`.
+
+    The edits go beside the modules, so that kernels are not kept warm for a job with other values.
+    """
+    if _fresh.FRESH in os.environ:
+        raise InvalidJob("a job is submitted as its module is imported: put it under `if __name__ == ...`")
+    copies, reader, changes = _Copies(folder / MODULES, named, env), _graph.Reader(()), _changes.Changes()
+    loaded: list[str] = []
+    names: set[str] = set()
+    unknown: dict[str, str] = {}
+    # An edit may refer to further modules, which may have been changed too.
+    while True:
+        edits, pickler = _pickle(task, reader, changes)
+        with argument("modules", "make its files readable"):
+            has_grown = copies.add(pickler.modules)
+        if not has_grown and (pickler.names <= names or not loaded):
+            break
+        names |= pickler.names
+        reader = _graph.Reader(set(copies.own), sorted(copies.roots, key=len, reverse=True))
+        loaded = [name for name, it in list(sys.modules.items()) if _has_state(name, it, reader, copies.installed)]
+        if loaded:
+            fresh = _fresh.imported(loaded, copies.own, copies.folder, env)
+            changes, unknown = _changes.find(reader, fresh, names), fresh.failures
+    for way in dict.fromkeys(changes.unsteady):
+        warnings.warn(f"{_name(way)} differs at every import, so each node has its own", stacklevel=4)
+    (folder / TASK).write_bytes(pickler.file.getvalue())
+    edited = {edit.way[0] for edit in changes.edits}
+    if imported := [name for name in loaded if reader.is_own(name) or name in edited]:
+        copies.folder.mkdir(exist_ok=True)
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits)
+        (copies.folder / CHANGES).write_bytes(pickle.dumps(modules))
+        os.utime(copies.folder / CHANGES, (_FIXED_DATE_S, _FIXED_DATE_S))
 
 
-def copy_own_modules(needed: Iterable[str], named: Iterable[str], folder: Path) -> tuple[set[str], set[str]]:
-    """Copies the `named` packages, the user's own among the `needed`, and the user's own that these
-    import. Returns the names of those, and of the installed packages among the needed."""
-    forced = {name.partition(".")[0] for name in named}
-    seen, pending = {"", "__main__", "gridspan"}, [*needed, *forced]
-    own: set[str] = set()
-    while pending:
-        name = pending.pop().partition(".")[0]
-        if name in seen:
-            continue
-        seen.add(name)
-        places = [it for it in _places(name) if name in forced or not _is_installed(it)]
-        if name in forced and not places:
-            raise InvalidJob(f"modules: there is no module `{name}` here; put its folder in sys.path")
-        if places:
-            own.add(name)
-        for source, relative in (file for place in places for file in _files(place)):
-            copy = folder / relative
+def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str]) -> bool:
+    if not (reader.is_own(name) or name.partition(".")[0] in installed) or not isinstance(module, ModuleType):
+        return False
+    return module.__name__ == name and bool(reader.is_own(name) or reader.open(module)[2])
+
+
+def _pickle(task: Any, reader: _graph.Reader, changes: _changes.Changes) -> tuple[bytes, _Pickler]:
+    """The pickle of the edits, and the pickler of the task."""
+    first = _Pickler(reader, changes)
+    try:
+        # Numbers and arrays first, since an object may read them as it is unpickled.
+        edits = sorted(changes.edits, key=lambda it: it.form != "cells" and not all(map(reader.atom, it.new.values())))
+        first.dump([_Call(_restore.apply, edit) for edit in edits])
+    except Exception:
+        for edit, key in ((edit, key) for edit in changes.edits for key in edit.new):
+            try:
+                _Pickler(reader, changes).dump(edit.new[key])
+            except Exception as error:
+                raise InvalidJob(
+                    f"{_name((*edit.way, key))} has changed since its module was imported, and cannot be sent to "
+                    f"the nodes ({error}): set it in the function, or in the module's source"
+                ) from error
+        raise
+    second = first.sequel()
+    with argument("function", "give a function that refers to no open file, lock or connection"):
+        second.dump(task)
+    return first.file.getvalue(), second
+
+
+def _name(way: _graph.Way) -> str:
+    return ".".join(map(str, way))
+
+
+class _Copies:
+    """The packages that are sent as files: the user's own, and any that lie outside the environment."""
+
+    def __init__(self, folder: Path, named: Iterable[str], env: Mapping[str, str]) -> None:
+        self.folder = folder
+        self.own: set[str] = set()
+        self.installed: set[str] = set()
+        self.roots: set[str] = set()
+        self._named = sorted({name.partition(".")[0] for name in named})
+        self._seen = {"", "__main__", "gridspan"}
+        library = sysconfig.get_path("stdlib")
+        folders = [library, f"{library}/lib-dynload", *site.getsitepackages(), site.getusersitepackages()]
+        folders += filter(os.path.isabs, str(env.get("PYTHONPATH", "")).split(os.pathsep))
+        self._library = {Path(library), Path(library, "lib-dynload")}
+        self._on_nodes = {Path(it).resolve() for it in folders}
+
+    def add(self, needed: Iterable[str]) -> bool:
+        """Copies those that the nodes lack, and those that these import. Returns whether any has state."""
+        known, pending = len(self.own) + len(self.installed), [*needed, *self._named]
+        while pending:
+            name = pending.pop().partition(".")[0]
+            if name in self._seen:
+                continue
+            self._seen.add(name)
+            places = _places(name)
+            if name in self._named and not places:
+                raise InvalidJob(f"modules: there is no module `{name}` here; put its folder in sys.path")
+            for place in places:
+                if name in self._named or not (place.parent in self._library or _is_installed(place)):
+                    self.own.add(name)
+                    self.roots.update([str(place.parent), str(place.parent.resolve())])
+                    pending += self._copy(_files(place, _LARGEST_DATA_BYTES))
+                elif place.parent.resolve() not in self._on_nodes:
+                    # Beside a package lie its libraries and the record of its version.
+                    beside = [*place.parent.glob(f"{name}.libs"), *place.parent.glob(f"{name}-*.dist-info")]
+                    pending += self._copy(file for it in [place, *beside] for file in _files(it, None))
+            # NumPy has no settings, and nearly every job would wait for its import.
+            if name not in self.own and name not in {*sys.stdlib_module_names, "numpy", "cloudpickle"}:
+                self.installed.add(name)
+        return len(self.own) + len(self.installed) > known
+
+    def _copy(self, files: Iterable[tuple[Path, Path]]) -> Iterator[str]:
+        """Yields what the files import."""
+        for source, relative in files:
+            copy = self.folder / relative
             if not copy.exists():
                 copy.parent.mkdir(parents=True, exist_ok=True)
                 shutil.copy(source, copy)
                 os.utime(copy, (_FIXED_DATE_S, _FIXED_DATE_S))
-                pending.extend(_imports(copy))
-    # NumPy has no settings of this kind, and nearly every job would wait for its import.
-    return own, seen - own - sys.stdlib_module_names - {"", "__main__", "gridspan", "numpy", "cloudpickle"}
-
-
-def write_dated(file: Path, contents: bytes) -> None:
-    file.parent.mkdir(exist_ok=True)
-    file.write_bytes(contents)
-    os.utime(file, (_FIXED_DATE_S, _FIXED_DATE_S))
+                yield from _imports(copy)
 
 
 def _places(name: str) -> list[Path]:
@@ -112,10 +260,8 @@ def _places(name: str) -> list[Path]:
 
 
 def _is_installed(place: Path) -> bool:
-    library = Path(sysconfig.get_path("stdlib"))
     return (
-        place.parent in (library, library / "lib-dynload")
-        or place.parent.name in ("site-packages", "dist-packages")
+        place.parent.name in ("site-packages", "dist-packages")
         # As after `pip install --target`.
         or any(_records(info, place.name) for info in place.parent.glob("*.dist-info/RECORD"))
     )
@@ -125,7 +271,7 @@ def _records(record: Path, name: str) -> bool:
     return any(line.startswith((f"{name}/", f"{name},")) for line in record.read_text().splitlines())
 
 
-def _files(place: Path) -> Iterator[tuple[Path, Path]]:
+def _files(place: Path, largest_data_bytes: int | None) -> Iterator[tuple[Path, Path]]:
     """Each file of a module or a package, and its path in the folder that is sent."""
     if place.is_file():
         yield place, Path(place.name)
@@ -135,7 +281,9 @@ def _files(place: Path) -> Iterator[tuple[Path, Path]]:
         folders[:] = [it for it in folders if it != "__pycache__" and not it.startswith(".")]
         for file in (Path(parent, name) for name in names if not name.startswith(".")):
             is_code = file.suffix == ".py" or ".so" in file.suffixes
-            if file.is_file() and (is_code or has_data and file.stat().st_size <= _LARGEST_DATA_BYTES):
+            if not file.is_file():
+                continue
+            if is_code or largest_data_bytes is None or has_data and file.stat().st_size <= largest_data_bytes:
                 yield file, file.relative_to(place.parent)
 
 

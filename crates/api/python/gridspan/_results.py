@@ -43,7 +43,7 @@ class Layout:
     @staticmethod
     def of(dtype: DTypeLike | None, shape: Shape | None, output: PathName | None = None) -> "Layout":
         with argument("dtype", 'name a NumPy type, such as "f4"'):
-            cell = None if dtype is None else numpy.dtype(dtype).newbyteorder("<")
+            cell = None if dtype is None else numpy.dtype(dtype)
             if cell is not None and (cell.hasobject or cell.itemsize == 0):
                 raise TypeError(f"{cell} has no fixed bytes")
         with argument("shape", "give an integer, or a tuple of integers"):
@@ -89,11 +89,13 @@ class Layout:
     ) -> NDArray[Any]:
         if self.dtype is None:
             raise InvalidJob("dtype: the job has a single result, with no name; give its dtype and shape")
-        if saved is not None and self.dtype.str[1:] in _REDUCIBLE and self.dtype != saved:
+        # Reduced cells are little-endian. Concatenated ones are whatever the kernels wrote.
+        dtype = self.dtype if saved is None else self.dtype.newbyteorder("<")
+        if saved is not None and dtype.str[1:] in _REDUCIBLE and dtype != saved:
             raise InvalidJob(f"dtype: the job's cells are {saved}, so give that in place of {self.dtype}")
         advice = f"the result has {len(data)} bytes, so change the dtype or the shape"
         with argument("dtype", advice):
-            flat = numpy.frombuffer(data, self.dtype)
+            flat = numpy.frombuffer(data, dtype)
         with argument("shape", advice):
             try:
                 return flat if self.shape is None else flat.reshape(self.shape)

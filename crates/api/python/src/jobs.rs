@@ -78,7 +78,7 @@ impl Client {
         })?;
         self.observe(Ok(&status));
         let saved = Client::output_of(&status).map_err(raise)?;
-        warn(py, &status.job_record.progress)?;
+        warn(py, id, &status.job_record.progress)?;
         block_on(py, async || {
             if let Some(path) = &output {
                 self.client.check_output_path(&status, path).await?;
@@ -190,7 +190,7 @@ impl LocalJob {
         let work = self.work.lock().expect("no holder panics").take();
         py.detach(|| drop((job, work)));
         let (sink, lack) = outcome?;
-        warn(py, &Progress { first_nan, ..Progress::default() })?;
+        warn(py, &self.id, &Progress { first_nan, ..Progress::default() })?;
         Ok((py.detach(|| sink.finish()).map_err(raise)?, lack))
     }
 
@@ -200,9 +200,10 @@ impl LocalJob {
     }
 }
 
-fn warn(py: Python, progress: &Progress) -> PyResult<()> {
+/// Python shows each text only once, so it names the job.
+fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
     let Some(text) = progress.warning() else { return Ok(()) };
-    PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(text)?, 1)
+    PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(format!("job {id}: {text}"))?, 1)
 }
 
 fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {

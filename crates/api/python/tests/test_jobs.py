@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -216,3 +217,46 @@ def test_each_chunk_gets_its_box_and_an_edit_is_computed_alone(local):
     first = run()
     model[13, 20] = -1
     assert list(numpy.flatnonzero(run() != first)) == (list(range(10)) if local else [3])
+
+
+def test_a_retry_attaches_whatever_the_order_of_its_sets():
+    program = """import gridspan
+SITES = {"north", "east", "west", ("a", "b"), frozenset("abc")}
+function = lambda c: [(c.site in SITES) + (c.site in {"oslo", "perth", "bergen", "rio"})]
+assert gridspan.submit(function, tasks=1, dtype="u8", shape=1, id="sets", software=False).result() == [1]"""
+    for seed in "123":
+        subprocess.run([sys.executable, "-c", program], env={**os.environ, "PYTHONHASHSEED": seed}, check=True)
+
+
+def test_what_a_module_prints_as_it_is_imported_is_no_part_of_the_result(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "chatty.py").write_text("print('version 1.2')\ndef shot(chunk): return [7]")
+    future = gridspan.submit(__import__("chatty").shot, tasks=1, nodes=2, dtype="u1", reduce="concat")
+    assert future.result().tolist() == [7, 7]
+
+
+def test_callbacks_that_run_together_can_cancel_each_other_s_futures():
+    def wait(_):
+        while not gate.exists():
+            time.sleep(0.05)
+        return [1]
+
+    gate, together, returned = Path("gate").absolute(), threading.Barrier(2), threading.Semaphore(0)
+    futures = [gridspan.submit(wait, tasks=1, dtype="u8", shape=1, local=True) for _ in range(2)]
+
+    def cancel_all(_):
+        together.wait()
+        if not any([it.cancel() for it in futures]):
+            returned.release()
+
+    for future in futures:
+        future.add_done_callback(cancel_all)
+    gate.touch()
+    assert returned.acquire(timeout=120) and returned.acquire(timeout=120)
+
+
+def test_each_job_s_nan_is_a_warning_of_its_own():
+    with pytest.warns(RuntimeWarning) as caught:
+        for _ in range(2):
+            gridspan.submit(lambda _: [numpy.nan], tasks=1, dtype="f4", shape=1).result()
+    assert len({str(it.message) for it in caught}) == 2

@@ -57,12 +57,49 @@ def test_a_wrong_return_value_fails_the_job_with_advice(returned, windows, advic
         (numpy.full((2, 3), 1 << 31), "i4", "do not fit in int32"),
         (numpy.full(6, -1), "u8", "do not fit in uint64"),
         (numpy.ma.masked_less(numpy.arange(6), 2), "f4", "lose their mask"),
+        (list(numpy.ma.masked_less(numpy.arange(6).reshape(2, 3), 2)), "f4", "lose their mask"),
     ],
 )
 def test_cells_that_would_be_saved_as_others_fail_the_job(returned, dtype, advice):
     future = gridspan.submit(lambda _: returned, tasks=1, dtype=dtype, shape=(2, 3), local=True)
     with pytest.raises(gridspan.JobFailed, match=advice):
         future.result()
+
+
+IMAGE = numpy.arange(12.0).reshape(3, 4)
+
+
+@pytest.mark.parametrize(
+    "returned, options",
+    [
+        (IMAGE.T, dict(reduce="concat", shape=(3, 4))),
+        (IMAGE.T, dict(reduce="concat", shape=(-1, 3, 4))),
+        ([(0, IMAGE.T)], dict(windows=True, shape=(3, 4))),
+        ([(0, IMAGE[:2, :2])], dict(windows=True, shape=(3, 4))),
+        ([(1, IMAGE[:2])], dict(windows=True, shape=(3, 4))),
+    ],
+)
+def test_an_array_that_does_not_lie_in_the_result_s_rows_fails_the_job(returned, options):
+    with pytest.raises(gridspan.JobFailed, match="ravel it"):
+        gridspan.submit(lambda _: returned, tasks=1, dtype="f8", local=True, **options).result()
+
+
+def test_whole_rows_are_concatenated_and_make_a_window():
+    job = dict(tasks=2, dtype="f8", local=True)
+    for shape in (6, 4), (-1, 3, 4), (2, 12), (-1, 2, 2), 24:
+        result = gridspan.submit(lambda _: IMAGE, reduce="concat", shape=shape, **job).result()
+        assert result.ravel().tolist() == [*range(12)] * 2
+    result = gridspan.submit(lambda _: [(4, IMAGE[1:])], windows=True, shape=(3, 4), **job).result()
+    assert result.tolist() == [[0] * 4, *(2 * IMAGE[1:]).tolist()]
+
+
+def test_big_endian_and_complex_cells_keep_their_values():
+    cells = numpy.arange(4, dtype=">f4")
+    job = dict(tasks=2, dtype=">f4")
+    future = gridspan.submit(lambda c: cells.tobytes() if c.number else cells, reduce="concat", **job)
+    assert future.result().tolist() == gridspan.attach(future.id, dtype=">f4").result().tolist() == [0, 1, 2, 3] * 2
+    assert gridspan.submit(lambda _: cells, shape=4, **job).result().tolist() == [0, 2, 4, 6]
+    assert gridspan.submit(lambda _: [1j], tasks=1, dtype="c8", reduce="concat", local=True).result() == [1j]
 
 
 def test_a_result_is_not_read_as_another_type():
@@ -78,6 +115,9 @@ def test_a_result_is_not_read_as_another_type():
         (dict(results=RESULTS, dtype="f4"), "leave those out"),
         (dict(results=["image"]), "give a dictionary"),
         (dict(results={"a": "f2"}), "use one of"),
+        (dict(results=RESULTS, env={"A": "\udcff"}), "in UTF-8"),
+        (dict(results=RESULTS, broadcast={"m": IMAGE}, crop={"m": gridspan.Crop("i8", (3, 4), [])}), "is float64"),
+        (dict(results=RESULTS, broadcast={"m": IMAGE}, crop={"m": gridspan.Crop("f8", (4, 3), [])}), r"of \(3, 4\)"),
         (dict(), "name several with results="),
         (dict(results=RESULTS, chunks=[1, 1]), "name each once"),
         (dict(results=RESULTS, chunks=[True, False]), "mask"),

@@ -49,3 +49,25 @@ def test_a_warm_kernel_gets_each_jobs_model_and_function_and_never_runs_an_old_m
 
     for other in [dict(env={"A": "b"}), dict(warm=False)]:
         assert step([4], **other)[0] != second
+
+
+def test_a_warm_kernel_has_only_its_present_chunk_s_variables():
+    def variables(_):
+        names = ["GRIDSPAN_FILE", "GRIDSPAN_CHUNK", "FIRST"]
+        os.environ.setdefault("FIRST", os.environ.get("GRIDSPAN_FILE", "none"))
+        return " ".join(os.environ.get(name, "none") for name in names).encode()
+
+    numpy.zeros(1).tofile("line7")
+    job = dict(dtype="u1", reduce="concat", sites="west", warm=True)
+    assert gridspan.submit(variables, input="line7", split="file", **job).result().tobytes() == b"line7 0 line7"
+    assert gridspan.submit(variables, tasks=1, **job).result().tobytes() == b"none 0 line7"
+
+
+def test_a_warm_kernel_keeps_its_modules_caches_until_a_value_is_changed(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "counter.py").write_text("STEP, CALLS = 1, None\ndef count(_):\n    CALLS.append(STEP)\n    return CALLS")
+    counter = __import__("counter")
+    job = dict(tasks=1, dtype="i8", reduce="concat", sites="west", warm=True)
+    for step in 2, 1:
+        counter.STEP, counter.CALLS = step, []
+        assert [gridspan.submit(counter.count, **job).result().tolist() for _ in range(2)] == [[step], [step] * 2]

@@ -1,0 +1,147 @@
+"""Learns what the nodes' modules will hold once they are imported, by importing the copies that are sent.
+
+Two new interpreters do so, with as little of the user's variables and files as a node has. What differs
+between those two, such as a process id, is left to each process.
+"""
+
+import errno
+import functools
+import hashlib
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from . import _restore
+from ._errors import InvalidJob
+from ._graph import Atom, Reader, Vertex
+
+_KEPT_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "HOME", "PYTHONHOME")
+_ON_EVERY_NODE = ("/bin", "/dev", "/etc", "/lib", "/lib64", "/proc", "/sys", "/usr")
+# Set in the new interpreters, where a module that submits a job as it is imported must not.
+FRESH = "GRIDSPAN_FRESH_IMPORT"
+
+
+@dataclass(frozen=True)
+class Import:
+    vertices: list[Vertex]
+    failures: dict[str, str]
+    """Why some of the user's modules cannot be imported."""
+    is_like_a_node: bool
+    """Otherwise the modules needed the user's variables or files, and may hold other values on a node."""
+
+
+_known: dict[object, Import] = {}
+
+
+def imported(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str]) -> Import:
+    """Its result is kept for the process's later jobs."""
+    files = sorted(it for it in copies.rglob("*") if it.is_file())
+    contents = tuple((it.relative_to(copies), hashlib.blake2b(it.read_bytes()).digest()) for it in files)
+    key = tuple(modules), frozenset(own), contents, str(env)
+    if key not in _known:
+        _known[key] = _import(modules, own, copies, env)
+    return _known[key]
+
+
+def _import(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str]) -> Import:
+    best = _import_twice(modules, own, copies, env, True)
+    if best is None or best.failures:
+        other = _import_twice(modules, own, copies, env, False)
+        if best is None or other and len(other.failures) < len(best.failures):
+            best = other
+    if best is None:
+        raise InvalidJob(f"Python ends when it imports {', '.join(sorted(own) or modules)} afresh, as a node would")
+    return best
+
+
+def _import_twice(
+    modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str], is_like_a_node: bool
+) -> Import | None:
+    variables = {name: it for name, it in os.environ.items() if name in _KEPT_VARIABLES or not is_like_a_node}
+    variables.update({"PYTHONHASHSEED": "0", **{name: str(value) for name, value in env.items()}})
+    variables.update(PYTHONPATH=os.pathsep.join(map(os.path.abspath, [str(copies), *sys.path])))
+    with tempfile.TemporaryDirectory(prefix="gridspan-") as folder:
+        outputs = [Path(folder, ".first"), Path(folder, ".second")]
+        code = "import sys, gridspan._fresh as fresh; fresh._report(sys.argv.pop())"
+        for output in outputs:
+            output.write_bytes(pickle.dumps((modules, own, str(copies), is_like_a_node)))
+        children = [
+            subprocess.Popen(
+                [sys.executable, "-B", "-c", code, output],
+                cwd=folder,
+                env={**variables, "TMPDIR": folder, FRESH: "1"},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+            )
+            for output in outputs
+        ]
+        if any([child.wait() for child in children]):
+            return None
+        first, second = (pickle.loads(output.read_bytes()) for output in outputs)
+    if not (isinstance(first, Import) and isinstance(second, Import)):
+        return None
+    _mark_differences(first.vertices, second.vertices)
+    return first
+
+
+def _mark_differences(first: list[Vertex], second: list[Vertex]) -> None:
+    """Blanks the atoms of the first import that the second does not share.
+
+    Arrays are data, however they were made, and all kernels must have the program's.
+    """
+    twins = {vertex.way: vertex for vertex in second}
+    for vertex in first:
+        is_array = vertex.parts.keys() in ({"cells"}, {"numbers"}) and vertex.form != "items"
+        twin = None if is_array else twins.get(vertex.way)
+        for key, part in vertex.parts.items():
+            other = twin.parts.get(key) if twin else None
+            if isinstance(part, Atom) and other is not None and part != other:
+                vertex.parts[key] = Atom(part.type, None)
+
+
+def _report(output: str) -> None:
+    """In a new interpreter: writes what the modules hold."""
+    modules, own, copies, is_like_a_node = pickle.loads(Path(output).read_bytes())
+    if is_like_a_node:
+        _hide_files(copies)
+    reader, failures = Reader(own, [copies, os.path.realpath(copies)]), _restore.import_all(modules)
+    vertices = [vertex for _, vertex in reader.walk([it for it in modules if it not in failures])]
+    reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
+    # With a temporary path in it, a retry would be another job.
+    reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
+    Path(output).write_bytes(pickle.dumps(Import(vertices, reasons, is_like_a_node)))
+
+
+def _hide_files(copies: str) -> None:
+    """From now on the user's modules find only those files that a node is sure to have."""
+    shown = [copies, os.getcwd(), sys.prefix, sys.base_prefix, *_ON_EVERY_NODE]
+    folders = tuple(f"{it}/" for folder in shown for it in (folder, os.path.realpath(folder)))
+
+    def check(path: Any) -> None:
+        if not isinstance(path, (str, bytes, os.PathLike)):
+            return
+        full = os.path.abspath(os.fsdecode(path)).rstrip("/") + "/"
+        if full.startswith(folders) or any(it.startswith(full) for it in folders):
+            return
+        frame: FrameType | None = sys._getframe()
+        while frame and frame.f_code.co_name != "<module>" and "importlib._" not in frame.f_code.co_filename:
+            frame = frame.f_back
+        if frame and frame.f_code.co_filename.startswith(copies):
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+
+    def checked(call: Callable[..., Any], path: Any, *rest: Any, **options: Any) -> Any:
+        check(path)
+        return call(path, *rest, **options)
+
+    sys.addaudithook(lambda event, it: check(it[0]) if event in ("open", "os.listdir", "os.scandir") else None)
+    setattr(os, "stat", functools.partial(checked, os.stat))
+    # Python 3.10's own has taken the function already.
+    setattr(Path, "stat", lambda path, **options: os.stat(path, **options))

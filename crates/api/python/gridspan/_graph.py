@@ -1,0 +1,281 @@
+"""What a program's modules hold, as a graph of objects that two processes can compare.
+
+An object has a kind, and parts under keys. A part is another object, or an atom: a value such as a
+number, which has no identity worth keeping. The way to an object is the keys that lead to it from a module.
+"""
+
+import ctypes
+import enum
+import hashlib
+import os
+import pickle
+import random
+import re
+import sys
+import weakref
+from collections import deque
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import PurePath
+from types import CellType, CodeType, FunctionType, GeneratorType, ModuleType
+from typing import Any, Literal
+
+import cloudpickle
+import numpy
+
+Way = tuple[Any, ...]
+# How an object is given other parts. One that is "whole" cannot be, and is replaced.
+Form = Literal["attributes", "items", "list", "cells", "tuple", "whole"]
+
+_NUMBERS = frozenset({type(None), bool, int, float, complex})
+_PLAIN = _NUMBERS | {str, bytes}
+_ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
+# Python keeps these for itself, and they differ from process to process.
+_INTERNAL = frozenset(
+    "__builtins__ __cached__ __dict__ __file__ __firstlineno__ __loader__ __path__ __slotnames__ __spec__ "
+    "__warningregistry__ __weakref__ _abc_impl".split()
+)
+# These fill up as they are used, and keep nothing alive.
+_CACHES = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
+# An object may make up new parts for ever as it is pickled.
+_LONGEST_WAY = 500
+_HEAP_TYPE = 1 << 9
+
+
+@dataclass(frozen=True)
+class Atom:
+    type: str
+    value: object
+    """`None` if it differs at every import."""
+
+
+@dataclass
+class Vertex:
+    """An object, described for another process. A part is an atom, or the index of a vertex."""
+
+    way: Way
+    kind: object
+    form: Form
+    parts: dict[Any, Atom | int] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Reader:
+    """Takes objects apart, in the same way in every process."""
+
+    own: Collection[str]
+    """The user's own packages. Of other modules only the settings are read: numbers and strings."""
+    roots: Sequence[str] = ()
+    """The folders that hold them here. A path within one is the same wherever the folder is."""
+    reads_cells: bool = True
+    """A node only looks for the objects, so it need not read large arrays."""
+
+    def is_own(self, module: object) -> bool:
+        return isinstance(module, str) and module.partition(".")[0] in self.own
+
+    def walk(self, modules: Sequence[str]) -> Iterator[tuple[Any, Vertex]]:
+        """Each object that the modules hold, the modules first."""
+        pending = deque[tuple[Any, Way, bool]]((sys.modules[name], (name,), True) for name in modules)
+        seen: dict[int, tuple[int, Any]] = {}
+        while pending:
+            value, way, is_held = pending.popleft()
+            kind, form, parts = self.open(value)
+            # What lies within a whole object is that object's affair, and may be a copy made for its pickle.
+            is_code = type(value) in (FunctionType, CellType) or issubclass(type(value), type)
+            is_users = form == "attributes" and (is_code or self.is_own(type(value).__module__))
+            is_view = type(value) is numpy.ndarray and "base" in parts
+            vertex = Vertex(way, kind, form if is_held or is_users else "whole")
+            for key, part in parts.items() if len(way) < _LONGEST_WAY else ():
+                atom = self.atom(part, way)
+                if atom is None and id(part) not in seen:
+                    seen[id(part)] = len(modules) + len(seen), part
+                    pending.append((part, (*way, key), vertex.form != "whole" or is_held and is_view))
+                vertex.parts[key] = atom or seen[id(part)][0]
+            yield value, vertex
+
+    def atom(self, value: Any, holder: Way = ()) -> Atom | None:
+        print = self._print(value)
+        if print is None and len(holder) == 1 and not self.is_own(holder[0]):
+            print = _text(value)
+        return None if print is None else Atom(type(value).__qualname__, print)
+
+    def _print(self, value: Any) -> object:
+        kind = type(value)
+        if kind is str or issubclass(kind, PurePath):
+            text = str(value)
+            root = next((it for it in self.roots if f"{text}/".startswith(f"{it}/")), None)
+            return ("within", text[len(root) :]) if root else text
+        if kind in _PLAIN:
+            return _digest(value) if kind is bytes else hex(value) if kind is int else repr(value)
+        if kind is tuple:
+            atoms = tuple(map(self.atom, value))
+            return atoms if all(atoms) else None
+        if issubclass(kind, ModuleType):
+            name = vars(value).get("__name__", "")
+            return name if sys.modules.get(name) is value else None
+        if kind is FunctionType or issubclass(kind, type):
+            is_built_in = kind is not FunctionType and not value.__flags__ & _HEAP_TYPE
+            is_installed = not self.is_own(value.__module__) and _is_importable(value)
+            return (value.__module__, value.__qualname__) if is_built_in or is_installed else None
+        return name_in_process(value)
+
+    def open(self, value: Any) -> tuple[object, Form, dict[Any, Any]]:
+        """An object's kind, form and parts. Two of one kind whose parts are the same are the same."""
+        kind = type(value)
+        if issubclass(kind, ModuleType):
+            parts = _attributes(value)
+            if not self.is_own(value.__name__):
+                parts = {key: it for key, it in parts.items() if _is_setting(key, it)}
+            return ("module", value.__name__), "attributes", parts
+        if issubclass(kind, type):
+            parts = {**_attributes(value), "__bases__": value.__bases__}
+            return ("class", value.__module__, value.__qualname__, kind.__qualname__), "attributes", parts
+        if kind is FunctionType:
+            parts = {name: getattr(value, name) for name in ("__defaults__", "__kwdefaults__", "__name__", "__doc__")}
+            parts.update(vars(value), __closure__=value.__closure__)
+            return ("function", value.__globals__.get("__name__"), _code(value.__code__)), "attributes", parts
+        if kind is CellType:
+            with suppress(ValueError):
+                return "cell", "attributes", {"cell_contents": value.cell_contents}
+            return "cell", "attributes", {}
+        if kind is dict:
+            if all(type(key) in (str, int) for key in value):
+                return "dict", "items", dict(value)
+            return "pairs", "whole", dict(enumerate(it for pair in list(value.items()) for it in pair))
+        if kind is list:
+            are_numbers = _NUMBERS.issuperset(map(type, value))
+            return "list", "list", {"numbers": repr(value).encode()} if are_numbers else dict(enumerate(value))
+        if kind is tuple:
+            return "tuple", "tuple", dict(enumerate(value))
+        if kind in (set, frozenset):
+            return kind.__name__, "whole", dict(enumerate(in_order(value)))
+        if kind in (numpy.ndarray, numpy.memmap) and not value.dtype.hasobject:
+            layout = "array", repr(value.dtype), value.shape, value.flags.writeable
+            if (offset := offset_in_base(value)) is not None:
+                return (layout, value.strides, offset), "whole", {"base": value.base}
+            cells = numpy.ascontiguousarray(value if self.reads_cells else []).reshape(-1).view("u1")
+            form: Form = "cells" if value.flags.owndata and value.flags.writeable else "whole"
+            return (layout, value.strides, form), form, {"cells": _digest(cells.data)}
+        if issubclass(kind, enum.Enum):
+            return ("member", kind.__qualname__, _text(value)), "attributes", _instance(value)
+        if kind is random.Random or str(kind.__module__).startswith("numpy.random.") and hasattr(kind, "random"):
+            return _open_generator(value)
+        return _open_instance(value)
+
+
+def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
+    """Its state is one part, so that an unseeded one stays each kernel's own, though it has been used here."""
+    seed = getattr(getattr(getattr(value, "bit_generator", None), "_seed_seq", None), "entropy", None)
+    is_unseeded = isinstance(seed, int) and seed >> 80 > 0
+    return type(value).__qualname__, "whole", {"state": pickle.dumps(value), "is_unseeded": is_unseeded}
+
+
+def _open_instance(value: Any) -> tuple[object, Form, dict[Any, Any]]:
+    kind = type(value)
+    name = kind.__module__, kind.__qualname__
+    if issubclass(kind, _CACHES):
+        return name, "whole", {}
+    if issubclass(kind, ctypes.CDLL):
+        # It gains an attribute for each function that is called.
+        calls = {key: (it.argtypes, it.restype) for key, it in vars(value).items() if isinstance(it, value._FuncPtr)}
+        declared = {key: repr(it) for key, it in sorted(calls.items()) if it != (None, ctypes.c_int)}
+        return name, "whole", {"_name": value._name, **declared}
+    try:
+        reducer = cloudpickle.Pickler.dispatch_table.get(kind)
+        reduced = reducer(value) if reducer else value.__reduce_ex__(4)
+        if isinstance(reduced, str):
+            return (name, reduced), "whole", _instance(value)
+        make, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
+        hooks = "__reduce_ex__", "__reduce__", "__getstate__", "__setstate__"
+        is_plain = all(getattr(kind, it, None) is getattr(object, it, None) for it in hooks)
+        if is_plain and not reducer and len(reduced[1]) == 1 and items is pairs is None:
+            return name, "attributes", _instance(value)
+        return name, "whole", dict(enumerate([make, arguments, state, list(items or ()), list(pairs or ())]))
+    except Exception:
+        pass
+    # What cannot be pickled is known by all that it shows of itself.
+    parts = _instance(value)
+    with suppress(Exception), memoryview(value) as contents:
+        parts["contents"] = _digest(contents if contents.c_contiguous else contents.tobytes())
+    if kind is GeneratorType and value.gi_frame:
+        parts.update(value.gi_frame.f_locals, position=value.gi_frame.f_lasti)
+    is_python = bool(parts.keys() - {"__class__"}) and getattr(kind, "__new__") is object.__new__
+    return (name, "attributes", parts) if is_python else (name, "whole", {**parts, "text": _text(value)})
+
+
+def offset_in_base(array: Any) -> int | None:
+    """For a view of another array, the number of bytes between their starts."""
+    base = array.base
+    if type(array) is type(base) is numpy.ndarray and base.flags.owndata and base.flags.forc and array.size:
+        return int(array.ctypes.data - base.ctypes.data)
+    return None
+
+
+def name_in_process(value: Any) -> tuple[str, str] | None:
+    """The module and the name of something that each process has for itself."""
+    if value is os.environ:
+        return "os", "environ"
+    if type(value) is dict and type(name := value.get("__name__")) is str:
+        return (name, "__dict__") if getattr(sys.modules.get(name), "__dict__", None) is value else None
+    return next((("sys", it) for it in ("modules", "path", "stdin", "stdout", "stderr") if value is getattr(sys, it)), None)
+
+
+def in_order(members: Collection[Any]) -> list[Any]:
+    """A set's members, in an order that does not depend on this process's hashes."""
+    return sorted(members, key=_order)
+
+
+def _order(value: Any) -> str:
+    if type(value) in (tuple, frozenset):
+        return str(list(map(_order, value if type(value) is tuple else in_order(value))))
+    return repr(value) if type(value) in _PLAIN else _text(value) + _text(getattr(value, "__dict__", None))
+
+
+def _text(value: Any) -> str:
+    try:
+        return _ADDRESS.sub("", repr(value))
+    except Exception:
+        return ""
+
+
+def _digest(contents: bytes | memoryview) -> bytes:
+    return hashlib.blake2b(contents).digest()
+
+
+def _code(code: CodeType) -> object:
+    """What the code does, wherever it stands in whichever file."""
+    constants = [_code(it) if isinstance(it, CodeType) else _order(it) for it in code.co_consts]
+    arguments = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
+    steps = code.co_code, getattr(code, "co_exceptiontable", None)
+    return _digest(repr((steps, constants, arguments, code.co_names, code.co_varnames, code.co_freevars)).encode())
+
+
+def _is_importable(value: Any) -> bool:
+    found: Any = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
+    for name in value.__qualname__.split("."):
+        found = getattr(found, name, None)
+    return found is value
+
+
+def _is_setting(key: str, value: Any) -> bool:
+    return isinstance(value, (int, float, complex, str)) and not key.startswith("_")
+
+
+def _attributes(holder: Any) -> dict[Any, Any]:
+    return {key: it for key, it in list(vars(holder).items()) if key not in _INTERNAL}
+
+
+def _instance(value: Any) -> dict[Any, Any]:
+    parts: dict[Any, Any] = {"__class__": type(value)}
+    with suppress(Exception):
+        parts.update(object.__getattribute__(value, "__dict__"))
+    if type(value) is numpy.vectorize:
+        # A cache, which cannot be pickled once it has been used.
+        parts.pop("_ufunc", None)
+    for base in type(value).__mro__:
+        for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
+            if type(slot).__name__ == "member_descriptor":
+                with suppress(AttributeError):
+                    parts[name] = slot.__get__(value)
+    return parts

@@ -1,0 +1,174 @@
+"""On a node: gives the user's modules the state that they had at the submission, and loads the function."""
+
+import functools
+import importlib
+import io
+import pickle
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType
+from typing import Any, NamedTuple
+
+import numpy
+
+from ._graph import Form, Reader, Way
+
+
+class Edit(NamedTuple):
+    """What to change in the object at the end of a way."""
+
+    way: Way
+    form: Form
+    new: dict[Any, Any]
+    gone: list[Any]
+    order: list[Any] | None
+
+
+class Modules(NamedTuple):
+    """What a kernel imports as it starts, and how it then edits that."""
+
+    names: list[str]
+    own: list[str]
+    unknown: dict[str, str]
+    """Those whose changes could not be found, each with the reason. A kernel must not use them."""
+    edits: bytes
+    """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
+
+
+_objects: dict[Way, Any] = {}
+_sent: dict[int, Any] = {}
+_failures: dict[str, BaseException] = {}
+
+
+def import_all(names: Iterable[str]) -> dict[str, BaseException]:
+    """Returns why some could not be imported. Modules that import each other may need a second try."""
+    failures: dict[str, BaseException] = {}
+    for attempt in names, failures:
+        for name in list(attempt):
+            try:
+                importlib.import_module(name)
+                failures.pop(name, None)
+            except (Exception, SystemExit) as error:
+                failures[name] = error
+    return failures
+
+
+class _Refuser(NamedTuple):
+    reasons: dict[str, str]
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> None:
+        if name in self.reasons:
+            raise RuntimeError(f"`{name}` cannot be imported from the files that the nodes get: {self.reasons[name]}")
+
+
+def start(modules: Modules) -> None:
+    """Notes where every object is before any is edited. A module that fails matters only if it is used."""
+    sys.meta_path.insert(0, _Refuser(modules.unknown))
+    _failures.update(import_all(modules.names))
+    names = [name for name in modules.names if name not in _failures]
+    found = list(Reader(modules.own, reads_cells=False).walk(names))
+    _objects.update((vertex.way, value) for value, vertex in found)
+    # This node's import may have met an object first by another way.
+    for _, vertex in found:
+        _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
+    unpickler = _Unpickler(io.BytesIO(modules.edits))
+    unpickler.load()
+    _sent.update(getattr(unpickler, "memo").copy())
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, value: Any) -> Any:
+        return value
+
+
+def load(task: Path) -> Any:
+    with task.open("rb") as file:
+        return _Unpickler(file).load()
+
+
+def apply(edit: Edit) -> None:
+    if edit.way[0] in _failures:
+        return
+    holder = at(edit.way)
+    if edit.form in ("list", "cells"):
+        holder[... if edit.form == "cells" else slice(None)] = edit.new["contents"]
+    elif edit.form == "items":
+        for key in edit.gone:
+            holder.pop(key, None)
+        holder.update(edit.new)
+        for key in edit.order or ():
+            if key in holder:
+                holder[key] = holder.pop(key)
+    else:
+        for key in edit.gone:
+            with suppress(AttributeError, KeyError):
+                _delete(holder, key)
+        for key, value in edit.new.items():
+            _set(holder, key, value)
+
+
+def _is_in_dict(holder: Any, key: str) -> bool:
+    is_slot = isinstance(getattr(type(holder), key, None), (MemberDescriptorType, GetSetDescriptorType))
+    return not is_slot and not isinstance(holder, type)
+
+
+def _set(holder: Any, key: str, value: Any) -> None:
+    """Without the user's own hooks, such as `__setattr__`, which have had their effect already."""
+    if _is_in_dict(holder, key):
+        vars(holder)[key] = value
+    else:
+        (type if isinstance(holder, type) else object).__setattr__(holder, key, value)
+
+
+def _delete(holder: Any, key: str) -> None:
+    if _is_in_dict(holder, key):
+        del vars(holder)[key]
+    else:
+        (type if isinstance(holder, type) else object).__delattr__(holder, key)
+
+
+# A job's pickle calls the functions below.
+
+
+def at(way: Way) -> Any:
+    if way[0] in _failures:
+        raise _failures[way[0]]
+    if way not in _objects:
+        raise LookupError(
+            f"{'.'.join(map(str, way))} is not made when its module is imported on this node, as it is "
+            "where the job was submitted: make it in the function"
+        )
+    return _objects[way]
+
+
+def sent(number: int) -> Any:
+    return _sent[number]
+
+
+def attribute(module: str, name: str) -> Any:
+    return getattr(importlib.import_module(module), name)
+
+
+def function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(code, vars(importlib.import_module(module)), None, None, closure)
+
+
+def view(base: Any, shape: Any, dtype: Any, offset: int, strides: Any, is_writeable: bool) -> Any:
+    array = numpy.ndarray(shape, dtype, base, offset, strides)
+    array.flags.writeable = is_writeable
+    return array
+
+
+def cell() -> CellType:
+    return CellType()
+
+
+def cached(wrapped: Any, options: dict[str, Any]) -> Any:
+    return functools.lru_cache(**options)(wrapped)
+
+
+def fill(holder: Any, attributes: dict[str, Any]) -> None:
+    for name, value in attributes.items():
+        setattr(holder, name, value)
