@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ._fresh import Import
-from ._graph import Atom, Reader, Vertex, Way
+from ._graph import Atom, Reader, Vertex, Way, is_another_at
 from ._restore import Edit
 
 
@@ -105,6 +105,9 @@ def _pair(reader: Reader, vertices: list[Vertex]) -> dict[int, _Pair]:
         value, index = pending.popleft()
         vertex = vertices[index]
         if index in pairs or id(value) in taken:
+            continue
+        # To edit it into another object would change what an installed package holds.
+        if vertex.installed_way and is_another_at(vertex.installed_way, value):
             continue
         kind, _, parts = reader.open(value)
         if kind == vertex.kind:

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -113,7 +113,9 @@ def _report(output: str) -> None:
     if is_like_a_node:
         _hide_files(copies)
     reader, failures = Reader(own, [copies, os.path.realpath(copies)]), _restore.import_all(modules)
-    vertices = [vertex for _, vertex in reader.walk([it for it in modules if it not in failures])]
+    found = list(reader.walk([it for it in modules if it not in failures]))
+    installed = reader.installed_ways() if own else {}
+    vertices = [replace(vertex, installed_way=installed.get(id(value))) for value, vertex in found]
     reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}

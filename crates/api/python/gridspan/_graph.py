@@ -14,7 +14,7 @@ import re
 import sys
 import weakref
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import PurePath
@@ -40,6 +40,8 @@ _INTERNAL = frozenset(
 _CACHES = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
 # An object may make up new parts for ever as it is pickled.
 _LONGEST_WAY = 500
+# Installed modules are searched so deep, as for `library.PRESETS["water"]`, for what the user's share with them.
+_INSTALLED_DEPTH = 3
 _HEAP_TYPE = 1 << 9
 
 
@@ -58,6 +60,8 @@ class Vertex:
     kind: object
     form: Form
     parts: dict[Any, Atom | int] = field(default_factory=dict)
+    installed_way: Way | None = None
+    """Where an installed module holds it too."""
 
 
 @dataclass(frozen=True)
@@ -94,6 +98,21 @@ class Reader:
                 vertex.parts[key] = atom or seen[id(part)][0]
             yield value, vertex
 
+    def installed_ways(self) -> dict[int, Way]:
+        """By their ids, the objects that installed modules hold."""
+        ways: dict[int, Way] = {}
+        level: list[tuple[Way, Any]] = [((name,), it) for name, it in list(sys.modules.items())]
+        level = [(way, it) for way, it in level if not self.is_own(way[0]) and way[0] != "__main__"]
+        for _ in range(_INSTALLED_DEPTH):
+            holders, level = level, []
+            for way, holder in holders:
+                for key, part in list(_held_by(holder).items()):
+                    is_shared = type(part) not in _PLAIN and not issubclass(type(part), ModuleType)
+                    if is_shared and type(key) in (str, int) and id(part) not in ways and key not in _INTERNAL:
+                        ways[id(part)] = (*way, key)
+                        level.append(((*way, key), part))
+        return ways
+
     def atom(self, value: Any, holder: Way = ()) -> Atom | None:
         print = self._print(value)
         if print is None and len(holder) == 1 and not self.is_own(holder[0]):
@@ -117,7 +136,7 @@ class Reader:
         if kind is FunctionType or issubclass(kind, type):
             is_built_in = kind is not FunctionType and not value.__flags__ & _HEAP_TYPE
             is_installed = not self.is_own(value.__module__) and _is_importable(value)
-            return (value.__module__, value.__qualname__) if is_built_in or is_installed else None
+            return (str(value.__module__), value.__qualname__) if is_built_in or is_installed else None
         return name_in_process(value)
 
     def open(self, value: Any) -> tuple[object, Form, dict[Any, Any]]:
@@ -130,7 +149,7 @@ class Reader:
             return ("module", value.__name__), "attributes", parts
         if issubclass(kind, type):
             parts = {**_attributes(value), "__bases__": value.__bases__}
-            return ("class", value.__module__, value.__qualname__, kind.__qualname__), "attributes", parts
+            return ("class", str(value.__module__), value.__qualname__, kind.__qualname__), "attributes", parts
         if kind is FunctionType:
             parts = {name: getattr(value, name) for name in ("__defaults__", "__kwdefaults__", "__name__", "__doc__")}
             parts.update(vars(value), __closure__=value.__closure__)
@@ -173,7 +192,7 @@ def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
 
 def _open_instance(value: Any) -> tuple[object, Form, dict[Any, Any]]:
     kind = type(value)
-    name = kind.__module__, kind.__qualname__
+    name = str(kind.__module__), kind.__qualname__
     if issubclass(kind, _CACHES):
         return name, "whole", {}
     if issubclass(kind, ctypes.CDLL):
@@ -202,6 +221,22 @@ def _open_instance(value: Any) -> tuple[object, Form, dict[Any, Any]]:
         parts.update(value.gi_frame.f_locals, position=value.gi_frame.f_lasti)
     is_python = bool(parts.keys() - {"__class__"}) and getattr(kind, "__new__") is object.__new__
     return (name, "attributes", parts) if is_python else (name, "whole", {**parts, "text": _text(value)})
+
+
+def _held_by(holder: Any) -> Mapping[Any, Any]:
+    if type(holder) in (list, tuple):
+        return dict(enumerate(holder))
+    with suppress(Exception):
+        return holder if type(holder) is dict else dict(object.__getattribute__(holder, "__dict__"))
+    return {}
+
+
+def is_another_at(way: Way, value: Any) -> bool:
+    """Whether an installed module holds something there, which is not this value."""
+    found: Any = sys.modules
+    for key in way:
+        found = _held_by(found).get(key)
+    return found is not None and found is not value
 
 
 def offset_in_base(array: Any) -> int | None:

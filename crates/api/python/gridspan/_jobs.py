@@ -123,7 +123,7 @@ def submit(
         options += crop_options
         files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
         whole = tuple(name for name in arrays if name not in cropped)
-        task = Task(function, arrays_out, windows, reduce.startswith("concat"), whole, cropped)
+        task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"))
         temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder)}
         files.update(temporary)
         if costs is not None:

@@ -131,11 +131,11 @@ class Task:
     results: Mapping[str | None, tuple[DTypeLike, tuple[int, ...]]]
     """The type and shape of each named result, or under `None` of the only one."""
     windows: bool
-    is_concatenated: bool
     arrays: tuple[str, ...]
     """The names of the broadcast files that hold arrays."""
     cropped: Mapping[str, str]
     """The names and the dtypes of those that are cropped."""
+    is_concatenated: bool = False
 
     def serve(self, files: Mapping[str, Path]) -> None:
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}

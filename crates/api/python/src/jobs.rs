@@ -203,7 +203,12 @@ impl LocalJob {
 /// Python shows each text only once, so it names the job.
 fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
     let Some(text) = progress.warning() else { return Ok(()) };
-    PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(format!("job {id}: {text}"))?, 1)
+    PyErr::warn(
+        py,
+        &py.get_type::<PyRuntimeWarning>(),
+        &CString::new(format!("job {id}: {text}"))?,
+        1,
+    )
 }
 
 fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {

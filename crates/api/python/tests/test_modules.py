@@ -204,6 +204,13 @@ PROGRAMS = {
         "def look():\n    grid.V += 1\n    return grid.INNER, grid.TOP, grid.LOW",
         {"grid.py": "import numpy\nV = numpy.zeros(9).reshape(3, 3)\nINNER, LOW = V[:2, 1:], V[2]"},
     ),
+    "a name that was bound to an installed package's object": (
+        "import solver\nsolver.CODES, solver.DAYS = {'a': 1}, [1]\nlook = solver.look",
+        {
+            "solver.py": "import calendar, errno\nCODES, DAYS = errno.errorcode, calendar.mdays\n"
+            "look = lambda: (CODES, DAYS, errno.errorcode[1], calendar.mdays)"
+        },
+    ),
     "a random table": (
         "from table import look",
         {"table.py": "import numpy\nV = numpy.random.rand(4).reshape(2, 2)\nlook = lambda: V.tolist()"},
