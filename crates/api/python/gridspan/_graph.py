@@ -253,7 +253,8 @@ def name_in_process(value: Any) -> tuple[str, str] | None:
         return "os", "environ"
     if type(value) is dict and type(name := value.get("__name__")) is str:
         return (name, "__dict__") if getattr(sys.modules.get(name), "__dict__", None) is value else None
-    return next((("sys", it) for it in ("modules", "path", "stdin", "stdout", "stderr") if value is getattr(sys, it)), None)
+    names = "modules", "path", "stdin", "stdout", "stderr"
+    return next((("sys", it) for it in names if value is getattr(sys, it)), None)
 
 
 def in_order(members: Collection[Any]) -> list[Any]:

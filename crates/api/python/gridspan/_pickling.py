@@ -93,7 +93,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
         elif type(value) is numpy.ndarray and id(value.base) in self.changes.ways and not value.dtype.hasobject:
             if (offset := _graph.offset_in_base(value)) is not None:
-                return _restore.view, (value.base, value.shape, value.dtype, offset, value.strides, value.flags.writeable)
+                layout = value.shape, value.dtype, offset, value.strides
+                return _restore.view, (value.base, *layout, value.flags.writeable)
         reduced = self._by_value(value) or super().reducer_override(value)
         if reduced is NotImplemented:
             # What is pickled by its name is imported from its module. That includes callable objects

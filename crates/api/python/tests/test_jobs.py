@@ -236,13 +236,8 @@ def test_what_a_module_prints_as_it_is_imported_is_no_part_of_the_result(tmp_pat
 
 
 def test_callbacks_that_run_together_can_cancel_each_other_s_futures():
-    def wait(_):
-        while not gate.exists():
-            time.sleep(0.05)
-        return [1]
-
-    gate, together, returned = Path("gate").absolute(), threading.Barrier(2), threading.Semaphore(0)
-    futures = [gridspan.submit(wait, tasks=1, dtype="u8", shape=1, local=True) for _ in range(2)]
+    together, returned = threading.Barrier(2), threading.Semaphore(0)
+    futures = [gridspan.submit(lambda _: [1], tasks=1, dtype="u8", shape=1) for _ in range(2)]
 
     def cancel_all(_):
         together.wait()
@@ -250,8 +245,8 @@ def test_callbacks_that_run_together_can_cancel_each_other_s_futures():
             returned.release()
 
     for future in futures:
-        future.add_done_callback(cancel_all)
-    gate.touch()
+        # A future that has ended already runs its callback in the thread that adds it.
+        threading.Thread(target=future.add_done_callback, args=[cancel_all], daemon=True).start()
     assert returned.acquire(timeout=120) and returned.acquire(timeout=120)
 
 
