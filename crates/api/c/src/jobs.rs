@@ -2,12 +2,13 @@
 
 use std::{
     ffi::{CStr, c_char, c_int},
+    io::{self, Write},
     ptr, slice,
 };
 
 use gridspan_client::{Client, Error, JobOptions, JobStatus, ValidJob, find_result};
 
-use crate::{code, failed, null};
+use crate::{code, failed, null, sigpipe};
 
 /// # Safety
 /// The pointers are as `gridspan.h` says.
@@ -141,7 +142,10 @@ pub unsafe extern "C" fn gridspan_cancel(id: *const c_char) -> c_int {
 async fn wait(client: &Client, id: &str, bytes: Option<&mut u64>) -> Result<JobStatus, Error> {
     let status = client.watch(id, |_| {}).await?;
     let saved = Client::output_of(&status)?;
-    status.job_record.progress.warning().inspect(|text| eprintln!("gridspan: job {id}: {text}"));
+    if let Some(text) = status.job_record.progress.warning() {
+        // `eprintln!` would abort the program if its standard error cannot be written.
+        let _ = writeln!(io::stderr(), "gridspan: job {id}: {text}");
+    }
     bytes.into_iter().for_each(|bytes| *bytes = saved.bytes);
     Ok(status)
 }
@@ -164,7 +168,7 @@ async unsafe fn collect(
 fn with_client(call: impl AsyncFnOnce(Client) -> Result<(), Error>) -> c_int {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let call = async { call(Client::from_environment()?).await };
-    code(runtime.map_err(failed).and_then(|runtime| runtime.block_on(call)))
+    code(sigpipe::suppressed(|| runtime.map_err(failed)?.block_on(call)))
 }
 
 /// # Safety

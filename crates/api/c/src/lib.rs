@@ -2,6 +2,7 @@
 
 mod jobs;
 mod kernel;
+mod sigpipe;
 
 use std::{
     cell::RefCell,

@@ -1,5 +1,19 @@
 //! The command line. Each family of commands has a module of its own.
 
+// These take the place of the standard library's, which abort the program if they cannot write. A
+// full disk under a log, or a reader that has gone, must not keep a command from its work.
+macro_rules! eprint {
+    ($($words:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*));
+    }};
+}
+macro_rules! eprintln {
+    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+}
+macro_rules! println {
+    ($($words:tt)*) => { crate::terminal::print(&(format!($($words)*) + "\n")) };
+}
+
 mod daemons;
 mod jobs;
 mod operator;
@@ -52,12 +66,9 @@ fn main() -> ExitCode {
         Command::Job(command) => command.run(),
         Command::Mpirun(command) => command.run(),
         Command::Completions { shell } => {
-            clap_complete::generate(
-                shell,
-                &mut Command::command(),
-                "gridspan",
-                &mut std::io::stdout(),
-            );
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "gridspan", &mut script);
+            terminal::print(&String::from_utf8_lossy(&script));
             Ok(ExitCode::SUCCESS)
         }
         Command::Daemon(command) => command.run().map(|()| ExitCode::SUCCESS),

@@ -56,6 +56,9 @@ impl Client {
                 }
                 None => self.place(location).await?,
             };
+            if let Origin::Exported(file) = &origin {
+                wanted.replaced.spare_exported(file)?;
+            }
             Ok((NamedFile { name: name.clone(), origin }, rules))
         });
         let ((survey, Inspected { listing, rules, .. }), files) =

@@ -1,6 +1,6 @@
 //! Streams a saved result back, resuming wherever a stream breaks.
 
-use std::{io::Write, path::Path, time::Duration};
+use std::{io::Write, time::Duration};
 
 use gridspan_model::{
     job::{Blob, Work},
@@ -13,10 +13,7 @@ use gridspan_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{
-    Client, Error, JobStatus, OutputFile, Splitter, find_result, gateways::require_sound,
-    results::Replaced, retry::RETRY_TIMEOUT,
-};
+use crate::{Client, Error, Splitter, find_result, gateways::require_sound, retry::RETRY_TIMEOUT};
 
 /// A download in progress, which can go on over a new connection.
 struct Download<'a, W> {
@@ -73,20 +70,6 @@ impl Client {
             ),
         };
         Err(Error::Incomplete { why, missing })
-    }
-
-    /// Refuses a `path` for the job's result that is at another site, or is one of its inputs.
-    pub async fn check_output_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
-        OutputFile::require_here(path)?;
-        let Work::Divisible(work) = &status.spec.work else { return Ok(()) };
-        let replaced = Replaced::by(path, &work.output, self.site);
-        // A result must stay fetchable when the list of its inputs is no longer kept.
-        if !replaced.is_empty()
-            && let Ok((listing, _)) = self.manifest(&status.spec.name, work).await
-        {
-            listing.segments().try_for_each(|segment| replaced.spare(&segment?.input.file))?;
-        }
-        Ok(())
     }
 
     /// A few cells of a job's result, or of what has been saved of it so far.

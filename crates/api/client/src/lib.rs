@@ -27,6 +27,7 @@ mod mpi;
 mod one_chunk;
 mod options;
 mod output;
+mod replaced;
 mod results;
 mod resume;
 mod retry;

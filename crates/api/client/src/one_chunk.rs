@@ -25,7 +25,7 @@ use gridspan_protocol::{call::ChunkLogs, client_api::ApiRequest};
 use gridspan_software::Contents;
 use gridspan_storage::input::Label;
 
-use crate::{Client, Error, local::WRAPPER};
+use crate::{Client, Error, OutputFile, local::WRAPPER};
 
 impl Client {
     /// What each attempt at the chunk of this number has written to its standard error so far.
@@ -37,6 +37,7 @@ impl Client {
 
     /// Makes `folder`, with the chunk's `input`, the job's `files` and a script, `run`.
     pub async fn bring_chunk(&self, id: &str, number: u64, folder: &Path) -> Result<(), Error> {
+        OutputFile::require_here(folder)?;
         let (work, chunk) = self.chunk_of(id, number).await?;
         if work.kernel.software == Some(Software::Root) {
             let why = "its software is a root file system, which a script cannot enter";

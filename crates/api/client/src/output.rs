@@ -1,9 +1,13 @@
 //! A result's file, which appears whole or not at all.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, Permissions},
     io::{self, Seek, Write},
-    os::unix::fs::PermissionsExt,
+    os::{
+        fd::{FromRawFd, RawFd},
+        unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown},
+    },
     path::{Path, PathBuf},
 };
 
@@ -11,13 +15,26 @@ use tempfile::NamedTempFile;
 
 use crate::{Error, options::site_prefix};
 
+/// As many as Linux follows in one path.
+const MAX_LINKS: usize = 40;
+
 /// A file that is written under a temporary name, and gets its real name from [`keep`](Self::keep).
 /// Dropping it removes what was written, and leaves any older file at the path untouched.
 pub struct OutputFile {
     path: PathBuf,
     draft: NamedTempFile,
-    /// A pipe or a device, which must be written to and never replaced.
-    is_special: bool,
+    kind: Kind,
+}
+
+/// What an output's path leads to.
+enum Kind {
+    /// An ordinary file, which is replaced, or nothing yet.
+    Ordinary,
+    /// A pipe, a device, or a file that another process has open. It is opened and added to.
+    Stream,
+    /// A descriptor of this process, as `/dev/stdout` names one. Writing through it keeps the place
+    /// in the file that the shell shares with other commands.
+    Descriptor(File),
 }
 
 impl OutputFile {
@@ -29,16 +46,23 @@ impl OutputFile {
         if path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(failed(&"it is a folder"));
         }
-        let is_special = path.exists() && !path.is_file();
-        let target = path.canonicalize().or_else(|_| std::path::absolute(path));
-        let target = target.map_err(|error| failed(&error))?;
-        let folder = target.parent().filter(|_| !is_special);
+        let (target, kind) = resolve(path).map_err(|error| failed(&error.kind()))?;
+        let folder = target.parent().filter(|_| matches!(kind, Kind::Ordinary));
+        // The draft of a private file must be private too.
+        let mode = if target.exists() { 0o600 } else { 0o666 };
         let draft = tempfile::Builder::new()
             .prefix(".gridspan-")
-            .permissions(Permissions::from_mode(0o666))
+            .permissions(Permissions::from_mode(mode))
             .tempfile_in(folder.map_or_else(std::env::temp_dir, Path::to_owned))
             .map_err(|error| failed(&error.kind()))?;
-        Ok(Self { path: target, draft, is_special })
+        let output = Self { path: target, draft, kind };
+        output.inherit_rights();
+        Ok(output)
+    }
+
+    /// Whether `path` leads to something that is written to, and never replaced.
+    pub(crate) fn is_stream(path: &Path) -> bool {
+        !path.is_dir() && resolve(path).is_ok_and(|(_, kind)| !matches!(kind, Kind::Ordinary))
     }
 
     /// Refuses `SITE:PATH`, which would otherwise make a file of that name on this machine.
@@ -52,24 +76,108 @@ impl OutputFile {
     }
 
     pub fn is_special(&self) -> bool {
-        self.is_special
+        !matches!(self.kind, Kind::Ordinary)
     }
 
     /// Syncs the file and gives it its name.
     pub fn keep(self) -> Result<(), Error> {
-        let path = self.path.clone();
-        self.publish().map_err(|error| Error::in_file(&path, error))
+        Self::keep_together(vec![self])
+    }
+
+    /// As [`keep`](Self::keep), for files that belong together. No rename replaces several files at
+    /// once, so the old ones go before the first new one appears, and only when all the new ones
+    /// are on the disk. A kill can then leave some missing, but never old beside new.
+    pub(crate) fn keep_together(outputs: Vec<Self>) -> Result<(), Error> {
+        let ordinary = || outputs.iter().filter(|output| !output.is_special());
+        for output in ordinary() {
+            output.inherit_rights();
+            output.draft.as_file().sync_all().map_err(|it| Error::in_file(&output.path, it))?;
+        }
+        let folders = ordinary().filter_map(|output| output.path.parent().map(Path::to_owned));
+        let folders = BTreeSet::from_iter(folders);
+        let sync_folders = || {
+            folders.iter().try_for_each(|folder| {
+                let synced = File::open(folder).and_then(|it| it.sync_all());
+                synced.map_err(|error| Error::in_file(folder, error))
+            })
+        };
+        let old = Vec::from_iter(ordinary().map(|it| &it.path).filter(|path| path.exists()));
+        if ordinary().count() > 1 && !old.is_empty() {
+            for path in old {
+                fs::remove_file(path).map_err(|error| Error::in_file(path, error))?;
+            }
+            sync_folders()?;
+        }
+        for output in outputs {
+            let path = output.path.clone();
+            output.publish().map_err(|error| Error::in_file(&path, error))?;
+        }
+        sync_folders()
+    }
+
+    /// Gives the draft the owner, group and mode of the file that it replaces, as far as this
+    /// account and the file system allow.
+    fn inherit_rights(&self) {
+        let (Kind::Ordinary, Ok(old)) = (&self.kind, self.path.metadata()) else { return };
+        let draft = self.draft.as_file();
+        let _ = fchown(draft, None, Some(old.gid()));
+        let mut mode = old.mode() & 0o777;
+        if !draft.metadata().is_ok_and(|new| new.gid() == old.gid()) {
+            // Another group must get no more than everybody had.
+            mode &= 0o707 | (mode & 0o007) << 3;
+        }
+        let _ = draft.set_permissions(Permissions::from_mode(mode));
+        let _ = fchown(draft, Some(old.uid()), None);
     }
 
     fn publish(mut self) -> io::Result<()> {
-        if self.is_special {
-            self.draft.rewind()?;
-            let mut target = fs::OpenOptions::new().write(true).open(&self.path)?;
-            return io::copy(&mut self.draft, &mut target).map(drop);
+        let mut target = match self.kind {
+            Kind::Ordinary => return Ok(self.draft.persist(&self.path).map(drop)?),
+            Kind::Stream => {
+                File::options().write(true).append(self.path.is_file()).open(&self.path)?
+            }
+            Kind::Descriptor(file) => file,
+        };
+        self.draft.rewind()?;
+        io::copy(&mut self.draft, &mut target).map(drop)
+    }
+}
+
+/// Follows links as opening `path` would, but stops at one in `/proc` that stands for an open file.
+fn resolve(path: &Path) -> io::Result<(PathBuf, Kind)> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINKS {
+        let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::NotFound)?;
+        let folder = folder.canonicalize()?;
+        let number = name.to_str().and_then(|name| name.parse::<RawFd>().ok());
+        path = folder.join(name);
+        if folder.starts_with("/proc") && folder.ends_with("fd") {
+            let file_type = path.metadata()?.file_type();
+            let is_own = folder.starts_with(fs::canonicalize("/proc/self")?);
+            // A pipe or a terminal is opened anew, since another program may have made it non-blocking.
+            let kind = match number {
+                Some(number) if is_own && (file_type.is_file() || file_type.is_socket()) => {
+                    Kind::Descriptor(duplicate(number)?)
+                }
+                _ => Kind::Stream,
+            };
+            return Ok((path, kind));
         }
-        self.draft.as_file().sync_all()?;
-        self.draft.persist(&self.path)?;
-        self.path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        match path.read_link() {
+            Ok(target) => path = folder.join(target),
+            Err(_) if path.exists() && !path.is_file() => return Ok((path, Kind::Stream)),
+            Err(_) => return Ok((path, Kind::Ordinary)),
+        }
+    }
+    Err(io::Error::from_raw_os_error(libc::ELOOP))
+}
+
+fn duplicate(number: RawFd) -> io::Result<File> {
+    // SAFETY: this request takes no pointer, and fails for a number that is not open.
+    match unsafe { libc::fcntl(number, libc::F_DUPFD_CLOEXEC, 0) } {
+        -1 => Err(io::Error::last_os_error()),
+        // SAFETY: the descriptor is new, so nothing else owns it.
+        copy => Ok(unsafe { File::from_raw_fd(copy) }),
     }
 }
 

@@ -7,11 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{
-    Site,
-    job::{Output, SiteFile, Work},
-};
-use gridspan_storage::input::FileSource;
+use gridspan_model::job::{Output, Work};
 
 use crate::{Error, JobStatus, OutputFile};
 
@@ -74,10 +70,10 @@ impl<W: Write> Write for Splitter<W> {
 }
 
 impl ResultFiles {
-    /// A pipe or a device takes all the results, end to end.
+    /// A pipe, a device or standard output takes all the results, end to end.
     pub fn create(path: &Path, output: &Output) -> Result<Self, Error> {
         OutputFile::require_here(path)?;
-        if output.named().is_empty() || path.exists() && !path.is_dir() && !path.is_file() {
+        if output.named().is_empty() || OutputFile::is_stream(path) {
             let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?);
             return Ok(Self { files, _made: None });
         }
@@ -96,7 +92,7 @@ impl ResultFiles {
 
     /// Syncs the files and gives them their names.
     pub fn keep(self) -> Result<(), Error> {
-        self.files.into_sinks().try_for_each(OutputFile::keep)
+        OutputFile::keep_together(self.files.into_sinks().collect())
     }
 }
 
@@ -113,34 +109,6 @@ impl Write for ResultFiles {
 impl Drop for NewFolder {
     fn drop(&mut self) {
         let _ = fs::remove_dir(&self.0);
-    }
-}
-
-/// The files that exist already, and that writing a job's results to some path would replace.
-#[derive(Default)]
-pub(crate) struct Replaced(Vec<SiteFile>);
-
-impl Replaced {
-    /// `site` is this machine's.
-    pub(crate) fn by(path: &Path, output: &Output, site: Site) -> Self {
-        let named = output.named().into_iter().map(|(result, _)| path.join(&result.name));
-        let paths = named.chain([path.to_owned()]).flat_map(std::path::absolute);
-        let source = FileSource::unrestricted(site);
-        Self(paths.filter(|path| path.is_file()).flat_map(|path| source.describe(path)).collect())
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Refuses if `input` is one of them. Its stamp gives it away under any name.
-    pub(crate) fn spare(&self, input: &SiteFile) -> Result<(), Error> {
-        let is_it = |file: &&SiteFile| {
-            (file.stamp, file.bytes) == (input.stamp, input.bytes)
-                || (file.site, &file.path) == (input.site, &input.path)
-        };
-        let why = "the job reads this file, and --output would replace it: name another";
-        self.0.iter().find(is_it).map_or(Ok(()), |file| Err(Error::in_file(&file.path, why)))
     }
 }
 

@@ -7,7 +7,7 @@ use gridspan_model::{
     job::{Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Subset, Survey},
 };
 
-use crate::{Error, globs::Matched, results::Replaced};
+use crate::{Error, globs::Matched, replaced::Replaced};
 
 /// A job's input as its user asks for it.
 pub struct WantedInput {
@@ -79,7 +79,7 @@ fn require_sound_files(listing: &Listing, replaced: &Replaced) -> Result<(), Err
     let mut seen = HashMap::new();
     for segment in listing.segments() {
         let Segment { input: Input { file, header_bytes, runs }, offset } = segment?;
-        replaced.spare(&file)?;
+        replaced.spare_listed(&file)?;
         // A stamp stands for an inode, so this also finds a file that a link names again.
         if let Some(first) = seen.insert((file.site, file.stamp, offset), file.path.clone()) {
             let alias = if first == file.path {

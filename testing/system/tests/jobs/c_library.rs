@@ -46,6 +46,14 @@ fn a_c_kernel_gives_the_same_counts_whether_or_not_it_stays_alive() {
 }
 
 #[test]
+fn a_program_may_fork_and_is_not_killed_by_a_broken_pipe() {
+    let workstation = Workstation::new();
+    build(&workstation, "cc", "testing/system/tests/jobs/host.c", "host");
+    let status = |trial| workstation.lab.attempt("north", &format!("./host {trial}")).status.code();
+    assert_eq!(["fork", "pipe"].map(status), [Some(0); 2]);
+}
+
+#[test]
 fn a_write_that_fails_unnoticed_does_not_lose_its_chunk() {
     let workstation = Workstation::new();
     build(&workstation, "cc", "testing/system/tests/jobs/careless.c", "careless");

@@ -14,6 +14,7 @@ mod needs;
 mod node_sets;
 mod odd_sites;
 mod one_chunk;
+mod own_files;
 mod results;
 mod sharing;
 mod software;

@@ -88,9 +88,7 @@ impl<R: AsyncRead + Unpin> Input<R> {
         if let Ok(is_same) = timeout(EXPLAIN_AFTER, &mut comparison).await {
             return is_same;
         }
-        eprintln!(
-            "gridspan: waiting for standard input, to compare it with what the job was given"
-        );
+        say("waiting for standard input, to compare it with what the job was given");
         comparison.await
     }
 
@@ -114,6 +112,11 @@ impl<R: AsyncRead + Unpin> Input<R> {
 }
 
 fn broken<R>(error: &io::Error) -> Source<R> {
-    eprintln!("gridspan: standard input broke off: {error}");
+    say(&format!("standard input broke off: {error}"));
     Source::Broken
+}
+
+/// `eprintln!` would abort the program if its standard error cannot be written.
+fn say(text: &str) {
+    let _ = io::Write::write_all(&mut io::stderr(), format!("gridspan: {text}\n").as_bytes());
 }

@@ -13,11 +13,10 @@ use gridspan_model::{
     job::{Divisible, Kernel, NamedFile, NamedResult, Output, Program, Selection, Split, Survey},
     version::{Requires, Since},
 };
-
-use gridspan_storage::input::FileSource;
+use rand::{TryRngCore, rngs::OsRng};
 
 use super::{JobOptions, Location, crop::WantedCrop, values};
-use crate::{Error, environment::NO_SOFTWARE, results::Replaced, survey::WantedInput};
+use crate::{Error, environment::NO_SOFTWARE, replaced::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
 
@@ -49,6 +48,8 @@ pub struct ValidJob {
     pub output_path: Option<PathBuf>,
     /// What the user expects each chunk to cost.
     pub costs: Option<Vec<f64>>,
+    /// The job file and the file of costs, which have been read already.
+    pub option_files: Vec<PathBuf>,
 }
 
 impl ValidJob {
@@ -101,13 +102,16 @@ impl ValidJob {
             needs,
             skip_failed: options.skip_failed.unwrap_or(0),
             costs: options.costs.as_deref().map(costs).transpose()?,
+            option_files: options.file.into_iter().chain(options.costs).collect(),
             output_path: options.output,
         })
     }
 
     /// An id of 48 random bits: no user has enough jobs for two to collide.
     pub fn new_id() -> String {
-        format!("job-{:012x}", rand::random::<u64>() >> 16)
+        // A generator in this process would give each of its forks the same numbers.
+        let bits = OsRng.try_next_u64().expect("Linux has random numbers");
+        format!("job-{:012x}", bits >> 16)
     }
 
     /// `site` is the user's own.
@@ -129,12 +133,11 @@ impl ValidJob {
             .unwrap_or_default()
     }
 
-    /// Refuses an `--output` that is one of the broadcast files, or the kernel.
+    /// Refuses an `--output` that is among the files that the job takes from this machine.
     pub(crate) fn spare_own_files(&self, site: Site) -> Result<(), Error> {
-        let source = FileSource::unrestricted(site);
         let replaced = self.replaced(site);
-        let paths = self.own_files().into_iter().map(|(_, path)| path).filter(|it| it.is_file());
-        paths.flat_map(|path| source.describe(path)).try_for_each(|file| replaced.spare(&file))
+        let own = self.own_files().into_iter().map(|(_, path)| path);
+        own.chain(self.option_files.clone()).try_for_each(|path| replaced.spare_within(&path))
     }
 
     pub(crate) fn divisible(

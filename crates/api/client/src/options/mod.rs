@@ -136,7 +136,7 @@ impl JobOptions {
         let either =
             |own: Vec<String>, other: Vec<String>| if other.is_empty() { own } else { other };
         Self {
-            file: None,
+            file: other.file,
             input: either(self.input, other.input),
             split: other.split.or(self.split),
             tasks: other.tasks.or(self.tasks),

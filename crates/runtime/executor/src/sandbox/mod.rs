@@ -19,6 +19,7 @@ mod root;
 mod seccomp;
 mod served;
 mod shared_memory;
+mod shield;
 mod subreaper;
 mod usage;
 mod view;
@@ -49,6 +50,7 @@ pub use self::{
     pinned::Pinned,
     protocol::{Command, Ending},
     served::{Programs, why_none_is_served},
+    shield::can_shield,
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
 };
@@ -58,6 +60,9 @@ pub use self::{
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
     pub isolation: Isolation,
+    /// With [`Isolation::None`]: programs cannot change what is `readable`, and have temporary
+    /// folders of their own. The rest of the host is as the owner has it. See [`can_shield`].
+    pub is_shielded: bool,
     /// The sandbox makes its own folder in this one.
     pub scratch: PathBuf,
     /// What stays hidden although it lies in something that is shown.

@@ -180,6 +180,9 @@ impl Subreaper {
                 mounts::set_read_only("/".as_ref(), true)?;
             }
             Isolation::Landlock => launcher.ruleset = Some(landlock::ruleset(policy, view)?),
+            Isolation::None if policy.is_shielded => {
+                super::shield::arrange(policy, view, identity)?
+            }
             Isolation::None => {}
         }
         if policy.has_own_network() {

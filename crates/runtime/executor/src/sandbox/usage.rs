@@ -72,7 +72,7 @@ pub(super) struct Meter {
 
 impl Meter {
     pub(super) fn new(policy: &Policy, folder: &Folder) -> Self {
-        let has_namespaces = policy.isolation == Isolation::Namespaces;
+        let has_namespaces = policy.isolation == Isolation::Namespaces || policy.is_shielded;
         let mut own = vec![folder.home(), folder.temporary_inside(policy.isolation)];
         let scratch = own.iter().chain(&policy.counted).cloned().collect();
         own.extend(has_namespaces.then(|| "/dev/shm".into()));

@@ -277,7 +277,7 @@ impl FileSource {
         Ok((opened, self.site_file(path, &metadata)))
     }
 
-    fn site_file(&self, path: PathBuf, metadata: &Metadata) -> SiteFile {
+    pub fn site_file(&self, path: PathBuf, metadata: &Metadata) -> SiteFile {
         SiteFile { site: self.site, path, bytes: metadata.len(), stamp: exports::stamp(metadata) }
     }
 

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use glob::{MatchOptions, Pattern};
+use glob::{MatchOptions, Pattern, PatternError};
 
 /// The most files that one glob may match. A host and a gateway each need about 200 bytes a file
 /// while they list them.
@@ -46,11 +46,26 @@ pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
         match parts.next() {
             Some(part) if part == ANY_DEPTH => return true,
             Some(part) if part == name => {}
-            Some(part) if Pattern::new(&part).is_ok_and(|it| it.matches(&name)) => {}
+            Some(part) if compile(&part).is_ok_and(|it| it.matches(&name)) => {}
             _ => return false,
         }
     }
     parts.next().is_some()
+}
+
+/// A shell takes `[^a]` for `[!a]`, where the `glob` crate would match `^` and `a`.
+fn compile(part: &str) -> Result<Pattern, PatternError> {
+    let (mut text, mut rest) = (String::new(), part.chars().peekable());
+    while let Some(next) = rest.next() {
+        text.push(next);
+        if next == '[' {
+            text.extend(rest.next_if(|&it| it == '^' || it == '!').map(|_| '!'));
+            // The first member of a set may be `]`.
+            text.extend(rest.next());
+            text.extend(std::iter::from_fn(|| rest.next_if(|&it| it != ']')));
+        }
+    }
+    Pattern::new(&text)
 }
 
 pub fn climbs(path: &Path) -> bool {
@@ -74,7 +89,7 @@ pub fn expand(pattern: &Path) -> Result<Walk, String> {
     let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
     let parts = pattern.components().skip(real.components().count());
     let parts: Result<Vec<_>, _> =
-        parts.map(|part| Pattern::new(&part.as_os_str().to_string_lossy())).collect();
+        parts.map(|part| compile(&part.as_os_str().to_string_lossy())).collect();
     walk.follow(real, &parts.map_err(|error| failed(&error))?).map_err(|error| failed(&error))?;
     Ok(walk)
 }

@@ -109,11 +109,15 @@ pub async fn report(
         picture => picture.unwrap_or_else(excuse),
     };
     let path = output.unwrap_or_else(|| format!("{id}.html").into());
+    client.check_output_path(&client.status(id).await?, &path).await?;
     let mut file = OutputFile::create(&path)?;
     file.write_all(page(&json!({ "job": job, "picture": picture, "caches": caches })).as_bytes())
         .map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
+    let is_special = file.is_special();
     file.keep()?;
-    common.report(json!({ "id": id, "path": path }), || format!("{}\n", path.display()));
+    // The path must not follow the page into standard output.
+    let text = || if is_special { String::new() } else { format!("{}\n", path.display()) };
+    common.report(json!({ "id": id, "path": path }), text);
     Ok(())
 }
 

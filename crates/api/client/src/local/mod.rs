@@ -3,6 +3,8 @@
 //! Chunks are taken in order and a partial is combined as soon as its sibling exists, so scratch
 //! space grows with the cores and the tree's height, and never with the survey.
 
+mod protection;
+
 use std::{
     borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +25,7 @@ use futures::future::try_join_all;
 use gridspan_executor::{
     Runner, Setup, Slots, Task,
     host::Hardware,
-    sandbox::{Isolation, Limits, Policy},
+    sandbox::{Limits, Policy},
 };
 use gridspan_launcher::node_set::Member;
 use gridspan_model::{
@@ -31,9 +33,8 @@ use gridspan_model::{
     config::NodeConfig,
     job::{
         Blob, Boxes, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output,
-        Page, PageTable, SiteFile,
+        Page, PageTable, Program, SiteFile,
     },
-    software::Software,
     status::too_many_failures,
 };
 use gridspan_protocol::recovery::CHANGED_UNSEEN;
@@ -44,6 +45,7 @@ use gridspan_storage::{
 };
 use tempfile::TempDir;
 
+use self::protection::Protection;
 use crate::{Client, Error, Location, OutputFile, ValidJob};
 
 /// As many as the nodes on which a cluster tries a chunk.
@@ -71,6 +73,7 @@ pub struct LocalJob {
     /// The files whose stamps may miss a write, and what they held before anything was read of them.
     unwatched: Vec<(SiteFile, Digest)>,
     contents: Contents,
+    protection: Protection,
     /// For each crop: the array's file, and each chunk's box of it.
     crops: Vec<(SiteFile, Boxes)>,
     table: PageTable,
@@ -155,7 +158,14 @@ impl LocalJob {
         }
         fs::create_dir(scratch.path().join(BOX_FOLDER)).map_err(scratch_failed)?;
         let whole = files.iter().filter(|(name, _)| work.is_given_whole(name));
-        let paths = whole.map(|(name, file)| (name.clone(), file.path.clone()));
+        let protection = Protection::best(&work, scratch.path());
+        // A program may find its libraries by its own path.
+        let is_kernel = |name: &String| work.kernel.program == Program::Sent(name.clone());
+        let paths = whole.map(|(name, file)| match job.is_archive(name) || is_kernel(name) {
+            true => Ok((name.clone(), file.path.clone())),
+            false => Ok((name.clone(), protection.hand_out(name, &file.path, scratch.path())?)),
+        });
+        let paths = paths.collect::<io::Result<Vec<_>>>().map_err(scratch_failed)?.into_iter();
         let contents =
             Contents::unpack(&work.kernel, paths, scratch.path(), None, &WRAPPER.map(String::from));
         let contents = contents.map_err(scratch_failed)?;
@@ -184,6 +194,7 @@ impl LocalJob {
             files,
             unwatched,
             contents,
+            protection,
             crops,
             scratch,
         }))
@@ -285,10 +296,6 @@ impl LocalJob {
     fn runner(&self, slots: Arc<Slots>, demand: Capacity) -> Runner {
         let memory_bytes = Some(demand.memory_bytes).filter(|&bytes| bytes > 0);
         let limits = Limits { memory_bytes, ..Limits::default() };
-        let isolation = match self.work.kernel.software {
-            Some(Software::Root) => Isolation::Namespaces,
-            _ => Isolation::None,
-        };
         Runner::new(Setup {
             kernel: self.work.kernel.clone(),
             files: self.contents.files.clone(),
@@ -297,11 +304,9 @@ impl LocalJob {
             chunks: self.work.told_chunks(),
             site: self.file_source.site,
             policy: Policy {
-                isolation,
-                scratch: self.scratch.path().to_owned(),
                 limits,
                 has_ranks: self.work.needs.nodes.get() > 1,
-                ..Policy::default()
+                ..self.protection.policy(&self.work.kernel, self.scratch.path())
             },
             slots,
             demand,

@@ -1,0 +1,155 @@
+//! Keeps an output from replacing a file that its job reads, by whatever name either is given.
+
+use std::{
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use gridspan_model::{
+    Site,
+    job::{Divisible, Origin, Output, SiteFile, Split, Work},
+};
+use gridspan_protocol::client_api::Inspection;
+use gridspan_storage::input::{self, FileSource};
+use walkdir::WalkDir;
+
+use crate::{Client, Error, JobStatus, OutputFile, output_kind};
+
+/// The files that exist already, and that writing a job's results to some path would replace.
+#[derive(Clone, Default)]
+pub(crate) struct Replaced(Vec<(SiteFile, Metadata)>);
+
+impl Replaced {
+    /// `site` is this machine's.
+    pub(crate) fn by(path: &Path, output: &Output, site: Site) -> Self {
+        let named = output.named().into_iter().map(|(result, _)| path.join(&result.name));
+        let paths = named.chain([path.to_owned()]).flat_map(std::path::absolute);
+        let source = FileSource::unrestricted(site);
+        let files = paths.filter_map(|path| {
+            let metadata = path.metadata().ok().filter(Metadata::is_file)?;
+            Some((source.site_file(path, &metadata), metadata))
+        });
+        Self(files.collect())
+    }
+
+    /// Refuses if a file that a site has just listed is one of them. Its stamp gives it away.
+    pub(crate) fn spare_listed(&self, listed: &SiteFile) -> Result<(), Error> {
+        self.refuse_if(|file, _| {
+            (file.stamp, file.bytes) == (listed.stamp, listed.bytes)
+                || (file.site, &file.path) == (listed.site, &listed.path)
+        })
+    }
+
+    /// As [`spare_listed`](Self::spare_listed), for a file that may have been touched since.
+    pub(crate) fn spare_exported(&self, exported: &SiteFile) -> Result<(), Error> {
+        self.spare_listed(exported)?;
+        let is_here = self.0.iter().any(|(file, _)| file.site == exported.site);
+        if is_here { self.spare_file(&exported.path) } else { Ok(()) }
+    }
+
+    /// Refuses if this machine's file at `path`, or one in the folder there, is one of them.
+    pub(crate) fn spare_within(&self, path: &Path) -> Result<(), Error> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        WalkDir::new(path).into_iter().flatten().try_for_each(|it| self.spare_file(it.path()))
+    }
+
+    fn spare_file(&self, path: &Path) -> Result<(), Error> {
+        let Ok(read) = path.metadata() else { return Ok(()) };
+        self.refuse_if(|_, old| (old.dev(), old.ino()) == (read.dev(), read.ino()))
+    }
+
+    /// Those that were there when a job was submitted. A later file in its folder, or one that its
+    /// glob matches, is no file of the job's: it may be the result of an earlier `fetch`.
+    fn existing_at(&self, submitted_at: Duration) -> Self {
+        let was_there = |(_, file): &&(SiteFile, Metadata)| {
+            let mut times = [file.created(), file.modified()].into_iter().flatten();
+            times.any(|time| time <= SystemTime::UNIX_EPOCH + submitted_at)
+        };
+        Self(self.0.iter().filter(was_there).cloned().collect())
+    }
+
+    fn refuse_if(&self, is_read: impl Fn(&SiteFile, &Metadata) -> bool) -> Result<(), Error> {
+        let why = "the job reads this file, and --output would replace it: name another";
+        let found = self.0.iter().find(|(file, metadata)| is_read(file, metadata));
+        found.map_or(Ok(()), |(file, _)| Err(Error::in_file(&file.path, why)))
+    }
+}
+
+impl Client {
+    /// Refuses a `path` for the job's result or report that is at another site, or is one of the
+    /// job's files: an input, a broadcast file, the kernel or its software.
+    pub async fn check_output_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
+        OutputFile::require_here(path)?;
+        let replaced = Replaced::by(path, output_kind(status), self.site);
+        if replaced.0.is_empty() {
+            return Ok(());
+        }
+        let older = replaced.existing_at(status.spec.submitted_at);
+        for (_, original) in &status.spec.uploaded_from {
+            replaced.spare_file(original)?;
+            older.spare_within(original)?;
+        }
+        match &status.spec.work {
+            Work::Divisible(work) => {
+                for file in &work.files {
+                    if let Origin::Exported(file) = &file.origin {
+                        replaced.spare_exported(file)?;
+                    }
+                }
+                self.spare_inputs(&status.spec.name, work, &replaced, &older).await
+            }
+            Work::Mpi(work) => {
+                let mut words = work.command.iter().map(Path::new);
+                let mut paths = work.files.keys().chain(work.pins.keys()).map(|it| &**it);
+                paths.try_for_each(|path| replaced.spare_file(&work.directory.join(path)))?;
+                words.try_for_each(|word| older.spare_file(&work.directory.join(word)))
+            }
+        }
+    }
+
+    async fn spare_inputs(
+        &self,
+        id: &str,
+        work: &Divisible,
+        replaced: &Replaced,
+        older: &Replaced,
+    ) -> Result<(), Error> {
+        // A result must stay fetchable when the list of its inputs is no longer kept.
+        let Ok((listing, selection)) = self.manifest(id, work).await else { return Ok(()) };
+        listing.segments().try_for_each(|it| replaced.spare_exported(&it?.input.file))?;
+        if work.survey.subset.is_none() {
+            return Ok(());
+        }
+        // The list lacks the files that `--chunks` has left out.
+        for (site, pattern) in selection.patterns.into_iter().filter(|it| it.0 == self.site) {
+            let replaced = if input::is_glob(&pattern) { older } else { replaced };
+            if !replaced.0.is_empty() {
+                let files = self.matches(site, &pattern).await;
+                files.iter().try_for_each(|file| replaced.spare_exported(file))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What a pattern of this machine's site matches now. Only the site knows the folders that a
+    /// relative one begins in.
+    async fn matches(&self, site: Site, pattern: &Path) -> Vec<SiteFile> {
+        if pattern.is_absolute() {
+            return FileSource::unrestricted(site).find(pattern).unwrap_or_default();
+        }
+        let inspection = Inspection {
+            site,
+            pattern: pattern.into(),
+            split: Split::File,
+            skips_silent_hosts: true,
+            hashes_chunks: false,
+            hashes_tiles: None,
+        };
+        let listing = self.inspect(inspection).await.unwrap_or_default().listing;
+        listing.segments().flatten().map(|segment| segment.input.file).collect()
+    }
+}

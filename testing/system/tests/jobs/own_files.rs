@@ -1,0 +1,123 @@
+//! No output, and no local kernel, harms a file of the user's.
+
+use crate::{EIGHT, Workstation};
+
+const ONE: &str = "--tasks 1 --reduce concat";
+
+#[test]
+fn fetch_and_report_spare_every_file_of_their_job_under_any_name() {
+    let workstation = Workstation::new();
+    let sent = workstation.outside("sent").display().to_string();
+    workstation.run(&format!(
+        "mkdir tables; for name in line0 line1 other0 model far tables/gain {sent}; do echo $name >$name; done
+         printf '#!/bin/sh\\ncat' >kernel; chmod +x kernel; touch -d @1 line? other0 tables/gain
+         gridspan run --id done -i 'line*' -i 'north:other*' --split file --chunks 0 --reduce concat \
+             -b m=model -b f=north:far -b t=tables -b s={sent} -- ./kernel &&
+         ln -s line0 link && ln far twin"
+    ));
+    let names = ["model", "kernel", "line1", "other0", "tables/gain", "link", "twin", &sent];
+    for (name, command) in names.iter().flat_map(|name| [(name, "fetch"), (name, "report")]) {
+        workstation.fails(&format!("gridspan {command} done -o {name}"), 2, &["would replace it"]);
+    }
+    workstation.fails("gridspan debug done 0 -o tables", 2, &["exists"]);
+    workstation.fails("gridspan debug done 0 -o east:shot", 2, &["cannot be sent to east"]);
+    // What an earlier `fetch` wrote is no file of the job's.
+    for name in ["line9", "tables/result"] {
+        let fetch = format!("gridspan fetch done -o {name}");
+        assert_eq!(workstation.run(&format!("{fetch} && {fetch} && cat {name}")), "line0\n");
+    }
+}
+
+#[test]
+fn run_spares_a_broadcast_folder_a_file_named_with_its_site_and_the_job_file() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir models; echo fast >models/salt; ln -s models/salt link; : >job.toml");
+    for options in [
+        "-b m=models -o models/salt",
+        "-b m=models -o link --local",
+        "-b m=north:models/salt -o link",
+        "job.toml -o job.toml",
+    ] {
+        let run = format!("gridspan run {options} {ONE} -- echo");
+        workstation.fails(&run, 2, &["would replace it"]);
+    }
+    workstation.run(&format!("gridspan run -b m=models -o models/new {ONE} -- echo"));
+    assert_eq!(workstation.read("models/salt"), b"fast\n");
+}
+
+#[test]
+fn an_output_is_added_to_a_redirected_stream_and_keeps_the_mode_of_a_file() {
+    let workstation = Workstation::new();
+    // A link of its own, so that a failure cannot harm `/dev/stdout`.
+    workstation.run(&format!("ln -s /proc/self/fd/1 stdout; gridspan run --id a {EIGHT} -- cat"));
+    let fetch = "gridspan fetch a -o stdout";
+    workstation.run(&format!("printf 0 >all; {fetch} >>all; ({fetch}; {fetch}; printf 1) >both"));
+    assert_eq!(workstation.read("all"), b"0abcdefgh");
+    assert_eq!(workstation.read("both"), b"abcdefghabcdefgh1");
+    let named = "--local --tasks 1 --result a=sum:u32 --result b=sum:u32";
+    workstation.run(&format!("gridspan run {named} -o stdout -- printf 12345678 >>all"));
+    assert_eq!(workstation.read("all"), b"0abcdefgh12345678");
+    for mode in ["600", "775"] {
+        let script = format!("chmod {mode} all; gridspan fetch a -o all && stat -c %a all");
+        assert_eq!(workstation.run(&script).trim(), mode);
+    }
+}
+
+#[test]
+fn a_killed_fetch_never_leaves_named_results_of_two_jobs() {
+    let workstation = Workstation::new();
+    for step in ["1", "2"] {
+        let (results, cells) = ("--result a=sum:u32 --result b=sum:u32", step.repeat(8));
+        workstation
+            .run(&format!("gridspan run --id s{step} --tasks 1 {results} -- printf {cells}"));
+    }
+    workstation.run("mkdir step; echo mine >step/notes");
+    for (calls, count) in [("/^rename", 2), ("/^unlink", 2), ("fsync", 4)] {
+        for turn in 1..=count {
+            let left = workstation.run(&format!(
+                "gridspan fetch s1 -o step || exit
+                 strace -f -o /dev/null -e inject={calls}:signal=KILL:when={turn} gridspan fetch s2 -o step
+                 test $? = 137 && cat step/*"
+            ));
+            let is_mixed = left.contains('1') && left.contains('2');
+            assert!(!is_mixed && left.ends_with("mine\n"), "killed at {calls} {turn}: {left}");
+        }
+    }
+}
+
+#[test]
+fn a_local_kernel_cannot_change_the_users_files() {
+    let workstation = Workstation::new();
+    workstation.write("model", "fast");
+    workstation.run("ln -s model link");
+    for (nodes, name) in [(1, "model"), (1, "link"), (2, "model")] {
+        let kernel = "sh -c 'chmod u+w $0; echo slow >$0; rm -f $0; true' {model}";
+        let job = format!("--local --nodes {nodes} {ONE} -b model={name}");
+        workstation.run(&format!("gridspan run {job} -- {kernel}"));
+        assert_eq!(workstation.read(name), b"fast");
+    }
+}
+
+#[test]
+fn local_kernels_that_run_at_once_have_temporary_folders_of_their_own() {
+    let workstation = Workstation::new();
+    let (met, name) = (workstation.outside("met"), format!("scratch-{}", std::process::id()));
+    let (met, files) = (met.display(), format!("/tmp/{name} /dev/shm/{name}"));
+    let kernel = format!(
+        "tee {files} >{met}$GRIDSPAN_CHUNK
+         until [ -s {met}0 -a -s {met}1 ]; do sleep .05; done; cat {files}"
+    );
+    let job = "-i eight --split bytes:4 --reduce concat";
+    workstation.run(&format!("gridspan run --local -j 2 {job} -o out -- sh -c '{kernel}'"));
+    assert_eq!(workstation.read("out"), b"abcdabcdefghefgh");
+}
+
+#[test]
+fn a_command_does_its_work_although_its_messages_cannot_be_written() {
+    let workstation = Workstation::new();
+    workstation.run(&format!("gridspan run --id night {EIGHT} -o out -- cat 2>/dev/full"));
+    assert_eq!(workstation.read("out"), b"abcdefgh");
+    workstation.run("gridspan wait night 2>/dev/full");
+    workstation.fails("gridspan status absent 2>/dev/full", 2, &[]);
+    workstation.fails("gridspan completions bash >/dev/full", 1, &["cannot be written"]);
+}
