@@ -121,5 +121,6 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         parent: None,
         work,
         uploaded_from: Vec::new(),
+submission: Default::default(),
     })
 }

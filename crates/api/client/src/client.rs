@@ -3,7 +3,7 @@
 use std::{
     env, io,
     path::{Path, PathBuf},
-    sync::atomic::AtomicUsize,
+    sync::atomic::{AtomicBool, AtomicUsize},
     thread,
 };
 
@@ -15,10 +15,18 @@ use gridspan_protocol::{
 use gridspan_transport::Home;
 use tokio::sync::{SetOnce, watch};
 
-use crate::{Error, gateways::Gateways, retry::reject_errors};
+use crate::{
+    Error,
+    gateways::Gateways,
+    identities::{Identities, LatestProposal},
+    retry::reject_errors,
+};
 
 /// A user's handle on the consortium. It holds no connection, so it may be kept for any time and
 /// shared between tasks.
+///
+/// To it an id means the job that it has submitted or resumed under that id, or else the first that
+/// it has heard of. Calls fail once the id has passed to another job.
 pub struct Client {
     pub(crate) gateways: Gateways,
     pub(crate) site: Site,
@@ -26,6 +34,10 @@ pub struct Client {
     pub(crate) sites: Vec<Site>,
     /// None inside a rank.
     pub(crate) home: Option<PathBuf>,
+    pub(crate) identities: Identities,
+    pub(crate) proposal: LatestProposal,
+    /// A change that has surely not been made is not tried again.
+    pub(crate) is_stopping: AtomicBool,
 }
 
 impl Client {
@@ -40,6 +52,9 @@ impl Client {
                 site,
                 sites: world.sites,
                 home: None,
+                identities: <_>::default(),
+                proposal: <_>::default(),
+                is_stopping: <_>::default(),
             });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
@@ -71,6 +86,9 @@ impl Client {
             site,
             sites: home.config.sites.iter().map(|site| site.name).collect(),
             home: Some(folder.into()),
+            identities: <_>::default(),
+            proposal: <_>::default(),
+            is_stopping: <_>::default(),
         })
     }
 
@@ -105,23 +123,21 @@ impl Client {
     }
 
     pub async fn status(&self, id: &str) -> Result<JobStatus, Error> {
-        job_in(self.read(Request::Status(id.into())).await?, id)
+        self.identities.require_same(job_in(self.read(Request::Status(id.into())).await?, id)?)
     }
 
     /// The job's status, with its history and its kernels' messages.
     pub async fn job_record(&self, id: &str) -> Result<JobStatus, Error> {
-        job_in(self.read(Request::JobRecord(id.into())).await?, id)
+        self.identities.require_same(job_in(self.read(Request::JobRecord(id.into())).await?, id)?)
     }
 
     /// Returns how the job ended, which may have been before it could be cancelled.
     pub async fn cancel(&self, id: &str) -> Result<JobStatus, Error> {
-        let meant = self.status(id).await?;
+        let meant = self.identities.require_same_run(self.status(id).await?)?;
         match job_in(self.change(Request::cancel(&meant)).await?, id)? {
-            JobStatus { job, outcome: None, .. } if job != meant.job => {
-                Err(Error::Invalid(format!(
-                    "job {id} has ended, and has been started again since: cancel it again to stop that"
-                )))
-            }
+            JobStatus { job, .. } if job != meant.job => Err(Error::Invalid(format!(
+                "job {id} has ended, and has been started again since: cancel it again to stop that"
+            ))),
             // What its ranks have written is being saved.
             JobStatus { outcome: None, .. } => self.watch_status(id, |_| {}).await,
             ended => Ok(ended),
@@ -204,7 +220,12 @@ impl Client {
         let mut connection =
             self.gateways.open(&ApiRequest::Scheduler(Request::Wait(id.into()))).await?;
         loop {
-            let status = job_in(reject_errors(connection.answer().await?)?, id)?;
+            let status = match reject_errors(connection.answer().await?)? {
+                Response::NoSuchJob if self.identities.knows(id) => {
+                    return Err(Error::Failed(format!("job {id} has been removed")));
+                }
+                response => self.identities.require_same_run(job_in(response, id)?)?,
+            };
             if status.outcome.is_some() {
                 return Ok(status);
             }

@@ -46,7 +46,9 @@ impl Client {
         let request = ApiRequest::Preview { job: id.into() };
         let begin = || async {
             let mut connection = self.gateways.open(&request).await?;
-            Ok((connection.answer().await?, connection))
+            let preview = connection.answer().await?;
+            self.require_same_job(id).await?;
+            Ok((preview, connection))
         };
         let (Preview { result, missing }, mut connection) = match self.retry_from_start(begin).await
         {
@@ -116,7 +118,11 @@ impl Client {
 
 impl<W: Write> Download<'_, W> {
     async fn resume(&mut self, client: &Client) -> Result<(), Error> {
-        let request = ApiRequest::Download { job: self.id.into(), offset: self.hasher.count() };
+        let request = ApiRequest::Download {
+            job: self.id.into(),
+            offset: self.hasher.count(),
+            expected: Some(self.result),
+        };
         let mut connection = client.gateways.open(&request).await?;
         connection.answer::<()>().await?;
         connection

@@ -21,6 +21,7 @@ mod error;
 mod fetch;
 mod gateways;
 mod globs;
+mod identities;
 mod installations;
 pub mod local;
 mod mpi;

@@ -39,6 +39,16 @@ impl Client {
     /// So is one that is done, unless its input has changed.
     /// Without `skip_failed`, the job may skip as many chunks as it might before.
     pub async fn resume(&self, id: &str, skip_failed: Option<u64>) -> Result<Submitted, Error> {
+        let resumed = self.resume_or_attach(id, skip_failed).await?;
+        self.identities.adopt(&resumed.status);
+        Ok(resumed)
+    }
+
+    async fn resume_or_attach(
+        &self,
+        id: &str,
+        skip_failed: Option<u64>,
+    ) -> Result<Submitted, Error> {
         let status = self.salvaged(id).await?;
         let Work::Divisible(earlier) = &status.spec.work else {
             return Err(Error::Invalid(format!("job {id} is an MPI program: run it again")));
@@ -95,15 +105,19 @@ impl Client {
         let digests = if work.chunks() == earlier.chunks() { &now.digests[..] } else { &[] };
         let inheritance =
             Arc::new(Inheritance::new(status.job, kept.partials, work.tree(), digests));
+        let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let spec = JobSpec {
-            submitted_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            submitted_at,
             work: Work::Divisible(Arc::new(work)),
             ..JobSpec::clone(&status.spec)
         };
         self.confirm().await?;
         let resumption = Resumption { spec: Arc::new(spec), inheritance };
         let status = job_in(self.change(Request::Resume(resumption)).await?, id)?;
-        Ok(Submitted::new(status, false))
+        if status.spec.submitted_at == submitted_at {
+            return Ok(Submitted::new(status, false));
+        }
+        Ok(Submitted::new(self.identities.require_same(status)?, false))
     }
 
     /// Refuses unless a job that is done would read the same bytes if it ran now. Its user means

@@ -1,7 +1,7 @@
 //! Retries: which requests are repeated, for how long, and whether giving up is a refusal or an
 //! unknown outcome.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use gridspan_protocol::{
     client_api::ApiRequest,
@@ -61,7 +61,8 @@ impl Client {
             if matches!(&error, Error::Unavailable(why) if why == STILL_COPYING) {
                 deadline = deadline.max(copying_deadline.min(Instant::now() + RETRY_TIMEOUT));
             }
-            if !error.is_transient() || Instant::now() >= deadline {
+            let is_given_up = !may_have_committed && self.is_stopping.load(Relaxed);
+            if !error.is_transient() || is_given_up || Instant::now() >= deadline {
                 return Err(match error {
                     _ if may_have_committed => {
                         Error::Unknown(format!("the outcome is unknown: {error}"))

@@ -7,18 +7,22 @@ use std::{
 };
 
 use gridspan_model::{
-    InputDigest, Peer, Role,
+    InputDigest, Peer, Role, SubmissionId,
     job::{JobSpec, NamedFile, Origin, Work},
     status::Outcome,
+    version::Since,
 };
 use gridspan_protocol::{
     request::{JobStatus, Request, Response, different_job},
     series::Reuse,
 };
 use gridspan_transport::wire;
+use rand::{TryRngCore, rngs::OsRng};
 use tokio::time::Instant;
 
-use crate::{Client, Error, ValidJob, client::job_in, installations::Comparison};
+use crate::{
+    Client, Error, ValidJob, client::job_in, identities::Proposal, installations::Comparison,
+};
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
 /// unknown where it could have been a plain refusal.
@@ -62,7 +66,10 @@ impl Client {
             submitted.warnings.push(why.into());
         }
         if submitted.attached {
+            // Until this has passed, the job may be another one.
+            self.proposal.send_replace(Proposal::None);
             self.require_same_bytes(job, &submitted.status).await?;
+            self.proposal.send_replace(Proposal::Accepted);
         } else if let Some(home) = &self.home {
             let globs = wanted.globs.into_inner().unwrap();
             submitted.warnings.extend(globs.iter().filter_map(|glob| glob.record(home)));
@@ -136,6 +143,8 @@ impl Client {
         // The gateway puts in the owner that the certificate names.
         let owner = Peer { site: self.site, role: Role::User, name: self.site.0 };
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        // A generator in this process would give each of its forks the same numbers.
+        let submission = SubmissionId(OsRng.try_next_u64().expect("Linux has random numbers"));
         let spec = JobSpec {
             name: id.into(),
             owner,
@@ -144,6 +153,7 @@ impl Client {
             parent: None,
             work,
             uploaded_from,
+            submission: Since(Some(submission)),
         };
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "the arguments and environment are too long: put them in a file";
@@ -156,12 +166,19 @@ impl Client {
             Some(reuse) => Request::SubmitToSeries(Arc::new(spec), reuse),
             None => Request::Submit(Arc::new(spec)),
         };
+        self.proposal.send_replace(Proposal::UnderWay);
         let response = self.change(request).await;
+        self.proposal.send_replace(match response {
+            Ok(_) => Proposal::Accepted,
+            Err(Error::Unknown(_)) => Proposal::Unknown(submission),
+            Err(_) => Proposal::None,
+        });
         let response = response.map_err(|error| match error {
             Error::Unknown(why) => Error::Unknown(format!("{why}; retry with --id {id}")),
             other => other,
         })?;
         let status = job_in(response, id)?;
+        self.identities.adopt(&status);
         let attached = status.spec.submitted_at != submitted_at;
         Ok(Submitted::new(status, attached))
     }

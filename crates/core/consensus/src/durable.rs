@@ -115,13 +115,16 @@ impl Durable {
     }
 
     /// Makes this replica the only voter, and all of its log committed. For an operator who has
-    /// lost a majority for good: what only the lost replicas knew is given up.
-    pub fn refound(&mut self, me: Peer) {
+    /// lost a majority for good: what only the lost replicas knew is given up. The machine is
+    /// given `command` before any other of the new log.
+    pub fn refound(&mut self, me: Peer, command: &impl Serialize) {
         self.header.term += REFOUNDING_TERMS;
-        let (term, index) = (self.header.term, self.log.end().index + 1);
-        let payload = Payload::Change(Change::Refound(self.identity, me));
-        self.log.entries.push(Entry { position: Position { term, index }, payload });
-        self.header.committed = index;
+        let change = Change::Refound(self.identity, me);
+        for payload in [Payload::Command(Encoded::of(command)), Payload::Change(change)] {
+            let position = Position { term: self.header.term, index: self.log.end().index + 1 };
+            self.log.entries.push(Entry { position, payload });
+        }
+        self.header.committed = self.log.end().index;
     }
 
     /// The term and index of the log's last entry.

@@ -90,9 +90,14 @@ id! {
     Site(Name)
 }
 id! {
-    /// A job's place in the order of submission. Never used twice.
+    /// A job's place in the order of submission. Never used twice, even by a log that is refounded.
     #[derive(Default)]
     JobId(u64)
+}
+id! {
+    /// One submission of a job, drawn at random by its client. All attempts at it have the same, and
+    /// so has the job once it is resumed.
+    SubmissionId(u64)
 }
 id! {
     /// A file's place in its job's list.

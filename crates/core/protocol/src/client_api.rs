@@ -37,7 +37,13 @@ pub enum ApiRequest {
     /// once a majority of replicas has synced them.
     Upload(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
-    Download { job: String, offset: u64 },
+    Download {
+        job: String,
+        offset: u64,
+        /// Refused if the job of this name now has another result.
+        #[serde(default)]
+        expected: Option<Blob>,
+    },
     /// Answered in bulk with the [`KeptWork`] of a job that has ended.
     Kept { job: String },
     /// What the sites have installed for this kernel now. Answered in bulk with

@@ -88,7 +88,14 @@ pub enum Operation {
     List(Option<User>),
     /// Cancels one job of a user, or all. Answered with those of them that are still open, which
     /// are the ones over which this operator has no say.
-    Cancel { user: User, job: Option<String> },
+    Cancel {
+        user: User,
+        job: Option<String>,
+        /// The [`Queue::next_job`] that the operator saw. It and later jobs are left alone, so an
+        /// attempt that arrives late cannot stop a job that was resumed or submitted since.
+        #[serde(default)]
+        before: Option<JobId>,
+    },
     /// Changes a user's allowance, or the default.
     Allow { user: Option<User>, change: AllowanceChange },
     /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
@@ -131,6 +138,9 @@ pub struct Queue {
     /// How many there are in all.
     pub open_jobs: u64,
     pub allowances: Allowances,
+    /// The number that the next job will get.
+    #[serde(default)]
+    pub next_job: Option<JobId>,
 }
 
 /// One line of a [`Queue`].

@@ -7,17 +7,17 @@
 mod series;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use gridspan_model::{
-    ChunkSet, Digest, FileId, JobId, Name, Peer, Site, User,
+    ChunkSet, Digest, FileId, JobId, Name, Peer, Site, SubmissionId, User,
     cost::Measurements,
     job::{Blob, Divisible, JobSpec, Work},
     mpi::Incarnation,
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
-    version::{InForce, ProtocolVersion, Requires, Since},
+    version::{Ignorable, InForce, ProtocolVersion, Requires, Since},
 };
 use gridspan_protocol::message::{Leadership, TAINTED};
 use serde::{Deserialize, Serialize};
@@ -39,9 +39,18 @@ const WHOLE_JOB_RECORDS: usize = 64;
 const REUSABLE_JOBS: u32 = 4;
 const REUSABLE_BYTES: u64 = 4 << 30;
 
+/// So many of the latest removed jobs are remembered, so that a late copy of a submission cannot
+/// bring one back. They take 40 kB in a snapshot.
+pub(crate) const REMEMBERED_SUBMISSIONS: usize = 4096;
+
+/// A refounded log passes over at least so many job numbers, which is more than the lost replicas can
+/// have given out. It passes over up to nine times as many, at random, so that two refoundings of one
+/// log do not meet either.
+const REFOUNDING_GAP: u64 = 1_000_000_000;
+
 const DROPPED_BY_UPGRADE: &str = "the consortium was upgraded to Gridspan 0.4 before the job ended: remove it, and submit it again";
 
-/// An entry of the log. Applying one twice changes nothing.
+/// An entry of the log. Applying one twice changes nothing, if it is of a kind that is proposed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Submit(Arc<JobSpec>),
@@ -97,6 +106,15 @@ pub enum Command {
     InputTouched(JobId),
     /// As `Submit`, for an `--incremental` job.
     SubmitToSeries(Arc<JobSpec>, Reuse),
+    /// Passes over so many job numbers. Never proposed: see [`Command::for_refounding`].
+    SkipNumbers(u64),
+}
+
+impl Command {
+    /// What a refounded log begins with. Disks and clients may still know the lost jobs by their numbers.
+    pub fn for_refounding(random: u64) -> Self {
+        Self::SkipNumbers(REFOUNDING_GAP + random % (8 * REFOUNDING_GAP))
+    }
 }
 
 /// The chunks of one job that each site has computed.
@@ -178,6 +196,9 @@ pub struct Catalog {
     /// False in the log of a release before 0.4, until [`Command::TakeOver`].
     #[serde(default)]
     is_taken_over: bool,
+    /// Those of the jobs that were removed last, oldest first.
+    #[serde(default)]
+    removed: Ignorable<VecDeque<SubmissionId>>,
 }
 
 impl Default for Catalog {
@@ -212,6 +233,7 @@ impl Catalog {
             most_nodes: Since::default(),
             is_counted_late: Since(false),
             is_taken_over: true,
+            removed: Since::default(),
         }
     }
 
@@ -280,8 +302,22 @@ impl Catalog {
                     self.most_nodes.insert(site, most);
                 }
             }
-            Command::Remove(job) => self.jobs.retain(|&id, e| id != job || e.ending.is_none()),
+            Command::Remove(job) => self.remove(job),
+            Command::SkipNumbers(count) => self.submitted += count,
         }
+    }
+
+    fn remove(&mut self, job: JobId) {
+        let Some(entry) = self.jobs.get(&job).filter(|it| it.ending.is_some()) else { return };
+        self.removed.extend(*entry.spec.submission);
+        if self.removed.len() > REMEMBERED_SUBMISSIONS {
+            self.removed.pop_front();
+        }
+        self.jobs.remove(&job);
+    }
+
+    pub(crate) fn has_removed(&self, submission: SubmissionId) -> bool {
+        self.removed.contains(&submission)
     }
 
     fn take_over(&mut self, users: &[User]) {

@@ -103,6 +103,7 @@ pub fn arrive_as(
         owner: user(world, &name),
         parent: None,
         uploaded_from: Vec::new(),
+        submission: Default::default(),
         submitted_at: world.wall_clock(world.processes[0].incarnation),
         work: Work::Mpi(Arc::new(work)),
     });

@@ -119,6 +119,7 @@ impl World {
                     priority: job.priority,
                     parent: None,
                     uploaded_from: Vec::new(),
+                    submission: Default::default(),
                     submitted_at,
                     work,
                 };

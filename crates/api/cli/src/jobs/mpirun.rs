@@ -106,8 +106,8 @@ impl Command {
     }
 }
 
-/// Runs `job` for its exit code. A signal cancels the job of this id, and a second does not wait for
-/// that.
+/// Runs `job` for its exit code. A signal cancels what it has submitted through `client`, and a
+/// second does not wait for that.
 pub(super) async fn cancel_on_signal(
     client: &Client,
     id: &str,
@@ -119,9 +119,16 @@ pub(super) async fn cancel_on_signal(
         signal = next_signal() => signal,
     };
     let cancel = async {
-        // If there is no such job yet, its submission is dropped with `job`.
-        if client.cancel(id).await.inspect_err(|error| _ = report_error(error)).is_ok() {
-            let _ = job.await;
+        // A submission that has not left yet is dropped with `job`.
+        let has_returned = tokio::select! {
+            biased;
+            () = client.stop_submitting() => false,
+            _ = &mut job => true,
+        };
+        match client.cancel_submitted(id).await {
+            Ok(true) if !has_returned => drop(job.await),
+            Ok(_) => {}
+            Err(error) => _ = report_error(&error),
         }
     };
     let second_signal = async {

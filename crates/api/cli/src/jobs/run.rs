@@ -66,21 +66,26 @@ fn report_submission(
 /// As [`run`], but a signal cancels the job. Returns the exit code.
 pub async fn until_signalled(job: ValidJob, common: &CommonOptions) -> Result<u8, Error> {
     let id = job.id.clone();
-    let run = async { run_and_say(job, common, "is cancelled").await.map(|()| 0) };
-    super::mpirun::cancel_on_signal(&common.client()?, &id, run).await
+    let client = common.client()?;
+    let run = async { run_and_say(&client, job, common, "is cancelled").await.map(|()| 0) };
+    super::mpirun::cancel_on_signal(&client, &id, run).await
 }
 
 pub async fn run(job: ValidJob, common: &CommonOptions) -> Result<(), Error> {
-    run_and_say(job, common, "carries on").await
+    run_and_say(&common.client()?, job, common, "carries on").await
 }
 
 /// `fate` is what happens to the job if this command is stopped.
-async fn run_and_say(job: ValidJob, common: &CommonOptions, fate: &str) -> Result<(), Error> {
-    let client = common.client()?;
+async fn run_and_say(
+    client: &Client,
+    job: ValidJob,
+    common: &CommonOptions,
+    fate: &str,
+) -> Result<(), Error> {
     // The output is only tested now, and created later, so that a killed client leaves no temporary
     // file behind.
     let is_special = open_output(&job)?.is_some_and(|output| output.is_special());
-    let submitted = submit_or_attach(&client, &job).await;
+    let submitted = submit_or_attach(client, &job).await;
     if !(job.is_named || common.json || is_special)
         && matches!(submitted, Ok(_) | Err(Error::Unknown(_)))
     {
@@ -88,9 +93,9 @@ async fn run_and_say(job: ValidJob, common: &CommonOptions, fate: &str) -> Resul
     }
     submitted?;
     eprintln!("Job {} is running, and {fate} if this command is stopped.", job.id);
-    let (status, _) = follow(&client, &job.id).await?;
+    let (status, _) = follow(client, &job.id).await?;
     let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
-    write_output(&client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
+    write_output(client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, status.job_record.progress.chunks);
     }

@@ -113,7 +113,7 @@ async fn cancel(home: &Home, user: User, job: Option<String>) -> Result<()> {
         None => before.open_jobs,
     };
     ensure!(meant > 0 || job.is_none(), "{user} has no such open job: see `gridspan queue list`");
-    let left = operate(home, Operation::Cancel { user, job }).await?;
+    let left = operate(home, Operation::Cancel { user, job, before: before.next_job }).await?;
     println!("Cancelled {} of {user}'s jobs.", meant.saturating_sub(left.open_jobs));
     if let Some(other) = left.jobs.first() {
         let (count, site) = (left.open_jobs, other.owner.site);
@@ -162,7 +162,7 @@ fn allowance_table(allowances: &Allowances) -> String {
 }
 
 fn as_json(queue: &request::Queue) -> String {
-    let request::Queue { jobs, open_jobs, allowances } = queue;
+    let request::Queue { jobs, open_jobs, allowances, .. } = queue;
     let job = |job: &QueuedJob| {
         json!({
             "user": job.owner.name,

@@ -52,7 +52,11 @@ impl Client {
     ) -> Result<(), Error> {
         let mut connection =
             self.gateways.open(&ApiRequest::Printed { job: id.into(), seen: seen.all() }).await?;
-        for (printer, segments) in connection.answer::<Transcript>().await? {
+        let transcript = connection.answer::<Transcript>().await?;
+        if transcript.values().any(|segments| !segments.is_empty()) {
+            self.require_same_job(id).await?;
+        }
+        for (printer, segments) in transcript {
             for segment in segments {
                 let copy = receive(&mut connection, segment).await?;
                 let read_at = |bytes: &mut [u8], at| copy.read_exact_at(bytes, at - segment.offset);

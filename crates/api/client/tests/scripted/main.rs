@@ -1,6 +1,7 @@
 //! A real gateway cannot be made to die at an exact byte, so here one follows a script, over real TLS.
 
 mod folders;
+mod identities;
 mod inspections;
 mod outcomes;
 

@@ -173,10 +173,10 @@ fn an_operator_can_vouch_for_the_three_disks_that_are_left() {
 fn an_operator_can_found_anew_on_one_survivor() {
     let mut world = settled(5, 0);
     (0..5).for_each(|host| world.kill(host));
-    world.hosts[3].disk.as_mut().unwrap().refound(peer(3));
+    world.hosts[3].disk.as_mut().unwrap().refound(peer(3), &7u64);
     (3..5).for_each(|host| world.start(host));
     (0..3).for_each(|host| world.restart_from(host, None));
     world.until(|world| world.voting() == 5);
     world.commit(2);
-    assert_eq!(world.history, [1, 2]);
+    assert_eq!(world.history, [1, 7, 2]);
 }

@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 pub use survey::*;
 
 use crate::{
-    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, Tree,
+    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
     cost::Costs,
     mpi::Mpi,
     software::Software,
-    version::{Requires, Since},
+    version::{Ignorable, Requires, Since},
 };
 
 /// A job as it was submitted: who owns it, and what it is to do.
@@ -39,6 +39,9 @@ pub struct JobSpec {
     /// Where on the user's machine each uploaded file came from, by its name in the job. A change
     /// there keeps the job from being resumed. It is no part of what makes two jobs the same.
     pub uploaded_from: Vec<(String, PathBuf)>,
+    /// `None` if an older build has made the description, or passed it on.
+    #[serde(default)]
+    pub submission: Ignorable<Option<SubmissionId>>,
 }
 
 /// The two kinds of job.

@@ -80,6 +80,7 @@ impl Consortium {
             submitted_at,
             parent: None,
             uploaded_from: Vec::new(),
+            submission: Default::default(),
             work,
         };
         this.catalog.apply(Command::Submit(Arc::new(spec)));

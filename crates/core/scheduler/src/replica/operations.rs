@@ -47,17 +47,19 @@ pub fn advance(
     }
     match operation {
         Operation::List(user) => {
-            Next::Respond(list(known, catalog, |entry| is_of(&entry.spec, *user)))
+            Next::Respond(list(known, catalog, |_, entry| is_of(&entry.spec, *user)))
         }
-        Operation::Cancel { user, job } => {
+        Operation::Cancel { user, job, before } => {
             // A job that is only saving its files has been dealt with.
-            let is_meant = |Entry { spec, gang, .. }: &Entry| {
+            let is_meant = |number: JobId, Entry { spec, gang, .. }: &Entry| {
                 is_of(spec, Some(*user))
                     && job.as_ref().is_none_or(|name| *name == spec.name)
+                    && before.is_none_or(|before| number < before)
                     && !*gang.is_cancelled
             };
             let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
-            let jobs = || open_jobs(catalog).filter(|(_, it)| is_meant(it) && has_say(&it.spec));
+            let jobs =
+                || open_jobs(catalog).filter(|&(job, it)| is_meant(job, it) && has_say(&it.spec));
             let why = format!("cancelled by the operator of {operator}");
             let in_folder = |(job, it): (JobId, &Entry)| {
                 Some(GangId { job, incarnation: it.running_in_folder()? })
@@ -91,7 +93,7 @@ pub fn advance(
             let mut changed = catalog.allowances().clone();
             changed.change(user, change);
             match changed == *catalog.allowances() {
-                true => Next::Respond(list(known, catalog, |_| false)),
+                true => Next::Respond(list(known, catalog, |_, _| false)),
                 false => Next::Propose(Command::AllowUser(user, change)),
             }
         }
@@ -121,8 +123,12 @@ fn open_jobs(catalog: &Catalog) -> impl Iterator<Item = (JobId, &Entry)> {
     catalog.jobs().filter(|(_, entry)| entry.ending.is_none())
 }
 
-fn list(known: &LeaderView, catalog: &Catalog, is_meant: impl Fn(&Entry) -> bool) -> Response {
-    let jobs = || open_jobs(catalog).filter(|(_, entry)| is_meant(entry));
+fn list(
+    known: &LeaderView,
+    catalog: &Catalog,
+    is_meant: impl Fn(JobId, &Entry) -> bool,
+) -> Response {
+    let jobs = || open_jobs(catalog).filter(|&(job, entry)| is_meant(job, entry));
     let lines = jobs().take(LISTED_JOBS).map(|(job, Entry { spec, .. })| {
         let Progress { chunks, computed, .. } = progress(known.scheduler, job);
         let (name, priority) = (spec.name.clone(), catalog.priority(spec));
@@ -133,5 +139,6 @@ fn list(known: &LeaderView, catalog: &Catalog, is_meant: impl Fn(&Entry) -> bool
         jobs: lines.collect(),
         open_jobs: jobs().count() as u64,
         allowances: catalog.allowances().clone(),
+        next_job: Some(catalog.next_job()),
     }))
 }

@@ -1,11 +1,11 @@
 //! A user's request on the leader: confirm the majority, propose if need be, and answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
-    Digest, FileId, JobId, Peer, Role, Site, Time,
+    Digest, FileId, JobId, Peer, Role, Site, SubmissionId, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::Outcome,
     version::Requires,
@@ -22,7 +22,7 @@ use super::{
     validate::{validate, validate_reuse},
 };
 use crate::{
-    catalog::{Catalog, Command, Ending, Entry},
+    catalog::{Catalog, Command, Ending, Entry, REMEMBERED_SUBMISSIONS},
     copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
 };
 use gridspan_protocol::{
@@ -56,6 +56,9 @@ pub struct Requests {
     open: BTreeMap<Ticket, Open>,
     /// When the latest confirmation that succeeded was asked for.
     confirmed_at: Option<Time>,
+    /// The latest submissions that were answered with a job that was there already. The log knows
+    /// nothing of them.
+    attached: VecDeque<SubmissionId>,
 }
 
 struct Open {
@@ -117,7 +120,7 @@ impl Requests {
 impl Replica {
     pub(super) fn serve_requests(&mut self, now: Time) {
         let Some(lead) = &mut self.lead else { return };
-        let Requests { open, confirmed_at } = &mut lead.requests;
+        let Requests { open, confirmed_at, attached } = &mut lead.requests;
         let (me, scheduler, network) = (self.me, &lead.scheduler, &self.environment.network);
         let authority = self.membership.as_ref().map(|membership| membership.authority);
         let membership = self.membership.as_deref();
@@ -144,6 +147,7 @@ impl Replica {
             roll_calls: &mut self.roll_calls,
             renewals: Vec::new(),
             confirmed_at,
+            attached,
             confirmation: None,
         };
         open.retain(|&ticket, open| {
@@ -180,6 +184,7 @@ struct Pass<'a> {
     /// The uploads whose leases are to begin again.
     renewals: Vec<Blob>,
     confirmed_at: &'a mut Option<Time>,
+    attached: &'a mut VecDeque<SubmissionId>,
     /// The one confirmation that serves all that are new in this pass.
     confirmation: Option<Confirmation>,
 }
@@ -413,13 +418,27 @@ impl Pass<'_> {
     fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>, command: Command) -> Step {
         let catalog = self.catalog();
         let Some(job) = catalog.named(spec.owner, &spec.name) else {
+            if spec
+                .submission
+                .is_some_and(|it| catalog.has_removed(it) || self.attached.contains(&it))
+            {
+                let why = format!("job {} was accepted, and has been removed since", spec.name);
+                return Step::End(Response::Rejected(why));
+            }
             return self.admit(open, &spec.work, command);
         };
-        let earlier = &catalog.job(job).expect("it has the name").spec.work;
-        Step::End(match difference(earlier, &spec.work) {
+        let earlier = &catalog.job(job).expect("it has the name").spec;
+        let response = match difference(&earlier.work, &spec.work) {
             None => self.known.job(catalog, job, false),
-            Some(what) => Response::Rejected(different_job(&spec.name, &what)),
-        })
+            Some(what) => return Step::End(Response::Rejected(different_job(&spec.name, &what))),
+        };
+        if earlier.submission != spec.submission {
+            self.attached.extend(*spec.submission);
+            if self.attached.len() > REMEMBERED_SUBMISSIONS {
+                self.attached.pop_front();
+            }
+        }
+        Step::End(response)
     }
 
     fn resume(&mut self, open: &Open, resumption: &Resumption) -> Step {

@@ -5,7 +5,7 @@ use std::{io, path::Path, sync::mpsc as blocking_mpsc, thread};
 use anyhow::{Context, bail};
 use gridspan_model::membership::majority_site;
 use gridspan_scheduler::{
-    catalog::Catalog,
+    catalog::{Catalog, Command},
     replica::{Durable, Event, Write, WriteNumber},
 };
 use gridspan_transport::Home;
@@ -43,7 +43,7 @@ pub fn found(home: &Home, data: &Path) -> anyhow::Result<()> {
 pub fn refound(home: &Home, data: &Path) -> anyhow::Result<()> {
     let (mut log, durable) = open(data)?;
     let mut durable = durable.with_context(|| format!("{}: there is no log", data.display()))?;
-    durable.refound(home.credentials.peer());
+    durable.refound(home.credentials.peer(), &Command::for_refounding(rand::random()));
     Ok(log.write(&[Write::Replace(durable)])?)
 }
 

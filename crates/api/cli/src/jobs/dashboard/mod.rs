@@ -43,7 +43,7 @@ struct StateQuery {
 
 pub async fn serve(DashboardArguments { listen, common }: DashboardArguments) -> Result<(), Error> {
     let unusable = |error| Error::Invalid(format!("--listen {listen}: {error}"));
-    let client = Arc::new(common.client()?);
+    let client = Arc::new(common.client()?.by_name());
     let listener = TcpListener::bind(listen).await.map_err(unusable)?;
     // The machine's other users, and pages in the user's browser, can reach the port too.
     let secret = format!("{:032x}", rand::random::<u128>());

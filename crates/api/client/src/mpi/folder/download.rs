@@ -94,6 +94,7 @@ impl Client {
         let mut connection =
             self.gateways.open(&ApiRequest::Changes { job: id.into(), packs }).await?;
         let saved = connection.answer().await?;
+        self.require_same_job(id).await?;
         Ok((connection, saved))
     }
 }

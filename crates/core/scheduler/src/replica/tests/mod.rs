@@ -53,6 +53,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         submitted_at: Duration::ZERO,
         parent: None,
         uploaded_from: Vec::new(),
+        submission: Default::default(),
         work,
     })
 }

@@ -1,10 +1,11 @@
 //! What users are answered.
 
 use gridspan_model::{
-    Digest, FileId, JobId, PartialId,
+    Digest, FileId, JobId, PartialId, SubmissionId,
     cost::Measurements,
     job::{Cell, NamedFile, Operator, Origin, Program},
     status::{JobRecord, Outcome},
+    version::Since,
 };
 
 use super::*;
@@ -53,6 +54,55 @@ fn a_late_cancellation_or_removal_spares_the_next_job_of_that_name() {
 }
 
 #[test]
+fn a_late_copy_of_a_submission_does_not_bring_back_a_removed_job() {
+    let mut cluster = Cluster::new();
+    let [first, attaching, next] = [1, 2, 3].map(|it| {
+        let submission = Since(Some(SubmissionId(it)));
+        Request::Submit(Arc::new(JobSpec { submission, ..JobSpec::clone(&spec("night", |_| {})) }))
+    });
+    assert_eq!(job(cluster.call("ada", first.clone())), (1, None));
+    assert_eq!(job(cluster.call("ada", attaching.clone())), (1, None));
+    cluster.call("ada", Request::Cancel("night".into()));
+    cluster.call("ada", Request::Remove("night".into()));
+    for late in [first, attaching] {
+        assert!(matches!(cluster.call("ada", late), Response::Rejected(_)));
+    }
+    assert_eq!(job(cluster.call("ada", next)), (2, None));
+}
+
+#[test]
+fn an_operators_late_cancellation_spares_a_job_that_was_resumed_since() {
+    let mut cluster = Cluster::new();
+    let operate = |cluster: &mut Cluster, operation| {
+        let (user, request) = (peer("a", Role::Gateway, "g"), Request::Operate(operation));
+        cluster.handle(cluster.leader, Event::Request { ticket: Ticket(100), user, request });
+        let Response::Queue(queue) = cluster.latest(Ticket(100)) else { panic!() };
+        queue
+    };
+    let spec = spec("night", |_| {});
+    cluster.call("ada", Request::Submit(spec.clone()));
+    let before = operate(&mut cluster, Operation::List(None)).next_job;
+    let cancel = Operation::Cancel { user: user("ada").user(), job: None, before };
+    operate(&mut cluster, cancel.clone());
+    let inheritance = Arc::new(Inheritance { from: JobId(1), partials: Vec::new() });
+    let resume = Request::Resume(Resumption { spec, inheritance });
+    assert_eq!(job(cluster.call("ada", resume)), (2, None));
+    assert_eq!(operate(&mut cluster, cancel).open_jobs, 0);
+    assert_eq!(job(cluster.call("ada", Request::Status("night".into()))), (2, None));
+}
+
+#[test]
+fn a_refounded_log_gives_out_no_number_that_a_lost_replica_may_know() {
+    let numbers = [0, 12_345, u64::MAX].map(|random| {
+        let mut catalog = Catalog::default();
+        catalog.apply(Command::for_refounding(random));
+        catalog.apply(Command::Submit(spec("night", |_| {})));
+        catalog.named(user("ada"), "night").unwrap().0
+    });
+    assert!(numbers[0] > 1_000_000 && numbers.is_sorted_by(|a, b| a < b), "{numbers:?}");
+}
+
+#[test]
 fn a_waiter_hears_of_the_end_at_once() {
     let mut cluster = Cluster::new();
     cluster.call("ada", Request::Submit(spec("night", |_| {})));
@@ -73,7 +123,8 @@ fn a_user_cannot_touch_another_s_job() {
     }
     let Response::Cluster(status) = cluster.call("bob", Request::Cluster) else { panic!() };
     assert_eq!((status.jobs.len(), status.open_jobs), (0, 1));
-    let cancel = Request::Operate(Operation::Cancel { user: user("ada").user(), job: None });
+    let cancel =
+        Request::Operate(Operation::Cancel { user: user("ada").user(), job: None, before: None });
     for request in [Request::Submit(spec("forged", |_| {})), cancel] {
         assert!(matches!(cluster.call("bob", request), Response::Rejected(_)));
     }

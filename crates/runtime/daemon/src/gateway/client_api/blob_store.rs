@@ -70,9 +70,16 @@ pub async fn download(
     user: Peer,
     job: String,
     offset: u64,
+    expected: Option<Blob>,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let result = heartbeat::during(client, result_of(context, user, job)).await?;
+    let result = heartbeat::during(client, result_of(context, user, job.clone())).await?;
+    let result = result.and_then(|result| match expected.is_none_or(|it| it == result) {
+        true => Ok(result),
+        false => Err(ApiError::Invalid(format!(
+            "job {job} has been removed, and another job has its id now"
+        ))),
+    });
     wire::write(client, &Some(result.as_ref().map(drop))).await?;
     let Ok(result) = result else { return Ok(()) };
     let replicas: Vec<_> = context.fabric.config().replicas().collect();

@@ -46,8 +46,8 @@ pub async fn serve(
             super::cache::stage(context, user, survey, needs, stream).await
         }
         ApiRequest::Upload(blob) => blob_store::upload(context, user, blob, stream).await,
-        ApiRequest::Download { job, offset } => {
-            blob_store::download(context, user, job, offset, stream).await
+        ApiRequest::Download { job, offset, expected } => {
+            blob_store::download(context, user, job, offset, expected, stream).await
         }
         ApiRequest::Kept { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::kept_work(context, user, job)).await
