@@ -8,6 +8,6 @@
 
 **Fix.** `--refound` writes an entry that passes over between one and nine billion numbers, at random. The returning replica's folders belong to no job, and it deletes them.
 
-**Test.** `a_refounded_log_gives_out_no_number_that_a_lost_replica_may_know`, in `crates/core/scheduler/src/replica/tests/requests.rs`. `an_operator_can_found_anew_on_one_survivor` in the consensus crate shows that every replica applies the entry.
+**Test.** `a_refounded_log_passes_over_the_numbers_of_the_jobs_that_it_may_have_lost` in `testing/system/tests/replicas.rs`, and `a_refounded_log_gives_out_no_number_that_a_lost_replica_may_know`, in `crates/core/scheduler/src/replica/tests/requests.rs`. `an_operator_can_found_anew_on_one_survivor` in the consensus crate shows that every replica applies the entry.
 
 **Cost.** Jobs' numbers have ten digits afterwards. The log has a new kind of entry, which only `--refound` writes, and which earlier builds cannot read.

@@ -134,6 +134,32 @@ fn empty_old_and_corrupt_disks_get_the_log_and_the_result_back() {
 }
 
 #[test]
+fn a_refounded_log_passes_over_the_numbers_of_the_jobs_that_it_may_have_lost() {
+    let consortium = Consortium::with_a_result();
+    let lab = &consortium.lab;
+    consortium.wait_for_copies();
+    let mut members = lab.processes().unwrap().into_iter().map(|process| process.member);
+    let survivor = members.find(|it| it.peer.role == Role::Replica && it.peer.site == site("a"));
+    let host = survivor.unwrap().host;
+    let mut refound = lab.exec_on(host.site, host.name, BINARY);
+    refound.args(["replica", "--refound", "--home"]).arg(lab.folder().home(&host));
+    refound.arg("--data").arg(consortium.data("a"));
+    SITES[1..]
+        .iter()
+        .for_each(|at| consortium.kill("replica", at, ", for_s = 3600, disk = 'empty'"));
+    consortium.kill("replica", "a", ", for_s = 3600");
+    wait_until("it is refounded", || refound.status().unwrap().success());
+    lab.event("{ do = 'heal' }");
+    wait_until("all vote again", || consortium.voters("a") == 5);
+    let submit = "gridspan submit --id next --tasks 1 --reduce concat -- echo";
+    wait_until("a job is accepted", || lab.attempt("a", submit).status.success());
+    let status = lab.run("a", "gridspan wait next >&2 && gridspan status next --json");
+    let number = serde_json::from_str::<Value>(&status).unwrap()["number"].as_u64().unwrap();
+    assert!(number > 1_000_000, "{number}");
+    consortium.expect_result("b");
+}
+
+#[test]
 fn a_replica_that_votes_without_its_results_is_not_shown_as_recovered() {
     let consortium = Consortium::with_a_result();
     consortium.wait_for_copies();
