@@ -7,7 +7,7 @@ use std::io::{Read, Seek};
 use std::ops::Range;
 
 use crate::order::{ByteOrder, Field};
-use crate::traces::Traces;
+use crate::traces::{Shape, Traces};
 use crate::{Error, Format};
 
 const CDP: Field = Field::at(21, 4);
@@ -29,13 +29,17 @@ const RECEIVER: [Field; 2] = [Field::at(81, 4), Field::at(85, 4)];
 /// Where a file's traces lie in space and time. Their samples can be added only if this agrees.
 pub fn positions(file: impl Read + Seek, format: Format) -> Result<String, Error> {
     let mut traces = Traces::open(file, format)?;
-    let order = traces.shape.order;
+    let Shape { order, interval, .. } = traces.shape;
     let mut places = blake3::Hasher::new();
     let mut receivers = blake3::Hasher::new();
     let (mut count, mut samples) = (0, 0);
     let (mut lowest, mut highest) = (i64::MAX, i64::MIN);
     while let Some(trace) = traces.next()? {
-        let value = |field| order.signed(trace.headers, field);
+        let value = |field| match order.signed(trace.headers, field) {
+            // Many writers state it in the binary header alone. A trace's own is read as signed.
+            0 if field == INTERVAL => (interval as i16).into(),
+            stated => stated,
+        };
         places.update(&trace.samples.to_le_bytes());
         places.update(POSITION.map(|field| value(field).to_le_bytes()).as_flattened());
         receivers.update(RECEIVER.map(|field| value(field).to_le_bytes()).as_flattened());

@@ -48,8 +48,13 @@ pub(crate) fn shape(
 struct Evidence {
     /// How often a trace's length led to a header like the first, or to the file's very end.
     agreements: u32,
-    /// Decides when the length reads the same both ways, as 257 and 514 do.
-    magnitude: Reverse<u64>,
+    /// This and the rest decide, in turn, when the length reads the same both ways, as 257 and 514 do.
+    counters: Reverse<u64>,
+    /// How far the samples' exponents jump. In the wrong order they are the mantissas' noise.
+    roughness: Reverse<u64>,
+    /// People choose round intervals: 10,000 and not 4,135, which has the same two bytes.
+    interval_zeros: usize,
+    interval: Reverse<u64>,
 }
 
 fn weigh(
@@ -75,10 +80,26 @@ fn weigh(
             evidence.agreements += u32::from(interval == first_interval);
         } else {
             first = Some((samples, interval));
-            let counters = COUNTERS.map(|at| order.signed(&header, at).unsigned_abs());
-            evidence.magnitude = Reverse(counters.iter().sum::<u64>() + interval);
+            evidence.interval = Reverse(interval);
+            evidence.interval_zeros =
+                [10, 100, 1000].iter().filter(|&&round| interval % round == 0).count();
+        }
+        let counters = COUNTERS.map(|at| order.signed(&header, at).unsigned_abs());
+        evidence.counters.0 += counters.iter().sum::<u64>();
+        if samples >> 8 == samples & 0xff {
+            evidence.roughness.0 += roughness(file, samples, order)?;
         }
         offset += TRACE_HEADER_BYTES as u64 + samples * SAMPLE_BYTES;
     }
     Ok(evidence)
+}
+
+/// Of the samples that come next in the file. Zeros read the same both ways, and are left out.
+fn roughness(file: &mut impl Read, samples: u64, order: ByteOrder) -> Result<u64, Error> {
+    let mut bytes = Vec::new();
+    file.take(samples * SAMPLE_BYTES).read_to_end(&mut bytes)?;
+    let words = bytes.chunks_exact(SAMPLE_BYTES as usize);
+    let words = words.map(|sample| order.unsigned(sample, Field::at(1, 4)));
+    let exponents = Vec::from_iter(words.filter(|&it| it != 0).map(|it| it >> 23 & 0xff));
+    Ok(exponents.windows(2).map(|pair| pair[0].abs_diff(pair[1])).sum())
 }

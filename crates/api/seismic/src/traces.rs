@@ -51,7 +51,11 @@ impl Shape {
             Format::Su => Ok(su::shape(file, file_bytes)?.0),
             Format::Detect if segy::starts_with_text(file) => segy::shape(file, file_bytes),
             Format::Detect => match su::shape(file, file_bytes)? {
-                (shape, true) => Ok(shape),
+                // A header that agrees may be chance, so a file that fits both is read through.
+                (su, true) => Ok(match segy::shape(file, file_bytes) {
+                    Ok(segy) if !su.fits(file) && segy.fits(file) => segy,
+                    _ => su,
+                }),
                 // Some writers leave the textual header blank.
                 _ => segy::shape(file, file_bytes).map_err(|error| match error {
                     Error::Io(_) => error,
@@ -59,6 +63,15 @@ impl Shape {
                 }),
             },
         }
+    }
+
+    /// Whether the whole file is traces of this shape.
+    fn fits(self, file: &mut (impl Read + Seek)) -> bool {
+        let walk = |mut traces: Traces<_>| {
+            while traces.next()?.is_some() {}
+            Ok(())
+        };
+        Traces::of_shape(file, self).and_then(walk).is_ok()
     }
 }
 
@@ -84,6 +97,10 @@ pub(crate) struct Traces<R> {
 impl<R: Read + Seek> Traces<R> {
     pub fn open(mut file: R, format: Format) -> Result<Self, Error> {
         let shape = Shape::read(&mut file, format)?;
+        Self::of_shape(file, shape)
+    }
+
+    fn of_shape(mut file: R, shape: Shape) -> Result<Self, Error> {
         file.rewind()?;
         Ok(Self {
             shape,

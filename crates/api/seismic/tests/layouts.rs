@@ -90,6 +90,45 @@ fn su_is_read_in_either_order_even_when_its_length_reads_well_in_both() {
 }
 
 #[test]
+fn an_su_image_of_257_samples_is_read_in_its_own_order_whatever_its_interval() {
+    // Its later traces' numbers, its samples, or only its round interval show the order.
+    for (cdps, samples, interval) in [(1, 0, 0x2711), (0, 257, 0x2711), (0, 0, 10_000)] {
+        for big_endian in [true, false] {
+            let mut file = File::su(big_endian);
+            for cdp in 0..3 {
+                file = file.header().set(21, 4, cdp * cdps).set(115, 2, 257).set(117, 2, interval);
+                let encode = if big_endian { f32::to_be_bytes } else { f32::to_le_bytes };
+                let value = |at| if at < samples { (at as f32 / 9.0).sin() + 2.0 } else { 1.1 };
+                file.bytes.extend((0..257).flat_map(|at| encode(value(at))));
+            }
+            let mut values = Vec::new();
+            separate(Cursor::new(&file.bytes), Format::Su, &mut values).unwrap();
+            let first: f32 = if samples > 0 { 2.0 } else { 1.1 };
+            assert_eq!(values[..4], first.to_le_bytes(), "{cdps} {samples} {big_endian}");
+        }
+    }
+}
+
+#[test]
+fn an_interval_in_the_binary_header_alone_is_part_of_the_traces_positions() {
+    let positions = |leading, own| {
+        let file = File::segy(true, [1, 0], 5).set(3217, 2, leading).header();
+        let file = file.set(115, 2, 10).set(117, 2, own).samples(10);
+        gridspan_seismic::positions(Cursor::new(file.bytes), Format::Segy).unwrap()
+    };
+    assert_ne!(positions(2000, 0), positions(4000, 0));
+    assert_eq!(positions(4000, 0), positions(4000, 4000));
+}
+
+#[test]
+fn a_segy_file_whose_text_passes_for_the_start_of_an_su_file_is_still_segy() {
+    let mut file = File::segy(true, [1, 0], 5);
+    // Its text has a zero byte, and reads as a trace of ten samples with another header behind it.
+    file = file.set(115, 2, 10).set(280 + 115, 2, 10).trace(1, 20).trace(2, 20);
+    assert_eq!(gathers(&file.bytes, "fldr").unwrap(), layout(3600, &[(320, 2)]));
+}
+
+#[test]
 fn traces_may_differ_in_length() {
     for (file, header_bytes) in [(File::su(true), 0), (File::segy(false, [1, 0], 5), 3600)] {
         let file = file.trace(1, 10).trace(1, 30).trace(2, 100).trace(3, 5);

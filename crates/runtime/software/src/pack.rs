@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::BufWriter,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -26,6 +26,9 @@ const SIGNS_OF_A_ROOT: [&str; 5] =
 /// What a running system mounts here is no part of its software.
 const MOUNT_POINTS: [&str; 5] = ["dev", "proc", "run", "sys", "tmp"];
 
+/// An archive with only one of these holds the software itself, and not a folder with the software.
+const PARTS: [&str; 8] = ["bin", "etc", "include", "lib", "lib64", "libexec", "sbin", "share"];
+
 /// Software as one file.
 pub struct Packed {
     pub kind: Software,
@@ -46,22 +49,57 @@ pub fn pack(path: &Path) -> Result<Packed> {
         let (archive, tree, root) = Default::default();
         return Ok(Packed { kind: Software::Image, needs, archive, tree, root });
     }
+    // Only root can make the devices of a root file system, which are no part of its software.
+    pack_archive(path, &[]).or_else(|error| {
+        let without_devices = ["--anchored", "--exclude=dev/*", "--exclude=./dev/*"];
+        match pack_archive(path, &without_devices)? {
+            packed if packed.kind == Software::Root => Ok(packed),
+            _ => Err(error),
+        }
+    })
+}
+
+fn pack_archive(archive: &Path, tar_options: &[&str]) -> Result<Packed> {
     let folder = TempDir::with_prefix("gridspan-")?;
-    let packed =
-        extract(path, folder.path()).and_then(|()| pack_software(&top(folder.path())?, false));
+    let packed = extract(archive, folder.path(), tar_options)
+        .and_then(|()| pack_software(&top(folder.path())?, false));
     // An archive may have folders that their owner cannot write to, and so cannot empty.
     let _ = Command::new("chmod").args(["-R", "u+rwX"]).arg(folder.path()).output();
     packed
 }
 
+/// Does `read`, and fails unless the files stay as they were throughout. Each alone may be read
+/// whole, and yet some be of a folder that has since been replaced. `root` is the folder as it was
+/// before it was listed.
+fn in_one_state<T>(
+    (folder, root): (&Path, fs::Metadata),
+    tree: &Tree,
+    read: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let stamp = |entry: &Entry| match entry {
+        Entry::File(path) => {
+            path.metadata().ok().map(|it| (it.ino(), it.len(), it.mtime(), it.mtime_nsec()))
+        }
+        _ => None,
+    };
+    let before = Vec::from_iter(tree.values().map(stamp));
+    let outcome = read()?;
+    let mut stamps = tree.iter().zip(before);
+    if let Some(((name, _), _)) = stamps.find(|((_, entry), before)| stamp(entry) != *before) {
+        bail!("{}: it changed while the folder was read", name.display());
+    }
+    ensure!(folder.metadata()?.ino() == root.ino(), "it was replaced while it was read");
+    Ok(outcome)
+}
+
 /// Packs a folder of data.
 pub fn pack_folder(folder: &Path) -> Result<TempPath> {
-    let mut tree = Tree::new();
+    let (mut tree, listed) = (Tree::new(), (folder, folder.metadata()?));
     tree::add(&mut tree, folder, Path::new(""), Links::Follow, &|_| false)?;
     for name in tree.iter().filter(|(_, it)| matches!(it, Entry::Link(_))).map(|(name, _)| name) {
         ensure!(folder.join(name).exists(), "the link {} leads nowhere", name.display());
     }
-    write(&tree)
+    in_one_state(listed, &tree, || write(&tree))
 }
 
 impl Packed {
@@ -88,6 +126,7 @@ impl Packed {
 /// The archive of a folder that `lasts` is kept for the next job.
 fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
     let (root, mut tree) = (folder.canonicalize()?, Tree::new());
+    let listed = (root.as_path(), root.metadata()?);
     let has = |name: &str| root.join(name).symlink_metadata().is_ok();
     let is_root = SIGNS_OF_A_ROOT.into_iter().any(has) && !has("conda-meta") && !has("pyvenv.cfg");
     let (kind, interpreter) = if is_root {
@@ -101,17 +140,16 @@ fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
     };
     ensure!(!tree.is_empty(), "it is empty");
     let place = || lasts.then(|| Kept::of(&tree, &root)).flatten();
-    let kept = place();
-    let (archive, needs) = match kept.as_ref().and_then(|kept| kept.take().ok()) {
-        Some(found) => found,
-        None => {
-            let (archive, needs) = write_software(kind, tree.clone(), &root, interpreter)?;
-            // Unless a file changed meanwhile. A full cache only costs the next job time.
-            let _ =
-                kept.filter(|it| place().as_ref() == Some(it)).map(|it| it.keep(&archive, &needs));
-            (archive, needs)
+    let (archive, needs) = in_one_state(listed, &tree, || {
+        let kept = place();
+        if let Some(found) = kept.as_ref().and_then(|kept| kept.take().ok()) {
+            return Ok(found);
         }
-    };
+        let (archive, needs) = write_software(kind, tree.clone(), &root, interpreter)?;
+        // Unless a file changed meanwhile. A full cache only costs the next job time.
+        let _ = kept.filter(|it| place().as_ref() == Some(it)).map(|it| it.keep(&archive, &needs));
+        Ok((archive, needs))
+    })?;
     Ok(Packed { kind, needs, archive: Some(archive), tree, root })
 }
 
@@ -154,16 +192,13 @@ fn is_image(file: &File) -> Result<bool> {
 }
 
 /// With the system's own tools, which know every compression that the system has.
-fn extract(archive: &Path, folder: &Path) -> Result<()> {
+fn extract(archive: &Path, folder: &Path, tar_options: &[&str]) -> Result<()> {
     let (file, mut start) = (File::open(archive)?, [0; 262]);
     let _ = file.read_at(&mut start, 0)?;
     let is_zip = start.starts_with(b"PK");
-    let (tool, options): (_, &[_]) = match is_zip {
-        true => ("unzip", &["-q", "-d"]),
-        false => (
-            "tar",
-            &["-x", "--no-same-owner", "--anchored", "--exclude=dev/*", "--exclude=./dev/*", "-C"],
-        ),
+    let (tool, options) = match is_zip {
+        true => ("unzip", vec!["-q", "-d"]),
+        false => ("tar", [&["-x", "--no-same-owner"], tar_options, &["-C"]].concat()),
     };
     let mut command = Command::new(tool);
     command.args(options).arg(folder).args((!is_zip).then_some("-f"));
@@ -185,8 +220,50 @@ fn extract(archive: &Path, folder: &Path) -> Result<()> {
 
 /// Most archives hold one folder, which holds the software.
 fn top(folder: &Path) -> Result<PathBuf> {
+    let is_part = |entry: &fs::DirEntry| PARTS.iter().any(|it| entry.file_name() == *it);
     Ok(match &fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()?[..] {
-        [only] if only.file_type()?.is_dir() && only.file_name() != "bin" => only.path(),
+        [only] if only.file_type()?.is_dir() && !is_part(only) => only.path(),
         _ => folder.to_owned(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder_with(names: &[&str]) -> TempDir {
+        let top = TempDir::new().unwrap();
+        for path in names.iter().map(|name| top.path().join(name)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "x").unwrap();
+        }
+        top
+    }
+
+    #[test]
+    fn an_archive_gives_the_same_files_as_its_folder() {
+        for names in [&["bin/x", "dev/settings"][..], &["lib/libfft.so"]] {
+            let (folder, archive) = (folder_with(names), NamedTempFile::new().unwrap());
+            let mut tar = Command::new("tar");
+            tar.arg("-cf").arg(archive.path()).arg(".").current_dir(folder.path());
+            assert!(tar.status().unwrap().success());
+            let names = |packed: Result<Packed>| Vec::from_iter(packed.unwrap().tree.into_keys());
+            assert_eq!(names(pack(archive.path())), names(pack_software(folder.path(), false)));
+        }
+    }
+
+    #[test]
+    fn a_folder_of_which_a_part_is_replaced_while_it_is_read_is_refused() {
+        for (old, new) in [("model", "new"), ("model/deep", "new/deep"), ("other", "new")] {
+            let top = folder_with(&["model/deep/vp", "new/deep/vp", "other/vp"]);
+            let (model, mut tree) = (top.path().join("model"), Tree::new());
+            let listed = (model.as_path(), model.metadata().unwrap());
+            tree::add(&mut tree, &model, Path::new(""), Links::Follow, &|_| false).unwrap();
+            let replace = || {
+                fs::rename(top.path().join(old), top.path().join("aside"))?;
+                Ok(fs::rename(top.path().join(new), top.path().join(old))?)
+            };
+            assert_eq!(in_one_state(listed, &tree, replace).is_ok(), old == "other", "{old}");
+        }
+    }
 }

@@ -20,6 +20,9 @@ fn both_mpis_make_one_world_of_three_sites() {
         user.compile("mpicc", mpi, "trials.c", "trials");
         let plain = format!("-n 4 {TWO_SITES} ./trials hello");
         assert_eq!(user.mpirun(&plain), hellos(["north", "north", "east", "east"]));
+        // It needs every site, so none can give way, and their order is the scheduler's own.
+        let sites = user.mpirun("-n 6 sh -c 'echo $GRIDSPAN_RANK $GRIDSPAN_SITE'");
+        assert_eq!(sites, ["0 north", "1 north", "2 east", "3 east", "4 west", "5 west"]);
         // Behind a shell, which MPI it needs cannot be known beforehand.
         let wrapped = user
             .mpirun("-np 4 --sites north,east,west --map-by round-robin sh -c './trials hello'");

@@ -14,11 +14,15 @@ use gridspan_protocol::gang::Receipt;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::Mutex,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// One step of standard input takes a round trip.
 const STEP_BYTES: usize = 1 << 20;
+
+/// How often input is tried that has been left in non-blocking mode. The mode is shared with other
+/// processes, so it is not changed.
+const RETRY: Duration = Duration::from_millis(10);
 
 /// A comparison that has waited for this long says what for.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
@@ -73,9 +77,13 @@ impl<R: AsyncRead + Unpin> Input<R> {
 
     async fn read_more(&self, reader: &mut R) -> io::Result<usize> {
         let (mut bytes, end) = (BytesMut::with_capacity(STEP_BYTES), self.bytes.load(Relaxed));
-        // Input that fails on its first read counts as empty, since most programs read none.
-        if let (Err(error), 1..) = (reader.read_buf(&mut bytes).await, end) {
-            return Err(error);
+        while let Err(error) = reader.read_buf(&mut bytes).await {
+            match error.kind() {
+                io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => sleep(RETRY).await,
+                // Input that fails on its first read counts as empty, since most programs read none.
+                _ if end == 0 => break,
+                _ => return Err(error),
+            }
         }
         self.copy.write_all_at(&bytes, end)?;
         self.bytes.fetch_add(bytes.len() as u64, Relaxed);
@@ -119,4 +127,26 @@ fn broken<R>(error: &io::Error) -> Source<R> {
 /// `eprintln!` would abort the program if its standard error cannot be written.
 fn say(text: &str) {
     let _ = io::Write::write_all(&mut io::stderr(), format!("gridspan: {text}\n").as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, os::fd::OwnedFd, os::unix::net::UnixStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn non_blocking_input_that_has_nothing_yet_has_not_ended() {
+        let (mut writer, reader) = UnixStream::pair().unwrap();
+        reader.set_nonblocking(true).unwrap();
+        // A file reads as standard input does.
+        let reader = tokio::fs::File::from(File::from(OwnedFd::from(reader)));
+        let input = Input::new(reader, false).unwrap();
+        let mut first = pin!(input.read_at(0));
+        assert!(timeout(RETRY * 20, &mut first).await.is_err(), "nothing has been written");
+        writer.write_all(b"late").unwrap();
+        assert_eq!(first.await.unwrap(), "late");
+        drop(writer);
+        assert_eq!(input.read_at(4).await.unwrap(), "");
+    }
 }
