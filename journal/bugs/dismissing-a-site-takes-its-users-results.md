@@ -10,4 +10,4 @@
 
 **Test:** `a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked` in `testing/system/tests/operator/changes.rs`.
 
-**Cost:** As for any dismissed gateway, its key can certify users of its own site for one certificate's lifetime, unless it is revoked.
+**Cost:** As for any dismissed gateway, its key can pose as its site's users for one certificate's lifetime, unless it is revoked. It [admits nobody new](dismissed-sites-keys-work-in-a-new-site-of-its-name.md).

@@ -1,6 +1,7 @@
 use std::{fmt::Display, path::Path};
 
 use gridspan_model::{ChunkSet, status::list_chunks};
+use gridspan_protocol::request::NOT_SENT;
 
 /// Why a call did not succeed. Each kind has an exit code of its own.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -67,6 +68,11 @@ impl Error {
     /// For a fault of the temporary folder.
     pub(crate) fn in_scratch(error: std::io::Error) -> Self {
         Self::in_file(&std::env::temp_dir(), error)
+    }
+
+    /// Whether a job was refused because the gateway that took one of its files has gone or restarted.
+    pub(crate) fn wants_files_again(&self) -> bool {
+        matches!(self, Self::Unavailable(why) if why == NOT_SENT)
     }
 
     /// Whether asking again may help.

@@ -25,8 +25,8 @@ use gridspan_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Error, Submitted, client::job_in, installations::Comparison, survey::WantedInput,
-    upload::digest_as_sent,
+    Client, Error, Submitted, client::job_in, installations::Comparison,
+    submit::again_if_files_are_wanted, survey::WantedInput, upload::digest_as_sent,
 };
 
 /// How long to wait for a job that has just stopped to save its finished work on the replicas. Work
@@ -39,7 +39,7 @@ impl Client {
     /// So is one that is done, unless its input has changed.
     /// Without `skip_failed`, the job may skip as many chunks as it might before.
     pub async fn resume(&self, id: &str, skip_failed: Option<u64>) -> Result<Submitted, Error> {
-        let resumed = self.resume_or_attach(id, skip_failed).await?;
+        let resumed = again_if_files_are_wanted(|| self.resume_or_attach(id, skip_failed)).await?;
         self.identities.adopt(&resumed.status);
         Ok(resumed)
     }

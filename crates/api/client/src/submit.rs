@@ -47,10 +47,25 @@ impl Submitted {
     }
 }
 
+/// Repeats a submission, with its uploads, if no gateway can vouch for one of them.
+pub(crate) async fn again_if_files_are_wanted<T, F: Future<Output = Result<T, Error>>>(
+    submit: impl Fn() -> F,
+) -> Result<T, Error> {
+    // A submission is a large future, which would be copied on the stack at each level.
+    match Box::pin(submit()).await {
+        Err(error) if error.wants_files_again() => Box::pin(submit()).await,
+        outcome => outcome,
+    }
+}
+
 impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
+        again_if_files_are_wanted(|| self.submit_once(job)).await
+    }
+
+    async fn submit_once(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let wanted = job.wanted_input(self.site);
         let described = async {
             let described = self.describe_with(job, &wanted).await?;
@@ -106,14 +121,18 @@ impl Client {
         Ok(())
     }
 
-    /// As [`submit`](Self::submit), for any kind of work.
-    pub async fn submit_work(
+    /// As [`submit`](Self::submit), for any kind of work. It is described again if its files must be
+    /// sent again.
+    pub async fn submit_work<F: Future<Output = Result<Work, Error>>>(
         &self,
         id: &str,
         priority: i8,
-        work: impl Future<Output = Result<Work, Error>>,
+        describe: impl Fn() -> F,
     ) -> Result<Submitted, Error> {
-        self.propose(id, priority, Vec::new(), None, self.prepare(work).await?).await
+        again_if_files_are_wanted(|| async {
+            self.propose(id, priority, Vec::new(), None, self.prepare(describe()).await?).await
+        })
+        .await
     }
 
     pub(crate) async fn find(&self, id: &str) -> Result<Option<JobStatus>, Error> {

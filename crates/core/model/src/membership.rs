@@ -142,7 +142,8 @@ impl SiteRecord {
 }
 
 impl Membership {
-    /// This charter, with all that the gateways have decided. Each has a say over its own site alone.
+    /// This charter, with all that the gateways have decided. Each has a say over its own site alone,
+    /// and none once that is dismissed: the charter then has what they had decided.
     pub fn with_records(mut self, records: &[(Member, &SiteRecord)]) -> Self {
         let admitted = |gateway: Member, record: &SiteRecord| {
             let is_own = |member: &&Member| {
@@ -153,6 +154,9 @@ impl Membership {
         };
         for &(gateway, record) in records {
             self.members.push(gateway);
+            if self.has_dismissed(gateway.peer.site) {
+                continue;
+            }
             self.members.extend(admitted(gateway, record));
             self.revocations.extend(record.revocations.iter().filter(|revocation| {
                 revocation.whom.site == gateway.peer.site && revocation.before <= record.version
@@ -205,6 +209,17 @@ impl Membership {
         let dismissals = self.retirements.iter().filter(|retirement| retirement.voids(member));
         let successors = self.joinings(member.peer).filter(|&joined| joined > member.joined);
         dismissals.map(|retirement| retirement.before).chain(successors).min()
+    }
+
+    /// Whether the site was listed once, and is not now.
+    pub fn has_dismissed(&self, site: Site) -> bool {
+        self.site(site).is_none() && self.retirements.iter().any(|it| it.whom.site == site)
+    }
+
+    /// Whether the replica's dismissal is complete. Until then it is listed, and serves its copies.
+    pub fn has_cut_off(&self, replica: Peer) -> bool {
+        self.dismissed.contains(&replica)
+            && self.site(replica.site).is_none_or(|site| !site.replicas.contains(&replica.name))
     }
 
     /// A root that is restored from an old copy may sign a later charter that lacks something.

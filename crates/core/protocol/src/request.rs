@@ -22,6 +22,10 @@ use crate::{
 /// Why a job is not accepted yet, although it will be if its client keeps asking.
 pub const STILL_COPYING: &str = "the replicas are still copying or checking the job's files";
 
+/// Why a submission is refused whose client must send the job's files again.
+pub const NOT_SENT: &str = "one of the job's files is not yours, and no gateway remembers that you \
+                            have sent it: submit the job again";
+
 /// One [`Request::KeepUploads`] renews no more leases than this.
 pub const MOST_KEPT_UPLOADS: usize = 1000;
 

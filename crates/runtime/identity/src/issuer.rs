@@ -191,8 +191,7 @@ pub(crate) fn revoke(revocations: &mut Vec<Revocation>, new: Revocation) {
 /// only an invitation.
 pub(crate) fn check_listed(known: &Membership, whom: MemberPattern) -> Result<()> {
     let site = known.site(whom.site);
-    let was_listed = known.retirements.iter().any(|retirement| retirement.whom.site == whom.site);
-    ensure!(site.is_some() || was_listed, "there is no site {}", whom.site);
+    ensure!(site.is_some() || known.has_dismissed(whom.site), "there is no site {}", whom.site);
     let gateways = site.iter().flat_map(|site| site.gateway_peers()).map(|(peer, _)| peer);
     let dismissed = known.retirements.iter().filter_map(|retirement| retirement.whom.peer());
     let mut listed = gateways.chain(dismissed).chain(site.iter().flat_map(|it| it.replica_peers()));

@@ -98,11 +98,13 @@ impl Root {
                     }
                     Invitee::Nodes | Invitee::User { .. } => {}
                 }
-                if charter.sites != self.known.sites {
+                // A new gateway may have nothing but the charter to tell it which replicas have joined.
+                let is_gateway = matches!(invitee, Invitee::Gateway { .. });
+                let has_news = charter.founder_joinings != self.known.founder_joinings;
+                if charter.sites != self.known.sites || is_gateway && has_news {
                     self.sign(charter)?;
                 }
                 // A gateway keeps its invitation's version, which must exceed its predecessor's.
-                let is_gateway = matches!(invitee, Invitee::Gateway { .. });
                 let under = if is_gateway { before } else { self.known.latest(None) };
                 return self.invite(site, invitee, under, valid_for).map(Some);
             }
@@ -125,7 +127,7 @@ impl Root {
                 charter.dismissed.insert(replica);
                 check_placement(&charter)?;
             }
-            Amendment::Dismiss(whom) => dismiss(&mut charter, whom)?,
+            Amendment::Dismiss(whom) => dismiss(&mut charter, &self.known, whom)?,
         }
         self.sign(charter).map(|()| None)
     }
@@ -142,6 +144,7 @@ impl Root {
                 "{peer} is a member, but is not in the file: add it, or `gridspan dismiss` it"
             );
         }
+        sites.iter().try_for_each(|site| check_name_is_free(&self.known, site.name))?;
         let charter = Membership { sites: sites.into(), authority, ..draft(&self.known) };
         if let Some(gone) = described.iter().find(|peer| charter.dismissed.contains(peer)) {
             bail!("{gone} was dismissed: take it out of the file, or choose a new name");
@@ -193,8 +196,9 @@ fn draft(known: &SignedMembership) -> Membership {
 }
 
 /// A gateway is only retired, so that those whom it has certified have time to renew elsewhere.
-/// So are a whole site's, whose users keep their jobs and results.
-fn dismiss(charter: &mut Membership, whom: MemberPattern) -> Result<()> {
+/// So are a whole site's, whose users keep their jobs and results. The charter takes over who those
+/// are from what is `known`, since the gateways' records stop counting.
+fn dismiss(charter: &mut Membership, known: &Membership, whom: MemberPattern) -> Result<()> {
     check_listed(charter, whom)?;
     let record = Revocation { whom, before: charter.version };
     let entry = site_entry(charter, whom.site)?;
@@ -206,6 +210,12 @@ fn dismiss(charter: &mut Membership, whom: MemberPattern) -> Result<()> {
             for gateway in Vec::from_iter(entry.gateway_peers().map(|(peer, _)| peer)) {
                 revoke(&mut charter.retirements, Revocation { whom: gateway.into(), ..record });
             }
+            charter.members.retain(|member| !whom.covers(member.peer));
+            charter.members.extend(known.members.iter().filter(|member| whom.covers(member.peer)));
+            charter.revocations.retain(|it| it.whom.site != whom.site);
+            charter
+                .revocations
+                .extend(known.revocations.iter().filter(|it| it.whom.site == whom.site));
             charter.sites.retain(|entry| entry.name != whom.site);
             charter.draining.remove(&whom.site);
             let nodes = MemberPattern { role: Some(Role::Node), ..whom };
@@ -244,6 +254,22 @@ fn check_placement(charter: &Membership) -> Result<()> {
     }
 }
 
+/// Jobs and exports' rules go by names, so a dismissed site's keys would pass for those of a new
+/// site of its name.
+fn check_name_is_free(known: &Membership, site: Site) -> Result<()> {
+    let whole = MemberPattern { site, role: None, name: None };
+    let latest = |records: &[Revocation], is_meant: &dyn Fn(MemberPattern) -> bool| {
+        records.iter().filter(|record| is_meant(record.whom)).map(|record| record.before).max()
+    };
+    let dismissed = latest(&known.retirements, &|whom| whom.site == site);
+    let revoked = latest(&known.revocations, &|whom| whom == whole);
+    ensure!(
+        !known.has_dismissed(site) || revoked >= dismissed,
+        "{site} was dismissed, and its keys are still valid: leave it out, choose a new name, or first shut out its old users with `gridspan revoke {site}`"
+    );
+    Ok(())
+}
+
 fn list_gateway(
     charter: &mut Membership,
     peer: Peer,
@@ -255,6 +281,7 @@ fn list_gateway(
         return Ok(());
     };
     if charter.site(peer.site).is_none() {
+        check_name_is_free(charter, peer.site)?;
         charter.sites.push(SiteConfig { name: peer.site, gateways: vec![], replicas: vec![] });
     }
     let gateways = &mut site_entry(charter, peer.site)?.gateways;

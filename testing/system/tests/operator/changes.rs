@@ -104,6 +104,45 @@ fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
     wait_until("she is shut out", || !fetches(&world));
 }
 
+/// The gateway of d is never told of its dismissal, as that of a thief would not be.
+#[test]
+fn a_dismissed_sites_keys_admit_nobody_revoke_nobody_and_serve_no_later_site() {
+    let (mut world, gateway) = (World::founded(""), "d/gateway/g0");
+    let [dora, fred, eve] = ["d/user/dora", "d/user/fred", "d/user/eve"];
+    world.add(gateway);
+    let admit = |world: &mut World, user: &str, options: &str| {
+        let invitation = world.run(gateway, &format!("gridspan invite {user} {options}"));
+        world.join(user, invitation.trim());
+        world.credentials(user).holder()
+    };
+    let [first_dora, revoked] = [dora, fred].map(|user| admit(&mut world, user, ""));
+    world.run(gateway, &format!("gridspan revoke {fred}"));
+    wait_until("a has heard all of that", || {
+        world.credentials(AUTHORITY).check_holder(&revoked).is_err()
+    });
+    world.kill(gateway);
+    world.run(AUTHORITY, "gridspan dismiss d");
+    let invite_successor =
+        format!("gridspan invite d/gateway/g1={}", world.address("d/gateway/g1"));
+    world.fails(AUTHORITY, &invite_successor, "`gridspan revoke d`");
+
+    world.kill(AUTHORITY);
+    world.start(gateway);
+    world.run(gateway, &format!("gridspan revoke {dora}"));
+    let latecomers = [admit(&mut world, eve, ""), admit(&mut world, dora, "--existing")];
+    world.kill(gateway);
+    let at_a = world.credentials(AUTHORITY);
+    at_a.adopt_membership(world.credentials(gateway).membership().unwrap().text()).unwrap();
+    assert_eq!(at_a.check_holder(&first_dora), Ok(peer(dora)));
+    for holder in latecomers.iter().chain([&revoked]) {
+        assert!(at_a.check_holder(holder).is_err(), "{} is let in", holder.peer);
+    }
+
+    world.start(AUTHORITY);
+    world.run(AUTHORITY, &format!("gridspan revoke d; {invite_successor}"));
+    assert!(world.credentials(AUTHORITY).check_holder(&first_dora).is_err());
+}
+
 #[test]
 fn nodes_follow_their_site_to_a_new_gateway() {
     let mut world = World::whole("");

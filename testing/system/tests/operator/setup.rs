@@ -144,6 +144,23 @@ fn hosts_start_in_any_order_and_a_secret_serves_each_listed_place_once() {
 
 #[test]
 fn a_rebuilt_site_founds_no_log_although_its_gateway_has_heard_from_no_other() {
+    assert_rebuilt_site_founds_no_log(|hosts| {
+        let init = "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets";
+        hosts.0.run("", &hosts.order("a", "revoke c/gateway/g0 --root offline/root"));
+        hosts.0.run("", init);
+    });
+}
+
+#[test]
+fn a_site_that_is_rebuilt_by_invitation_founds_no_log_with_its_first_secret() {
+    assert_rebuilt_site_founds_no_log(|hosts| {
+        let invite = hosts.order("a", "invite c/gateway/g0 --root offline/root");
+        hosts.0.run("", &format!("{invite} | gridspan join --home {}/gateway -", hosts.host("c")));
+    });
+}
+
+/// Destroys site c, has a place made for its gateway, and starts it while the others are down.
+fn assert_rebuilt_site_founds_no_log(make_place: impl FnOnce(&Hosts)) {
     let hosts = Hosts::whole("");
     let (world, lost) = (&hosts.0, hosts.host("c"));
     wait_until("a has heard of every replica", || {
@@ -152,8 +169,7 @@ fn a_rebuilt_site_founds_no_log_although_its_gateway_has_heard_from_no_other() {
         known.member(peer("c/replica/r0")).is_some()
     });
     world.run("", &format!("gridspan down --folder {lost}; rm -r {lost}"));
-    world.run("", &hosts.order("a", "revoke c/gateway/g0 --root offline/root"));
-    world.run("", "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets");
+    make_place(&hosts);
     let others = [hosts.host("a"), hosts.host("b")];
     others.iter().for_each(|host| _ = world.run("", &format!("gridspan down --folder {host}")));
     world.run("", &hosts.command("c", lost));

@@ -2,6 +2,7 @@
 
 use std::{fs, sync::Arc};
 
+use gridspan_client::{Client, JobOptions};
 use gridspan_lab::testing::wait_until;
 use gridspan_model::{
     Digest,
@@ -52,6 +53,33 @@ fn a_job_may_name_another_users_file_only_if_its_own_user_has_sent_the_bytes() {
         world.run(EVE, &format!("{run} -b m={model} -o got -- cat {{m}}"));
         assert_eq!(fs::read_to_string(world.path("got")).unwrap(), bytes);
     }
+}
+
+#[test]
+fn a_file_that_another_user_has_too_is_sent_again_if_the_gateway_has_restarted() {
+    let mut world = World::whole("");
+    world.join(EVE, &world.invite(EVE));
+    let job =
+        format!("--tasks 1 --reduce concat -b m={} -- cat {{m}}", world.path("table").display());
+    world.run(USER, &format!("echo common >table; timeout 120 gridspan run -o his {job}"));
+    let job = JobOptions::from_words(job.split(' ').map(String::from)).unwrap().check().unwrap();
+    let home = world.home(EVE);
+    let describe = async || {
+        let work = Client::from_home(&home)?.describe(&job).await?;
+        Ok(Work::Divisible(work.into()))
+    };
+    let sent_before = std::cell::Cell::new(Some(block_on(describe()).unwrap()));
+    world.kill(AUTHORITY);
+    world.start(AUTHORITY);
+    wait_until("the gateway is back", || !world.status("").is_null());
+    let work = || async {
+        match sent_before.take() {
+            Some(work) => Ok(work),
+            None => describe().await,
+        }
+    };
+    block_on(async { Client::from_home(&home)?.submit_work("hers", 0, work).await }).unwrap();
+    world.run(EVE, "timeout 120 gridspan wait hers; gridspan fetch hers -o hers; cmp hers table");
 }
 
 /// It holds a lock for as long as it lives, and speaks the channel's protocol by hand.

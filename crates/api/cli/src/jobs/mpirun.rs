@@ -66,10 +66,11 @@ impl Command {
         for line in client.clear_leftovers(id).await? {
             eprintln!("gridspan: an earlier job {id} was never delivered: {line}");
         }
-        let mut mark = client.mark_directory(id)?;
-        let submitted = client
-            .submit_work(id, self.priority, client.describe_mpi(&self.options, &mut mark))
-            .await;
+        let mark = tokio::sync::Mutex::new(client.mark_directory(id)?);
+        let describe =
+            || async { client.describe_mpi(&self.options, &mut *mark.lock().await).await };
+        let submitted = client.submit_work(id, self.priority, describe).await;
+        let mut mark = mark.into_inner();
         mark.is_in_use |= matches!(submitted, Ok(_) | Err(Error::Unknown(_)));
         let submitted = submitted?;
         if mark.is_new() && submitted.status.outcome.is_some() {

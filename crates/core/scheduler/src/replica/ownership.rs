@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridspan_model::{Digest, Peer};
-use gridspan_protocol::request::Response;
+use gridspan_protocol::request::{NOT_SENT, Response};
 
 use crate::catalog::Catalog;
 
@@ -20,10 +20,6 @@ pub fn may_name(catalog: &Catalog, user: Peer, files: &[Digest]) -> Response {
     }
     match others.is_subset(&own) {
         true => Response::Confirmed,
-        false => Response::Rejected(
-            "one of the job's files is not yours, and no gateway remembers that you have sent it: \
-             submit the job again"
-                .into(),
-        ),
+        false => Response::Rejected(NOT_SENT.into()),
     }
 }

@@ -41,6 +41,10 @@ impl Replica {
         let members = self.log.state().into_iter().flat_map(|(_, members)| members.peers());
         let roll = &mut self.roll_calls.roll;
         roll.replicas = known.filter(|peer| peer.role == Role::Replica).chain(members).collect();
+        // One that is cut off never answers, so no blob could be found to be lost.
+        if let Some(membership) = &self.membership {
+            roll.replicas.retain(|&replica| !membership.has_cut_off(replica));
+        }
         roll.voters.clone_from(&environment.voters);
     }
 

@@ -97,6 +97,11 @@ impl Holder {
         if self.peer.role == Role::Replica && !replicas.contains(&self.peer.name) {
             return Some("names a replica that the root has not listed".into());
         }
+        if membership.has_dismissed(self.peer.site)
+            && membership.member(self.peer).is_none_or(|last| last.joined < self.under)
+        {
+            return Some("is not among those that its site had when it was dismissed".into());
+        }
         // Those whom a retired gateway has certified get one lifetime in which to renew.
         let retired = Duration::from_millis(membership.retired_at(*self.sponsors.first()?)?.0);
         let deadline = retired.saturating_add(Duration::from_secs(membership.certificate_life_s));

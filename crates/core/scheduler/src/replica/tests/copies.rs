@@ -2,7 +2,9 @@
 
 use gridspan_model::{
     Digest, JobId,
+    config::SiteConfig,
     job::{Blob, NamedFile, Origin},
+    membership::{Member, Membership},
     mpi::{File, Incarnation},
 };
 use gridspan_protocol::{
@@ -211,5 +213,37 @@ fn a_blob_is_lost_only_once_no_replica_has_it_and_then_holds_up_no_recovery() {
         assert_eq!(cluster.has_recovered(at), is_lost);
         let status = cluster.status();
         assert_eq!((status.lost_files, status.jobs[0].has_lost_files), (is_lost.into(), is_lost));
+    }
+}
+
+#[test]
+fn a_dismissed_replica_is_waited_for_only_until_it_is_cut_off() {
+    let mut cluster = Cluster::with_a_job_whose_file_is_everywhere();
+    let gone = peer("d", Role::Replica, "r");
+    let its_site = SiteConfig { name: gone.site, gateways: Vec::new(), replicas: vec![gone.name] };
+    for (sites, lost_files) in [(vec![its_site], 0), (Vec::new(), 1)] {
+        let membership = Arc::new(Membership {
+            version: Default::default(),
+            certificate_life_s: 0,
+            draining: Default::default(),
+            authority: peer("a", Role::Gateway, "g"),
+            founders: Vec::new(),
+            dismissed: [gone].into(),
+            sites,
+            members: vec![Member { peer: gone, joined: Default::default() }],
+            revocations: Vec::new(),
+            root: None,
+            pins: Vec::new(),
+            retirements: Vec::new(),
+            founder_joinings: Default::default(),
+        });
+        (0..3).for_each(|at| cluster.handle(at, Event::Membership(membership.clone())));
+        cluster.run(A_WHILE);
+        for at in 0..3 {
+            cluster.tell(at, Lost(BLOB));
+            cluster.tell(at, Repaired { blob: BLOB, sound: false });
+        }
+        assert_eq!(cluster.has_recovered(cluster.leader), lost_files > 0);
+        assert_eq!(cluster.status().lost_files, lost_files);
     }
 }
