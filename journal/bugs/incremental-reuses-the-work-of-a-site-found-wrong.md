@@ -6,8 +6,8 @@
 
 **Cause** Only `resume` looked at why the job had failed.
 
-**Fix** The series offers no such job.
+**Fix** The series offers no such job. The first job now also finishes rightly, since the empty outputs are never combined.
 
 **Test** `work_that_was_found_wrong_is_not_offered_to_its_series`, in `crates/core/scheduler/src/replica/tests/mod.rs`.
 
-**Cost** The next job computes again all that the failed one had done.
+**Cost** See [the fuller entry](a-site-that-passed-one-check-may-then-write-nothing.md).

@@ -66,6 +66,8 @@ fn opening() -> Vec<Step> {
         saved: ChunkSet::default(),
         computed: ChunkSet::default(),
         clearance: <_>::default(),
+        reference: None,
+        is_alone: false,
         check: None,
     };
     let hello = |n| Hello {
@@ -87,7 +89,7 @@ fn opening() -> Vec<Step> {
 fn examples() -> Vec<Step> {
     let computed = |chunk| {
         let (extent, took, stderr, fingerprint) = Default::default();
-        let outcome = Ok(Computed { extent, took, stderr, fingerprint });
+        let outcome = Ok(Computed { extent, took, stderr, fingerprint, build: 0 });
         Step::Said(chunk % 2 == 1, FromNode::Computed { job: JOB, chunk, outcome })
     };
     opening().into_iter().chain((0..CHUNKS).map(computed)).collect()

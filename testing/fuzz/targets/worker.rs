@@ -23,7 +23,7 @@ fn end_of(effect: Effect) -> Option<Event> {
         Effect::Load { job, chunk, .. } => Event::Loaded { job, chunk, outcome: Ok(()) },
         Effect::Run { job, chunk, .. } => {
             let (stderr, fingerprint) = Default::default();
-            let computed = Computed { extent, took: Duration::ZERO, stderr, fingerprint };
+            let computed = Computed { extent, took: Duration::ZERO, stderr, fingerprint, build: 0 };
             Event::Ran { job, chunk, outcome: Ok(computed) }
         }
         Effect::Combine { job, target, .. } => Event::Combined { job, target, outcome: Ok(extent) },

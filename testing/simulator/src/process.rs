@@ -50,6 +50,10 @@ pub struct Machine {
     pub kernels_fail: bool,
     /// Kernels exit 0 at once, and every byte of their outputs is this.
     pub kernels_skip_work: Option<u8>,
+    /// Kernels take their usual time, and every byte of their outputs is this.
+    pub kernels_miscompute: Option<u8>,
+    /// Stands for the installed programs that kernels use.
+    pub build: u64,
     /// What a node that starts here offers besides its cores.
     pub gpus: u32,
     pub cannot_isolate: bool,

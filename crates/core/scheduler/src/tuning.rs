@@ -21,6 +21,15 @@ pub const HUNG: f64 = 64.0;
 /// differ less, and a needless check costs only one chunk.
 pub const FAR_SOONER: u32 = 8;
 
+/// The shortest time that slots' speeds and a busy machine's delays explain, beside a `usual` one.
+pub fn least_usual(usual: Duration) -> Duration {
+    usual.saturating_sub(JITTER) / FAR_SOONER
+}
+
+pub fn is_far_sooner(time: Duration, usual: Duration) -> bool {
+    time < least_usual(usual)
+}
+
 /// A site knows its pace once no more than this part of its chunks can be longer than any so far.
 pub const UNSEEN: f64 = 0.25;
 

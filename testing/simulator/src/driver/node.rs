@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     job::{Partial, SimulatedJob},
-    process::{Death, Incarnation, Program},
+    process::{Death, Incarnation, Machine, Program},
     totals::KernelRun,
     world::World,
 };
@@ -269,6 +269,7 @@ impl World {
 
     fn run_kernel(&mut self, task: Task) {
         let (took, outcome) = self.play_kernel(task);
+        let machine = self.processes[task.node.pid].machine;
         let Task { node, job, chunk, .. } = task;
         self.totals.sites[self.processes[node.pid].site].first_start.get_or_insert(self.now);
         let name = self.node(node).open_job(job).job.name.clone();
@@ -279,7 +280,7 @@ impl World {
             if world.end(task) {
                 world.totals.end_kernel(task.number, world.now);
                 let outcome = outcome.and(world.has_room(node).map_err(ChunkFault::Node));
-                let outcome = outcome.map(|()| world.write_leaf(task, took));
+                let outcome = outcome.map(|()| world.write_leaf(task, took, machine));
                 world.tell_worker(node, Event::Ran { job, chunk, outcome });
             }
         });
@@ -326,8 +327,14 @@ impl World {
         }
     }
 
-    fn write_leaf(&mut self, Task { node, job, chunk, number }: Task, took: Duration) -> Computed {
-        let filler = self.processes[node.pid].machine.kernels_skip_work;
+    /// `machine` is as it was when the kernel started.
+    fn write_leaf(
+        &mut self,
+        Task { node, job, chunk, number }: Task,
+        took: Duration,
+        machine: Machine,
+    ) -> Computed {
+        let filler = machine.kernels_skip_work.or(machine.kernels_miscompute);
         let open = self.node(node).open_job(job);
         let (mut leaf, chunks) = (open.job.leaf(chunk, number), open.job.work.chunks());
         if let Some(filler) = filler {
@@ -358,7 +365,7 @@ impl World {
             .into_iter()
             .filter(|(_, percent)| count == (chunks * percent).div_ceil(100))
             .for_each(|(m, _)| self.reach(m));
-        Computed { extent, took, stderr: String::new(), fingerprint }
+        Computed { extent, took, stderr: String::new(), fingerprint, build: machine.build }
     }
 
     /// Reads the parts one by one, from the last.

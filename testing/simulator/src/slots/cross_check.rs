@@ -1,6 +1,7 @@
-//! Sites whose kernels exit 0 without doing their work.
+//! Sites and hosts whose kernels exit 0 without doing their work.
 
 use gridspan_model::{PartialId, workload::Victim};
+use gridspan_protocol::recovery::{Inheritance, Resumption};
 
 use super::*;
 
@@ -72,13 +73,157 @@ fn two_sites_that_disagree_fail_the_job() {
 }
 
 #[test]
-fn a_site_that_comes_to_write_nothing_after_its_work_was_released_fails_the_job() {
+fn a_site_that_comes_to_skip_its_work_in_mid_job_is_dropped_and_the_job_finishes() {
+    for fault in [write_nothing, write_rubbish] {
+        let mut world = consortium(&[4; 3], 1);
+        counting(CHUNKS, 1.0).follow(&mut world);
+        world.run_for(seconds(5.0));
+        world.alter(1, fault);
+        assert_eq!(odd_sites(world, 30.0), [1]);
+    }
+}
+
+#[test]
+fn so_is_one_that_was_rightly_quick_and_has_passed_a_check() {
     let mut world = consortium(&[4; 3], 1);
-    counting(CHUNKS, 1.0).follow(&mut world);
-    world.run_for(seconds(5.0));
+    world.alter(1, |machine| machine.slowness = Some(0.05));
+    counting(400, 2.0).follow(&mut world);
+    world.run_for(seconds(6.0));
     world.alter(1, write_nothing);
-    let outcome = world.outcome_within("job", 10.0);
-    assert!(matches!(&outcome, Outcome::Failed(why) if why.starts_with("b computes wrongly")));
+    assert_eq!(odd_sites(world, 100.0), [1]);
+}
+
+#[test]
+fn no_length_of_the_other_sites_chunks_lets_rubbish_through() {
+    for nodes in [&[4, 4, 4][..], &[4, 4, 4, 4, 4]] {
+        let mut world = consortium(nodes, 1);
+        world.alter(2, write_rubbish);
+        counting(24, 100.0).follow(&mut world);
+        world.run_for(seconds(60.0));
+        let waiting_for = world.job_record_of("job").progress.waiting_for.unwrap_or_default();
+        assert!(waiting_for.starts_with("the first output of"), "{waiting_for}");
+        assert_eq!(odd_sites(world, 700.0), [2]);
+    }
+}
+
+#[test]
+fn one_host_that_skips_its_work_is_left_out_and_its_site_carries_on() {
+    let cases = [
+        ([4, 4, 4], write_nothing as fn(&mut Machine)),
+        ([4, 4, 4], write_rubbish),
+        ([4, 0, 0], write_nothing),
+    ];
+    for ((nodes, fault), at_s) in cases.into_iter().flat_map(|it| [(it, 0.0), (it, 4.0)]) {
+        let mut world = consortium(&nodes, 1);
+        counting(100, 1.0).follow(&mut world);
+        world.run_for(seconds(at_s));
+        for node in world.at(0, Role::Node).into_iter().take(2) {
+            fault(&mut world.processes[node].machine);
+        }
+        assert_eq!(odd_sites(world, 70.0), [], "{nodes:?} from {at_s} s");
+    }
+}
+
+#[test]
+fn a_site_that_writes_nothing_for_a_moment_leaves_no_hole() {
+    for tenths in 1..10 {
+        let mut world = consortium(&[4; 3], 1);
+        counting(CHUNKS, 1.0).follow(&mut world);
+        world.run_for(seconds(5.0));
+        world.alter(1, write_nothing);
+        world.run_for(seconds(0.1 * f64::from(tenths)));
+        world.alter(1, |machine| machine.kernels_skip_work = None);
+        odd_sites(world, 40.0);
+    }
+}
+
+#[test]
+fn a_build_that_is_wrong_at_the_usual_pace_is_outvoted_and_one_that_is_right_is_used() {
+    for (site, slowness) in [(0, 1.0), (2, 0.7), (2, 1.5)] {
+        for is_wrong in [false, true] {
+            let mut world = consortium(&[4; 3], 1);
+            (0..3).for_each(|site| drop(world.alter(site, |machine| machine.build = 1)));
+            for node in world.at(site, Role::Node) {
+                let machine = &mut world.processes[node].machine;
+                (machine.build, machine.slowness) = (2, Some(slowness));
+                machine.kernels_miscompute = is_wrong.then_some(7);
+            }
+            counting(CHUNKS, 1.0).follow(&mut world);
+            assert_eq!(odd_sites(world, 40.0), Vec::from_iter(is_wrong.then_some(site)));
+        }
+    }
+}
+
+/// What may befall a job while its sites' outputs are being compared.
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    Loss(Victim, Option<usize>),
+    Silence(usize),
+    CancelAndResume,
+}
+
+impl World {
+    fn suffer(&mut self, mishap: Mishap) {
+        match mishap {
+            Mishap::Loss(what, site) => {
+                let victims = self.victims(what, site.map(|it| self.topology.sites[it].name), None);
+                self.kill_all(victims, Death::Killed, None, Some(seconds(2.0)));
+            }
+            Mishap::Silence(site) => {
+                let victims = [Role::Gateway, Role::Node].map(|role| self.at(site, role));
+                self.pause_all(victims.concat(), Some(seconds(6.0)));
+            }
+            Mishap::CancelAndResume => {
+                let earlier = self.jobs[0].clone();
+                self.ask(0, Request::Cancel("ada.job".into()), |_, _| {});
+                self.run_for(seconds(12.0));
+                let Response::Job(status) = self.answer(Request::Status("ada.job".into())) else {
+                    panic!()
+                };
+                let on_disks = self.disks.values().flat_map(|disk| &disk.partials);
+                let kept = on_disks.filter(|((owner, _), _)| *owner == status.job);
+                let partials = kept.map(|(&(_, id), (_, it))| (id, it.inputs)).collect();
+                let digests =
+                    Vec::from_iter((0..earlier.work.chunks()).map(|it| earlier.input(it)));
+                let inheritance =
+                    Arc::new(Inheritance::new(status.job, partials, earlier.tree(), &digests));
+                self.answer(Request::Resume(Resumption { spec: status.spec, inheritance }));
+            }
+        }
+    }
+}
+
+#[test]
+fn no_two_mishaps_at_any_moments_let_a_wrong_sites_work_through() {
+    use Mishap::*;
+    let mishaps = [
+        Loss(Victim::Scheduler, None),
+        Loss(Victim::Leader, Some(1)),
+        Loss(Victim::Leader, Some(2)),
+        Silence(1),
+        Silence(2),
+        CancelAndResume,
+    ];
+    let pairs = mishaps.into_iter().flat_map(|first| mishaps.map(|second| [first, second]));
+    for (pair, fault) in
+        pairs.flat_map(|it| [write_nothing, write_rubbish].map(|fault| (it, fault)))
+    {
+        for (breaks_at_s, halves) in
+            [0.0, 4.0].into_iter().flat_map(|at| (1..6).map(move |it| (at, it)))
+        {
+            let mut world = consortium(&[2; 3], 1);
+            counting(60, 2.0).leave(&mut world);
+            world.run_for(seconds(breaks_at_s));
+            world.alter(2, fault);
+            for mishap in pair {
+                world.run_for(seconds(0.5 * f64::from(halves)));
+                world.suffer(mishap);
+            }
+            println!("{pair:?}, {halves} half seconds apart, from {breaks_at_s} s");
+            world.submit_and_wait(0, world.jobs[0].clone());
+            odd_sites(world, 120.0);
+        }
+    }
 }
 
 #[test]

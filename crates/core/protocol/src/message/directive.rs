@@ -7,7 +7,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Check, Clearance, Reducers};
+use super::{Check, Clearance, Reducers, Reference};
 use crate::{estimate::Estimate, gang};
 
 /// The scheduler's instructions to one gateway, for all jobs.
@@ -87,6 +87,11 @@ pub struct JobDirective {
     pub clearance: Clearance,
     #[serde(default)]
     pub check: Option<Check>,
+    #[serde(default)]
+    pub reference: Option<Reference>,
+    /// No two sites have given outputs, so only this site's hosts can be compared with each other.
+    #[serde(default)]
+    pub is_alone: bool,
 }
 
 /// The weights and the priority that decide a job's fair share.

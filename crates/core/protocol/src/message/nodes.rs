@@ -9,6 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Specimen;
 use crate::{exports::Exports, gang::GangId};
 
 /// How a node introduces itself when it opens a session with a gateway.
@@ -145,6 +146,9 @@ pub struct JobInventory {
     pub prepared: bool,
     pub dispatched: Vec<Chunk>,
     pub partials: BTreeMap<PartialId, Extent>,
+    /// For those of the partials that are single outputs, which a new leader must judge again.
+    #[serde(default)]
+    pub specimens: BTreeMap<Chunk, Specimen>,
 }
 
 /// The result of computing one chunk. The output itself stays on the node.
@@ -157,6 +161,16 @@ pub struct Computed {
     pub stderr: String,
     #[serde(default)]
     pub fingerprint: Fingerprint,
+    /// Stands for the installed programs that the kernel used. Zero if there are none.
+    #[serde(default)]
+    pub build: u64,
+}
+
+impl Computed {
+    pub fn specimen(&self, chunk: Chunk) -> Specimen {
+        let fingerprint = self.fingerprint.clone();
+        Specimen { chunk, took: self.took, fingerprint, build: self.build }
+    }
 }
 
 /// Why a node could not compute a chunk.

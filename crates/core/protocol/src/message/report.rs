@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Outputs, Preempted, Serial};
+use super::{Answer, Findings, Outputs, Preempted, Serial};
 use crate::{estimate::Timing, gang};
 
 /// A gateway's report to the scheduler on its site and its jobs.
@@ -86,7 +86,7 @@ pub struct JobReport {
     /// Of all the site's compute hosts, whichever jobs use it.
     #[serde(default)]
     pub memory: MemoryUse,
-    /// Those that this leader has seen since the site last discarded its work.
+    /// Those of the hosts that have not been set aside.
     #[serde(default)]
     pub outputs: Option<Outputs>,
     /// The site has begun to combine and upload its outputs.
@@ -94,6 +94,8 @@ pub struct JobReport {
     pub is_released: bool,
     #[serde(default)]
     pub answer: Option<Answer>,
+    #[serde(default)]
+    pub findings: Findings,
 }
 
 /// A running chunk that may hold up its job's end.

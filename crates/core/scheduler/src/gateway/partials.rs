@@ -63,6 +63,8 @@ struct Held {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
+    /// One chunk's output, for which the cross-check has no evidence yet.
+    Withheld,
     Idle,
     Combining {
         at: NodeId,
@@ -106,7 +108,14 @@ impl Partials {
         &self.covered
     }
 
-    pub fn accept(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
+    /// Returns whether it is new.
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        id: PartialId,
+        extent: Extent,
+    ) -> bool {
         let span = self.tree.span(id);
         if let Some((_, held)) = self.held.range(..=span.start).next_back()
             && self.tree.span(held.id).end >= span.end
@@ -114,7 +123,7 @@ impl Partials {
             if (held.id, held.node) != (id, node) {
                 cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
             }
-            return;
+            return false;
         }
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
         descendants.into_iter().for_each(|at| self.discard(cx, at));
@@ -128,6 +137,34 @@ impl Partials {
         self.changed.push(span.start);
         self.by_node.insert((node, span.start));
         self.covered.insert(span);
+        true
+    }
+
+    /// Keeps an output that has just been accepted from being combined or uploaded.
+    pub fn withhold(&mut self, chunk: Chunk) {
+        self.held.entry(chunk).and_modify(|held| held.state = State::Withheld);
+    }
+
+    pub fn is_withheld(&self, chunk: Chunk) -> bool {
+        self.held.get(&chunk).is_some_and(|held| held.state == State::Withheld)
+    }
+
+    pub fn stop_withholding(&mut self, chunk: Chunk) {
+        if let Some(held) = self.held.get_mut(&chunk).filter(|it| it.state == State::Withheld) {
+            held.state = State::Idle;
+            self.changed.push(chunk);
+        }
+    }
+
+    /// The node is to compute the chunk again, and would write over its output if it has that.
+    pub fn make_way(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        if self
+            .held
+            .get(&chunk)
+            .is_some_and(|it| (it.id, it.node) == (PartialId::leaf(chunk), node))
+        {
+            self.discard(cx, chunk);
+        }
     }
 
     /// Frees the nodes of what is safe on the replicas.
@@ -146,7 +183,8 @@ impl Partials {
         }
     }
 
-    fn discard(&mut self, cx: &mut Context, at: Chunk) {
+    /// Gives up the entry that begins at this chunk.
+    pub fn discard(&mut self, cx: &mut Context, at: Chunk) {
         if let Some(held) = self.remove(at) {
             cx.tell(held.node, ToNode::Discard { job: cx.job, partial: held.id });
         }
@@ -227,7 +265,7 @@ impl Partials {
         for (&at, held) in self.held.range_mut(slice) {
             let idle = match held.state {
                 State::Idle => true,
-                State::Combining { .. } => false,
+                State::Withheld | State::Combining { .. } => false,
                 State::Uploading { to } => !reducers.contains(&to),
                 State::Sent { .. } if self.delivered.covers(&self.tree.span(held.id)) => false,
                 State::Sent { to, until } => !reducers.contains(&to) || cx.site.now >= until,

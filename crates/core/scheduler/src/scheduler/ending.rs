@@ -96,7 +96,7 @@ impl ScheduledJob {
                 inventory.holding.disk_trouble.as_ref()?
             ))
         });
-        let is_doubted = self.doubted_sites().next().is_some();
+        let is_doubted = self.site_doubted_late().is_some();
         let taint = self.taint();
         let saved =
             self.verified_result(view, inventories).filter(|_| !is_doubted && taint.is_none());

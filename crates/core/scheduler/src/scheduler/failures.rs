@@ -13,7 +13,6 @@ use gridspan_model::{Chunk, ChunkSet, Site, Time, planted::Bug};
 
 use super::{
     blame::{ChunkVerdict, Reach, Record, Testimony, Trial, judge_chunk},
-    cross_check::Standing,
     job::ScheduledJob,
     share::Share,
 };
@@ -78,7 +77,7 @@ impl ScheduledJob {
         let any_proven = self.shares.values().any(|share| share.record() == Record::Proven);
         let mut notes = Vec::new();
         for (&site, share) in &mut self.shares {
-            let is_odd = matches!(share.standing, Standing::Odd(_));
+            let is_odd = share.odd.is_some();
             if is_odd || view.draining.contains(&site) || !self.work.may_reach(view.network, site) {
                 share.drain();
                 self.ledger.drain(site);

@@ -15,7 +15,7 @@ use gridspan_planner::{
 use gridspan_protocol::estimate::Estimate;
 
 use super::{
-    cross_check::Inquiry,
+    cross_check::CrossCheck,
     failures::Failures,
     fairness::{FairShare, OpenJob},
     inheritance::Inherited,
@@ -63,7 +63,7 @@ pub struct ScheduledJob {
     pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
-    pub(super) inquiry: Option<Inquiry>,
+    pub(super) cross_check: CrossCheck,
     preempted: Preempted,
 
     pub(super) stall: Stall,
@@ -134,7 +134,7 @@ impl ScheduledJob {
             fruitless_moves: None,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
-            inquiry: None,
+            cross_check: CrossCheck::default(),
             preempted: Preempted::default(),
 
             stall: Stall::default(),
@@ -242,8 +242,9 @@ impl ScheduledJob {
         self.failure = self.failure.take().or(report.failure.take());
 
         let mut share = self.shares.remove(&site).unwrap_or_default();
-        let has_news = (share.report.outputs.is_some(), share.report.answer)
-            != (report.outputs.is_some(), report.answer);
+        let (old, new) = (&share.report, &report);
+        let has_news = (old.outputs.is_some(), &old.answer, &old.findings.dissent)
+            != (new.outputs.is_some(), &new.answer, &new.findings.dissent);
         share.note_outputs(&mut report);
         share.times.extend(
             report.times.drain(..).filter(|&(chunk, took)| all.contains(chunk) && !took.is_zero()),
@@ -395,6 +396,8 @@ impl ScheduledJob {
             preempted: self.preempted.clone(),
             clearance: share.map(|share| share.clearance).unwrap_or_default(),
             check: self.check_for(site),
+            reference: self.reference(),
+            is_alone: self.is_alone(),
             condemned: self.failures.condemned.clone(),
             to_cache: self.to_cache(site),
             backups: self.ledger.backups(site),

@@ -11,7 +11,7 @@ use gridspan_model::{
     version::Since,
 };
 
-use super::{cross_check::Standing, job::ScheduledJob, share::Share};
+use super::{job::ScheduledJob, share::Share};
 use crate::View;
 use gridspan_protocol::message::JobReport;
 
@@ -177,7 +177,10 @@ impl ScheduledJob {
             mpi: None,
             reused: self.reused(),
             chunks: self.tree.chunks(),
-            computed: computed.count(),
+            computed: computed
+                .count()
+                .saturating_sub(self.outputs_in_doubt())
+                .max(self.ledger.kept().count()),
             saved: self.ledger.saved().count(),
             elapsed_s,
             forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
@@ -214,10 +217,7 @@ impl ScheduledJob {
                 .without(&self.ledger.saved())
                 .count(),
             planned,
-            set_aside: match &share.standing {
-                Standing::Odd(why) => Some(why.clone()),
-                _ => self.failures.set_aside.get(&site).cloned(),
-            },
+            set_aside: share.why_set_aside().or(self.failures.set_aside.get(&site)).cloned(),
             chunk_s: share.report.pace.map(|pace| pace.mean.as_secs_f64()),
             started_s,
             finished_s,
@@ -229,11 +229,6 @@ impl ScheduledJob {
         if let Some(site) = self.unverified {
             return Some(format!("{site} is hashing the input, to show that it has not changed"));
         }
-        if let Some(site) = self.doubted_sites().next() {
-            return Some(format!(
-                "the outputs of {site} are empty or quick, and are being compared"
-            ));
-        }
         let obstacle = self.present().find_map(|(_, share)| share.report.waiting_for.clone());
         let out_of_reach = |site: Site| format!("the input at {site} is out of reach");
         if !self.is_admitted() {
@@ -243,6 +238,7 @@ impl ScheduledJob {
         let has_no_slot = self.present().all(|(_, share)| share.report.slots == 0);
         let shortage = self.present().find_map(|(_, share)| share.report.shortage.clone());
         let obstacle = obstacle.or(shortage.filter(|_| has_no_slot));
+        let obstacle = obstacle.or_else(|| self.awaited_evidence());
         match self.plan.stranded.first() {
             Some(_) if has_no_slot => {
                 obstacle.or(Some("no site has a node that can run it".into()))

@@ -6,8 +6,6 @@ use gridspan_model::{Chunk, ChunkSet, Time, cost::Pace};
 use gridspan_planner::ChunkQueue;
 use gridspan_protocol::message::{Clearance, JobReport, Outputs};
 
-use super::cross_check::Standing;
-
 /// One site's part in one job.
 #[derive(Default)]
 pub struct Share {
@@ -38,7 +36,8 @@ pub struct Share {
     pub first_chunks_at: Option<Time>,
     /// Until it has given an output: whether any chunk waits there.
     pub has_waiting: bool,
-    pub standing: Standing,
+    /// Why its outputs are wrong, if the other sites have outvoted it. It then gets no more chunks.
+    pub odd: Option<String>,
     pub clearance: Clearance,
     /// Its work may have been combined with other sites'.
     pub is_released: bool,
@@ -59,13 +58,9 @@ impl Share {
     /// from the report.
     pub fn note_outputs(&mut self, report: &mut JobReport) {
         self.is_released |= report.is_released;
-        let has_discarded = report.outputs.is_none() && report.computed.is_empty();
-        if self.standing == Standing::Unproven && (has_discarded || self.is_released) {
-            self.standing = Standing::Unchecked;
-        }
-        match self.standing {
-            Standing::Unproven | Standing::Odd(_) => strike_work(report),
-            _ => self.outputs = report.outputs.or(self.outputs),
+        match self.odd {
+            Some(_) => strike_work(report),
+            None => self.outputs = report.outputs.clone().or(self.outputs.take()),
         }
     }
 

@@ -12,7 +12,7 @@ pub use interface::*;
 
 use gridspan_protocol::{
     gang::GangId,
-    message::{ChunkFault, Computed, FromNode, JobInventory, NodeSet, ToNode},
+    message::{ChunkFault, Computed, FromNode, JobInventory, NodeSet, Specimen, ToNode},
 };
 
 /// How often a node tells its leader that it is alive.
@@ -43,6 +43,8 @@ struct WorkerJob {
     demand: Capacity,
     prepared: bool,
     partials: BTreeMap<PartialId, Extent>,
+    /// For those of the partials that are single outputs.
+    specimens: BTreeMap<Chunk, Specimen>,
     combining: BTreeSet<PartialId>,
 }
 
@@ -152,7 +154,9 @@ impl Worker {
         let inventory = |(&id, job): (&JobId, &WorkerJob)| {
             let dispatched = self.queue.iter().filter(|t| t.job == id).map(|t| t.chunk).collect();
             let partials = job.partials.clone();
-            (id, JobInventory { prepared: job.prepared, dispatched, partials, ranks: None })
+            let specimens = job.specimens.clone();
+            let prepared = job.prepared;
+            (id, JobInventory { prepared, dispatched, partials, specimens, ranks: None })
         };
         let ranks = self.gang.map(|(it, holds)| {
             (
@@ -166,10 +170,12 @@ impl Worker {
     fn apply_command(&mut self, leader: Peer, command: ToNode) {
         match command {
             ToNode::Describe { job, work, chunks, owner } if !self.jobs.contains_key(&job) => {
-                let (demand, (partials, combining)) =
+                let (demand, (partials, specimens, combining)) =
                     (work.needs.on(self.capacity), Default::default());
-                self.jobs
-                    .insert(job, WorkerJob { owner, demand, prepared: false, partials, combining });
+                self.jobs.insert(
+                    job,
+                    WorkerJob { owner, demand, prepared: false, partials, specimens, combining },
+                );
                 self.effects.push_back(Effect::Open { job, work, chunks, owner });
             }
             ToNode::Prepare { job, place, peers } if self.jobs.contains_key(&job) => {
@@ -189,6 +195,10 @@ impl Worker {
             ToNode::Discard { job, partial }
                 if self.jobs.get_mut(&job).and_then(|s| s.partials.remove(&partial)).is_some() =>
             {
+                if partial == PartialId::leaf(partial.first_chunk()) {
+                    let chunk = partial.first_chunk();
+                    self.jobs.entry(job).and_modify(|it| _ = it.specimens.remove(&chunk));
+                }
                 self.effects.push_back(Effect::Discard { job, partial });
             }
             ToNode::LaunchRanks { gang, holds, children } => {
@@ -238,6 +248,7 @@ impl Worker {
         match &outcome {
             Ok(computed) => {
                 state.partials.insert(PartialId::leaf(chunk), computed.extent.clone());
+                state.specimens.insert(chunk, computed.specimen(chunk));
             }
             Err(fault) => state.prepared &= *fault != ChunkFault::Unprepared,
         }

@@ -3,7 +3,6 @@
 use std::{
     fmt::Display,
     io,
-    os::unix::fs::FileExt,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Instant,
 };
@@ -89,9 +88,10 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
+    let build = installation.build().await;
     match adopt(job.clone(), (chunk, digest), output, bytes).await {
         Ok((extent, fingerprint)) => {
-            Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint })
+            Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint, build })
         }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
@@ -123,9 +123,7 @@ async fn adopt(
     let leaf = PartialId::leaf(chunk);
     job.adopted(leaf).await;
     blocking(move || {
-        let read_at = |buffer: &mut [u8], offset| output.file().read_exact_at(buffer, offset);
-        let fingerprint =
-            Fingerprint::read(&job.work.output, output.file().metadata()?.len(), read_at)?;
+        let fingerprint = partial::fingerprint(&job.work.output, output.file())?;
         let may_wait = bytes > SMALL_BYTES && !job.adopts_first.load(Relaxed);
         let checked = may_wait.then(|| job.partials.check_leaf(chunk, input, &output));
         let Some(extent) = checked.transpose()?.flatten() else {

@@ -5,6 +5,7 @@
 
 mod cursor;
 mod draft;
+mod fingerprint;
 mod finish;
 mod format;
 mod leaf;
@@ -32,6 +33,7 @@ use tempfile::NamedTempFile;
 
 pub use self::{
     draft::Draft,
+    fingerprint::fingerprint,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},

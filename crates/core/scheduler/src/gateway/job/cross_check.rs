@@ -1,106 +1,116 @@
-//! A site's side of the cross-check: it describes its outputs, keeps them until the scheduler
-//! releases them, and computes the chunks that the scheduler wants to compare.
+//! A site's side of the cross-check: it shows its outputs to `evidence`, and does what that orders.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::Chunk;
-use gridspan_protocol::message::{Answer, Check, Clearance, JobReport, Outputs, Specimen};
+use gridspan_model::{Chunk, Extent, HostId, PartialId, status::NoteKind};
+use gridspan_protocol::message::{Hello, Specimen, ToNode};
 
-use crate::tuning::MAX_FAILURES;
+use super::{SiteJob, evidence::Output};
+use crate::gateway::{context::Context, pace::PaceMeter};
 
-/// One job's outputs at one site, as evidence.
-#[derive(Default)]
-pub struct Evidence {
-    clearance: Clearance,
-    is_released: bool,
-    outputs: Option<Outputs>,
-    count: u32,
-    /// How many of the latest outputs are empty.
-    empty_run: u32,
-    check: Option<Check>,
-    /// How often the kernel has failed on that check's chunk.
-    failures: usize,
-    answer: Option<Answer>,
-}
-
-impl Evidence {
-    pub fn apply_directive(&mut self, clearance: Clearance, check: Option<Check>) {
-        if std::mem::replace(&mut self.check, check) != check {
-            (self.failures, self.answer) = (0, None);
-        }
-        self.clearance = clearance;
-        self.apply_clearance();
+impl SiteJob {
+    /// Shows an output to the evidence, whether or not the site will keep it.
+    pub(super) fn witness(&mut self, cx: &mut Context, host: HostId, specimen: Specimen) -> Output {
+        // Costs that this job has learnt may come from a host that skips its work.
+        let estimate = self.pace.estimate();
+        let least_cost = if estimate.has_each_cost { 1e-6 } else { 1.0 };
+        let cost = estimate.costs.of(specimen.chunk).max(least_cost);
+        let pace = Duration::from_secs_f64(specimen.took.as_secs_f64() / cost);
+        let output = Output { host, specimen, pace, ended: cx.site.now };
+        cx.site.has_news |= self.evidence.note_output(&output);
+        self.follow_evidence(cx);
+        output
     }
 
-    /// The job has stopped, and no verdict will come. What nobody has doubted is kept for a resume.
-    pub fn stop(&mut self) {
-        let is_doubted = matches!(self.clearance, Clearance::Doubted | Clearance::Discard)
-            || self.outputs.is_some_and(|outputs| outputs.are_empty);
-        self.apply_directive(
-            if is_doubted { Clearance::Discard } else { Clearance::Released },
-            None,
+    /// Enters a chunk's output, which is combined only once there is evidence for it.
+    pub(super) fn hold_output(
+        &mut self,
+        cx: &mut Context,
+        hello: &Hello,
+        output: Output,
+        extent: Extent,
+    ) {
+        let leaf = PartialId::leaf(output.specimen.chunk);
+        if self.evidence.is_set_aside(hello.host) {
+            self.is_stale = true;
+            return cx.tell(hello.node, ToNode::Discard { job: cx.job, partial: leaf });
+        }
+        if self.hold(cx, hello.node, leaf, extent) {
+            self.partials.withhold(output.specimen.chunk);
+            self.evidence.admit(output);
+            self.follow_evidence(cx);
+        }
+    }
+
+    /// Whether the host's attempts must run on although another host has computed their chunks,
+    /// because only they can show that the kernel has something to write.
+    pub(super) fn is_awaited(&self, host: HostId) -> bool {
+        self.is_alone && self.evidence.are_all_empty() && !self.evidence.has_heard(host)
+    }
+
+    /// The hosts that are computing the chunk.
+    pub(super) fn hosts_at(&self, chunk: Chunk) -> BTreeSet<HostId> {
+        self.attempts.live_at(chunk).map(|it| it.host).collect()
+    }
+
+    pub(super) fn review_evidence(&mut self, cx: &mut Context) {
+        self.evidence.forget(
+            |chunk| self.partials.is_withheld(chunk) && !self.partials.delivered.contains(chunk),
+            |chunk| self.share.contains(chunk),
+            |host| cx.node_table.on_host(host).next().is_some(),
         );
-    }
-
-    fn apply_clearance(&mut self) {
-        self.is_released |= match self.clearance {
-            Clearance::IfSlowerThan(least) => {
-                self.outputs.is_some_and(|outputs| !outputs.are_empty && outputs.mean >= least)
-            }
-            clearance => clearance == Clearance::Released,
+        let is_dry = self.share.clone().without(&self.saved).without(&self.started).is_empty();
+        let awaits_hosts = self.is_alone && self.evidence.are_all_empty() && {
+            let hosts = self.attempts.live_within(..).map(|(_, it)| it.host);
+            let awaited = BTreeSet::from_iter(hosts.filter(|&host| self.is_awaited(host)));
+            awaited.len() >= self.evidence.hosts_heard()
         };
-        if self.must_discard() {
-            (self.outputs, self.count, self.empty_run) = (None, 0, 0);
+        self.evidence.review(cx.site.now, is_dry, awaits_hosts);
+        if self.is_stopped {
+            self.evidence.stop();
+            self.evidence.discard_withheld();
+        }
+        self.follow_evidence(cx);
+    }
+
+    pub(super) fn follow_evidence(&mut self, cx: &mut Context) {
+        let orders = self.evidence.take_orders();
+        orders.release.into_iter().for_each(|chunk| self.partials.stop_withholding(chunk));
+        for chunk in orders.discard {
+            if self.partials.is_withheld(chunk) {
+                self.partials.discard(cx, chunk);
+                self.status.computed.remove(chunk..chunk + 1);
+                self.is_stale = true;
+            }
+        }
+        let Some(chunk) = self.evidence.reference_chunk() else { return };
+        for host in orders.lapsed {
+            let nodes = self.attempts.live_at(chunk).filter(|it| it.host == host);
+            for node in Vec::from_iter(nodes.map(|it| it.node)) {
+                self.recall(cx, node, chunk);
+            }
+        }
+        for (host, fault) in orders.set_aside {
+            self.set_host_aside(cx, host, chunk, fault);
         }
     }
 
-    /// Whether the site's partials may be combined and uploaded.
-    pub fn is_released(&self) -> bool {
-        self.is_released
-    }
-
-    pub fn must_discard(&self) -> bool {
-        self.clearance == Clearance::Discard && !self.is_released
-    }
-
-    /// The chunk that the site has yet to compute for a comparison.
-    pub fn chunk_to_check(&self) -> Option<Chunk> {
-        self.check.filter(|_| self.answer.is_none()).map(|check| check.chunk)
-    }
-
-    /// `cost` is the chunk's. Returns whether the scheduler should hear of it at once.
-    pub fn note_output(&mut self, specimen: Specimen, cost: f64) -> bool {
-        let is_empty = specimen.fingerprint.is_empty();
-        self.count = self.count.saturating_add(1);
-        self.empty_run = if is_empty { self.empty_run.saturating_add(1) } else { 0 };
-        let outputs = self.outputs.get_or_insert(Outputs { specimen, ..Outputs::default() });
-        if outputs.specimen.fingerprint.is_empty() && !is_empty {
-            outputs.specimen = specimen;
+    fn set_host_aside(&mut self, cx: &mut Context, host: HostId, chunk: Chunk, fault: &str) {
+        let nodes = Vec::from_iter(cx.node_table.on_host(host).map(|it| it.hello.clone()));
+        let name = nodes.first().map_or("a host".into(), |it| it.address.ip().to_string());
+        let number = self.work.survey.number_of(chunk);
+        let why = format!("the output of {name} for chunk {number} {fault}");
+        let site = cx.site.me.site;
+        let text = format!("a host of {site} is set aside, and its work is dropped: {why}");
+        self.status.note(NoteKind::Fault, text);
+        self.evidence.explain_setting_aside(why);
+        let attempts = self.attempts.live_within(..).filter(|(_, it)| it.host == host);
+        for (chunk, node) in Vec::from_iter(attempts.map(|(chunk, it)| (chunk, it.node))) {
+            self.recall(cx, node, chunk);
         }
-        let mean_s = outputs.mean.as_secs_f64();
-        let change_s = (specimen.took.as_secs_f64() / cost - mean_s) / f64::from(self.count);
-        outputs.mean = Duration::from_secs_f64(mean_s + change_s);
-        outputs.are_empty = self.empty_run >= self.count.min(MAX_FAILURES as u32);
-        let is_answer = self.chunk_to_check() == Some(specimen.chunk);
-        if is_answer {
-            self.answer = self.check.map(|check| Answer { check, specimen: Some(specimen) });
-        }
-        self.apply_clearance();
-        is_answer || self.count == 1
-    }
-
-    /// The kernel has failed on the chunk to check.
-    pub fn note_failure(&mut self) {
-        self.failures += 1;
-        if self.failures >= MAX_FAILURES {
-            self.answer = self.check.map(|check| Answer { check, specimen: None });
-        }
-    }
-
-    /// Its part of a report.
-    pub fn report(&self, report: &mut JobReport) {
-        report.outputs = self.outputs;
-        report.is_released = self.is_released;
-        report.answer = self.answer;
+        nodes.iter().for_each(|it| self.health.lose(it.node));
+        // Its times have made the site seem quick, and the sound hosts slow.
+        self.pace = PaceMeter::new(self.work.chunks());
+        (self.is_stale, cx.site.has_news) = (true, true);
     }
 }

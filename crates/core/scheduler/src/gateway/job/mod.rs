@@ -2,10 +2,12 @@
 //!
 //! A chunk of the site's share is fetched (`prefetcher`), perhaps kept for a node beside its
 //! neighbours (`runs`), placed (`placement`), attempted until it succeeds or is given up
-//! (`attempts`, `outcomes`, `health`), and then combined and uploaded (`partials`).
+//! (`attempts`, `outcomes`, `health`), withheld until there is evidence for its output
+//! (`cross_check`, `evidence`), and then combined and uploaded (`partials`).
 
 mod attempts;
 mod cross_check;
+mod evidence;
 mod health;
 mod margins;
 mod node_sets;
@@ -20,7 +22,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
-use cross_check::Evidence;
+use evidence::Evidence;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
     job::Growth,
@@ -49,7 +51,8 @@ use super::{
 };
 use crate::tuning::SLICE;
 use gridspan_protocol::message::{
-    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Straggler, ToNode,
+    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Specimen, Straggler,
+    ToNode,
 };
 
 /// All that a site leader knows of one job.
@@ -120,6 +123,8 @@ pub struct SiteJob {
     margins: Margins,
     health: Health,
     evidence: Evidence,
+    /// No other site has given an output.
+    is_alone: bool,
     prefetcher: Prefetcher,
     hosts: Hosts,
     partials: Partials,
@@ -178,6 +183,7 @@ impl SiteJob {
             margins: Margins::new(now),
             health: Health::default(),
             evidence: Evidence::default(),
+            is_alone: true,
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
             partials: Partials::new(
@@ -193,11 +199,12 @@ impl SiteJob {
     pub fn apply_directive(&mut self, directive: JobDirective) {
         (self.entitlement, self.is_stale) = (directive.entitlement, true);
         self.is_stopped |= directive.is_stopped;
-        if self.is_stopped {
-            self.evidence.stop();
-        } else {
+        // A new scheduler gives no share until it has heard the sites, and knows nothing till then.
+        if !self.is_stopped && directive.share.is_some() {
             let check = directive.check.filter(|check| check.chunk < self.tree.chunks());
-            self.evidence.apply_directive(directive.clearance, check);
+            let reference = directive.reference.filter(|it| it.specimen.chunk < self.tree.chunks());
+            self.evidence.apply_directive(directive.clearance, reference, check);
+            self.is_alone = directive.is_alone;
         }
         self.status.computed.extend(directive.computed.ranges().take(SLICE));
         self.attempts.preempted.merge(&directive.preempted);
@@ -224,6 +231,7 @@ impl SiteJob {
 
     /// Works out afresh which chunks wait. It looks at ranges of chunks, and at no nodes.
     pub fn refresh(&mut self, cx: &mut Context) {
+        self.review_evidence(cx);
         if self.is_stopped {
             self.share = ChunkSet::default();
             let live = self.attempts.live_within(..).map(|(chunk, _)| chunk).take(SLICE);
@@ -258,8 +266,8 @@ impl SiteJob {
         self.unplaced.extend(self.attempts.stragglers().map(single));
         self.unplaced = std::mem::take(&mut self.unplaced).without(&exhausted);
         let to_check = self.evidence.chunk_to_check();
-        self.unplaced
-            .extend(to_check.filter(|&it| !self.attempts.live_chunks().contains(it)).map(single));
+        let to_check = to_check.filter(|&it| self.evidence.wants_check(&self.hosts_at(it)));
+        self.unplaced.extend(to_check.map(single));
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
@@ -299,9 +307,7 @@ impl SiteJob {
             least_chunks: self.least_early_chunks,
             finish_in: self.finish_in,
         };
-        if self.evidence.is_released() {
-            self.partials.advance(cx, &self.coming, &policy);
-        }
+        self.partials.advance(cx, &self.coming, &policy);
         let demand = SlotDemand {
             slots: slots.max(self.counts.slots.min(1)),
             idle_slots: slots.saturating_sub(self.attempts.live_count()),
@@ -404,6 +410,7 @@ impl SiteJob {
 
     pub fn apply_inventory(&mut self, cx: &mut Context, hello: &Hello, inventory: JobInventory) {
         self.is_inherited = true;
+        let tree = self.tree;
         if inventory.prepared {
             self.hosts.ready(hello);
             cx.node_table.announce_host(hello.host);
@@ -413,8 +420,17 @@ impl SiteJob {
                 self.begin_attempt(cx, hello.node, chunk);
             }
         }
-        for (partial, extent) in inventory.partials {
-            self.hold(cx, hello.node, partial, extent);
+        for (partial, extent) in inventory.partials.into_iter().filter(|it| tree.has(it.0)) {
+            let chunk = partial.first_chunk();
+            // Only released outputs are combined. An earlier build's node describes none.
+            match inventory.specimens.get(&chunk).filter(|_| partial == PartialId::leaf(chunk)) {
+                Some(specimen) => {
+                    let output =
+                        self.witness(cx, hello.host, Specimen { chunk, ..specimen.clone() });
+                    self.hold_output(cx, hello, output, extent);
+                }
+                None => _ = self.hold(cx, hello.node, partial, extent),
+            }
         }
     }
 
@@ -458,21 +474,24 @@ impl SiteJob {
         }
     }
 
-    /// Enters a partial that a node has, and stops all work that it makes needless.
-    fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
+    /// Enters a partial that a node has, and stops all work that it makes needless. Returns whether
+    /// the entry is new.
+    fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) -> bool {
         if !self.tree.has(id) {
-            return;
+            return false;
         }
         let span = self.tree.span(id);
         if self.saved.covers(&span) || self.evidence.must_discard() {
-            return cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+            cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+            return false;
         }
-        self.partials.accept(cx, node, id, extent);
+        let is_new = self.partials.accept(cx, node, id, extent);
         self.status.computed.insert(span.clone());
         self.coming.insert(span.clone());
         self.stop_waiting(span.clone());
         self.recall_within(cx, span.clone());
         self.attempts.settle(span);
+        is_new
     }
 
     pub fn combined(
@@ -483,7 +502,7 @@ impl SiteJob {
         outcome: Result<Extent, CombineFault>,
     ) {
         match outcome {
-            Ok(extent) => self.hold(cx, node, target, extent),
+            Ok(extent) => _ = self.hold(cx, node, target, extent),
             Err(CombineFault::Mismatch(why)) => self.status.fail(why),
             Err(CombineFault::Unreadable(part)) => {
                 self.partials.abort(cx, node, target, Some(part))

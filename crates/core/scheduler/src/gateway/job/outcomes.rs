@@ -13,10 +13,11 @@ use super::{
 };
 use crate::gateway::context::Context;
 use crate::tuning::{LOADING_INERTIA, MAX_FAILURES};
-use gridspan_protocol::message::{ChunkFault, Computed, Hello, Specimen, ToNode};
+use gridspan_protocol::message::{ChunkFault, Computed, Hello, ToNode};
 
 impl SiteJob {
     pub(super) fn begin_attempt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
+        self.partials.make_way(cx, node, chunk);
         let hello = &cx.node_table.get(node).expect("only known nodes get chunks").hello;
         self.attempts.begin(cx.site.now, chunk, hello);
         cx.node_table.assign(node, &self.request, chunk);
@@ -50,7 +51,10 @@ impl SiteJob {
 
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
         let to_check = self.evidence.chunk_to_check();
-        let needless = self.attempts.live_within(chunks).filter(|it| Some(it.0) != to_check);
+        let needless = self.attempts.live_within(chunks).filter(|&(chunk, it)| {
+            let is_evidence = self.is_awaited(it.host) && self.partials.is_withheld(chunk);
+            Some(chunk) != to_check && !is_evidence
+        });
         let needless = needless.map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {
             self.recall(cx, node, chunk);
@@ -126,7 +130,8 @@ impl SiteJob {
             // It had been recalled.
             (Err(_), None) => {}
             (Err(ChunkFault::Kernel(_)), _) if self.evidence.chunk_to_check() == Some(chunk) => {
-                self.evidence.note_failure()
+                self.evidence.note_failure(hello.host);
+                self.follow_evidence(cx);
             }
             (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
                 self.failed(cx, &hello, chunk, attempt, &why);
@@ -145,10 +150,11 @@ impl SiteJob {
 
     fn succeeded(&mut self, cx: &mut Context, hello: &Hello, chunk: Chunk, computed: Computed) {
         let is_check = self.evidence.chunk_to_check() == Some(chunk);
-        let specimen = Specimen { chunk, took: computed.took, fingerprint: computed.fingerprint };
-        cx.site.has_news |=
-            self.evidence.note_output(specimen, self.pace.estimate().costs.of(chunk));
-        if is_check && !self.share.contains(chunk) && !self.partials.covered().contains(chunk) {
+        let output = self.witness(cx, hello.host, computed.specimen(chunk));
+        self.is_stale |= is_check;
+        let is_wanted = self.share.contains(chunk) || self.partials.covered().contains(chunk);
+        if is_check && !is_wanted || self.evidence.is_set_aside(hello.host) {
+            self.is_stale = true;
             return cx.tell(
                 hello.node,
                 ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
@@ -169,7 +175,7 @@ impl SiteJob {
         }
         let timed = SlowChunk { chunk, node: hello.address, took: computed.took };
         self.status.note_output(cx.site.now, timed, computed.extent.bytes);
-        self.hold(cx, hello.node, PartialId::leaf(chunk), computed.extent);
+        self.hold_output(cx, hello, output, computed.extent);
     }
 
     fn failed(

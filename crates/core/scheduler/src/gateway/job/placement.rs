@@ -92,6 +92,7 @@ impl SiteJob {
     pub(super) fn is_usable(&self, now: Time, node: &Node) -> bool {
         !self.health.is_backed_off(now, node.hello.node)
             && !self.hosts.is_backed_off(node.hello.host)
+            && !self.evidence.is_set_aside(node.hello.host)
             && (self.can_lead(now, node) || self.can_help(now, node))
     }
 
@@ -230,6 +231,9 @@ impl SiteJob {
         match kind {
             Kind::First => self.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time),
             Kind::Repeat => self.repeats.iter().copied().filter(is_in_time).find(|&chunk| {
+                if self.evidence.chunk_to_check() == Some(chunk) {
+                    return self.evidence.wants_check_on(node.hello.host, &self.hosts_at(chunk));
+                }
                 let wait = (now, self.retry_wait());
                 self.attempts.allows(wait, chunk, &node.hello, &self.health, self.counts.usable)
             }),

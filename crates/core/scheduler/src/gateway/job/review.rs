@@ -158,7 +158,6 @@ impl SiteJob {
                     false => ReviewStage::Hosts,
                 }
             }
-            ReviewStage::Partials(_) if !self.evidence.is_released() => ReviewStage::Due,
             ReviewStage::Partials(mut walk) => {
                 self.partials.review(cx, &mut walk, budget);
                 if walk.is_over() { ReviewStage::Due } else { ReviewStage::Partials(walk) }
@@ -168,8 +167,9 @@ impl SiteJob {
 
     fn conclude_review(&mut self, cx: &mut Context, mut lagging: Vec<Straggler>) {
         lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
+        let to_check = self.evidence.chunk_to_check();
         let late = lagging.iter().filter(|it| self.is_long(it.chunk, it.left.unwrap_or(it.age)));
-        let late: Vec<Chunk> = late.map(|it| it.chunk).collect();
+        let late: Vec<Chunk> = late.map(|it| it.chunk).filter(|&it| Some(it) != to_check).collect();
         self.attempts.set_stragglers(late.into_iter().filter(|_| self.counts.usable.nodes > 1));
         self.lagging = lagging;
 

@@ -111,3 +111,37 @@ fn a_node_with_nothing_to_do_takes_the_later_half_of_a_run() {
     assert!(runs.dissolve_within(&(13..14)));
     assert_eq!(runs.chunks(), &ChunkSet::from(9..12));
 }
+
+#[test]
+fn a_random_kernels_output_is_judged_by_its_length() {
+    use gridspan_model::{Fingerprint, HostId};
+    use gridspan_protocol::message::{Clearance, Reference, Ruling};
+
+    let specimen = |chunk, millis, text: &str| Specimen {
+        chunk,
+        took: Duration::from_millis(millis),
+        fingerprint: Fingerprint::of(None, text.as_bytes()),
+        build: 0,
+    };
+    for (text, is_right) in [("made 12:00:07 row 0", true), ("made 12:00:07", false)] {
+        let (mut evidence, host, least) = (Evidence::default(), HostId(1), Duration::from_secs(1));
+        let original = specimen(0, 8000, "made 12:00:01 row 0");
+        let ruling = Ruling::Random { length: original.fingerprint.length() };
+        let reference = Reference { number: 1, specimen: original, least, ruling };
+        evidence.apply_directive(Clearance::IfSlowerThan(least), Some(reference), None);
+        let output = |chunk, ended_s| evidence::Output {
+            host,
+            specimen: specimen(chunk, 10, text),
+            pace: Duration::from_millis(10),
+            ended: Time(Duration::from_secs(ended_s)),
+        };
+        evidence.note_output(&output(5, 1));
+        evidence.admit(output(5, 1));
+        evidence.review(Time::default(), true, false);
+        assert_eq!((evidence.chunk_to_check(), evidence.take_orders().release), (Some(0), vec![]));
+        evidence.note_output(&output(0, 2));
+        evidence.review(Time::default(), true, false);
+        assert_eq!(evidence.is_set_aside(host), !is_right);
+        assert_eq!(evidence.take_orders().release, Vec::from_iter(is_right.then_some(5)));
+    }
+}

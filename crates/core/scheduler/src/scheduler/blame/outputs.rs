@@ -1,97 +1,108 @@
-//! Whether a site whose outputs are doubted is to blame.
+//! Who is to blame when a host's output differs from the reference.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Fingerprint, Site};
+use gridspan_model::Site;
 use gridspan_protocol::message::Specimen;
 
-use crate::scheduler::cross_check::is_far_sooner;
+use crate::tuning::is_far_sooner;
 
-/// The outputs that sites have given for one chunk.
+/// The outputs that sites have given for the reference's chunk.
 #[derive(Debug)]
 pub struct Comparison {
-    /// The site that computed the chunk as part of its share.
+    /// The site that gave the reference.
     pub witness: Site,
     pub original: Specimen,
+    /// Those of doubted hosts, which differ from the original.
+    pub dissents: BTreeMap<Site, Specimen>,
     /// The witness's is its second output. `None` where the kernel failed.
     pub answers: BTreeMap<Site, Option<Specimen>>,
 }
 
-/// What a [`Comparison`] shows about a site whose outputs are doubted.
+/// What a [`Comparison`] shows.
 #[derive(Clone, Debug, PartialEq)]
-pub enum SiteVerdict {
+pub enum ReferenceVerdict {
     /// Nothing yet: these sites are to compute the chunk.
     Ask(BTreeSet<Site>),
-    Right,
-    /// It is right, and these others are odd.
-    Outvotes(BTreeSet<Site>),
-    Odd,
-    /// An output that the verdict needs is not coming.
-    Silent,
+    Upheld,
+    /// The kernel's values are not repeatable. A right output has about this many, or more.
+    Random {
+        length: u64,
+    },
+    /// Most agree with what this site gave.
+    Overturned(Site, Specimen),
     /// The outputs differ, and none has a majority.
     Undecidable,
 }
 
 impl Comparison {
-    /// `able` are the sites that may yet answer.
+    /// `able` are the sites that may yet answer. Silence counts for nobody.
     ///
-    /// | the site's output | the witness's repeat | most full outputs | verdict |
-    /// | --- | --- | --- | --- |
-    /// | none | | | silent |
-    /// | empty | | | odd |
-    /// | agrees | | | right |
-    /// | differs | none | | silent |
-    /// | differs | differs, or is far quicker | | right: the kernel or its time is random |
-    /// | differs | agrees | agree with the site's | outvotes the rest |
-    /// | differs | agrees | agree with another | odd |
-    /// | differs | agrees | do not agree | undecidable |
-    pub fn verdict(&self, site: Site, able: &BTreeSet<Site>) -> SiteVerdict {
-        let awaited: BTreeSet<Site> =
-            able.iter().copied().filter(|it| !self.answers.contains_key(it)).collect();
-        let answer_of = |site| self.answers.get(&site).copied().flatten();
-        let original = &self.original.fingerprint;
-        let output = match answer_of(site) {
-            None if awaited.contains(&site) => return SiteVerdict::Ask([site].into()),
-            None => return SiteVerdict::Silent,
-            Some(answer) if answer.fingerprint.is_empty() => return SiteVerdict::Odd,
-            Some(answer) if answer.fingerprint.agrees_with(original) => return SiteVerdict::Right,
-            Some(answer) => answer.fingerprint,
+    /// | the witness's repeat | the full outputs | verdict |
+    /// | --- | --- | --- |
+    /// | is yet to come | | ask |
+    /// | differs, or is far quicker, without being cut short | | random, in its values or its time |
+    /// | otherwise | mostly agree with the original | upheld |
+    /// | | mostly agree with another | overturned |
+    /// | | are three or more, and all differ | random: they depend on the site |
+    /// | | have no majority | undecidable |
+    pub fn verdict(&self, able: &BTreeSet<Site>) -> ReferenceVerdict {
+        let has_spoken = |site: &Site| {
+            self.answers.contains_key(site)
+                || *site != self.witness && self.dissents.contains_key(site)
         };
-        let is_random = |repeat: Specimen| {
-            !repeat.fingerprint.agrees_with(original)
-                || is_far_sooner(repeat.took, self.original.took)
-        };
+        let awaited: BTreeSet<Site> = able.iter().copied().filter(|it| !has_spoken(it)).collect();
+        if awaited.contains(&self.witness) {
+            return ReferenceVerdict::Ask(awaited);
+        }
+        if let Some(length) = self.length_if_random() {
+            return ReferenceVerdict::Random { length };
+        }
         let votes = self.votes();
-        let supporters = |output| votes.values().filter(|it| it.agrees_with(output)).count();
-        let has_majority = |output| 2 * supporters(output) > votes.len() + awaited.len();
-        match answer_of(self.witness) {
-            None if awaited.contains(&self.witness) => SiteVerdict::Ask(awaited),
-            None => SiteVerdict::Silent,
-            Some(repeat) if !repeat.fingerprint.is_empty() && is_random(repeat) => {
-                SiteVerdict::Right
+        let supporters = |output: &Specimen| {
+            votes.iter().filter(|(_, it)| it.fingerprint.agrees_with(&output.fingerprint)).count()
+        };
+        let has_majority = |output: &Specimen| 2 * supporters(output) > votes.len() + awaited.len();
+        match votes.iter().find(|(_, it)| has_majority(it)) {
+            Some(_) if has_majority(&self.original) => ReferenceVerdict::Upheld,
+            Some(&(site, output)) => ReferenceVerdict::Overturned(site, output.clone()),
+            None if !awaited.is_empty() => ReferenceVerdict::Ask(awaited),
+            None if votes.len() > 2 && votes.iter().all(|(_, it)| supporters(it) == 1) => {
+                let mut lengths = Vec::from_iter(votes.iter().map(|it| it.1.fingerprint.length()));
+                lengths.sort_unstable();
+                ReferenceVerdict::Random { length: lengths[lengths.len() / 2] }
             }
-            _ if has_majority(&output) => {
-                let others = votes.iter().filter(|(_, it)| !it.agrees_with(&output));
-                SiteVerdict::Outvotes(others.map(|(&site, _)| site).collect())
-            }
-            _ if votes.values().any(has_majority) => SiteVerdict::Odd,
-            _ if awaited.is_empty() => SiteVerdict::Undecidable,
-            _ => SiteVerdict::Ask(awaited),
+            None => ReferenceVerdict::Undecidable,
         }
     }
 
-    /// Each site's output, leaving out the empty ones.
-    fn votes(&self) -> BTreeMap<Site, Fingerprint> {
-        let answers = self.answers.iter().filter_map(|(&site, answer)| Some((site, (*answer)?)));
-        let all =
-            answers.chain([(self.witness, self.original)]).map(|(site, it)| (site, it.fingerprint));
-        all.filter(|(_, output)| !output.is_empty()).collect()
+    fn length_if_random(&self) -> Option<u64> {
+        let repeat = self.answers.get(&self.witness)?.as_ref()?;
+        let [first, second] = [&self.original, repeat].map(|it| it.fingerprint.length());
+        let is_quick = is_far_sooner(repeat.took, self.original.took);
+        let is_cut_short = repeat.fingerprint.is_empty() || is_quick && second < first;
+        let differs = !repeat.fingerprint.agrees_with(&self.original.fingerprint);
+        let length = first.min(second).saturating_sub(first.abs_diff(second));
+        ((differs || is_quick) && !is_cut_short).then_some(length)
+    }
+
+    /// One full output for each site, and the dissent of a host at the witness's own.
+    fn votes(&self) -> Vec<(Site, &Specimen)> {
+        let is_other = |site| site != self.witness && !self.dissents.contains_key(&site);
+        let answers = self.answers.iter().filter(|(site, _)| is_other(**site));
+        let all = [(self.witness, &self.original)]
+            .into_iter()
+            .chain(self.dissents.iter().map(|(&site, it)| (site, it)))
+            .chain(answers.filter_map(|(&site, answer)| Some((site, answer.as_ref()?))));
+        all.filter(|(_, it)| !it.fingerprint.is_empty()).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use gridspan_model::Fingerprint;
 
     use super::*;
     use crate::scheduler::blame::{all_rows, site};
@@ -103,21 +114,25 @@ mod tests {
         Away,
     }
 
-    /// Asks the sites as the table says, until it has a verdict on the second. The witness is the
-    /// first, which has written "right" once.
-    fn compare(kernels: &[Kernel]) -> SiteVerdict {
-        let specimen = |text: &str| Specimen {
-            chunk: 0,
-            took: Duration::from_secs(1),
-            fingerprint: Fingerprint::of(None, text.as_bytes()),
-        };
+    fn specimen(text: &str) -> Specimen {
+        let fingerprint = Fingerprint::of(None, text.as_bytes());
+        Specimen { chunk: 0, took: Duration::from_secs(1), fingerprint, build: 0 }
+    }
+
+    /// Asks the sites as the table says, until it has a verdict. The witness is the first, which
+    /// has written "right" once. The second has written "wrong".
+    fn compare(kernels: &[Kernel]) -> ReferenceVerdict {
         let kernels: BTreeMap<_, _> = (0..).map(site).zip(kernels).collect();
         let able = kernels.iter().filter(|it| **it.1 != Kernel::Away).map(|it| *it.0).collect();
-        let mut comparison =
-            Comparison { witness: site(0), original: specimen("right"), answers: BTreeMap::new() };
+        let mut comparison = Comparison {
+            witness: site(0),
+            original: specimen("right"),
+            dissents: [(site(1), specimen("wrong"))].into(),
+            answers: BTreeMap::new(),
+        };
         loop {
-            let verdict = comparison.verdict(site(1), &able);
-            let SiteVerdict::Ask(asked) = verdict else { return verdict };
+            let verdict = comparison.verdict(&able);
+            let ReferenceVerdict::Ask(asked) = verdict else { return verdict };
             let &next = asked.last().expect("somebody is asked");
             let answer = match kernels[&next] {
                 Kernel::Writes(text) => Some(specimen(text)),
@@ -132,25 +147,22 @@ mod tests {
         use Kernel::*;
         let kinds = [Writes("right"), Writes("wrong"), Writes("other"), Writes(""), Fails, Away];
         for kernels in (2..=5).flat_map(|sites| all_rows(&kinds, sites)) {
-            let (repeat, doubted) = (kernels[0], kernels[1]);
             let votes = |kernel| {
-                let others = kernels[1..].iter().filter(|&&it| it == kernel).count();
-                others + usize::from(kernel == kinds[0])
+                let others = kernels[2..].iter().filter(|&&it| it == kernel).count();
+                others + usize::from(kinds[..2].contains(&kernel))
             };
             let wins = |kernel| 2 * votes(kernel) > kinds[..3].iter().map(|&it| votes(it)).sum();
-            let is_random = kinds[1..3].contains(&repeat);
-            let is_full = kinds[..3].contains(&doubted);
+            let is_random = kinds[1..3].contains(&kernels[0]);
+            let all_differ = kinds[..3].iter().all(|&it| votes(it) == 1);
             let is_sound = match compare(&kernels) {
-                SiteVerdict::Right => doubted == kinds[0] || is_full && is_random,
-                SiteVerdict::Outvotes(odd) => is_full && wins(doubted) && odd.contains(&site(0)),
-                SiteVerdict::Odd => {
-                    doubted == Writes("") || is_full && !is_random && !wins(doubted)
+                ReferenceVerdict::Random { .. } => is_random || all_differ,
+                _ if is_random => false,
+                ReferenceVerdict::Upheld => wins(kinds[0]),
+                ReferenceVerdict::Overturned(_, output) => {
+                    ["wrong", "other"].iter().any(|it| output == specimen(it) && wins(Writes(it)))
                 }
-                SiteVerdict::Silent => {
-                    [repeat, doubted].iter().any(|it| matches!(it, Fails | Away))
-                }
-                SiteVerdict::Undecidable => !is_random && !kinds[..3].iter().any(|&it| wins(it)),
-                SiteVerdict::Ask(_) => false,
+                ReferenceVerdict::Undecidable => !kinds[..3].iter().any(|&it| wins(it)),
+                ReferenceVerdict::Ask(_) => false,
             };
             assert!(is_sound, "{kernels:?} gave {:?}", compare(&kernels));
         }
