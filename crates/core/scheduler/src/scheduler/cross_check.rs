@@ -75,7 +75,7 @@ impl Share {
         !self.present
             && self.is_unheard()
             && self.report.slots > 0
-            && now - self.reported_at < LONG_WAIT
+            && now - self.present_at < LONG_WAIT
     }
 
     fn full_outputs(&self) -> Option<&Outputs> {
@@ -235,7 +235,7 @@ impl ScheduledJob {
         // A site may have to finish a chunk before it has a slot for this one, on a slow node.
         let limit = LONG_WAIT + reference.specimen.took.saturating_mul(FAR_SOONER);
         let is_able = |it: &Share| {
-            let may_return = !it.present && it.report.slots > 0 && now - it.reported_at < LONG_WAIT;
+            let may_return = !it.present && it.report.slots > 0 && now - it.present_at < LONG_WAIT;
             (it.can_try() || may_return) && now - inquiry.began < limit
         };
         let able = self.shares.iter().filter(|(_, it)| is_able(it)).map(|it| *it.0).collect();

@@ -376,7 +376,9 @@ impl ScheduledJob {
         let elapsed_s = self.elapsed_s(view);
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
-            if share.present && !present {
+            if present {
+                share.present_at = now;
+            } else if share.present {
                 self.ledger.lose(site);
             }
             self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;

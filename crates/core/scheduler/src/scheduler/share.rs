@@ -16,6 +16,8 @@ pub struct Share {
     pub reported_at: Time,
     pub has_reported: bool,
     pub present: bool,
+    /// When it could last be both heard and told.
+    pub present_at: Time,
     /// The chunks credited to the site.
     pub computed: ChunkSet,
     /// How long one chunk's partial takes from the site to the reducers.
