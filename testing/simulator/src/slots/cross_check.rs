@@ -120,7 +120,8 @@ fn one_host_that_skips_its_work_is_left_out_and_its_site_carries_on() {
         for node in world.at(0, Role::Node).into_iter().take(2) {
             fault(&mut world.processes[node].machine);
         }
-        assert_eq!(odd_sites(world, 70.0), [], "{nodes:?} from {at_s} s");
+        println!("{nodes:?}, from {at_s} s");
+        assert_eq!(odd_sites(world, 70.0), []);
     }
 }
 

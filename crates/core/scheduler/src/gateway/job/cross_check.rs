@@ -45,7 +45,10 @@ impl SiteJob {
     /// Whether the host's attempts must run on although another host has computed their chunks,
     /// because only they can show that the kernel has something to write.
     pub(super) fn is_awaited(&self, host: HostId) -> bool {
-        self.is_alone && self.evidence.are_all_empty() && !self.evidence.has_heard(host)
+        self.is_alone
+            && !self.is_stopped
+            && self.evidence.are_all_empty()
+            && !self.evidence.has_heard(host)
     }
 
     /// The hosts that are computing the chunk.

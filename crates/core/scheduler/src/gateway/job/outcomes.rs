@@ -52,7 +52,7 @@ impl SiteJob {
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
         let to_check = self.evidence.chunk_to_check();
         let needless = self.attempts.live_within(chunks).filter(|&(chunk, it)| {
-            let is_evidence = self.is_awaited(it.host) && self.partials.is_withheld(chunk);
+            let is_evidence = self.is_awaited(it.host) && !self.saved.contains(chunk);
             Some(chunk) != to_check && !is_evidence
         });
         let needless = needless.map(|(chunk, it)| (it.node, chunk));
