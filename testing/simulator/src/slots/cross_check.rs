@@ -2,6 +2,7 @@
 
 use gridspan_model::{PartialId, workload::Victim};
 use gridspan_protocol::recovery::{Inheritance, Resumption};
+use rayon::prelude::*;
 
 use super::*;
 
@@ -176,9 +177,9 @@ impl World {
             }
             Mishap::CancelAndResume => {
                 let earlier = self.jobs[0].clone();
-                self.ask(0, Request::Cancel("ada.job".into()), |_, _| {});
+                self.ask(0, Request::Cancel("job".into()), |_, _| {});
                 self.run_for(seconds(12.0));
-                let Response::Job(status) = self.answer(Request::Status("ada.job".into())) else {
+                let Response::Job(status) = self.answer(Request::Status("job".into())) else {
                     panic!()
                 };
                 let on_disks = self.disks.values().flat_map(|disk| &disk.partials);
@@ -206,12 +207,11 @@ fn no_two_mishaps_at_any_moments_let_a_wrong_sites_work_through() {
         CancelAndResume,
     ];
     let pairs = mishaps.into_iter().flat_map(|first| mishaps.map(|second| [first, second]));
-    for (pair, fault) in
-        pairs.flat_map(|it| [write_nothing, write_rubbish].map(|fault| (it, fault)))
-    {
-        for (breaks_at_s, halves) in
-            [0.0, 4.0].into_iter().flat_map(|at| (1..6).map(move |it| (at, it)))
-        {
+    let faults = pairs.flat_map(|it| [write_nothing, write_rubbish].map(|fault| (it, fault)));
+    let starts = faults.flat_map(|it| [0.0, 4.0].map(|at_s| (it, at_s)));
+    let cases = Vec::from_iter(starts.flat_map(|it| (1..6).map(move |halves| (it, halves))));
+    let failures = cases.into_par_iter().filter_map(|(((pair, fault), breaks_at_s), halves)| {
+        let play = || {
             let mut world = consortium(&[2; 3], 1);
             counting(60, 2.0).leave(&mut world);
             world.run_for(seconds(breaks_at_s));
@@ -220,11 +220,13 @@ fn no_two_mishaps_at_any_moments_let_a_wrong_sites_work_through() {
                 world.run_for(seconds(0.5 * f64::from(halves)));
                 world.suffer(mishap);
             }
-            println!("{pair:?}, {halves} half seconds apart, from {breaks_at_s} s");
             world.submit_and_wait(0, world.jobs[0].clone());
             odd_sites(world, 120.0);
-        }
-    }
+        };
+        let case = format!("{pair:?}, {halves} half seconds apart, from {breaks_at_s} s");
+        std::panic::catch_unwind(play).is_err().then_some(case)
+    });
+    assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
 }
 
 #[test]

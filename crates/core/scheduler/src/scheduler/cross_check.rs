@@ -101,6 +101,7 @@ impl ScheduledJob {
     }
 
     pub(super) fn cross_check(&mut self, now: Time, view: View) {
+        self.shares.values_mut().filter(|it| it.can_try()).for_each(|it| it.able_at = Some(now));
         for (&site, share) in self.shares.iter_mut().filter(|(_, it)| it.outputs.is_none()) {
             share.has_waiting = !self.ledger.waiting(site).is_empty();
             share.first_chunks_at =
@@ -234,11 +235,10 @@ impl ScheduledJob {
         }));
         // A site may have to finish a chunk before it has a slot for this one, on a slow node.
         let limit = LONG_WAIT + reference.specimen.took.saturating_mul(FAR_SOONER);
-        let is_able = |it: &Share| {
-            let may_return = !it.present && it.report.slots > 0 && now - it.present_at < LONG_WAIT;
-            (it.can_try() || may_return) && now - inquiry.began < limit
+        let able = match now - inquiry.began < limit {
+            true => self.sites_that_may_answer(now, view),
+            false => BTreeSet::new(),
         };
-        let able = self.shares.iter().filter(|(_, it)| is_able(it)).map(|it| *it.0).collect();
         let number = self.work.survey.number_of(reference.specimen.chunk);
         let ruling = match comparison.verdict(&able) {
             ReferenceVerdict::Ask(asked) => {
@@ -263,6 +263,18 @@ impl ScheduledJob {
             }
         };
         self.cross_check.reference.iter_mut().for_each(|(_, it)| it.ruling = ruling);
+    }
+
+    /// Those that can compute a chunk, or lately could: they may be silent, or changing leaders. A
+    /// scheduler that has just taken the job up also counts on those that it has yet to hear.
+    fn sites_that_may_answer(&self, now: Time, view: View) -> BTreeSet<Site> {
+        let may_answer = |site: &Site| match self.shares.get(site).filter(|it| it.has_reported) {
+            Some(share) if share.why_set_aside().is_some() => false,
+            Some(share) => share.able_at.is_some_and(|at| now - at < LONG_WAIT),
+            None => self.work.needs.allows_site(*site) && now - self.began < LONG_WAIT,
+        };
+        let enrolled = view.members.iter().map(|it| it.site);
+        enrolled.chain(self.shares.keys().copied()).filter(may_answer).collect()
     }
 
     fn set_site_aside(&mut self, view: View, site: Site, why: String) {
@@ -360,7 +372,10 @@ impl ScheduledJob {
         if let Some(site) = self.cross_check.awaited.first() {
             return Some(format!("the first output of {site}, to compare the other sites' with"));
         }
-        let has_doubts = |it: &Share| self.findings(it).is_some_and(|it| it.has_doubts);
+        // Doubts about work that has been released hold up only the job's end.
+        let holds_up = |it: &Findings| it.withheld > 0 || self.all_kept_since.is_some();
+        let has_doubts =
+            |it: &Share| self.findings(it).is_some_and(|it| it.has_doubts && holds_up(it));
         if let Some((site, _)) = self.present().find(|(_, it)| has_doubts(it)) {
             return Some(format!(
                 "outputs of {site} are empty, quick or of another build, and are being compared"

@@ -75,7 +75,7 @@ pub struct ScheduledJob {
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     pub(super) learning: bool,
     pub(super) failure: Option<String>,
-    began: Time,
+    pub(super) began: Time,
     pub(super) disk_trouble: Option<String>,
     /// The result is ready, and this site has yet to verify its input.
     pub(super) unverified: Option<Site>,

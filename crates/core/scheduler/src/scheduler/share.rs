@@ -18,6 +18,8 @@ pub struct Share {
     pub present: bool,
     /// When it could last be both heard and told.
     pub present_at: Time,
+    /// When it was last able to compute a chunk.
+    pub able_at: Option<Time>,
     /// The chunks credited to the site.
     pub computed: ChunkSet,
     /// How long one chunk's partial takes from the site to the reducers.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Chunk, Extent, HostId, PartialId, status::NoteKind};
+use gridspan_model::{Chunk, Extent, HostId, PartialId, Time, status::NoteKind};
 use gridspan_protocol::message::{Hello, Specimen, ToNode};
 
 use super::{SiteJob, evidence::Output};
@@ -10,13 +10,19 @@ use crate::gateway::{context::Context, pace::PaceMeter};
 
 impl SiteJob {
     /// Shows an output to the evidence, whether or not the site will keep it.
-    pub(super) fn witness(&mut self, cx: &mut Context, host: HostId, specimen: Specimen) -> Output {
+    pub(super) fn witness(
+        &mut self,
+        cx: &mut Context,
+        host: HostId,
+        specimen: Specimen,
+        began: Time,
+    ) -> Output {
         // Costs that this job has learnt may come from a host that skips its work.
         let estimate = self.pace.estimate();
         let least_cost = if estimate.has_each_cost { 1e-6 } else { 1.0 };
         let cost = estimate.costs.of(specimen.chunk).max(least_cost);
         let pace = Duration::from_secs_f64(specimen.took.as_secs_f64() / cost);
-        let output = Output { host, specimen, pace, ended: cx.site.now };
+        let output = Output { host, specimen, pace, began, ended: cx.site.now };
         cx.site.has_news |= self.evidence.note_output(&output);
         self.follow_evidence(cx);
         output

@@ -91,6 +91,8 @@ pub struct Output {
     pub specimen: Specimen,
     /// Its time over its chunk's cost.
     pub pace: Duration,
+    /// It began no earlier than this, however late the leader has heard of it.
+    pub began: Time,
     pub ended: Time,
 }
 
@@ -323,9 +325,8 @@ impl Evidence {
     }
 
     fn vouch(&mut self, output: &Output) {
-        let began = Time(output.ended.0.saturating_sub(output.specimen.took));
         let host = self.hosts.entry(output.host).or_default();
-        host.vouched_at = host.vouched_at.max(Some(began));
+        host.vouched_at = host.vouched_at.max(Some(output.began));
     }
 
     fn set_aside(&mut self, id: HostId, fault: &'static str) {

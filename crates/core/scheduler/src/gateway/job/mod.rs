@@ -425,8 +425,9 @@ impl SiteJob {
             // Only released outputs are combined. An earlier build's node describes none.
             match inventory.specimens.get(&chunk).filter(|_| partial == PartialId::leaf(chunk)) {
                 Some(specimen) => {
-                    let output =
-                        self.witness(cx, hello.host, Specimen { chunk, ..specimen.clone() });
+                    let specimen = Specimen { chunk, ..specimen.clone() };
+                    // It may be of any age, so it speaks for no other output.
+                    let output = self.witness(cx, hello.host, specimen, Time::default());
                     self.hold_output(cx, hello, output, extent);
                 }
                 None => _ = self.hold(cx, hello.node, partial, extent),

@@ -1,9 +1,9 @@
 //! How attempts begin and end, and what follows from each end.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use gridspan_model::{
-    Chunk, NodeId, PartialId,
+    Chunk, NodeId, PartialId, Time,
     status::{NoteKind, SlowChunk},
 };
 
@@ -125,7 +125,7 @@ impl SiteJob {
                     .filter(|it| it.state == State::Running)
                     .map(|it| cx.site.now - it.since);
                 let took = computed.took.max(held.unwrap_or_default());
-                self.succeeded(cx, &hello, chunk, Computed { took, ..computed });
+                self.succeeded(cx, &hello, chunk, computed, took);
             }
             // It had been recalled.
             (Err(_), None) => {}
@@ -148,9 +148,18 @@ impl SiteJob {
         }
     }
 
-    fn succeeded(&mut self, cx: &mut Context, hello: &Hello, chunk: Chunk, computed: Computed) {
+    /// `took` includes every delay on the way, so only the kernel's own time is evidence of work.
+    fn succeeded(
+        &mut self,
+        cx: &mut Context,
+        hello: &Hello,
+        chunk: Chunk,
+        computed: Computed,
+        took: Duration,
+    ) {
         let is_check = self.evidence.chunk_to_check() == Some(chunk);
-        let output = self.witness(cx, hello.host, computed.specimen(chunk));
+        let began = Time(cx.site.now.0.saturating_sub(took));
+        let output = self.witness(cx, hello.host, computed.specimen(chunk), began);
         self.is_stale |= is_check;
         let is_wanted = self.share.contains(chunk) || self.partials.covered().contains(chunk);
         if is_check && !is_wanted || self.evidence.is_set_aside(hello.host) {
@@ -160,7 +169,7 @@ impl SiteJob {
                 ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
             );
         }
-        self.pace.record(hello.node, chunk, computed.took, self.attempts.is_backup(chunk));
+        self.pace.record(hello.node, chunk, took, self.attempts.is_backup(chunk));
         if self.health.was_at_fault() {
             // The site has been fixed, so the failures since its last success say nothing of their
             // chunks. Those before it stand, or a stretch of bad chunks would be tried for ever.
@@ -173,7 +182,7 @@ impl SiteJob {
             let number = self.work.survey.number_of(chunk);
             self.status.note(NoteKind::Output, format!("chunk {number}: {}", computed.stderr));
         }
-        let timed = SlowChunk { chunk, node: hello.address, took: computed.took };
+        let timed = SlowChunk { chunk, node: hello.address, took };
         self.status.note_output(cx.site.now, timed, computed.extent.bytes);
         self.hold_output(cx, hello, output, computed.extent);
     }

@@ -133,6 +133,7 @@ fn a_random_kernels_output_is_judged_by_its_length() {
             host,
             specimen: specimen(chunk, 10, text),
             pace: Duration::from_millis(10),
+            began: Time(Duration::from_secs(ended_s) - Duration::from_millis(10)),
             ended: Time(Duration::from_secs(ended_s)),
         };
         evidence.note_output(&output(5, 1));
