@@ -13,5 +13,5 @@ output as the reference, and holds a vote if a host differs from that. A host th
 **Test** `so_is_one_that_was_rightly_quick_and_has_passed_a_check` and `a_site_that_writes_nothing_for_a_moment_leaves_no_hole`, in `testing/simulator/src/slots/cross_check.rs`.
 
 **Cost** Speed: a host whose last outputs are rightly empty or quick computes one more chunk, and a sample of its short outputs is computed twice.
-In the simulator, the second run of `few-rounds` takes about 1% longer. Nodes read each output once more, in full. Availability: outputs wait for a site that is at its first chunks, and a cancel drops those that were waiting.
+In the simulator, the later runs of `few-rounds` take about 1% longer. Nodes read each output once more, in full. Availability: outputs wait for a site that is at its first chunks, and a cancel drops those that were waiting.
 Format: reports, directives, inventories and fingerprints have further fields, which an earlier build ignores. The log is unchanged.
