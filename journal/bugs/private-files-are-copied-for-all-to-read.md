@@ -10,4 +10,4 @@
 
 **Test.** `a_followed_copy_is_as_private_as_the_jobs_file` in `crates/api/client/src/mpi/folder/commit/tests.rs`.
 
-**Cost.** `Written` has a new field. An existing file that only its subfolder's mode hides from others is not followed, since its original would be kept outside that folder.
+**Cost.** `Written` has a new field.

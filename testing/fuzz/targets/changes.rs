@@ -63,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 fs::write(target.draft(number), "draft").unwrap();
             }
         }
-        let _ = commit(target, Some(&changes), "job", is_own, None);
+        let _ = commit(&target, (Some(&changes), Box::new(|_| Ok(()))), "job", is_own, None);
         yard.assert_untouched();
     }
 });

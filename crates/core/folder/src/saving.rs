@@ -121,6 +121,11 @@ impl Tree {
         own.filter(move |(id, _)| !kept.contains(id)).map(|(_, it)| it.path.clone())
     }
 
+    /// The names in all folders, as far as they are known.
+    pub fn names(&self) -> impl Iterator<Item = &RawPath> {
+        self.inodes.values().flat_map(|it| it.entries.keys())
+    }
+
     /// The user's folders that have moved, and whose entries a result therefore needs.
     pub fn moved_unlisted(&self) -> Vec<InodeId> {
         let is_wanted =

@@ -30,6 +30,13 @@ pub const BLOCK_BYTES: u64 = 512 << 10;
 /// The most stretches or names in one message, which keeps it far below the limit of a frame.
 pub const PAGE: usize = 8192;
 
+/// While a rank's copy of the folder is being returned, its files wait under names that begin so.
+pub const STAGED_PREFIX: &str = ".gridspan-job-+rank-";
+
+pub fn is_staged(name: &std::path::Path) -> bool {
+    name.as_os_str().as_encoded_bytes().starts_with(STAGED_PREFIX.as_bytes())
+}
+
 /// A rank launcher's request. It is sent with a number, which its answer repeats.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {

@@ -140,13 +140,22 @@ fn try_read_lease(file: &File) -> io::Result<()> {
 ///
 /// The lower half leaves out the time of the inode's last change: see [`is_only_touched`].
 pub fn stamp(metadata: &Metadata) -> u64 {
-    let hash = |fields: &[i64]| {
-        let bytes = Vec::from_iter(fields.iter().flat_map(|it| it.to_le_bytes()));
-        u64::from(u32::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0]))
-    };
     let written = [metadata.ino() as i64, metadata.mtime(), metadata.mtime_nsec()];
     let changed = [metadata.ctime(), metadata.ctime_nsec()];
-    hash(&[&written[..], &changed].concat()) << 32 | hash(&written)
+    u64::from(half_stamp(&[&written[..], &changed].concat())) << 32
+        | u64::from(half_stamp(&written))
+}
+
+fn half_stamp(fields: &[i64]) -> u32 {
+    let bytes = Vec::from_iter(fields.iter().flat_map(|it| it.to_le_bytes()));
+    u32::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
+}
+
+/// Whether this is the inode that `was` there, whatever has been written to it since.
+pub fn is_same_inode(was: &gridspan_model::folder::Original, now: &Metadata) -> bool {
+    let (seconds, nanoseconds) =
+        (was.modified.div_euclid(1_000_000_000), was.modified.rem_euclid(1_000_000_000));
+    half_stamp(&[now.ino() as i64, seconds, nanoseconds]) == was.stamp as u32
 }
 
 /// Whether this is the file that was listed, with the same length and time of modification. Only

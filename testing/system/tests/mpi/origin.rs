@@ -23,6 +23,21 @@ fn the_users_files_are_read_on_demand_and_get_the_jobs_changes() {
     a_fetch_gives_a_linked_input_and_removes_only_copies(user);
     wait_clears_up_after_a_killed_command(user);
     what_takes_the_place_of_a_share_in_the_ranks_home_is_named(user);
+    a_linked_or_moved_file_is_downloaded_only_if_it_goes_to_another_disk(user);
+}
+
+fn a_linked_or_moved_file_is_downloaded_only_if_it_goes_to_another_disk(user: &User) {
+    user.run("mkdir disk; head -c 3000000 /dev/urandom | tee model mesh >kept-mesh");
+    user.run(
+        "trap '' XFSZ; ulimit -f 2000
+         timeout 120 gridspan mpirun -n 1 sh -ec 'ln model run-model; mv mesh run-mesh'",
+    );
+    user.run("test model -ef run-model && test ! -e mesh && cmp run-mesh kept-mesh");
+    user.run(
+        "unshare -rm sh -ec 'mount -t tmpfs disk disk
+         timeout 120 gridspan mpirun -n 1 mv run-mesh disk
+         test ! -e run-mesh; cmp disk/run-mesh kept-mesh'",
+    );
 }
 
 fn what_takes_the_place_of_a_share_in_the_ranks_home_is_named(user: &User) {

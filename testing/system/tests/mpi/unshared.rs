@@ -22,6 +22,33 @@ fn every_file_is_copied_and_every_change_comes_back() {
     a_private_folder_stays_private_when_it_is_moved(user);
     stores_through_a_mapping_come_back_also_after_a_checkpoint(user);
     links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user);
+    a_checkpoint_holds_all_of_an_ended_ranks_changes_or_none(user);
+}
+
+/// Rank 0 takes its checkpoint as rank 1's copy is being returned.
+fn a_checkpoint_holds_all_of_an_ended_ranks_changes_or_none(user: &User) {
+    user.run("mkdir parts; for n in $(seq 500); do echo old >parts/$n; done");
+    let gate = format!("{}-ended", user.gate());
+    let first = format!(
+        "if [ $GRIDSPAN_RANK = 1 ]; then for part in parts/*; do echo new >$part; done; echo up; exit; fi
+         until [ -e {gate} ]; do sleep .02; done; sleep .2; :>$GRIDSPAN_CHECKPOINT/step; exec sleep 600"
+    );
+    let options = format!("{COPIED} -n 2 --sites east,west --checkpoint-on step");
+    let script = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}");
+    let mut job = user.start("ended", &format!("{options} sh -c '{script}'"));
+    job.wait_for_lines(1);
+    fs::write(gate, "").unwrap();
+    wait_until("the checkpoint is saved or skipped", || {
+        job.status()["mpi"]["checkpoint"] == 1 || user.read("ended.err").contains("is skipped")
+    });
+    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    wait_until("mpirun has ended", || job.command.try_wait().unwrap().is_some());
+    assert_eq!(user.run("ls -A | grep -m3 gridspan-job || true"), "");
+    let parts = user.run("cat parts/*; rm -r parts");
+    assert!(["old\n", "new\n"].iter().any(|it| parts == it.repeat(500)), "{parts}");
+    // On a slow machine the checkpoint may come before the return has begun.
+    let is_named = user.read("ended.err").contains("share no folder: parts/");
+    job.expect_exit(is_named.into());
 }
 
 fn links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user: &User) {

@@ -149,6 +149,9 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
     };
     if let Some(folder) = launcher.folder.get() {
         folder.return_copy(rank).await?;
+        if matches!(launcher.spec.work.trigger, Trigger::On(_)) {
+            folder.wait_for_returns(rank).await;
+        }
     }
     mark(launcher, rank).await;
     let snapshot = copy(launcher, listing).await?;

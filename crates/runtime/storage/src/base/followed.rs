@@ -3,6 +3,8 @@
 //!
 //! The job's state folder has a record for each, named by the hash of its path. What was there
 //! before is kept beside it as a hard link. That changes its stamp, so its name has the old one.
+//! If folders on its way hide it from others, that name is a folder as closed as the first of them.
+//! In it, each further one and at last the file have the name `inner`.
 //!
 //! A crash can come between a write and its record. So the client also signs what it writes, in the
 //! nanoseconds of the file's modification time. Not every file system keeps those.
@@ -25,6 +27,8 @@ use crate::exports;
 
 const FOLDER: &str = "followed";
 
+const INNER: &str = "inner";
+
 const NANOSECONDS: u32 = 1_000_000_000;
 
 /// The records as they were when they were loaded.
@@ -41,6 +45,13 @@ impl Followed {
         for found in fs::read_dir(&folder).into_iter().flatten().flatten() {
             let name = found.file_name().to_string_lossy().into_owned();
             let (hash, stamp) = name.split_once('.').unwrap_or((&name, ""));
+            // The folders that hide a file are made before it is kept.
+            if found.file_type().is_ok_and(|it| it.is_dir())
+                && (innermost(found.path()).symlink_metadata())
+                    .is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+            {
+                continue;
+            }
             let known: &mut Option<u64> = stamps.entry(hash.to_owned()).or_default();
             *known = known.or(stamp.parse().ok());
         }
@@ -51,7 +62,11 @@ impl Followed {
     /// where the file that was there is kept, if there was one, and its stamp then.
     pub fn before(&self, path: &Path) -> Option<Option<(PathBuf, u64)>> {
         let hash = Some(path).filter(|_| !self.stamps.is_empty()).map(hash)?;
-        Some(self.stamps.get(&hash)?.map(|it| (self.folder.join(format!("{hash}.{it}")), it)))
+        Some(
+            self.stamps
+                .get(&hash)?
+                .map(|it| (innermost(self.folder.join(format!("{hash}.{it}"))), it)),
+        )
     }
 
     /// What the job sees in place of `found`.
@@ -66,10 +81,27 @@ impl Followed {
 
     /// Comes before anything is written at `place`, which is where `path` leads.
     pub fn begin(&mut self, path: &Path, place: &Path) -> io::Result<()> {
+        self.begin_hidden(path, place, std::iter::empty::<fn(&Path) -> _>())
+    }
+
+    /// As [`begin`](Self::begin). The file is kept below the folders that `makers` make.
+    pub fn begin_hidden(
+        &mut self,
+        path: &Path,
+        place: &Path,
+        makers: impl Iterator<Item = impl FnOnce(&Path) -> io::Result<()>>,
+    ) -> io::Result<()> {
         fs::create_dir_all(&self.folder)?;
         let stamp = place.symlink_metadata().ok().map(|it| exports::stamp(&it));
         if let Some(stamp) = stamp {
-            fs::hard_link(place, self.folder.join(format!("{}.{stamp}", hash(path))))?;
+            let mut kept = self.folder.join(format!("{}.{stamp}", hash(path)));
+            for make in makers {
+                make(&kept)?;
+                kept.push(INNER);
+            }
+            fs::hard_link(place, &kept)?;
+            let mut hiding = kept.ancestors().skip(1).take_while(|it| *it != self.folder);
+            hiding.try_for_each(|it| File::open(it)?.sync_all())?;
         }
         self.stamps.insert(hash(path), stamp);
         self.note_written(path, place)?;
@@ -126,6 +158,13 @@ impl Followed {
 /// that had it open. A stamp's lower half is the part that making a link does not change.
 pub(super) fn stamp_of_kept(former: u64, now: u64) -> u64 {
     if former as u32 == now as u32 { former } else { now }
+}
+
+fn innermost(mut kept: PathBuf) -> PathBuf {
+    while kept.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        kept.push(INNER);
+    }
+    kept
 }
 
 fn hash(path: &Path) -> String {

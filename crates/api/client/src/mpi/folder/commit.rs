@@ -16,7 +16,7 @@ mod prepare;
 mod settle;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     fs, io,
     os::unix::ffi::OsStrExt,
@@ -28,6 +28,7 @@ use gridspan_model::folder::{Change, ChangeSet, RawPath};
 use gridspan_storage::base::Followed;
 
 use self::journal::{Journal, Record};
+pub use self::prepare::may_be_linked;
 use super::{
     Target,
     files::{Heritage, Identity, Writers, rename_to_new},
@@ -73,14 +74,20 @@ struct Commit<'a> {
     heritage: HashMap<usize, Heritage>,
     /// Where each of the job's files has been put.
     placed: HashMap<PathBuf, PathBuf>,
+    /// What was at each written path just afterwards.
+    written: HashMap<Identity, PathBuf>,
     /// The files that have a name in the folder as the job left it, and another name too.
     surviving: HashSet<Identity>,
 }
 
-/// Without `changes`, the job saved none.
+/// Brings the drafts of the changes that have these numbers. Blocks.
+pub type Download<'a> = Box<dyn FnOnce(BTreeSet<usize>) -> Result<(), Error> + 'a>;
+
+/// Without `changes`, the job saved none. A file that is one of the user's under a new name may
+/// have no draft yet: `download` is asked for it if no link can be made.
 pub fn commit(
-    target: Target,
-    changes: Option<&ChangeSet>,
+    target: &Target,
+    (changes, download): (Option<&ChangeSet>, Download),
     id: &str,
     is_own: bool,
     marker: Option<&Path>,
@@ -88,18 +95,18 @@ pub fn commit(
     let all = changes.map_or(&[][..], |it| &it.changes);
     let run = || {
         let is_first = marker.is_some_and(Path::is_symlink);
-        let mut commit = Commit::new(&target, id, is_own, is_first)?;
-        let outcome = commit.run(all, changes.is_some());
+        let mut commit = Commit::new(target, id, is_own, is_first)?;
+        let outcome = commit.run(all, changes.is_some(), download);
         commit.conclude(outcome)
     };
-    let outcome = prepare::sync_drafts(&target, all)
+    let outcome = prepare::sync_drafts(target, &Vec::from_iter(all.iter().enumerate()))
         .and_then(|()| target.alone(run).map_err(at(&target.root))?);
     let conflicts = outcome.inspect_err(|_| target.remove_drafts())?;
     // A next attempt would need the journal. Without the marker, `wait` only clears up.
     step();
     let _ = marker.map(fs::remove_file);
     step();
-    remove_state(&target);
+    remove_state(target);
     Ok(conflicts)
 }
 
@@ -147,15 +154,21 @@ impl<'a> Commit<'a> {
             moved: HashSet::new(),
             heritage: HashMap::new(),
             placed: HashMap::new(),
+            written: HashMap::new(),
             surviving: HashSet::new(),
         })
     }
 
-    fn run(&mut self, changes: &[Change], are_saved: bool) -> Result<(), Error> {
+    fn run(
+        &mut self,
+        changes: &[Change],
+        are_saved: bool,
+        download: Download,
+    ) -> Result<(), Error> {
         let target = self.target;
         let all = changes.iter().enumerate().filter(|it| !it.1.path.as_os_str().is_empty());
         let (allowed, refused): (Vec<_>, Vec<_>) = all.partition(|it| target.allows(&it.1.path));
-        self.prepare(&allowed)?;
+        self.prepare(&allowed, download)?;
         for &(number, change) in &refused {
             self.divert(number, change).map_err(at(&change.path))?;
         }

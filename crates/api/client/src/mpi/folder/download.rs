@@ -1,7 +1,7 @@
 //! Brings a job's changed files into drafts beside the user's folder, which stays as it is.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Write},
     os::unix::fs::FileExt,
@@ -35,15 +35,16 @@ impl Client {
         self.retry_from_start(attempt).await
     }
 
-    /// Leaves a whole, checked draft for each file, or none at all.
+    /// Leaves a whole, checked draft for each file whose change's number is `wanted`, or none at all.
     pub(super) async fn download_drafts(
         &self,
         id: &str,
         changes: &ChangeSet,
+        wanted: &BTreeSet<usize>,
         target: &Target,
     ) -> Result<(), Error> {
         let downloading = async {
-            let packs = create_drafts(changes, target).map_err(Error::unwritable)?;
+            let packs = create_drafts(changes, wanted, target).map_err(Error::unwritable)?;
             let done = AtomicUsize::new(0);
             let attempt = || self.download_rest(id, &packs, target, &done);
             self.retry_while_changing(attempt, || done.load(Relaxed)).await
@@ -99,11 +100,14 @@ impl Client {
     }
 }
 
-fn create_drafts(changes: &ChangeSet, target: &Target) -> io::Result<Packs> {
+fn create_drafts(
+    changes: &ChangeSet,
+    wanted: &BTreeSet<usize>,
+    target: &Target,
+) -> io::Result<Packs> {
     let mut packs = Packs::new();
     target.make_shelf()?;
-    target.remove_drafts();
-    for (number, change) in changes.changes.iter().enumerate() {
+    for (number, change) in wanted.iter().map(|&it| (it, &changes.changes[it])) {
         let Some(Entry {
             content: Content::File { bytes, extents } | Content::Patch { bytes, extents, .. },
             ..

@@ -60,11 +60,16 @@ impl Pinned {
     }
 
     /// Gives a file no setuid or setgid bit, with which a job could gain the user's identity.
-    pub fn set_attributes(&self, entry: &Entry) -> io::Result<()> {
+    pub fn set_mode(&self, mode: u32) -> io::Result<()> {
         let allowed = if self.found.is_dir() { 0o3777 } else { 0o777 };
-        if self.found.mode() & 0o7777 != entry.mode {
-            fs::set_permissions(&self.path, Permissions::from_mode(entry.mode & allowed))?;
+        if self.found.mode() & 0o7777 != mode {
+            fs::set_permissions(&self.path, Permissions::from_mode(mode & allowed))?;
         }
+        Ok(())
+    }
+
+    pub fn set_attributes(&self, entry: &Entry) -> io::Result<()> {
+        self.set_mode(entry.mode)?;
         let (seconds, nanoseconds) =
             (entry.modified.div_euclid(1_000_000_000), entry.modified.rem_euclid(1_000_000_000));
         if (self.found.mtime(), self.found.mtime_nsec()) != (seconds, nanoseconds) {

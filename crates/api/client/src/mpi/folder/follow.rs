@@ -154,8 +154,8 @@ pub(super) fn write(
 ) -> io::Result<bool> {
     let mut followed = Followed::load(&target.state);
     let mode_of = |part: &Path| modes.get(part.iter().count() - 1).map_or(0, |it| it & 0o777);
-    // The bits that let the group and others read, as far as the folders on the way admit them.
-    let mut readers = 0o044;
+    // The folders on the way that may be all that hides the file from others.
+    let mut closed = Vec::new();
     for above in target.folders_above(path).into_iter().skip(1) {
         let place = target.place(above)?;
         if place.path.symlink_metadata().is_err() {
@@ -167,7 +167,7 @@ pub(super) fn write(
             let mode = mode & libc::S_ISGID | mode_of(above) | 0o700;
             fs::set_permissions(&folder.path, Permissions::from_mode(mode))?;
         }
-        readers &= mode << 2;
+        closed.extend((mode & 0o011 != 0o011).then_some(folder));
     }
     let place = target.place(path)?;
     let found = place.path.symlink_metadata().ok();
@@ -175,12 +175,16 @@ pub(super) fn write(
     if Writers::default().have(&place.path) {
         return Err(ErrorKind::ResourceBusy.into());
     }
-    // Keeping a file changes its stamp, which would show under its other names. And it is kept
-    // outside its folder, which may be all that hides it from others.
-    let may_keep =
-        |it: &fs::Metadata| it.is_file() && it.nlink() == 1 && it.mode() & 0o044 & !readers == 0;
+    // Keeping a file changes its stamp, which would show under its other names.
+    let may_keep = |it: &fs::Metadata| it.is_file() && it.nlink() == 1;
     if followed.before(path).is_none() && found.as_ref().is_none_or(may_keep) {
-        followed.begin(path, &place.path)?;
+        closed.retain(|_| found.as_ref().is_some_and(|it| it.mode() & 0o044 != 0));
+        // A site that tells no modes runs an earlier release, which would not find a hidden file.
+        if modes.is_empty() && !closed.is_empty() {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let makers = closed.iter().map(|like| |at: &Path| make_as_closed(at, &like.path));
+        followed.begin_hidden(path, &place.path, makers)?;
     }
     if !followed.is_untouched(path, original(&place.path).ok().flatten().as_ref()) {
         return Err(ErrorKind::AlreadyExists.into());
@@ -213,6 +217,18 @@ pub(super) fn write(
     // Also after an error. On a full disk the signature is all that marks the copy as no edit.
     let signed = followed.sign(path, &file);
     followed.note_written(path, &place.path).and(signed).and(outcome)
+}
+
+/// Makes a folder that admits those whom the folder `like` admits, such as the site's hosts.
+fn make_as_closed(folder: &Path, like: &Path) -> io::Result<()> {
+    let like = like.join(".");
+    let found = like.metadata()?;
+    make_private_folder(folder)?;
+    Heritage::of(&like).inspect(|it| it.pass_to(folder));
+    if folder.metadata()?.gid() != found.gid() && found.mode() & 0o011 != 0 {
+        return Err(ErrorKind::PermissionDenied.into());
+    }
+    fs::set_permissions(folder, Permissions::from_mode(found.mode() & 0o055 | 0o700))
 }
 
 /// Takes away the name of a file that is kept, but not that of one which has just replaced it.

@@ -18,6 +18,7 @@ use std::{
     env, fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::{
@@ -30,6 +31,7 @@ use gridspan_storage::{
     base::{STATE_PREFIX, Secrets},
     exports,
 };
+use tokio::sync::oneshot;
 
 pub use self::follow::live;
 use self::target::Target;
@@ -170,18 +172,47 @@ impl Client {
         let mut conflicts = commit::Conflicts::default();
         if has_work {
             conflicts = claim(&mut target, job).await.map_err(undelivered)?;
-            if let Some(changes) = &changes {
-                self.download_drafts(id, changes, &target).await.map_err(undelivered)?;
-            }
-            let (id, marker) = (id.clone(), marker.clone());
-            let committing =
-                move || commit::commit(target, changes.as_ref(), &id, is_own, marker.as_deref());
             let committed =
-                tokio::task::spawn_blocking(committing).await.expect("it does not panic");
+                self.download_and_commit(id, (target, is_own), changes, marker.clone()).await;
             conflicts.extend(committed.map_err(undelivered)?);
         }
         let _ = marker.map(fs::remove_file);
         Ok(conflicts)
+    }
+
+    /// A file that the job has only moved or linked is downloaded only if the commit asks for it.
+    async fn download_and_commit(
+        &self,
+        id: &str,
+        (target, is_own): (Target, bool),
+        changes: Option<ChangeSet>,
+        marker: Option<PathBuf>,
+    ) -> Result<commit::Conflicts, Error> {
+        let (target, changes) = (Arc::new(target), changes.map(Arc::new));
+        target.remove_drafts();
+        if let Some(changes) = &changes {
+            let all = changes.changes.iter().enumerate();
+            let wanted = all.filter(|it| !commit::may_be_linked(&target, it.1)).map(|it| it.0);
+            self.download_drafts(id, changes, &wanted.collect(), &target).await?;
+        }
+        let (ask, asked) = oneshot::channel();
+        let (answer, answered) = oneshot::channel();
+        let committing = tokio::task::spawn_blocking({
+            let (target, changes, id) = (target.clone(), changes.clone(), id.to_owned());
+            move || {
+                let download = Box::new(|wanted| {
+                    let _ = ask.send(wanted);
+                    let interrupted = |_| Error::incomplete("the download was interrupted".into());
+                    answered.blocking_recv().map_err(interrupted)?
+                });
+                let changes = changes.as_deref();
+                commit::commit(&target, (changes, download), &id, is_own, marker.as_deref())
+            }
+        });
+        if let Some((wanted, changes)) = asked.await.ok().zip(changes) {
+            let _ = answer.send(self.download_drafts(id, &changes, &wanted, &target).await);
+        }
+        committing.await.expect("it does not panic")
     }
 
     /// The job, if it shares a folder that this machine has.

@@ -5,7 +5,8 @@
 //! one, so a name that no longer has the inode that a rank copied shows that another has changed it.
 //!
 //! All of a copy's changed files are first **staged** under names of their own. Only when none can
-//! fail any more do they take the place of what the rank copied.
+//! fail any more do they take the place of what the rank copied. A checkpoint that has a staged
+//! file would hold part of a return, and is skipped.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +28,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::gang::{FileSet, Loss};
 use gridspan_storage::{
-    base::{STATE_PREFIX, is_state, original},
+    base::{is_state, original},
     exports::has_writer,
 };
 use rustix::fs::{SeekFrom, seek};
@@ -35,13 +36,21 @@ use tokio::sync::Mutex;
 use walkdir::WalkDir;
 
 use super::{super::RankLauncher, Folder, Resolved, open_file::OpenFile, server::inode_in};
-use crate::{folder_protocol::BLOCK_BYTES, lock, tasks::blocking};
+use crate::{
+    folder_protocol::{BLOCK_BYTES, STAGED_PREFIX, is_staged},
+    lock,
+    tasks::blocking,
+};
 
 /// Enough to hide the round trips when there are many small files.
 const FILES_AT_ONCE: usize = 32;
 
 /// A file that is written again within one tick of the file system's clock keeps its stamp.
 const TICK: Duration = Duration::from_millis(20);
+
+/// How long a checkpoint waits for other ranks' copies to be returned, and how often it looks.
+const RETURN_PATIENCE: Duration = Duration::from_secs(60);
+const RETURN_POLL: Duration = Duration::from_millis(100);
 
 /// No more are named, since the list goes into the log.
 const MAX_LOST: usize = 32;
@@ -303,6 +312,18 @@ impl Folder {
         outcomes.into_iter().chain([copy.check_linked()]).collect()
     }
 
+    /// A checkpoint that counts for all ranks would be skipped while another's copy is being returned.
+    pub async fn wait_for_returns(&self, rank: Rank) {
+        let top = self.copies.get(&rank).and_then(|it| Some(lock(&it.known).get(Path::new(""))?.0));
+        let Some(top) = top else { return };
+        let returned = async {
+            while self.entries(top).await.is_ok_and(|all| all.iter().any(|it| is_staged(&it.0))) {
+                tokio::time::sleep(RETURN_POLL).await;
+            }
+        };
+        let _ = tokio::time::timeout(RETURN_PATIENCE, returned).await;
+    }
+
     async fn stage(
         &self,
         copy: &RankCopy,
@@ -312,7 +333,7 @@ impl Folder {
         now: Original,
     ) -> Result<Staged> {
         let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let own_name = format!("{STATE_PREFIX}+rank-{rank}-{number}-{time}");
+        let own_name = format!("{STAGED_PREFIX}{rank}-{number}-{time}");
         let at = copy.place(own_name.as_ref()).context("the folder was not copied")?;
         lock(&copy.staged).insert(at.name.clone());
         let make = Operation::Make {

@@ -26,7 +26,7 @@ use tokio::{io::AsyncReadExt, sync::watch, task::spawn_blocking};
 
 use super::{Folder, blocks, sequencer};
 use crate::{
-    folder_protocol::{BLOCK_BYTES, PAGE, Submission, blocks_of},
+    folder_protocol::{BLOCK_BYTES, PAGE, Submission, blocks_of, is_staged},
     identify_bytes, lock,
     site_proxy::{SiteProxy, files},
 };
@@ -125,10 +125,14 @@ pub fn pass_over(proxy: &SiteProxy, number: u64) {
 /// Why the folder has no such checkpoint, if it has none. All sites come to the same answer.
 pub async fn doubt(proxy: &SiteProxy, number: u64) -> Option<String> {
     let tree = tree_if_any(proxy, proxy.folder.as_ref()?, FileSet::Checkpoint(number)).await;
-    Some(format!(
-        "a rank changed {:?} before its checkpoint, on top of what another had done after its own",
-        tree.err()?.name
-    ))
+    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
+    match tree {
+        Ok(tree) => (is_copied && tree.names().any(|it| is_staged(it)))
+            .then(|| "the changes of a rank that had ended were only partly returned".into()),
+        Err(Entangled { name, .. }) => Some(format!(
+            "a rank changed {name:?} before its checkpoint, on top of what another had done after its own"
+        )),
+    }
 }
 
 /// Names the blobs that this site answers for in a file set, and adds to what it has `lost`.

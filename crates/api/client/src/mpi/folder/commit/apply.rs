@@ -18,7 +18,7 @@ use gridspan_storage::exports;
 
 use super::{
     super::{
-        files::{Pinned, begins_with, copy_with_holes, identity, identity_at},
+        files::{Identity, Pinned, begins_with, copy_with_holes, identity, identity_at},
         shelf::Fingerprint,
         target::make_private_folder,
     },
@@ -38,21 +38,19 @@ impl Commit<'_> {
                 self.unfollow(path, are_saved).map_err(at(path))?;
             }
         }
-        // A file that has moved gets its new name before it loses the old one. Only a folder that
-        // is to become something else must be emptied first.
-        let others = all.iter().filter(|it| {
-            !matches!(content(it.1), None | Some(Content::Directory | Content::Unchanged))
-        });
-        let others = HashSet::<&Path>::from_iter(others.map(|it| &*it.1.path));
+        // A file that has moved gets its new name before it loses the old one, where that can be.
+        let in_the_way = self.in_the_way(all);
         let (early, late): (Vec<&Numbered>, Vec<_>) = (all.iter().rev())
             .filter(|it| it.1.now.is_none())
-            .partition(|it| it.1.path.ancestors().any(|above| others.contains(above)));
+            .partition(|it| it.1.path.ancestors().any(|above| in_the_way.contains(above)));
         for &(number, change) in early {
             self.remove(number, change).map_err(at(&change.path))?;
         }
         for &(number, change) in all {
             if let Some(entry) = change.now.as_ref().filter(|it| it.content != Content::Unchanged) {
                 self.write(number, change, entry).map_err(at(&change.path))?;
+                let written = self.identity(&change.path);
+                self.written.extend(written.map(|it| (it, change.path.to_path_buf())));
             }
         }
         for &(number, change) in late {
@@ -63,6 +61,26 @@ impl Commit<'_> {
             self.adjust_file(number, change).map_err(at(&change.path))?;
         }
         Ok(())
+    }
+
+    /// The paths at and below which removals must come first. A folder that is to become something
+    /// else must be emptied. And where a file system ignores case, a removed name may be another
+    /// spelling of a written one, so that its removal would take the job's file. That may be so if
+    /// both lead to one file now, or if the removed name leads to none.
+    fn in_the_way<'a>(&self, all: &[Numbered<'a>]) -> HashSet<&'a Path> {
+        let written = all.iter().filter(|it| it.1.now.is_some() && displaces(it.1));
+        let taken =
+            HashSet::<Identity>::from_iter(written.flat_map(|it| self.identity(&it.1.path)));
+        let is_in_the_way = |change: &&Change| match content(change) {
+            None => self.identity(&change.path).is_none_or(|it| taken.contains(&it)),
+            Some(Content::Directory | Content::Unchanged) => false,
+            Some(_) => true,
+        };
+        all.iter().map(|it| it.1).filter(is_in_the_way).map(|it| &*it.path).collect()
+    }
+
+    pub(super) fn identity(&self, path: &Path) -> Option<Identity> {
+        identity_at(&self.target.place(path).ok()?.path)
     }
 
     /// A job may not write at some names. It may have moved a file of the user's there, so that
@@ -170,9 +188,9 @@ impl Commit<'_> {
             Content::File { .. } | Content::Unchanged => {}
         }
         self.placed.insert(path.into(), path.into());
-        if identity_at(&draft) == identity_at(&place.path)
-            || self.complete(number, change, entry, &look)?
-        {
+        if identity_at(&draft) == identity_at(&place.path) {
+            return fs::remove_file(draft);
+        } else if self.complete(number, change, entry, &look)? {
             return Ok(());
         }
         if matches!(entry.content, Content::File { .. }) && !self.moved.contains(&number) {
@@ -285,6 +303,15 @@ impl Commit<'_> {
             let look = self.look(number, change);
             let stamp = look.there.as_ref().map(|it| it.stamp);
             if look.dispensable().is_none() || stamp != Some(exports::stamp(&file.found)) {
+                // A log that is still being written, such as the command's own, keeps its later time.
+                let is_log =
+                    change.was.as_ref().zip(look.there.as_ref()).is_some_and(|(was, now)| {
+                        exports::is_same_inode(was, &file.found)
+                            && [was.mode, entry.mode].contains(&now.mode)
+                    });
+                if is_log && self.writers.have(&place.path) {
+                    return file.set_mode(entry.mode).or_else(unless_another_owns_it);
+                }
                 // An earlier attempt may have done it.
                 let is_done = look.there.is_some_and(|it| {
                     (it.mode & 0o777, it.modified) == (entry.mode & 0o777, entry.modified)

@@ -21,7 +21,7 @@ use super::{
         shelf::{Fingerprint, Shelf, key},
         target::Place,
     },
-    Commit, Numbered, at,
+    Commit, Download, Numbered, at,
     journal::Record,
 };
 use crate::Error;
@@ -33,7 +33,7 @@ const SYNCS_AT_ONCE: usize = 16;
 pub const OPEN: u32 = 0o700;
 
 impl Commit<'_> {
-    pub(super) fn prepare(&mut self, all: &[Numbered]) -> Result<(), Error> {
+    pub(super) fn prepare(&mut self, all: &[Numbered], download: Download) -> Result<(), Error> {
         let target = self.target;
         target.make_shelf().map_err(at(&target.root))?;
         let followed = self.followed.paths();
@@ -54,6 +54,18 @@ impl Commit<'_> {
             Vec::from_iter(self.journal.shelves.iter().flat_map(|it| Shelf::of(target, it)));
         for file in shelves.iter().flat_map(Shelf::held).flatten() {
             held.entry(file.key).or_default().push(file.file);
+        }
+        let mut lacking = Vec::new();
+        for &(number, change) in all.iter().filter(|it| intact_origin(it.1).is_some()) {
+            if self.link_origin(number, change, &held).map_err(at(&change.path))? {
+                self.moved.insert(number);
+            } else if !target.draft(number).exists() {
+                lacking.push((number, change));
+            }
+        }
+        if !lacking.is_empty() {
+            download(lacking.iter().map(|it| it.0).collect())?;
+            sync_drafts(target, &lacking)?;
         }
         let mut rewritten = Vec::new();
         for &(number, change) in all {
@@ -161,13 +173,39 @@ impl Commit<'_> {
         self.shelves[path.parent().unwrap_or(path)].clone()
     }
 
-    /// Returns the draft if it has to be synced again. `held` has what earlier attempts displaced.
+    /// Makes the draft another name of the user's own file, if it can. `held` has what earlier
+    /// attempts displaced.
+    fn link_origin(
+        &self,
+        number: usize,
+        change: &Change,
+        held: &HashMap<String, Vec<PathBuf>>,
+    ) -> io::Result<bool> {
+        let origin =
+            intact_origin(change).filter(|_| self.first_look().with_origin.contains(&number));
+        let Some((origin, source)) = origin.and_then(|it| Some((it, self.locate(it, held)?)))
+        else {
+            return Ok(false);
+        };
+        let draft = self.shelf(&change.path).draft(number);
+        let link = draft.with_extension("link");
+        // Another file may have taken the name meanwhile.
+        if fs::hard_link(&source.path, &link).is_err() || !is_origin(&link, origin) {
+            return Ok(false);
+        }
+        fs::rename(link, draft).map(|()| true)
+    }
+
+    /// Returns the draft if it has to be synced again.
     fn ready(
         &mut self,
         number: usize,
         change: &Change,
         held: &HashMap<String, Vec<PathBuf>>,
     ) -> io::Result<Option<PathBuf>> {
+        if self.moved.contains(&number) {
+            return Ok(None);
+        }
         let origin =
             change.origin.as_ref().filter(|_| self.first_look().with_origin.contains(&number));
         let source = origin.and_then(|it| self.locate(it, held));
@@ -179,14 +217,6 @@ impl Commit<'_> {
         }
         let (draft, downloaded) =
             (self.shelf(&change.path).draft(number), self.target.draft(number));
-        if let Some((origin, source)) = origin.zip(source.as_ref()).filter(|it| it.0.is_intact) {
-            let link = draft.with_extension("link");
-            // Another file may have taken the name meanwhile.
-            if fs::hard_link(&source.path, &link).is_ok() && is_origin(&link, origin) {
-                self.moved.insert(number);
-                return fs::rename(link, draft).map(|()| None);
-            }
-        }
         if let Some(source) = &source {
             let _ = copy_holes(&source.path, &downloaded);
         }
@@ -225,6 +255,19 @@ pub fn content(change: &Change) -> Option<&Content> {
     change.now.as_ref().map(|it| &it.content)
 }
 
+/// The user's file, if the change only gives it a new name.
+fn intact_origin(change: &Change) -> Option<&Origin> {
+    let is_file = matches!(content(change), Some(Content::File { .. }));
+    change.origin.as_ref().filter(|it| is_file && it.is_intact)
+}
+
+/// Whether a link to the user's own file is likely to do for this change's draft.
+pub fn may_be_linked(target: &Target, change: &Change) -> bool {
+    let is_there =
+        |origin: &Origin| target.place(&origin.path).is_ok_and(|it| is_origin(&it.path, origin));
+    intact_origin(change).is_some_and(is_there) && target.allows(&change.path)
+}
+
 pub fn is_origin(path: &Path, origin: &Origin) -> bool {
     let is_same = |it: &_| Fingerprint::of(it) == Fingerprint::of(&origin.original);
     let found = original(path).ok().flatten().filter(|it| it.kind == origin.original.kind);
@@ -232,8 +275,9 @@ pub fn is_origin(path: &Path, origin: &Origin) -> bool {
 }
 
 /// Gives the downloaded drafts their modes and times, and makes them durable.
-pub fn sync_drafts(target: &Target, changes: &[Change]) -> Result<(), Error> {
+pub fn sync_drafts(target: &Target, changes: &[Numbered]) -> Result<(), Error> {
     let finish = |&(number, change): &Numbered| match &change.now {
+        _ if intact_origin(change).is_some() && !target.draft(number).exists() => Ok(()),
         Some(entry @ Entry { content: Content::File { .. } | Content::Patch { .. }, .. }) => {
             let draft = target.draft(number);
             set_draft_attributes(&draft, entry)
@@ -242,7 +286,7 @@ pub fn sync_drafts(target: &Target, changes: &[Change]) -> Result<(), Error> {
         }
         _ => Ok(()),
     };
-    in_parallel(&Vec::from_iter(changes.iter().enumerate()), finish)
+    in_parallel(changes, finish)
 }
 
 /// A draft can be read and written until it leaves its shelf.

@@ -77,7 +77,13 @@ impl Commit<'_> {
         let is_open = self.writers.have(file);
         let found = original(file)?.filter(|it| it.kind != Kind::Directory);
         let is_verified = expected.is_some() && expected == found.as_ref().map(Fingerprint::of);
-        if is_verified && !is_open || there == Some(identity) || self.surviving.contains(&identity)
+        // Another of the job's names may have led to the same entry, and have displaced this file.
+        let is_wanted =
+            self.written.get(&identity).is_some_and(|it| self.identity(it) != Some(identity))
+                && found.as_ref().is_some_and(|it| !it.is_linked);
+        if is_verified && !is_open && !is_wanted
+            || there == Some(identity)
+            || self.surviving.contains(&identity)
         {
             return fs::remove_file(file);
         }

@@ -88,7 +88,14 @@ impl Scene {
             fs::write(target.draft(number), text).unwrap();
         }
         let changes = ChangeSet { changes: self.1.iter().map(|it| it.0.clone()).collect() };
-        commit(target, Some(&changes), "j", is_own, Some(&self.at("../marker"))).map(|it| it.0)
+        commit(
+            &target,
+            (Some(&changes), Box::new(|_| Ok(()))),
+            "j",
+            is_own,
+            Some(&self.at("../marker")),
+        )
+        .map(|it| it.0)
     }
 }
 
@@ -138,7 +145,9 @@ fn a_hostile_change_set_touches_nothing_outside_and_no_key() {
         scene.change(name, Some(content), text);
         let (target, changes) = (scene.target(), scene.1.iter().map(|it| it.0.clone()).collect());
         target.make_shelf().and_then(|()| fs::write(target.draft(1), text)).unwrap();
-        assert!(commit(target, Some(&ChangeSet { changes }), "j", true, None).is_err(), "{name}");
+        let changes = ChangeSet { changes };
+        let outcome = commit(&target, (Some(&changes), Box::new(|_| Ok(()))), "j", true, None);
+        assert!(outcome.is_err(), "{name}");
     }
     assert_eq!([scene.text("../outside/file"), scene.text(".ssh/authorized_keys")], ["old"; 2]);
     assert_ne!(scene.at("../outside").metadata().unwrap().mtime(), 0);
@@ -350,5 +359,96 @@ fn a_state_folder_that_is_abandoned_leaves_the_copies_and_gives_back_the_origina
     ["log", "restart"].iter().for_each(|it| _ = scene.follow(it, &[0o644], "job").unwrap());
     assert_eq!(abandon(&scene.target(), "j").unwrap().0.len(), 1);
     assert_eq!(["restart", "log", "log.before-j"].map(|it| scene.text(it)), ["job", "job", "old"]);
+    assert!(!scene.target().has_state());
+}
+
+/// The folder is also a share, so each entry has two names, as on a file system that ignores case.
+fn commit_with_two_names(scene: &Scene, folder: &Scene, is_own: bool) -> Vec<String> {
+    let mut target = folder.target();
+    target.shares.push(Share { path: target.root.clone(), is_file: false });
+    if is_own {
+        symlink("ada", scene.at("../marker")).unwrap();
+    }
+    scene.commit_to(target, is_own).unwrap()
+}
+
+/// The job has moved `from` to what is another name of the same entry in `folder`.
+fn respell(scene: &mut Scene, from: &str, folder: &Path) {
+    scene.write(folder.join(from).to_str().unwrap(), "old");
+    scene.last().was = None;
+    scene.began_as(from, true);
+}
+
+#[test]
+fn a_file_or_folder_that_is_moved_to_another_spelling_of_its_name_stays() {
+    let mut scene = Scene::new(&["poscar", "out/table", "out/scratch"]);
+    let folder = scene.target().root;
+    scene.change(folder.join("out").to_str().unwrap(), Some(Content::Directory), "");
+    scene.last().was = None;
+    ["out/table", "poscar"].iter().for_each(|name| respell(&mut scene, name, &folder));
+    ["out", "out/scratch", "out/table", "poscar"].iter().for_each(|it| scene.change(it, None, ""));
+    assert_eq!(commit_with_two_names(&scene, &scene, true), [""; 0]);
+    assert_eq!(
+        ["poscar", "out/table", "out/scratch"].map(|it| scene.text(it)),
+        ["old", "old", "-"]
+    );
+}
+
+#[test]
+fn a_fetch_does_not_remove_its_own_file_under_another_spelling() {
+    let (mut scene, other) = (Scene::new(&["poscar"]), Scene::new(&["input"]));
+    respell(&mut scene, "poscar", &other.target().root);
+    scene.change("poscar", None, "");
+    assert_eq!(commit_with_two_names(&scene, &other, false), [""; 0]);
+    assert_eq!(other.text("poscar"), "old");
+}
+
+#[test]
+fn a_moved_file_is_kept_if_another_of_the_jobs_files_takes_its_entry() {
+    let mut scene = Scene::new(&["poscar"]);
+    let folder = scene.target().root;
+    respell(&mut scene, "poscar", &folder);
+    scene.write("poscar", "job");
+    assert_eq!(commit_with_two_names(&scene, &scene, true).len(), 1);
+    assert_eq!(["poscar", "poscar.before-j"].map(|it| scene.text(it)), ["job", "old"]);
+}
+
+#[test]
+fn a_log_that_is_still_being_written_gets_the_jobs_mode_and_keeps_its_time() {
+    let (names, mut scene) = (["log", "closed", "replaced"], Scene::new(&["input"]));
+    for name in names {
+        fs::write(scene.at(name), "old").unwrap();
+        scene.change(name, Some(Content::Unchanged), "");
+    }
+    scene.set_mode("closed", 0o604);
+    fs::rename(scene.at("input"), scene.at("replaced")).unwrap();
+    let open = names.map(|name| scene.append(name));
+    open.iter().for_each(|mut file| file.write_all(b" printed").unwrap());
+    symlink("ada", scene.at("../marker")).unwrap();
+    assert_eq!(scene.commit().len(), 2);
+    assert_eq!(names.map(|it| scene.mode(it) == 0o755), [true, false, false]);
+    assert_ne!(scene.at("log").metadata().unwrap().mtime(), 0);
+}
+
+#[test]
+fn an_old_log_in_a_private_folder_is_followed_and_its_original_is_as_well_hidden() {
+    let names = ["team/own/log", "team/own/input"];
+    let mut scene = Scene::new(&names);
+    names.iter().for_each(|name| scene.set_mode(name, 0o644));
+    scene.set_mode("team", 0o750);
+    scene.set_mode("team/own", 0o700);
+    scene.write(names[0], "old job");
+    for name in names {
+        let found = original(&scene.at(name)).unwrap();
+        assert!(scene.follow(name, &[0o750, 0o700, 0o644], "old job").unwrap());
+        assert_eq!(scene.text(name), "old job");
+        let followed = Followed::load(&scene.target().state);
+        assert_eq!(followed.original(name.as_ref(), None), found);
+        let (kept, _) = followed.before(name.as_ref()).flatten().unwrap();
+        let modes = kept.ancestors().take(3).map(|it| scene.mode(it.to_str().unwrap()));
+        assert_eq!(Vec::from_iter(modes), [0o644, 0o700, 0o750]);
+    }
+    assert_eq!(scene.commit(), [""; 0]);
+    assert_eq!(names.map(|it| scene.text(it)), ["old job", "old"]);
     assert!(!scene.target().has_state());
 }
