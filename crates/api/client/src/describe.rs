@@ -42,6 +42,7 @@ impl Client {
         wanted: &WantedInput,
     ) -> Result<Described, Error> {
         job.spare_own_files(self.site)?;
+        self.require_ranks_view(&job.inputs).await?;
         let job = job.clone();
         let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
         let (job, _archives) = &packing.await.expect("packing does not panic")?;
@@ -135,10 +136,12 @@ impl Client {
         let (mut whole, mut digests, mut unmatched) =
             (ListingWriter::default(), Vec::new(), Vec::new());
         let mut rules = Rules::default();
+        let mut keys = Vec::new();
         for (site, pattern) in patterns {
             let answer = listings.try_next().await?.expect("each pattern has its answer");
             let listing = answer.listing;
             digests.extend(answer.digests);
+            keys.extend(answer.keys);
             rules = rules.and(answer.rules);
             unmatched.extend(listing.is_empty().then(|| self.no_match(*site, pattern)));
             for segment in listing.segments() {
@@ -153,7 +156,9 @@ impl Client {
             None => {
                 let tasks = wanted.tasks.map(|count| Listing::of_tasks(self.site, count));
                 let digests = if hashes_chunks { wanted.digests(digests) } else { digests };
-                Ok(Ok(Inspected { listing: tasks.unwrap_or(whole.finish()), digests, rules }))
+                let listing = tasks.unwrap_or(whole.finish());
+                wanted.require_whole_gathers(&listing, &keys)?;
+                Ok(Ok(Inspected { listing, digests, rules, keys }))
             }
             Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),
             Some(error) => Err(error),
@@ -220,6 +225,15 @@ impl Client {
         match (self.exported(location, here.is_ok()).await, here) {
             (Ok(there), Ok(here)) if there.0 == here => Ok(exported(there)),
             (Ok(there), Err(_)) => Ok(exported(there)),
+            // Through a rank's mount every file has another stamp, and an upload would escape its
+            // export's rules. Other files are uploaded, so that a rank at any site names the same job.
+            (Ok(there), Ok(here))
+                if self.is_in_rank()
+                    && there.1.confines()
+                    && self.has_same_bytes(&here, &there.0).await? =>
+            {
+                Ok(exported(there))
+            }
             (Ok(_) | Err(Error::Invalid(_)), Ok(here)) => self.upload(here).await.map(uploaded),
             (Err(Error::Invalid(_)), Err(why)) => Err(Error::Invalid(why)),
             (Err(error), _) => Err(error),

@@ -28,6 +28,7 @@ mod mpi;
 mod one_chunk;
 mod options;
 mod output;
+mod rank_view;
 mod replaced;
 mod results;
 mod resume;

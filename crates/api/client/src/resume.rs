@@ -226,7 +226,7 @@ impl Client {
             hashes_chunks: true,
             hashes_tiles: None,
         };
-        let Inspected { listing, digests, rules } = self.inspect(what).await?;
+        let Inspected { listing, digests, rules, .. } = self.inspect(what).await?;
         let now = listing
             .segments()
             .next()

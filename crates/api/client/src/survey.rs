@@ -1,11 +1,15 @@
 //! Checks a job's listed input, and sums it up for the job's description.
 
-use std::{collections::HashMap, sync::Mutex};
+use std::{collections::HashMap, path::PathBuf, sync::Mutex};
 
 use gridspan_model::{
     ChunkSet, Digest, Tree,
-    job::{Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Subset, Survey},
+    job::{
+        GatherKeys, Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Split, Subset,
+        Survey,
+    },
 };
+use gridspan_seismic::By;
 
 use crate::{Error, globs::Matched, replaced::Replaced};
 
@@ -64,6 +68,29 @@ impl WantedInput {
         }
     }
 
+    /// Refuses a gather that has traces in two files, since no chunk would have all of it.
+    pub fn require_whole_gathers(
+        &self,
+        listing: &Listing,
+        files: &[(PathBuf, GatherKeys)],
+    ) -> Result<(), Error> {
+        let Split::Gathers(_, key) = &self.selection.split else { return Ok(()) };
+        let cut = match By::key(key) {
+            Ok(By::Key(key)) if key.names_shots() => cut_shot(files),
+            _ => shared_value(files),
+        };
+        let Some((value, [one, other])) = cut else { return Ok(()) };
+        // A file that is named twice has its values twice, and is refused in plainer words.
+        require_sound_files(listing, &self.replaced)?;
+        Err(Error::Invalid(format!(
+            "{key} {value} is in both {} and {}, and would be a chunk in each. If that is one \
+             gather, put its traces into one file. If each file has gathers of its own, write \
+             `{key}:unsorted` in --split",
+            one.display(),
+            other.display(),
+        )))
+    }
+
     /// The digests of the job's chunks, given those of the whole input.
     pub fn digests(&self, mut all: Vec<Digest>) -> Vec<Digest> {
         all.resize(
@@ -73,6 +100,29 @@ impl WantedInput {
         let is_chosen = |number| self.chosen.iter().all(|chosen| chosen.contains(number));
         (0..).zip(all).filter(|&(number, _)| is_chosen(number)).map(|(_, it)| it).collect()
     }
+}
+
+/// A value that two of the files have, and those files.
+fn shared_value(files: &[(PathBuf, GatherKeys)]) -> Option<(i64, [&PathBuf; 2])> {
+    let mut seen = files.first()?.1.clone();
+    for (path, keys) in &files[1..] {
+        if keys.shared_with(&seen).is_some() {
+            let mut all = files.iter();
+            return all.find_map(|(first, own)| Some((keys.shared_with(own)?, [first, path])));
+        }
+        seen.append(keys);
+    }
+    None
+}
+
+/// A shot with which a file of several shots ends, and another file begins. Any other value that
+/// comes again is a new shot's, since many recorders begin to count anew in each file.
+///
+/// The files may be in any order: a glob puts `line-10` before `line-9`.
+fn cut_shot(files: &[(PathBuf, GatherKeys)]) -> Option<(i64, [&PathBuf; 2])> {
+    let several = files.iter().filter(|(_, keys)| keys.first != keys.last);
+    let ends: HashMap<_, _> = several.map(|(path, keys)| (keys.last, path)).collect();
+    files.iter().find_map(|(path, keys)| Some((keys.first, [*ends.get(&keys.first)?, path])))
 }
 
 fn require_sound_files(listing: &Listing, replaced: &Replaced) -> Result<(), Error> {

@@ -15,6 +15,11 @@ use std::str::FromStr;
 pub struct Key(Field);
 
 impl Key {
+    /// Whether it tells shots apart. Different shots in different files often have the same value.
+    pub fn names_shots(self) -> bool {
+        ["fldr", "ep", "sp", "sx", "sy"].map(named).contains(&Some(self.0))
+    }
+
     /// `None` if the key lies beyond the headers.
     pub(crate) fn value(self, order: ByteOrder, headers: &[u8]) -> Option<i64> {
         headers.get(self.0.range()).map(|_| order.signed(headers, self.0))

@@ -23,6 +23,6 @@ pub use error::Error;
 pub use key::Key;
 pub use likeness::{Body, begins_as_segy, body, positions};
 pub use samples::{Separated, join, separate};
-pub use scan::{By, Layout, Run, first_key, scan};
+pub use scan::{By, Layout, Run, first_key, scan, scan_with_keys};
 pub use segy::chunk_headers;
 pub use traces::Format;

@@ -68,11 +68,21 @@ pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<i64> 
 
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
+    Ok(scan_with_keys(file, format, by)?.0)
+}
+
+/// As [`scan`]. Under [`By::Key`] it also gives each gather's value, in the file's order.
+pub fn scan_with_keys(
+    file: impl Read + Seek,
+    format: Format,
+    by: By,
+) -> Result<(Layout, Vec<i64>), Error> {
     let mut traces = Traces::open(file, format)?;
     let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
     let order = traces.shape.order;
     let mut gather = None;
     let mut seen = HashSet::new();
+    let mut values = Vec::new();
     let mut chunk_bytes = 0;
     while let Some(trace) = traces.next()? {
         let starts_chunk = match by {
@@ -83,8 +93,11 @@ pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Er
                     header_bytes: trace.headers.len(),
                 })?;
                 let changed = gather.replace(value) != Some(value);
-                if changed && by == By::Key(key) && !seen.insert(value) {
-                    return Err(Error::KeyComesBack { value, trace: trace.number });
+                if changed && by == By::Key(key) {
+                    if !seen.insert(value) {
+                        return Err(Error::KeyComesBack { value, trace: trace.number });
+                    }
+                    values.push(value);
                 }
                 changed
             }
@@ -95,5 +108,5 @@ pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Er
         chunk_bytes += trace.bytes;
     }
     layout.push(chunk_bytes)?;
-    Ok(layout)
+    Ok((layout, values))
 }

@@ -73,6 +73,11 @@ impl Default for Rules {
 }
 
 impl Rules {
+    /// Whether they limit where the files may go.
+    pub fn confines(&self) -> bool {
+        self.sites.is_some() || !self.keep || !self.relay
+    }
+
     /// Allows only what both allow.
     pub fn and(self, other: Self) -> Self {
         Self {

@@ -11,7 +11,7 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{Blob, Listing, Segment, SiteFile, Split, Survey, Tiling},
+    job::{Blob, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling},
     mpi::Printer,
     version::Requires,
 };
@@ -115,6 +115,30 @@ pub struct Inspected {
     pub digests: Vec<Digest>,
     /// What the exports of all these files allow.
     pub rules: Rules,
+    /// Of each file, if they are split by a key that is sorted.
+    #[serde(default)]
+    pub keys: Vec<(PathBuf, GatherKeys)>,
+}
+
+/// One file's chunks. It begins like an [`Input`], which is what older builds send and read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Divided {
+    file: SiteFile,
+    header_bytes: u64,
+    runs: Vec<Run>,
+    #[serde(default)]
+    keys: Option<GatherKeys>,
+}
+
+impl Divided {
+    pub fn new(Input { file, header_bytes, runs }: Input, keys: Option<GatherKeys>) -> Self {
+        Self { file, header_bytes, runs, keys }
+    }
+
+    pub fn into_parts(self) -> (Input, Option<GatherKeys>) {
+        let Self { file, header_bytes, runs, keys } = self;
+        (Input { file, header_bytes, runs }, keys)
+    }
 }
 
 /// The partials that the replicas keep of a job.
@@ -141,7 +165,7 @@ pub enum HostQuery {
     Rules(PathBuf),
     /// Answered in bulk with whether the host sees all of them.
     Sees(Marks),
-    /// Answered in bulk with an `Input`.
+    /// Answered in bulk with a [`Divided`].
     Divide(SiteFile, Split),
     /// Answered in bulk with the `Digest` of the file's bytes.
     Hash(SiteFile),
@@ -153,6 +177,8 @@ pub enum HostQuery {
     HashChunksInBackground(Segment),
     /// Answered in bulk with a [`Reply`](gridspan_model::base::Reply), by a host that sees this volume.
     Base { reader: BaseReader, volume: Digest, query: Query },
+    /// Answered in bulk with the host's `Exports`, as they are now.
+    Exports,
 }
 
 /// The files that match a pattern on one host.

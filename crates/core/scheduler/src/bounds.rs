@@ -98,6 +98,7 @@ impl Bounded for Directive {
                 &mut directive.to_cache,
                 &mut directive.delivered,
                 &mut directive.backups,
+                &mut directive.left_out,
                 &mut directive.preempted.once,
                 &mut directive.preempted.twice,
             ]);

@@ -19,6 +19,10 @@ pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
 pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 /// The folder that all the job's ranks share.
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
+/// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose
+/// bytes it has, as 8 bytes in the machine's order. It fails if the job has made or changed the file.
+/// This is `_IOR('G', 0xe1, u64)`.
+pub const ORIGINAL_STAMP_IOCTL: u32 = 0x8008_47e1;
 /// The folder in which the rank was started, within which a pattern may match a file's path.
 pub const DIRECTORY_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_DIRECTORY";
 /// The pattern of `--checkpoint-each`.

@@ -7,10 +7,10 @@ use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
     export::Rules,
-    job::{Input, Segment, SiteFile, Split, Tiling},
+    job::{Segment, SiteFile, Split, Tiling},
 };
 use gridspan_protocol::{
-    client_api::{ApiError, HostListing, HostQuery, Searched},
+    client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
     exports::{Exports, HostFolder},
     gang::BaseReader,
 };
@@ -107,6 +107,11 @@ impl FileLister {
                 };
                 heartbeat::answer_in_bulk(stream, replying).await
             }
+            HostQuery::Exports => {
+                let exports =
+                    self.exports().map_err(|error| ApiError::Unavailable(error.to_string()));
+                heartbeat::answer_in_bulk(stream, exports).await
+            }
             HostQuery::Hash(file) => heartbeat::answer_in_bulk(stream, self.hash(file)).await,
         }?;
         stream.shutdown().await
@@ -196,8 +201,9 @@ impl FileLister {
         in_background(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
     }
 
-    pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Input, ApiError> {
+    pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.divide(file, &split)).await.map_err(ApiError::Invalid)
+        let divided = blocking(move || file_source.divide(file, &split)).await;
+        divided.map(|(input, keys)| Divided::new(input, keys)).map_err(ApiError::Invalid)
     }
 }

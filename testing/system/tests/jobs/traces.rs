@@ -185,3 +185,28 @@ fn traces_at_different_positions_are_not_summed_and_an_unsorted_key_is_refused()
     let allowed = "-i line --split su:cdp:unsorted --reduce concat -- echo";
     workstation.expect(allowed, &[b'\n'; (GATHERS * TRACES) as usize]);
 }
+
+#[test]
+fn a_gather_in_two_files_is_refused_but_shots_may_be_numbered_anew_in_each() {
+    let workstation = Workstation::new();
+    let line = Kind::Su.moving_survey();
+    let shots: Vec<_> = line.chunks(TRACES as usize * TRACE_BYTES).collect();
+    let (head, tail) = line.split_at((TRACES as usize + 1) * TRACE_BYTES);
+    let files = [("shot0", shots[0]), ("shot1", shots[1]), ("twin", shots[0])];
+    let lines = [("line", &line[..]), ("again", &line), ("head", head), ("tail", tail)];
+    files.iter().chain(&lines).for_each(|(name, bytes)| workstation.write(name, bytes));
+    for flag in ["", "--local"] {
+        let job = |input: &str, key: &str| {
+            format!(
+                "gridspan run {flag} -o out --reduce concat -i {input} --split su:{key} -- echo"
+            )
+        };
+        let words = ["cdp 2 is in both ", "/shot0 and ", "/shot1", "cdp:unsorted"];
+        workstation.fails(&job("'shot*'", "cdp"), 2, &words);
+        workstation.fails(&job("shot0 shot1", "cdp"), 2, &words);
+        workstation.fails(&job("shot0 shot0", "cdp"), 2, &["names it twice"]);
+        workstation.fails(&job("tail head", "fldr"), 2, &["fldr 101 is in both ", "/head and "]);
+        workstation.run(&job("'shot*'", "cdp:unsorted"));
+        workstation.run(&job("shot0 twin line again", "fldr"));
+    }
+}

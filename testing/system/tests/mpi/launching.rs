@@ -216,3 +216,26 @@ fn ranks_bring_their_own_software() {
     user.run("sed -i 's/GLIBC_2\\.34/GLIBC_2.99/' app/bin/trials");
     user.fails("-n 4 --software app trials hello", 2, "the software needs 2.99");
 }
+
+#[test]
+fn a_job_that_a_rank_submits_has_the_files_that_the_rank_sees_and_obeys_their_export() {
+    let user = User::at("north");
+    let rank = r#"
+        job() { gridspan run --input "$1" --split file --reduce concat -o out -- cat >/dev/null 2>&1; }
+        try() { job "$1" && echo "$1 $(cat out)" || echo "$1 exit $?"; }
+        printf new >changed; printf new >added2; rm removed2; printf old >rewritten; mv other moved
+        for input in same changed 'added*' 'removed*' rewritten moved; do try "$input"; done
+        gridspan run --tasks 24 -b model=../model --reduce concat -o out -- \
+            sh -c 'sleep .2; echo $GRIDSPAN_SITE' >/dev/null && sort -u out
+    "#;
+    user.run("mkdir work; echo secret >model; echo 'sites = [\"north\"]' >gridspan-export.toml");
+    for name in ["same", "changed", "added1", "removed1", "removed2", "rewritten", "moved"] {
+        fs::write(user.path("work").join(name), "old").unwrap();
+    }
+    fs::write(user.path("work/other"), "new").unwrap();
+    fs::write(user.path("work/rank"), rank).unwrap();
+    let said = user.run("cd work; timeout 300 gridspan mpirun -n 1 --sites north sh rank");
+    let refused =
+        ["changed", "added*", "removed*"].map(|input| format!("{input} exit 2\n")).concat();
+    assert_eq!(said, format!("same old\n{refused}rewritten old\nmoved exit 2\nnorth\n"));
+}

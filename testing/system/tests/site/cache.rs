@@ -544,6 +544,29 @@ fn a_survey_in_memory_that_is_written_to_through_a_mapping_in_mid_run_gives_no_m
     assert_eq!(local.wait().unwrap().code(), Some(1));
 }
 
+#[test]
+fn a_job_that_skips_a_chunk_is_saved_only_if_the_others_are_of_one_survey() {
+    let world = World::with(ONE_FAR_SITE, |options| options.in_memory = true);
+    let path = world.exported("long");
+    // More chunks than a site reads ahead.
+    fs::write(&path, vec![0; 200 * CHUNK_BYTES]).unwrap();
+    let mut survey = Mapping::of(&path);
+    let options = format!("-i long {SPLIT} --reduce concat --skip-failed 1");
+    let kernel = "[ $GRIDSPAN_CHUNK != 7 ] && od -N1 -An";
+    let held =
+        format!("touch $OUTSIDE/begun; until [ -e $OUTSIDE/go ]; do sleep 0.02; done; {kernel}");
+    world.submit("changed", &options, &held);
+    world.wait_for_word("begun");
+    (0..200).for_each(|chunk| survey.change(chunk));
+    fs::write(world.outside("go"), "").unwrap();
+    let failure = world.failure("changed");
+    assert!(failure.contains("/long: it has changed"), "{failure}");
+
+    world.submit("same", &options, kernel);
+    let waited = world.lab.attempt("north", "timeout 120 gridspan wait same");
+    assert_eq!(waited.status.code(), Some(5), "{waited:?}");
+}
+
 /// It is large enough for the passes to be paced, and to begin in the background on that host.
 #[test]
 fn a_large_survey_in_one_hosts_memory_is_verified_there_in_batches() {

@@ -89,6 +89,7 @@ fn a_glob_has_the_files_of_both_gateways_and_of_a_frozen_host_or_is_refused() {
     world.put_on("gateway0", "part-1", "a");
     world.put_on("gateway1", "part-2", "b");
     assert_eq!(world.copy("north:part-*"), (0, "ab".into()));
+    assert!(!world.forget("north-gateway1"), "a running gateway has lost nothing");
     let dead = world.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#)[0];
     world.expect_refusal("north:part-*", &format!("north-{}", dead.name));
     world.lab.event(r#"{ do = "heal" }"#);

@@ -130,15 +130,21 @@ impl LocalJob {
             let digest = file_source.hash_unless_watched(file).map_err(Error::Invalid);
             digest.map(|digest| unwatched.extend(digest.map(|digest| (file.clone(), digest))))
         };
+        let mut keys = Vec::new();
         for location in &job.inputs {
             for file in find(&file_source, &location.path)? {
                 pin(&file)?;
-                listing.push(&file_source.divide(file, &job.split).map_err(Error::Invalid)?);
+                let (input, of_file) =
+                    file_source.divide(file, &job.split).map_err(Error::Invalid)?;
+                listing.push(&input);
+                keys.extend(of_file.map(|of_file| (input.file.path, of_file)));
             }
         }
         let tasks = job.tasks.map(|count| Listing::of_tasks(file_source.site, count));
         let listing = tasks.unwrap_or(listing.finish());
-        let (survey, manifest) = job.wanted_input(file_source.site).summarise(&listing)?;
+        let wanted = job.wanted_input(file_source.site);
+        wanted.require_whole_gathers(&listing, &keys)?;
+        let (survey, manifest) = wanted.summarise(&listing)?;
         let table = PageTable::decode(&survey.manifest, part(&manifest, &survey.manifest.table))?;
         let mut files = Vec::new();
         for (name, location) in &job.files {

@@ -70,9 +70,8 @@ async fn answer(
             let input = Input { file, header_bytes: 0, runs: vec![Run { bytes: 1, repeat: 1 }] };
             heartbeat::answer_in_bulk(&mut stream, async {
                 Ok::<_, ApiError>(Inspected {
-                    rules: Default::default(),
                     listing: Listing::from_iter([input]),
-                    digests: Vec::new(),
+                    ..Inspected::default()
                 })
             })
             .await?;

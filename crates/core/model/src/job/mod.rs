@@ -1,6 +1,7 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
 mod crop;
+mod gather_keys;
 mod growth;
 mod listing;
 mod results;
@@ -9,6 +10,7 @@ mod survey;
 use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 pub use crop::*;
+pub use gather_keys::GatherKeys;
 pub use growth::Growth;
 pub use listing::*;
 pub use results::*;

@@ -92,6 +92,10 @@ pub struct JobDirective {
     /// No two sites have given outputs, so only this site's hosts can be compared with each other.
     #[serde(default)]
     pub is_alone: bool,
+    /// The chunks that the result lacks, in a job that verifies its input. The site hashes those
+    /// that it holds.
+    #[serde(default)]
+    pub left_out: ChunkSet,
 }
 
 /// The weights and the priority that decide a job's fair share.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use gridspan_model::cost::Pace;
 use gridspan_model::{
-    Chunk, ChunkSet, JobId, Resources,
+    Chunk, ChunkSet, InputDigest, JobId, Resources,
     status::{MemoryUse, NoteKind, SlowChunk},
 };
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,18 @@ pub struct JobReport {
     pub answer: Option<Answer>,
     #[serde(default)]
     pub findings: Findings,
+    /// The answer to the directive's `left_out`.
+    #[serde(default)]
+    pub left_out: Option<LeftOut>,
+}
+
+/// What a site's input holds in the chunks that a result lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// All that the result lacks, at any site.
+    pub chunks: ChunkSet,
+    /// Of those that this site holds, or why they cannot be read.
+    pub inputs: Result<InputDigest, String>,
 }
 
 /// A running chunk that may hold up its job's end.

@@ -107,6 +107,11 @@ impl Gateway {
         self.leader.as_ref().and_then(|leader| leader.time_left(job)).unwrap_or_default()
     }
 
+    /// The chunks that the job's result lacks, if the scheduler wants their digests.
+    pub fn left_out(&self, job: JobId) -> Option<&ChunkSet> {
+        self.leader.as_ref()?.left_out.get(&job)
+    }
+
     /// Whether the log says that an input of the job has been touched.
     pub fn is_input_touched(&self, job: JobId) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.touched_inputs.contains(&job))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridspan_model::{
-    InputDigest, Peer, Time,
+    ChunkSet, InputDigest, Peer, Time,
     job::Blob,
     status::{JobRecord, Outcome},
 };
@@ -38,10 +38,15 @@ impl ScheduledJob {
                     .any(|(site, share)| is_due(share) || !self.ledger.waiting(site).is_empty()))
     }
 
-    /// What a result was computed from.
-    fn inputs_of(&self, result: Blob, inventories: &[(Peer, &Inventory)]) -> Option<InputDigest> {
-        let mut holders = inventories.iter().filter(|it| it.1.holding.result == Some(result));
-        Some(holders.next()?.1.holding.inputs)
+    /// What a result was computed from. Results that lack different chunks may have the same bytes.
+    fn inputs_of(
+        &self,
+        result: Blob,
+        left_out: &ChunkSet,
+        inventories: &[(Peer, &Inventory)],
+    ) -> Option<InputDigest> {
+        let mut holdings = inventories.iter().map(|(_, inventory)| &inventory.holding);
+        Some(holdings.find(|it| it.result == Some(result) && it.left_out == *left_out)?.inputs)
     }
 
     /// The saved result, once it is known to be that of one state of the job's files.
@@ -53,14 +58,20 @@ impl ScheduledJob {
         let (saved, entry) =
             (reducers::saved_result(view, inventories), view.catalog.job(self.job())?);
         let work = &self.work;
-        let computed_from = match saved {
-            Some(Outcome::Saved(blob)) if entry.kept.verifies_input(work) => {
-                Some(self.inputs_of(blob, inventories)?)
-            }
-            _ => None,
+        let (result, left_out) = match saved.clone().filter(|_| entry.kept.verifies_input(work)) {
+            Some(Outcome::Saved(result)) => (Some(result), ChunkSet::default()),
+            Some(Outcome::Incomplete { result, skipped }) => (Some(result), skipped),
+            _ => (None, ChunkSet::default()),
         };
+        let computed_from = match result {
+            Some(result) => Some(self.inputs_of(result, &left_out, inventories)?),
+            None => None,
+        };
+        let answer_of = |site| self.shares.get(&site)?.report.left_out.as_ref();
+        let whole = computed_from.map(|it| verification::complete(work, it, &left_out, answer_of));
+        self.left_out = left_out;
         self.unverified = None;
-        match verification::judge(work, &entry.kept, computed_from) {
+        match verification::judge(work, &entry.kept, whole) {
             Verdict::Sound => return saved,
             Verdict::Awaited(site) => self.unverified = saved.map(|_| site),
             Verdict::Changed(why) => _ = self.failure.get_or_insert(why),
@@ -114,7 +125,7 @@ impl ScheduledJob {
         self.ending_at = Some(now);
         self.note_saved(now, inventories);
         if let Outcome::Saved(result) = outcome {
-            self.inputs = self.inputs_of(result, inventories);
+            self.inputs = self.inputs_of(result, &ChunkSet::default(), inventories);
         }
         self.update_history(now, view);
         let measurements = matches!(outcome, Outcome::Saved(_)).then(|| self.measurements());

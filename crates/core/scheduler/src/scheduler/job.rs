@@ -79,6 +79,8 @@ pub struct ScheduledJob {
     pub(super) disk_trouble: Option<String>,
     /// The result is ready, and this site has yet to verify its input.
     pub(super) unverified: Option<Site>,
+    /// The chunks that the result lacks, once their holders are to hash them.
+    pub(super) left_out: ChunkSet,
     pub(super) first_nan: Option<Chunk>,
     pub(super) inputs: Option<InputDigest>,
     pub(super) all_kept_since: Option<Time>,
@@ -147,6 +149,7 @@ impl ScheduledJob {
             began: now,
             disk_trouble: None,
             unverified: None,
+            left_out: ChunkSet::default(),
             first_nan: None,
             inputs: None,
             all_kept_since: None,
@@ -393,6 +396,7 @@ impl ScheduledJob {
             job: self.job,
             is_stopped: false,
             is_input_touched: false,
+            left_out: self.left_out.clone(),
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),

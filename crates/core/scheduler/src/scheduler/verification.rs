@@ -1,8 +1,13 @@
 //! Whether a result is that of one state of the job's files and program.
 
-use gridspan_model::{InputDigest, Site, job::Divisible, planted::Bug};
+use std::collections::BTreeSet;
 
-use gridspan_protocol::recovery::{CHANGED_UNSEEN, Record};
+use gridspan_model::{ChunkSet, InputDigest, Site, job::Divisible, planted::Bug};
+
+use gridspan_protocol::{
+    message::LeftOut,
+    recovery::{CHANGED_UNSEEN, Record},
+};
 
 /// What the log says so far of a job's files.
 #[derive(Debug, PartialEq)]
@@ -13,12 +18,28 @@ pub(super) enum Verdict {
     Changed(String),
 }
 
-/// `computed_from` is the digest of the input from which the result was computed, if there is a
-/// result and it has every chunk.
+/// Adds to a result's digest those of the chunks that it lacks, so that it can be compared with
+/// that of the whole input. It does not matter when they were hashed: the sums agree only if every
+/// chunk does.
+pub(super) fn complete<'a>(
+    work: &Divisible,
+    computed_from: InputDigest,
+    left_out: &ChunkSet,
+    answer_of: impl Fn(Site) -> Option<&'a LeftOut>,
+) -> Result<InputDigest, Verdict> {
+    let holders = work.survey.holders().filter(|_| !left_out.is_empty());
+    let digests = BTreeSet::from_iter(holders).into_iter().map(|site| {
+        let answer = answer_of(site).filter(|answer| answer.chunks == *left_out);
+        answer.ok_or(Verdict::Awaited(site))?.inputs.clone().map_err(Verdict::Changed)
+    });
+    digests.chain([Ok(computed_from)]).sum()
+}
+
+/// `computed_from` is what [`complete`] makes of the result, if there is one.
 pub(super) fn judge(
     work: &Divisible,
     kept: &Record,
-    computed_from: Option<InputDigest>,
+    computed_from: Option<Result<InputDigest, Verdict>>,
 ) -> Verdict {
     let digests = || kept.file_digests.iter().map(|&(file, _)| file);
     if let Some((file, _)) = digests().zip(digests().skip(1)).find(|(one, next)| one == next) {
@@ -37,8 +58,10 @@ pub(super) fn judge(
         return Verdict::Awaited(site);
     }
     let verified = || kept.verified.iter().filter_map(|(site, it)| Some((site, it.as_ref().ok()?)));
-    if computed_from.is_none_or(|inputs| inputs == verified().map(|(_, it)| it.inputs).sum()) {
-        return Verdict::Sound;
+    match computed_from {
+        Some(Ok(inputs)) if inputs != verified().map(|(_, it)| it.inputs).sum() => {}
+        Some(Err(verdict)) => return verdict,
+        _ => return Verdict::Sound,
     }
     let names = verified().map(|(site, it)| {
         let others = if it.has_more_files { " or a later input there" } else { "" };
@@ -81,18 +104,32 @@ mod tests {
             series: None,
         };
         let of = |chunk, byte| InputDigest::of(chunk, Digest([byte; 32]));
-        let [same, mixed] = [0, 1].map(|byte| Some([of(0, 0), of(1, byte)].into_iter().sum()));
+        let [same, mixed] = [0, 1].map(|byte| [of(0, 0), of(1, byte)].into_iter().sum());
         let mut kept = Record::default();
         for (chunk, file) in (0..).zip(&files) {
-            assert_eq!(judge(&work, &kept, same), Verdict::Awaited(file.site));
+            assert_eq!(judge(&work, &kept, Some(Ok(same))), Verdict::Awaited(file.site));
             let verified = Verified { inputs: of(chunk, 0), ..Verified::of_nothing_in(file) };
             kept.verified.insert(file.site, Ok(verified));
         }
-        assert_eq!(judge(&work, &kept, same), Verdict::Sound);
+        assert_eq!(judge(&work, &kept, Some(Ok(same))), Verdict::Sound);
         let names = |verdict, name| matches!(verdict, Verdict::Changed(why) if why.contains(name));
-        assert!(names(judge(&work, &kept, mixed), "east:/in"));
+        assert!(names(judge(&work, &kept, Some(Ok(mixed))), "east:/in"));
+
+        // Without chunk 1, which east holds.
+        let left_out = ChunkSet::from(1..2);
+        let answer = |chunks, inputs| LeftOut { chunks, inputs: Ok(inputs) };
+        let north = answer(left_out.clone(), InputDigest::default());
+        let judge_without = |byte, east: LeftOut| {
+            let answer_of = |site| Some(if site == files[0].site { &north } else { &east });
+            judge(&work, &kept, Some(complete(&work, of(0, byte), &left_out, answer_of)))
+        };
+        assert_eq!(judge_without(0, answer(left_out.clone(), of(1, 0))), Verdict::Sound);
+        assert!(names(judge_without(1, answer(left_out.clone(), of(1, 0))), "north:/in"));
+        let stale = answer((0..2).into(), of(1, 0));
+        assert_eq!(judge_without(0, stale), Verdict::Awaited(files[1].site));
+
         kept.file_digests.extend([0, 1].map(|byte| (FileId(0), Digest([byte; 32]))));
-        assert!(names(judge(&work, &kept, same), "`model`"));
+        assert!(names(judge(&work, &kept, Some(Ok(same))), "`model`"));
     }
 
     #[test]

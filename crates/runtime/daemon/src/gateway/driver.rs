@@ -93,6 +93,9 @@ impl Driver {
             if self.gateway.is_input_touched(id) {
                 job.manifest.is_verified.send_replace(true);
             }
+            if let Some(chunks) = self.gateway.left_out(id) {
+                publish(&job.left_out, chunks.clone());
+            }
         }
         drop(jobs);
         self.handle(Event::Tick(self.context.fabric.network()));
@@ -177,7 +180,12 @@ impl Driver {
                     && !report.jobs.is_empty()
                 {
                     let memory = self.site_memory();
-                    report.jobs.values_mut().for_each(|job| job.memory = memory);
+                    for (&id, report) in &mut report.jobs {
+                        report.memory = memory;
+                        report.left_out = context
+                            .job(id)
+                            .and_then(|it| it.left_out_hashed.lock().unwrap().clone());
+                    }
                 }
                 context.fabric.send(to, wire::encode(&message))
             }

@@ -7,9 +7,11 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use gridspan_model::{HostId, volume::Volume};
 use gridspan_protocol::{
-    client_api::ApiError,
+    call::Machine,
+    client_api::{ApiError, HostQuery},
     exports::{Change, Changes, Exports, HostFolder},
     message::{Hello, SessionRequest},
     request::{Request, Response},
@@ -20,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Context, notification::SessionId, relay};
+use super::{Context, notification::SessionId, peers::ask_host, relay};
 
 /// A site's nodes all join at once after a power cut, and one entry of the log serves so many.
 const UPDATES_AT_ONCE: usize = 1024;
@@ -30,6 +32,9 @@ const RECORDING_TIME: Duration = Duration::from_secs(5);
 
 /// For the end of a leaving node's session to be noticed, and those of its host's other nodes.
 const LEAVING_TIME: Duration = Duration::from_secs(1);
+
+/// For another gateway to say what it exports. It is less than the operator's command waits.
+const ANSWERING_TIME: Duration = Duration::from_secs(3);
 
 type ExportUpdate = (Changes, oneshot::Sender<()>);
 
@@ -94,14 +99,15 @@ impl Hosts {
         self.amend(announcement(exports)).await;
     }
 
-    /// Has the log remember the folders that a search has found files in for the first time.
+    /// Has the log remember the folders that a search has found files in for the first time, or
+    /// for the first time since their host was forgotten while it was only cut off.
     pub async fn record_filled(
         &self,
         registered: &Exports,
         seen: &Exports,
     ) -> Result<(), ApiError> {
         let is_filled = |place: &HostFolder, now: &mut Volume| {
-            now.has_files && registered.get(place).is_some_and(|known| !known.has_files)
+            now.has_files && registered.get(place).is_none_or(|known| !known.has_files)
         };
         let mut filled = seen.clone();
         filled.retain(is_filled);
@@ -169,8 +175,9 @@ pub async fn registered(context: &Context) -> Result<Exports, ApiError> {
 /// Records an operator's decision that a host's files are gone for good.
 pub async fn forget(context: &Context, host: &str) -> Result<(), ApiError> {
     let places = registered(context).await?.into_iter().filter(|(place, _)| place.host == host);
+    let partners = exports_of_partners(context).await;
     let gone = places.filter_map(|(place, known)| {
-        let now = context.hosts.announced(&place);
+        let now = context.hosts.announced(&place).or_else(|| partners.get(&place).copied());
         now.is_none_or(|now| !now.has_kept(known)).then_some((place, Change::Overrule(now)))
     });
     let gone: Changes = gone.collect();
@@ -182,6 +189,16 @@ pub async fn forget(context: &Context, host: &str) -> Result<(), ApiError> {
     }
     context.hosts.amend(gone).await;
     Ok(())
+}
+
+/// What the site's other gateways export, of those that answer.
+async fn exports_of_partners(context: &Context) -> Exports {
+    let ask = |partner| {
+        let asking = ask_host::<Exports>(context, Machine::Gateway(partner), HostQuery::Exports);
+        timeout(ANSWERING_TIME, asking)
+    };
+    let answers = join_all(context.partners().into_iter().map(ask)).await;
+    answers.into_iter().filter_map(|answer| answer.ok()?.ok()).flatten().collect()
 }
 
 async fn ask(context: &Context, request: Request) -> Response {

@@ -11,6 +11,7 @@ use gridspan_model::{
     export::Access,
     job::{Boxes, Divisible},
 };
+use gridspan_protocol::message::LeftOut;
 use gridspan_protocol::{
     cache::Terms,
     call::{HoldId, Location, Machine},
@@ -43,6 +44,10 @@ pub struct GatewayJob {
     compression_ratio: Mutex<Option<f64>>,
     /// The scheduler's forecast of how long the job will still take.
     time_left: Mutex<Duration>,
+    /// The chunks that the result lacks, once the scheduler wants their digests.
+    pub left_out: watch::Sender<ChunkSet>,
+    /// The latest answer to that, which goes with every report.
+    pub left_out_hashed: Mutex<Option<LeftOut>>,
     /// Set once this site is to fetch the files that begin at other sites.
     pub wants_files: CancellationToken,
     /// The files that this site has begun to fetch.
@@ -83,6 +88,8 @@ impl GatewayJob {
             manifest,
             cache,
             boxes: OnceCell::new(),
+            left_out: watch::Sender::default(),
+            left_out_hashed: Mutex::default(),
             digests,
             chunks,
             fetched,

@@ -18,7 +18,7 @@ use std::{
 use gridspan_model::{
     Digest, Site,
     export::Rules,
-    job::{Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
+    job::{GatherKeys, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
     volume::MARKER,
 };
 use gridspan_seismic::{By, Format};
@@ -221,20 +221,27 @@ impl FileSource {
         })
     }
 
-    pub fn divide(&self, file: SiteFile, split: &Split) -> Result<Input, String> {
+    /// The file's chunks, and its gathers' values if it is split by a key that is sorted.
+    pub fn divide(
+        &self,
+        file: SiteFile,
+        split: &Split,
+    ) -> Result<(Input, Option<GatherKeys>), String> {
         let (format, by) = match split {
             Split::File | Split::Bytes(_) => {
-                return Ok(divide_by_size(&file, split).expect("it is by size"));
+                return Ok((divide_by_size(&file, split).expect("it is by size"), None));
             }
             Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
             Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
         };
         let failed = |error| format!("{}: {error}", file.path.display());
         let by = by.map_err(failed)?;
-        let scan = |opened: &File| gridspan_seismic::scan(opened, format, by).map_err(failed);
-        let layout = self.read_steadily(&file, scan)?;
+        let scan =
+            |opened: &File| gridspan_seismic::scan_with_keys(opened, format, by).map_err(failed);
+        let (layout, values) = self.read_steadily(&file, scan)?;
         let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
-        Ok(Input { file, header_bytes: layout.header_bytes, runs: runs.collect() })
+        let input = Input { file, header_bytes: layout.header_bytes, runs: runs.collect() };
+        Ok((input, GatherKeys::of(&values)))
     }
 
     /// Reads one state of the file, again if it is touched meanwhile. That may be a later state than

@@ -62,6 +62,8 @@ pub struct Leader {
     next_job: JobId,
     /// The jobs that verify their input because it has been touched.
     pub touched_inputs: BTreeSet<JobId>,
+    /// The chunks that these jobs' results lack, and that are to be hashed.
+    pub left_out: BTreeMap<JobId, gridspan_model::ChunkSet>,
 }
 
 impl Leader {
@@ -90,6 +92,7 @@ impl Leader {
             open: BTreeSet::new(),
             next_job: JobId(0),
             touched_inputs: BTreeSet::new(),
+            left_out: BTreeMap::new(),
         };
         sessions.for_each(|hello| leader.request_inventory(site, hello.clone()));
         leader
@@ -213,6 +216,8 @@ impl Leader {
         }
         self.touched_inputs =
             directive.jobs.iter().filter(|it| it.is_input_touched).map(|it| it.job).collect();
+        let incomplete = directive.jobs.iter().filter(|it| !it.left_out.is_empty());
+        self.left_out = incomplete.map(|it| (it.job, it.left_out.clone())).collect();
         for job_directive in directive.jobs {
             let id = job_directive.job;
             if let Some(spec) = job_directive.spec.as_ref().filter(|_| !self.jobs.contains_key(&id))

@@ -13,6 +13,7 @@ use fuser::*;
 use futures::FutureExt;
 use gridspan_folder::{InodeId, Lock, LockKind, Operation};
 use gridspan_model::folder::{Kind, RawPath};
+use gridspan_rank::protocol::ORIGINAL_STAMP_IOCTL;
 use tokio::runtime;
 use tokio_util::sync::CancellationToken;
 
@@ -594,11 +595,19 @@ impl Filesystem for Mount {
         )
     }
 
-    /// Programs ask of every file whether it is a terminal.
     fn ioctl(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
-        reply: ReplyIoctl,
+        &self, _: &Request, _: INodeNo, number: FileHandle, _: IoctlFlags, command: u32, _: &[u8],
+        _: u32, reply: ReplyIoctl,
     ) {
-        reply.error(Errno::ENOTTY);
+        // Programs ask of every file whether it is a terminal.
+        if command != ORIGINAL_STAMP_IOCTL {
+            return reply.error(Errno::ENOTTY);
+        }
+        answer!(
+            self,
+            reply,
+            |it| it.folder.handle(number.0)?.file.original_stamp(&it.folder).await,
+            |stamp| reply.ioctl(0, &stamp.to_ne_bytes())
+        )
     }
 }

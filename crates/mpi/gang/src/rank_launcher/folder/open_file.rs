@@ -70,6 +70,15 @@ impl OpenFile {
         state.attributes()
     }
 
+    /// The stamp of the user's file that this began as, unless the job has changed its contents.
+    pub async fn original_stamp(&self, folder: &Folder) -> Outcome<u64> {
+        let mut state = self.state.lock().await;
+        state.refresh(folder, self.id).await?;
+        let Attributes { found, version, .. } = state.attributes()?;
+        let unchanged = found.filter(|_| version == 0 && state.drafts.is_empty());
+        Ok(unchanged.ok_or(Errno::ENODATA)?.original.stamp)
+    }
+
     /// Saves asking the site again about a file that has just been made.
     pub fn begin_with(
         &self,

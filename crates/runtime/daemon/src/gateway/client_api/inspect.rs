@@ -5,7 +5,7 @@ use std::{io, path::Path, sync::Mutex};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
     Digest, Peer, Priority, Route,
-    job::{Input, ListingWriter, Segment, SiteFile, Split},
+    job::{GatherKeys, Input, ListingWriter, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -98,17 +98,24 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     let divisions = files.enumerate().map(|(turn, (file, mut hosts))| {
         let first = turn % hosts.len();
         hosts.rotate_left(first);
-        examine(context, (file, hosts), &what)
+        let what = &what;
+        async move {
+            let (input, keys) = divide(context, file, &hosts, &what.split).await?;
+            let digests = hash_parts(context, &input, &hosts, what).await?;
+            Ok::<_, ApiError>((input, keys, digests))
+        }
     });
     let mut inputs = stream::iter(divisions).buffered(SCANS_AT_ONCE).boxed();
     let (mut listing, mut digests) = (ListingWriter::default(), Vec::new());
-    while let Some((input, of_chunks)) = inputs.try_next().await? {
+    let mut keys = Vec::new();
+    while let Some((input, of_file, of_chunks)) = inputs.try_next().await? {
         listing.push(&input);
+        keys.extend(of_file.map(|of_file| (input.file.path, of_file)));
         digests.extend(of_chunks);
         // Division by size never waits, and the caller needs its heartbeats.
         consume_budget().await;
     }
-    Ok(Inspected { listing: listing.finish(), digests, rules })
+    Ok(Inspected { listing: listing.finish(), digests, rules, keys })
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had
@@ -240,25 +247,25 @@ async fn hash(context: &Context, (file, hosts): &Found) -> Result<Digest, ApiErr
         .await
 }
 
-/// The file's chunks, and their digests if those are asked for.
-async fn examine(
+/// The digests of the file's chunks or tiles, if those are asked for.
+async fn hash_parts(
     context: &Context,
-    (file, hosts): Found,
+    input: &Input,
+    hosts: &[Host],
     what: &Inspection,
-) -> Result<(Input, Vec<Digest>), ApiError> {
-    let input = divide(context, file, &hosts, &what.split).await?;
+) -> Result<Vec<Digest>, ApiError> {
     if let Some(tiling) = &what.hashes_tiles {
         let question = HostQuery::HashTiles(input.file.clone(), tiling.clone());
         let own = context.file_lister.hash_tiles(input.file.clone(), tiling.clone());
-        return Ok((input, Box::pin(ask_any(context, &hosts, question, own)).await?));
+        return Box::pin(ask_any(context, hosts, question, own)).await;
     }
     if !what.hashes_chunks || input.chunks() > MAX_HASHED_CHUNKS {
-        return Ok((input, Vec::new()));
+        return Ok(Vec::new());
     }
     let whole = Segment { offset: input.header_bytes, input: input.clone() };
     let (question, own) =
         (HostQuery::HashChunks(whole.clone()), context.file_lister.hash_chunks(whole));
-    Ok((input, Box::pin(ask_any(context, &hosts, question, own)).await?))
+    Box::pin(ask_any(context, hosts, question, own)).await
 }
 
 async fn divide(
@@ -266,13 +273,13 @@ async fn divide(
     file: SiteFile,
     hosts: &[Host],
     split: &Split,
-) -> Result<Input, ApiError> {
+) -> Result<(Input, Option<GatherKeys>), ApiError> {
     if let Some(input) = input::divide_by_size(&file, split) {
-        return Ok(input);
+        return Ok((input, None));
     }
     let question = HostQuery::Divide(file.clone(), split.clone());
-    Box::pin(ask_any(context, hosts, question, context.file_lister.divide(file, split.clone())))
-        .await
+    let own = context.file_lister.divide(file, split.clone());
+    Ok(Box::pin(ask_any(context, hosts, question, own)).await?.into_parts())
 }
 
 /// Asks each host in turn until one answers. `own` is this gateway's answer.

@@ -3,7 +3,8 @@
 //!
 //! Beside the job, the leader of each site that holds input hashes it twice. If the two passes
 //! agree, the files had just those bytes at the moment between them. The log is told their digest,
-//! and the scheduler saves only a result that was computed from the same bytes.
+//! and the scheduler saves only a result that was computed from the same bytes. If the result lacks
+//! skipped chunks, the leader hashes those once more, so that the scheduler can allow for them.
 
 mod pacing;
 
@@ -14,12 +15,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use gridspan_model::{
-    Chunk, Digest, InputDigest,
-    job::{ChunkLocation, Input, Segment, SiteFile, Split},
+    Chunk, ChunkSet, Digest, InputDigest,
+    job::{ChunkLocation, Input, Run, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::Read,
     client_api::{ApiError, HostQuery},
+    message::LeftOut,
     recovery::{CHANGED_UNSEEN, Verified},
     request::Request,
 };
@@ -45,15 +47,19 @@ struct Verifier<'a> {
     job: &'a GatewayJob,
 }
 
-/// Returns once the log has this site's verdict. A new leader begins again, and the first verdict
-/// stands.
+/// Gives the log this site's verdict, and then hashes what the result lacks whenever the scheduler
+/// asks. A new leader begins again, and the first verdict stands.
 pub async fn verify_input(context: Arc<Context>, job: Arc<GatewayJob>) {
     let site = context.fabric.peer().site;
     if job.work.survey.holders().any(|it| it == site) {
         let _ = job.manifest.is_verified.subscribe().wait_for(|&it| it).await;
-        let verdict = Verifier { context: &context, job: &job }.verdict().await;
-        tracing::info!(job = %job.id, is_unchanged = verdict.is_ok(), "the input has been hashed twice");
-        relay::record(&context, Request::InputVerified(job.id, verdict)).await;
+        let verifier = Verifier { context: &context, job: &job };
+        let passes = async {
+            let verdict = verifier.verdict().await;
+            tracing::info!(job = %job.id, is_unchanged = verdict.is_ok(), "the input has been hashed twice");
+            relay::record(&context, Request::InputVerified(job.id, verdict)).await;
+        };
+        tokio::join!(passes, verifier.follow_left_out());
     }
 }
 
@@ -88,6 +94,37 @@ impl<'a> Verifier<'a> {
             *has_more_files |= *first_file != file.path;
         }
         verified.ok_or_else(|| "the list of input files has none at a site that it names".into())
+    }
+
+    async fn follow_left_out(self) {
+        let mut asked = self.job.left_out.subscribe();
+        loop {
+            let chunks = asked.borrow_and_update().clone();
+            if !chunks.is_empty() {
+                let inputs = self.hash_own(&chunks).await;
+                *self.job.left_out_hashed.lock().unwrap() = Some(LeftOut { chunks, inputs });
+            }
+            asked.changed().await.expect("the job holds the sender");
+        }
+    }
+
+    /// The digest of those of the chunks that this site holds.
+    async fn hash_own(self, chunks: &ChunkSet) -> Result<InputDigest, String> {
+        let fabric = &self.context.fabric;
+        let sources = self.job.work.sources().into_iter();
+        let own = sources.filter(|source| source.site == fabric.peer().site);
+        let own = Vec::from_iter(own.map(|source| source.chunks.shared_with(chunks)));
+        let own = Vec::from_iter(own.iter().flat_map(ChunkSet::ranges).flatten());
+        let hash = move |chunk| async move {
+            let read = retry(|| self.job.manifest.locate(fabric, chunk)).await?;
+            let ChunkLocation { file, header_bytes, range } = read.chunk;
+            let runs = vec![Run { bytes: range.end - range.start, repeat: 1 }];
+            let alone = Segment { input: Input { file, header_bytes, runs }, offset: range.start };
+            Ok::<_, String>(self.hash(chunk, alone, false).await?.1)
+        };
+        let digests: Vec<_> =
+            stream::iter(own).map(hash).buffered(BATCHES_AT_ONCE).boxed().try_collect().await?;
+        Ok(digests.into_iter().sum())
     }
 
     /// The digest of each batch, in order.
@@ -152,7 +189,7 @@ impl<'a> Verifier<'a> {
                 let own = || context.file_lister.divide(file.clone(), split.clone());
                 let question = HostQuery::Divide(file.clone(), split.clone());
                 let now: Option<Input> = match is_new {
-                    true => Some(self.ask(&file, question, own).await?),
+                    true => Some(self.ask(&file, question, own).await?.into_parts().0),
                     false => None,
                 };
                 Ok::<_, String>((listed, now))
