@@ -557,6 +557,11 @@ fn a_job_that_skips_a_chunk_is_saved_only_if_the_others_are_of_one_survey() {
         format!("touch $OUTSIDE/begun; until [ -e $OUTSIDE/go ]; do sleep 0.02; done; {kernel}");
     world.submit("changed", &options, &held);
     world.wait_for_word("begun");
+    // Otherwise the two passes could differ, which fails the job whatever its kernels have read.
+    wait_until("the survey has been hashed twice", || {
+        let logs = fs::read_dir(world.lab.folder().logs()).unwrap().flatten();
+        logs.flat_map(|log| fs::read_to_string(log.path())).any(|log| log.contains("hashed twice"))
+    });
     (0..200).for_each(|chunk| survey.change(chunk));
     fs::write(world.outside("go"), "").unwrap();
     let failure = world.failure("changed");
