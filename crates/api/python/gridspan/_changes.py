@@ -5,14 +5,19 @@ to the nodes by its way, and edited there until its parts are the same. Every ot
 pairs are chosen, the nodes then have the same objects, referring to each other in the same manner.
 """
 
+import os
 import sys
+import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from types import ModuleType
 from typing import Any
 
+import cloudpickle
+
 from ._fresh import Import
-from ._graph import Atom, Reader, Vertex, Way, is_another_at
+from ._graph import WEAK, Atom, Reader, Vertex, Way, counted, is_another_at
 from ._restore import Edit
 
 
@@ -23,6 +28,8 @@ class Changes:
     edits: list[Edit] = field(default_factory=list)
     unsteady: list[Way] = field(default_factory=list)
     """The values that differ at every import."""
+    unsteady_arrays: list[Way] = field(default_factory=list)
+    """The arrays that do. They are sent, since the program may have filled them."""
 
 
 @dataclass
@@ -42,6 +49,8 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
             return theirs not in pairs or pairs[theirs].value is not part
         if theirs and theirs.value is None and theirs.type == type(part).__qualname__:
             changes.unsteady.append((*pair.vertex.way, key)[:2])
+            return False
+        if theirs and theirs.value in (("sys", "stdout"), ("sys", "stderr")) and _is_former_console(part):
             return False
         return theirs is None or theirs != reader.atom(part, pair.vertex.way)
 
@@ -68,10 +77,15 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
         is_own = reader.is_own(way[0])
         if len(way) > 1:
             changes.ways[id(pair.value)] = pair.value, way
+        if len(way) == 1:
+            # Importing a submodule gives its package an attribute, which must not make the nodes import one that fails.
+            keys = [key for key in keys if not _is_among(pair.parts[key], f"{way[0]}.{key}", fresh.failures)]
         if not is_own:
             keys, gone = [key for key in keys if key in theirs and (key.isupper() or key in names)], []
         if form not in ("attributes", "items") and is_changed(pair):
-            changes.edits.append(Edit(way, form, {"contents": pair.value.copy()}, [], None))
+            changes.edits.append(Edit(way, form, {"contents": _copy(pair.value)}, [], None))
+            if way in fresh.unsteady_arrays:
+                changes.unsteady_arrays.append(way)
         elif form in ("attributes", "items"):
             is_unsure = is_own and not fresh.is_like_a_node and (len(way) == 1 or form == "items")
             new = {
@@ -83,6 +97,28 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
             if new or gone or order:
                 changes.edits.append(Edit(way, form, new, gone, order))
     return changes
+
+
+def _copy(value: Any) -> Any:
+    if isinstance(value, WEAK):
+        return set(value) if isinstance(value, weakref.WeakSet) else dict(value.items())
+    return value.copy()
+
+
+def _is_among(part: Any, name: str, modules: Collection[str]) -> bool:
+    return name in modules and isinstance(part, ModuleType) and part.__name__ == name
+
+
+def _is_former_console(part: Any) -> bool:
+    """Whether it is this process's own output, such as a notebook's, or a `sys.stdout` that has been replaced."""
+    name = getattr(part, "name", None)
+    if not hasattr(part, "write") or isinstance(name, (str, os.PathLike)) and os.path.isfile(name):
+        return False
+    try:
+        cloudpickle.dumps(part)
+    except Exception:
+        return True
+    return False
 
 
 def _can_be_edited(pair: _Pair, differs: Callable[[_Pair, Any], bool]) -> bool:
@@ -111,7 +147,7 @@ def _pair(reader: Reader, vertices: list[Vertex]) -> dict[int, _Pair]:
             continue
         kind, _, parts = reader.open(value)
         if kind == vertex.kind:
-            pairs[index] = _Pair(value, parts, vertex)
+            pairs[index] = _Pair(value, counted(vertex, parts), vertex)
             taken.add(id(value))
             for key, theirs in vertex.parts.items():
                 if isinstance(theirs, int) and key in parts and reader.atom(parts[key]) is None:

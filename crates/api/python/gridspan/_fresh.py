@@ -1,7 +1,8 @@
 """Learns what the nodes' modules will hold once they are imported, by importing the copies that are sent.
 
 Two new interpreters do so, with as little of the user's variables and files as a node has. What differs
-between those two, such as a process id, is left to each process.
+between those two, such as a process id, is left to each process. If the modules ask for a variable or a file
+that was hidden, two more are shown everything, and what that changes is always sent.
 """
 
 import errno
@@ -12,7 +13,7 @@ import pickle
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from types import FrameType
@@ -20,12 +21,14 @@ from typing import Any
 
 from . import _restore
 from ._errors import InvalidJob
-from ._graph import Atom, Reader, Vertex
+from ._graph import Atom, Reader, Vertex, Way
 
 _KEPT_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "HOME", "PYTHONHOME")
 _ON_EVERY_NODE = ("/bin", "/dev", "/etc", "/lib", "/lib64", "/proc", "/sys", "/usr")
 # Set in the new interpreters, where a module that submits a job as it is imported must not.
 FRESH = "GRIDSPAN_FRESH_IMPORT"
+# Stands for a part that depends on what a kernel can see. No value is the same as this.
+_UNSURE = Atom("", ())
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,9 @@ class Import:
     """Why some of the user's modules cannot be imported."""
     is_like_a_node: bool
     """Otherwise the modules needed the user's variables or files, and may hold other values on a node."""
+    has_missed: bool
+    """Whether they asked for a variable or a file that was hidden. Some kernels have it, as those of a local job do."""
+    unsteady_arrays: Collection[Way] = ()
 
 
 _known: dict[object, Import] = {}
@@ -52,10 +58,12 @@ def imported(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[s
 
 def _import(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str]) -> Import:
     best = _import_twice(modules, own, copies, env, True)
-    if best is None or best.failures:
+    if best is None or best.failures or best.has_missed:
         other = _import_twice(modules, own, copies, env, False)
         if best is None or other and len(other.failures) < len(best.failures):
             best = other
+        elif other and best.has_missed:
+            _mark_unsure(best.vertices, other.vertices)
     if best is None:
         raise InvalidJob(f"Python ends when it imports {', '.join(sorted(own) or modules)} afresh, as a node would")
     return best
@@ -66,12 +74,13 @@ def _import_twice(
 ) -> Import | None:
     variables = {name: it for name, it in os.environ.items() if name in _KEPT_VARIABLES or not is_like_a_node}
     variables.update({"PYTHONHASHSEED": "0", **{name: str(value) for name, value in env.items()}})
+    hidden = os.environ.keys() - variables.keys()
     variables.update(PYTHONPATH=os.pathsep.join(map(os.path.abspath, [str(copies), *sys.path])))
     with tempfile.TemporaryDirectory(prefix="gridspan-") as folder:
         outputs = [Path(folder, ".first"), Path(folder, ".second")]
         code = "import sys, gridspan._fresh as fresh; fresh._report(sys.argv.pop())"
         for output in outputs:
-            output.write_bytes(pickle.dumps((modules, own, str(copies), is_like_a_node)))
+            output.write_bytes(pickle.dumps((modules, own, str(copies), is_like_a_node, hidden)))
         children = [
             subprocess.Popen(
                 [sys.executable, "-B", "-c", code, output],
@@ -88,30 +97,55 @@ def _import_twice(
         first, second = (pickle.loads(output.read_bytes()) for output in outputs)
     if not (isinstance(first, Import) and isinstance(second, Import)):
         return None
-    _mark_differences(first.vertices, second.vertices)
-    return first
+    return replace(first, unsteady_arrays=_mark_differences(first.vertices, second.vertices))
 
 
-def _mark_differences(first: list[Vertex], second: list[Vertex]) -> None:
+def _mark_differences(first: list[Vertex], second: list[Vertex]) -> set[Way]:
     """Blanks the atoms of the first import that the second does not share.
 
-    Arrays are data, however they were made, and all kernels must have the program's.
+    Arrays are data, however they were made, and all kernels must have the program's. Returns those that differ.
     """
     twins = {vertex.way: vertex for vertex in second}
+    arrays = set()
     for vertex in first:
         is_array = vertex.parts.keys() in ({"cells"}, {"numbers"}) and vertex.form != "items"
-        twin = None if is_array else twins.get(vertex.way)
+        twin = twins.get(vertex.way)
+        if is_array:
+            if twin and twin.parts != vertex.parts:
+                arrays.add(vertex.way)
+            continue
         for key, part in vertex.parts.items():
             other = twin.parts.get(key) if twin else None
             if isinstance(part, Atom) and other is not None and part != other:
                 vertex.parts[key] = Atom(part.type, None)
+    return arrays
+
+
+def _mark_unsure(hidden: list[Vertex], shown: list[Vertex]) -> None:
+    """Marks the parts of the first import that the user's variables and files would change."""
+    modules = {it.way: it for it in shown if len(it.way) == 1}
+    pending = [(it, modules[it.way]) for it in hidden if it.way in modules]
+    seen: set[tuple[Way, Way]] = set()
+    while pending:
+        vertex, twin = pending.pop()
+        if (vertex.way, twin.way) in seen:
+            continue
+        seen.add((vertex.way, twin.way))
+        for key in {**vertex.parts, **twin.parts}:
+            part, other = vertex.parts.get(key), twin.parts.get(key)
+            if isinstance(part, int) and isinstance(other, int) and hidden[part].kind == shown[other].kind:
+                pending.append((hidden[part], shown[other]))
+            elif isinstance(part, int) or part != other and (part is None or part.value is not None):
+                vertex.parts[key] = _UNSURE
 
 
 def _report(output: str) -> None:
     """In a new interpreter: writes what the modules hold."""
-    modules, own, copies, is_like_a_node = pickle.loads(Path(output).read_bytes())
+    modules, own, copies, is_like_a_node, hidden = pickle.loads(Path(output).read_bytes())
+    missed: list[str] = []
     if is_like_a_node:
-        _hide_files(copies)
+        _hide_files(copies, missed)
+        _watch_variables(copies, hidden, missed)
     reader, failures = Reader(own, [copies, os.path.realpath(copies)]), _restore.import_all(modules)
     found = list(reader.walk([it for it in modules if it not in failures]))
     installed = reader.installed_ways() if own else {}
@@ -119,10 +153,29 @@ def _report(output: str) -> None:
     reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
-    Path(output).write_bytes(pickle.dumps(Import(vertices, reasons, is_like_a_node)))
+    Path(output).write_bytes(pickle.dumps(Import(vertices, reasons, is_like_a_node, bool(missed))))
 
 
-def _hide_files(copies: str) -> None:
+def _is_asked_by_the_user(copies: str) -> bool:
+    """Whether the module that is being imported is one of the user's."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_name != "<module>" and "importlib._" not in frame.f_code.co_filename:
+        frame = frame.f_back
+    return frame is not None and frame.f_code.co_filename.startswith(copies)
+
+
+def _watch_variables(copies: str, hidden: set[str], missed: list[str]) -> None:
+    read = type(os.environ).__getitem__
+
+    def watched(variables: Any, name: str) -> Any:
+        if name in hidden and _is_asked_by_the_user(copies):
+            missed.append(name)
+        return read(variables, name)
+
+    setattr(type(os.environ), "__getitem__", watched)
+
+
+def _hide_files(copies: str, missed: list[str]) -> None:
     """From now on the user's modules find only those files that a node is sure to have."""
     shown = [copies, os.getcwd(), sys.prefix, sys.base_prefix, *_ON_EVERY_NODE]
     folders = tuple(f"{it}/" for folder in shown for it in (folder, os.path.realpath(folder)))
@@ -133,10 +186,9 @@ def _hide_files(copies: str) -> None:
         full = os.path.abspath(os.fsdecode(path)).rstrip("/") + "/"
         if full.startswith(folders) or any(it.startswith(full) for it in folders):
             return
-        frame: FrameType | None = sys._getframe()
-        while frame and frame.f_code.co_name != "<module>" and "importlib._" not in frame.f_code.co_filename:
-            frame = frame.f_back
-        if frame and frame.f_code.co_filename.startswith(copies):
+        if _is_asked_by_the_user(copies):
+            if os.access(path, os.F_OK):
+                missed.append(full)
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
 
     def checked(call: Callable[..., Any], path: Any, *rest: Any, **options: Any) -> Any:

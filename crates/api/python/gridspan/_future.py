@@ -36,7 +36,8 @@ class Future(concurrent.futures.Future[Any]):
         self._job, self._layout, self._progress_bar, self._tidy = job, layout, progress_bar, tidy
         # Held while cancelling, so that the collector cannot report the cancellation as a failure.
         # Callbacks run without it, since they may cancel other futures, whose callbacks cancel this one.
-        self._settling = threading.Lock()
+        self._settling = threading.RLock()
+        self._is_cancelling = False
         self._outcome: Literal["cancelled", "ended"] | None = None
         self._collector = threading.Thread(target=self._collect, daemon=True)
         if isinstance(job, _native.LocalJob):
@@ -65,13 +66,20 @@ class Future(concurrent.futures.Future[Any]):
     def cancel(self) -> bool:
         """Stops the job, even while it runs. False if it had ended."""
         with self._settling:
-            is_first = self._outcome is None
-            if is_first:
-                if isinstance(self._job, _native.LocalJob):
-                    self._job.cancel()
-                elif not self._job.cancel(self.id):
-                    return False
-                self._outcome = "cancelled"
+            if self._is_cancelling:
+                # A signal's handler has interrupted this thread's own call, which will carry on.
+                return False
+            try:
+                self._is_cancelling = True
+                is_first = self._outcome is None
+                if is_first:
+                    if isinstance(self._job, _native.LocalJob):
+                        self._job.cancel()
+                    elif not self._job.cancel(self.id):
+                        return False
+                    self._outcome = "cancelled"
+            finally:
+                self._is_cancelling = False
         if self._outcome != "cancelled":
             return False
         super().cancel()

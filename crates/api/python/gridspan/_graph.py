@@ -4,21 +4,27 @@ An object has a kind, and parts under keys. A part is another object, or an atom
 number, which has no identity worth keeping. The way to an object is the keys that lead to it from a module.
 """
 
+import abc
 import ctypes
 import enum
 import hashlib
+import io
+import itertools
+import marshal
 import os
 import pickle
 import random
 import re
 import sys
+import threading
 import weakref
 from collections import deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import PurePath
-from types import CellType, CodeType, FunctionType, GeneratorType, ModuleType
+from types import CellType, CodeType, FunctionType, GeneratorType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, Literal
 
 import cloudpickle
@@ -26,7 +32,7 @@ import numpy
 
 Way = tuple[Any, ...]
 # How an object is given other parts. One that is "whole" cannot be, and is replaced.
-Form = Literal["attributes", "items", "list", "cells", "tuple", "whole"]
+Form = Literal["attributes", "items", "list", "table", "cells", "tuple", "whole"]
 
 _NUMBERS = frozenset({type(None), bool, int, float, complex})
 _PLAIN = _NUMBERS | {str, bytes}
@@ -36,13 +42,18 @@ _INTERNAL = frozenset(
     "__builtins__ __cached__ __dict__ __file__ __firstlineno__ __loader__ __path__ __slotnames__ __spec__ "
     "__warningregistry__ __weakref__ _abc_impl".split()
 )
-# These fill up as they are used, and keep nothing alive.
-_CACHES = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
+WEAK = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
 # An object may make up new parts for ever as it is pickled.
 _LONGEST_WAY = 500
 # Installed modules are searched so deep, as for `library.PRESETS["water"]`, for what the user's share with them.
 _INSTALLED_DEPTH = 3
+# The key of the classes that an abstract one has registered.
+REGISTERED = "__registered__"
+# The encoding of an open file follows the process's locale.
+_ENCODING = re.compile(r" encoding='[^']*'")
 _HEAP_TYPE = 1 << 9
+# From this length, a list or a dictionary of plain values is compared in one piece, which is far quicker.
+_TABLE_LENGTH = 1000
 
 
 @dataclass(frozen=True)
@@ -90,6 +101,7 @@ class Reader:
             is_users = form == "attributes" and (is_code or self.is_own(type(value).__module__))
             is_view = type(value) is numpy.ndarray and "base" in parts
             vertex = Vertex(way, kind, form if is_held or is_users else "whole")
+            parts = counted(vertex, parts)
             for key, part in parts.items() if len(way) < _LONGEST_WAY else ():
                 atom = self.atom(part, way)
                 if atom is None and id(part) not in seen:
@@ -149,6 +161,9 @@ class Reader:
             return ("module", value.__name__), "attributes", parts
         if issubclass(kind, type):
             parts = {**_attributes(value), "__bases__": value.__bases__}
+            if issubclass(kind, abc.ABCMeta):
+                registered = [it() for it in getattr(abc, "_get_dump")(value)[0]]
+                parts[REGISTERED] = tuple(sorted((it for it in registered if it is not None), key=_text))
             return ("class", str(value.__module__), value.__qualname__, kind.__qualname__), "attributes", parts
         if kind is FunctionType:
             parts = {name: getattr(value, name) for name in ("__defaults__", "__kwdefaults__", "__name__", "__doc__")}
@@ -158,6 +173,17 @@ class Reader:
             with suppress(ValueError):
                 return "cell", "attributes", {"cell_contents": value.cell_contents}
             return "cell", "attributes", {}
+        if kind is ContextVar:
+            with suppress(LookupError):
+                return ("context", value.name), "attributes", {"value": value.get()}
+            return ("context", value.name), "attributes", {}
+        if issubclass(kind, threading.local):
+            own = threading.local.__getattribute__(value, "__dict__")
+            return ("thread's", kind.__qualname__), "attributes", {**_instance(value), **own}
+        if issubclass(kind, WEAK):
+            return "weak", "table", {"__class__": kind, **dict(enumerate(_weak_entries(value)))}
+        if kind in (dict, list) and (digest := self._table_digest(value)):
+            return ("table", kind.__name__), "table" if kind is dict else "list", {"numbers": digest}
         if kind is dict:
             if all(type(key) in (str, int) for key in value):
                 return "dict", "items", dict(value)
@@ -180,7 +206,42 @@ class Reader:
             return ("member", kind.__qualname__, _text(value)), "attributes", _instance(value)
         if kind is random.Random or str(kind.__module__).startswith("numpy.random.") and hasattr(kind, "random"):
             return _open_generator(value)
-        return _open_instance(value)
+        return _open_instance(value, self)
+
+    def _table_digest(self, table: Any) -> bytes | None:
+        if len(table) < _TABLE_LENGTH:
+            return None
+        level = [*table, *table.values()] if type(table) is dict else table
+        while not (kinds := set(map(type, level))) <= _PLAIN:
+            if not kinds <= _PLAIN | {tuple}:
+                return None
+            level = list(itertools.chain.from_iterable(it for it in level if type(it) is tuple))
+        # This version of the format does not tell shared values from equal ones.
+        contents = marshal.dumps(table, 2)
+        return None if any(os.fsencode(it) in contents for it in self.roots) else _digest(contents)
+
+
+def counted(vertex: Vertex, parts: dict[Any, Any]) -> dict[Any, Any]:
+    """A weak collection within a whole object is that object's cache, and its entries are no change."""
+    return {} if (vertex.kind, vertex.form) == ("weak", "whole") else parts
+
+
+def _weak_entries(table: Any) -> list[Any]:
+    if isinstance(table, weakref.WeakSet):
+        return in_order(list(table))
+    pairs = list(table.items())
+    # One whose keys are classes is a cache, such as that of `functools.singledispatch`.
+    is_cache = isinstance(table, weakref.WeakKeyDictionary) and all(isinstance(key, type) for key, _ in pairs)
+    return [] if is_cache else [it for pair in pairs for it in pair]
+
+
+def is_closed_file(value: Any) -> bool:
+    """A `with` block leaves one behind."""
+    with suppress(Exception):
+        if str(type(value).__module__).startswith("h5py._hl."):
+            return not value.id.valid
+        return issubclass(type(value), io.IOBase) and value.closed is True
+    return False
 
 
 def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
@@ -190,10 +251,10 @@ def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
     return type(value).__qualname__, "whole", {"state": pickle.dumps(value), "is_unseeded": is_unseeded}
 
 
-def _open_instance(value: Any) -> tuple[object, Form, dict[Any, Any]]:
+def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, Any]]:
     kind = type(value)
     name = str(kind.__module__), kind.__qualname__
-    if issubclass(kind, _CACHES):
+    if not issubclass(kind, io.IOBase) and is_closed_file(value):
         return name, "whole", {}
     if issubclass(kind, ctypes.CDLL):
         # It gains an attribute for each function that is called.
@@ -220,7 +281,38 @@ def _open_instance(value: Any) -> tuple[object, Form, dict[Any, Any]]:
     if kind is GeneratorType and value.gi_frame:
         parts.update(value.gi_frame.f_locals, position=value.gi_frame.f_lasti)
     is_python = bool(parts.keys() - {"__class__"}) and getattr(kind, "__new__") is object.__new__
-    return (name, "attributes", parts) if is_python else (name, "whole", {**parts, "text": _text(value)})
+    if is_python:
+        return name, "attributes", parts
+    data = _data_within(value) if reader.reads_cells else {}
+    return name, "whole", {**parts, **data, "text": _placeless(value, reader.roots)}
+
+
+def _data_within(value: Any) -> dict[str, bytes]:
+    """Digests of what a compiled object shows of its data: a factorisation's arrays, or a database's rows in memory."""
+    digests: dict[str, bytes] = {}
+    for name, attribute in vars(type(value)).items():
+        if isinstance(attribute, (GetSetDescriptorType, MemberDescriptorType)) and not name.startswith("_"):
+            with suppress(Exception):
+                part = getattr(value, name)
+                is_sparse = type(part).__module__.startswith("scipy.sparse")
+                for array in (part.data, part.indices, part.indptr) if is_sparse else (part,):
+                    if type(array) is numpy.ndarray and not array.dtype.hasobject:
+                        digests[name] = _digest(digests.get(name, b"") + array.tobytes())
+    if type(value).__module__ == "sqlite3":
+        with suppress(Exception):
+            if not tuple(value.execute("PRAGMA database_list").fetchone())[-1]:
+                digests["rows"] = _digest("\n".join(value.iterdump()).encode())
+    return digests
+
+
+def _placeless(value: Any, roots: Sequence[str]) -> str:
+    """Its text, without the folders that differ between processes, as in the name of an open file."""
+    text, folders = _ENCODING.sub("", _text(value)), list(roots)
+    with suppress(OSError):
+        folders.append(os.getcwd())
+    for folder in sorted(folders, key=len, reverse=True):
+        text = text.replace(f"{folder}/", "")
+    return text
 
 
 def _held_by(holder: Any) -> Mapping[Any, Any]:
@@ -260,6 +352,13 @@ def name_in_process(value: Any) -> tuple[str, str] | None:
 def in_order(members: Collection[Any]) -> list[Any]:
     """A set's members, in an order that does not depend on this process's hashes."""
     return sorted(members, key=_order)
+
+
+def has_steady_hash(value: Any) -> bool:
+    """Whether it is the same in every process."""
+    if type(value) is tuple:
+        return all(map(has_steady_hash, value))
+    return (type(value) in (bool, int, float, complex) or isinstance(value, numpy.number)) and bool(value == value)
 
 
 def _order(value: Any) -> str:

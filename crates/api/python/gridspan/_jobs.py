@@ -124,7 +124,7 @@ def submit(
         files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
         whole = tuple(name for name in arrays if name not in cropped)
         task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"))
-        temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder)}
+        temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder, id is not None)}
         files.update(temporary)
         if costs is not None:
             with argument("costs", "give a number for each chunk"):
@@ -254,12 +254,12 @@ def _broadcast_files(
     return files, arrays
 
 
-def _code_files(task: Task, modules: list[str], env: Mapping[str, str], folder: Path) -> dict[str, str]:
+def _code_files(task: Task, modules: list[str], env: Mapping[str, str], folder: Path, has_id: bool) -> dict[str, str]:
     """Writes the function and the user's own modules to `folder`."""
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-    _pickling.write(task, modules, env, folder)
+    _pickling.write(task, modules, env, folder, has_id)
     return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}
 
 
@@ -273,7 +273,7 @@ def _outputs(
         if reduce in ("concat", "concat:su", "concat:segy"):
             return [f"--reduce={reduce}"], {None: (layout.dtype, layout.shape or ())}
         options = [f"--reduce={layout.reduced_by(reduce)}", f"--cells={layout.cells()}"]
-        return options, {None: (layout.dtype.newbyteorder("<"), layout.shape or ())}
+        return options, {None: (layout.dtype, layout.shape or ())}
     if layout.dtype is not None or layout.shape is not None or reduce != "sum":
         raise InvalidJob("results: each has its own dtype, shape and reduce, so leave those out")
     options = []

@@ -6,10 +6,10 @@ import mmap
 import os
 import struct
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, Literal
 
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -42,6 +42,7 @@ class Chunk:
     Of one that is cropped, this is only the chunk's box."""
     _input: int = field(repr=False)
     _output: BinaryIO = field(repr=False)
+    _byte_order: Literal["<", ">"] = field(default="<", repr=False)
 
     @property
     def path(self) -> str:
@@ -59,12 +60,10 @@ class Chunk:
     def write(self, cells: ArrayLike, dtype: DTypeLike) -> None:
         """Appends cells to the chunk's output, little-endian as the reducers take them.
 
+        Only a function whose job concatenates a big-endian `dtype` writes big-endian cells.
         A float is not cut to an integer, nor an integer wrapped.
         """
-        self._append(cells, numpy.dtype(dtype).newbyteorder("<"))
-
-    def _append(self, cells: ArrayLike, wanted: numpy.dtype[Any]) -> None:
-        array = _plain(cells)
+        array, wanted = _plain(cells), numpy.dtype(dtype).newbyteorder(self._byte_order)
         if array.size and array.dtype.kind not in {"c": "biufc", "f": "biuf"}.get(wanted.kind, "biu"):
             raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
         if array.size and wanted.kind in "iu" and not numpy.can_cast(array.dtype, wanted):
@@ -140,6 +139,8 @@ class Task:
     def serve(self, files: Mapping[str, Path]) -> None:
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}
         for chunk in chunks(files, arrays):
+            if self.is_concatenated and _is_big_endian(self.results[None][0]):
+                chunk = replace(chunk, _byte_order=">")
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
             if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
@@ -180,14 +181,20 @@ class Task:
                 _check_window(first, numpy.shape(cells), shape)
                 chunk.write_window(first_cell + first, cells, dtype)
         elif isinstance(output, (bytes, bytearray, memoryview)):
+            if _is_big_endian(dtype) and not self.is_concatenated:
+                raise TypeError("bytes are reduced as little-endian cells, and the dtype is not: return an array")
             chunk.write(numpy.frombuffer(output, "u1"), "u1")
         else:
-            chunk._append(output, numpy.dtype(dtype))
+            chunk.write(output, dtype)
+
+
+def _is_big_endian(dtype: DTypeLike) -> bool:
+    return numpy.dtype(dtype).str.startswith(">")
 
 
 def is_masked(value: Any) -> bool:
     # Importing `numpy.ma` would slow every kernel's start.
-    if isinstance(value, (list, tuple)):
+    if isinstance(value, Sequence) and not isinstance(value, (str, bytes, bytearray, memoryview)):
         return "numpy.ma" in sys.modules and any(map(is_masked, value))
     return isinstance(value, numpy.ndarray) and bool(numpy.any(getattr(value, "mask", False)))
 
@@ -219,7 +226,7 @@ def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) ->
     """A window's cells follow one another, so one with several axes must consist of whole rows."""
     if _axes(given) > 1 and _axes(shape) > 1:
         steps = _steps(given, math.prod(given))
-        if steps != _steps(shape, math.prod(given)) or first % max(steps, default=1):
+        if not steps <= _steps(shape, math.prod(given)) or first % max(steps, default=1):
             raise ValueError(
                 f"a window of the shape {given} at cell {first} is not whole rows of {shape}: "
                 "return a window for each row, or ravel it if its cells do follow one another"

@@ -7,6 +7,7 @@ import ast
 import dis
 import functools
 import importlib.util
+import inspect
 import io
 import os
 import pickle
@@ -40,10 +41,21 @@ class _Call:
     """Is unpickled as the result of a call."""
 
     def __init__(self, function: Any, *arguments: Any) -> None:
-        self.reduced = function, arguments
+        self.reduced: tuple[Any, ...] = function, arguments
 
     def __reduce__(self) -> Any:
         return self.reduced
+
+
+def _set_in_order(members: Any) -> _Call:
+    """In the order of this process's hashes, a retry would be another job."""
+    ordered = tuple(_graph.in_order(members))
+    if type(members) is frozenset:
+        return _Call(frozenset, ordered)
+    # It is made first and filled afterwards, since its members may refer to it.
+    call = _Call(set)
+    call.reduced += (ordered, None, None, set.update)
+    return call
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -74,9 +86,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if id(value) not in self.calls:
             if id(value) in self.changes.ways:
                 call = _Call(_restore.at, self.changes.ways[id(value)][1])
-            elif type(value) in (set, frozenset):
-                # In the order of this process's hashes, a retry would be another job.
-                call = _Call(type(value), _graph.in_order(value))
+            elif type(value) in (set, frozenset) and not all(map(_graph.has_steady_hash, value)):
+                call = _set_in_order(value)
             elif type(value) is dict and (name := _graph.name_in_process(value)) and self.reader.is_own(name[0]):
                 call = _Call(_restore.attribute, *name)
             else:
@@ -91,6 +102,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.names.update(value.co_names)
             steps = dis.get_instructions(value)
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
+        elif _graph.is_closed_file(value):
+            return _restore.closed_file, (getattr(value, "name", None) if isinstance(value, io.IOBase) else None,)
         elif type(value) is numpy.ndarray and id(value.base) in self.changes.ways and not value.dtype.hasobject:
             if (offset := _graph.offset_in_base(value)) is not None:
                 layout = value.shape, value.dtype, offset, value.strides
@@ -107,7 +120,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Without the random tag that cloudpickle gives a script's classes, a retry is the same job.
         make, arguments, *rest = reduced
         untagged = (None if isinstance(it, str) and _TAG.fullmatch(it) else it for it in arguments)
+        if self._has_hooks(value):
+            return (_restore.new_class, (make, *untagged), *rest)
         return (make, tuple(untagged), *rest)
+
+    def _has_hooks(self, kind: type) -> bool:
+        """Whether the user's own code runs as the class is made."""
+        hooked = [it for it in kind.__mro__[1:] if "__init_subclass__" in vars(it)]
+        owners = [it.__module__ for it in (*hooked, *inspect.getmro(type(kind)))]
+        return any(it == "__main__" or self.reader.is_own(it) for it in owners)
 
     def _by_value(self, value: Any) -> Any:
         """Code of the user's modules that the nodes' import does not make, so that its name would mislead."""
@@ -128,7 +149,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return None
 
 
-def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path) -> None:
+def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path, has_id: bool) -> None:
     """Writes the task and the user's own modules to `folder`.
 
     The edits go beside the modules, so that kernels are not kept warm for a job with other values.
@@ -154,6 +175,12 @@ def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path)
             changes, unknown = _changes.find(reader, fresh, names), fresh.failures
     for way in dict.fromkeys(changes.unsteady):
         warnings.warn(f"{_name(way)} differs at every import, so each node has its own", stacklevel=4)
+    for way in changes.unsteady_arrays if has_id else ():
+        warnings.warn(
+            f"{_name(way)} differs at every import and is sent, so this program cannot attach to its job if it is "
+            "run again: use `zeros` in place of `empty`, or a seed",
+            stacklevel=4,
+        )
     (folder / TASK).write_bytes(pickler.file.getvalue())
     edited = {edit.way[0] for edit in changes.edits}
     if imported := [name for name in loaded if reader.is_own(name) or name in edited]:

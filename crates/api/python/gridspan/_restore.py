@@ -1,19 +1,23 @@
 """On a node: gives the user's modules the state that they had at the submission, and loads the function."""
 
+import abc
 import functools
 import importlib
 import io
+import operator
 import pickle
 import sys
+import weakref
 from collections.abc import Iterable
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType
+from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy
 
-from ._graph import Form, Reader, Way
+from ._graph import REGISTERED, Form, Reader, Way
 
 
 class Edit(NamedTuple):
@@ -37,7 +41,11 @@ class Modules(NamedTuple):
     """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
 
 
+_MAPPINGS = dict, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
+_COLLECTIONS = list, set, weakref.WeakSet
+
 _objects: dict[Way, Any] = {}
+_holders: list[Any] = []
 _sent: dict[int, Any] = {}
 _failures: dict[str, BaseException] = {}
 
@@ -70,6 +78,8 @@ def start(modules: Modules) -> None:
     names = [name for name in modules.names if name not in _failures]
     found = list(Reader(modules.own, reads_cells=False).walk(names))
     _objects.update((vertex.way, value) for value, vertex in found)
+    containers = (*_MAPPINGS, *_COLLECTIONS)
+    _holders.extend(value for value, it in found if it.form == "attributes" or issubclass(type(value), containers))
     # This node's import may have met an object first by another way.
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
@@ -94,6 +104,9 @@ def apply(edit: Edit) -> None:
     holder = at(edit.way)
     if edit.form in ("list", "cells"):
         holder[... if edit.form == "cells" else slice(None)] = edit.new["contents"]
+    elif edit.form == "table":
+        holder.clear()
+        holder.update(edit.new["contents"])
     elif edit.form == "items":
         for key in edit.gone:
             holder.pop(key, None)
@@ -116,7 +129,12 @@ def _is_in_dict(holder: Any, key: str) -> bool:
 
 def _set(holder: Any, key: str, value: Any) -> None:
     """Without the user's own hooks, such as `__setattr__`, which have had their effect already."""
-    if _is_in_dict(holder, key):
+    if type(holder) is ContextVar:
+        holder.set(value)
+    elif key == REGISTERED:
+        for kind in value:
+            abc.ABCMeta.register(holder, kind)
+    elif _is_in_dict(holder, key):
         vars(holder)[key] = value
     else:
         (type if isinstance(holder, type) else object).__setattr__(holder, key, value)
@@ -127,6 +145,29 @@ def _delete(holder: Any, key: str) -> None:
         del vars(holder)[key]
     else:
         (type if isinstance(holder, type) else object).__delattr__(holder, key)
+
+
+def _contents(holder: Any) -> Any:
+    if isinstance(holder, _MAPPINGS):
+        return dict(holder.items())
+    if isinstance(holder, _COLLECTIONS):
+        return list(holder)
+    return dict(vars(holder)) if isinstance(holder, ModuleType) else Reader(()).open(holder)[2]
+
+
+def _put_back(holder: Any, before: Any) -> None:
+    now = _contents(holder)
+    if isinstance(holder, _COLLECTIONS):
+        if list(map(id, now)) != list(map(id, before)):
+            holder.clear()
+            (holder.extend if isinstance(holder, list) else holder.update)(before)
+        return
+    is_mapping = isinstance(holder, _MAPPINGS)
+    for key in now.keys() - before.keys():
+        (operator.delitem if is_mapping else _delete)(holder, key)
+    for key, value in before.items():
+        if key not in now or now[key] is not value:
+            (operator.setitem if is_mapping else _set)(holder, key, value)
 
 
 # A job's pickle calls the functions below.
@@ -153,6 +194,24 @@ def attribute(module: str, name: str) -> Any:
 
 def function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) -> FunctionType:
     return FunctionType(code, vars(importlib.import_module(module)), None, None, closure)
+
+
+def new_class(make: Any, *arguments: Any) -> Any:
+    """Undoes what hooks such as `__init_subclass__` do to the modules.
+
+    They see the class while it is still empty, and what they did in the program has been sent.
+    """
+    before = [(holder, _contents(holder)) for holder in _holders]
+    made = make(*arguments)
+    for holder, contents in before:
+        _put_back(holder, contents)
+    return made
+
+
+def closed_file(name: Any) -> Any:
+    with io.StringIO() as file:
+        setattr(file, "name", name)
+    return file
 
 
 def view(base: Any, shape: Any, dtype: Any, offset: int, strides: Any, is_writeable: bool) -> Any:

@@ -250,6 +250,23 @@ def test_callbacks_that_run_together_can_cancel_each_other_s_futures():
     assert returned.acquire(timeout=120) and returned.acquire(timeout=120)
 
 
+def test_a_signal_s_handler_can_cancel_a_future_that_is_being_cancelled():
+    future = gridspan.submit(lambda _: time.sleep(600), tasks=1, dtype="u8", shape=1)
+    client = future._job
+
+    class Interrupted:
+        def __getattr__(self, name):
+            return getattr(client, name)
+
+        def cancel(self, id):
+            future.cancel()
+            return client.cancel(id)
+
+    future._job = Interrupted()
+    threading.Thread(target=future.cancel, daemon=True).start()
+    assert concurrent.futures.wait([future], 120).done and future.cancelled()
+
+
 def test_each_job_s_nan_is_a_warning_of_its_own():
     with pytest.warns(RuntimeWarning) as caught:
         for _ in range(2):

@@ -228,6 +228,80 @@ PROGRAMS = {
         "look = lambda: copy.deepcopy(noise.RANDOM).random()",
         {"noise.py": "import numpy\nRANDOM = numpy.random.default_rng()"},
     ),
+    "sets whose members refer to them": (
+        "class Well: pass\na, b = Well(), Well()\na.field, b.field = {a}, frozenset([b])\nfields = a.field, b.field\n"
+        "del a, b\nlook = lambda: [[well.field is it for well in it] for it in fields]",
+        {},
+    ),
+    "the order of a set of numbers": ("shots = set(range(0, 200, 8))\nlook = lambda: list(shots)", {}),
+    "subclasses that register themselves": (
+        "import media\nclass Salt(media.Water): name = 'salt'\nclass Rock(media.Solid): name = 'rock'\n"
+        "look = lambda: ({key: it.__name__ for key, it in media.KNOWN.items()}, media.Medium.count, media.made)",
+        {
+            "media.py": "KNOWN, made = {}, 0\nclass Medium:\n    count = 0\n    def __init_subclass__(cls):\n"
+            "        KNOWN[cls.name] = cls\n        Medium.count += 1\nclass Water(Medium): name = 'water'\n"
+            "class Meta(type):\n    def __init__(cls, *_):\n        global made\n        made += 1\n"
+            "        KNOWN[cls.name] = cls\nclass Solid(metaclass=Meta): name = 'solid'"
+        },
+    ),
+    "a thread's settings": (
+        "import solver\nsolver.OWN.v = 2\ndel solver.OWN.w\nlook = lambda: vars(solver.OWN)",
+        {"solver.py": "import threading\nOWN = threading.local()\nOWN.v = OWN.w = 1"},
+    ),
+    "a context's settings": (
+        "import solver\nsolver.V.set(2)\nlook = lambda: solver.V.get()",
+        {"solver.py": "import contextvars\nV = contextvars.ContextVar('V', default=1)"},
+    ),
+    "values from a file that are set back to their defaults": (
+        "import solver\nsolver.V, solver.Grid.size, solver.SHAPE[0] = 1, 1, 1\ndel solver.MORE['v']\n"
+        "look = lambda: (solver.V, solver.Grid.size, solver.SHAPE, solver.MORE)",
+        {
+            "solver.py": "import os\nV, MORE, path = 1, {}, os.environ['HOME'] + '/settings'\n"
+            "if os.path.exists(path):\n    with open(path) as file: V = MORE['v'] = int(file.read())\n"
+            "SHAPE = [V]\nclass Grid: size = V",
+            "settings": "2",
+        },
+    ),
+    "a value from a variable that is set back to its default": (
+        "import solver\nsolver.V = '8'\nlook = lambda: solver.V",
+        {"solver.py": "import os\nV = os.environ.get('OMP_NUM_THREADS', '8')"},
+    ),
+    "a package that holds files and streams": (
+        "import io, os, sys, numpy\nos.chdir(sys.path[0])\nnumpy.savez('solver/model', v=[1])\nimport solver\n"
+        "sys.stdout = io.StringIO()\nlook = lambda: (solver.V, solver.file.closed, solver.MODEL['v'])",
+        {
+            "solver/__init__.py": "import logging, pathlib, sys, numpy\nHERE = pathlib.Path(__file__).parent\n"
+            "with open(HERE / 'table') as file: V = file.read()\nMODEL = numpy.load(HERE / 'model.npz')\n"
+            "HANDLERS = logging.FileHandler('run.log'), logging.StreamHandler(sys.stdout)",
+            "solver/table": "1",
+        },
+    ),
+    "a submodule that the nodes cannot import, and do not need": (
+        "import solver.plots\nfrom solver.core import look",
+        {
+            "solver/__init__.py": "",
+            "solver/core.py": "def look(): return 1",
+            "solver/plots.py": "open(__file__ + '.coast').close()",
+            "solver/plots.py.coast": "0" * (2 << 20),
+        },
+    ),
+    "long tables that were changed": (
+        "import solver\nsolver.ROWS[5], solver.NAMED[7] = (1, 'b'), (2.5,)\ndel solver.NAMED[6]\n"
+        "look = lambda: (solver.ROWS[:9], list(solver.NAMED.items())[:9])",
+        {"solver.py": "ROWS = [(it, 'a') for it in range(2000)]\nNAMED = dict(enumerate(ROWS))"},
+    ),
+    "weak collections that were filled": (
+        "import wells\nwell = wells.KNOWN['a'] = wells.Well()\nwells.ALL.add(well)\nwells.DEPTHS[well] = 9\n"
+        "look = lambda: (list(wells.KNOWN), [wells.DEPTHS.get(it) for it in wells.ALL])",
+        {
+            "wells.py": "from weakref import *\nclass Well: pass\n"
+            "KNOWN, ALL, DEPTHS = WeakValueDictionary(), WeakSet(), WeakKeyDictionary()"
+        },
+    ),
+    "a class that was registered with an abstract one": (
+        "import grids\ngrids.Grid.register(list)\nlook = lambda: isinstance([], grids.Grid)",
+        {"grids.py": "import abc\nclass Grid(abc.ABC): pass"},
+    ),
     "a newer package on PYTHONPATH": (
         "import tqdm\nlook = lambda: tqdm.__version__",
         {"site-packages/tqdm/__init__.py": "__version__ = '99'"},
@@ -254,6 +328,33 @@ def test_a_value_that_cannot_be_pickled_is_refused_if_it_was_swapped_for_another
     script = "import solver\nsolver.TABLE = solver.table(b'4500')\nlook = lambda: solver.TABLE[:]"
     done = run(tmp_path, script, {"solver.py": solver + "TABLE = table(b'1500')"})
     assert "InvalidJob: solver.TABLE has changed" in done.stderr
+
+
+def test_a_compiled_object_is_refused_if_it_was_swapped_for_one_with_other_arrays(tmp_path):
+    script = "import numpy, solver\nsolver.CELLS = numpy.ones(2).flat\nlook = lambda: solver.CELLS[0]"
+    done = run(tmp_path, script, {"solver.py": "import numpy\nCELLS = numpy.zeros(2).flat"})
+    assert "InvalidJob: solver.CELLS has changed" in done.stderr
+
+
+def test_a_database_in_memory_is_refused_if_its_rows_were_changed(tmp_path):
+    solver = "import sqlite3\nDB = sqlite3.connect(':memory:')\nDB.execute('create table wells(depth)')"
+    script = "import solver\nlook = lambda: solver.DB.execute('select * from wells').fetchall()\n"
+    assert run(tmp_path, script, {"solver.py": solver}).returncode == 0
+    done = run(tmp_path, script + "solver.DB.execute('insert into wells values(1)')", {"solver.py": solver})
+    assert "InvalidJob: solver.DB has changed" in done.stderr
+
+
+def test_a_long_table_is_compared_in_one_piece():
+    rows = [(it, "well", (0.5, None)) for it in range(5000)]
+    for table in rows, dict(enumerate(rows)), dict.fromkeys(rows):
+        assert len(gridspan._graph.Reader(()).open(table)[2]) == 1
+
+
+def test_a_job_with_an_id_names_the_arrays_that_would_keep_a_retry_from_attaching(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "work.py").write_text("import numpy\nSPACE = numpy.random.rand(4)\ndef shot(_): return [1]")
+    with pytest.warns(UserWarning, match="work.SPACE differs at every import and is sent"):
+        gridspan.submit(__import__("work").shot, tasks=1, dtype="f8", shape=1, id="work", local=True).result()
 
 
 def test_an_unseeded_generator_stays_each_kernel_s_own(tmp_path, monkeypatch):

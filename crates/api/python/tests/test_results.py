@@ -1,5 +1,7 @@
 """Named results, subsets and tasks. Runs at the site `north` of a lab."""
 
+import collections
+
 import gridspan
 import numpy
 import pytest
@@ -58,6 +60,8 @@ def test_a_wrong_return_value_fails_the_job_with_advice(returned, windows, advic
         (numpy.full(6, -1), "u8", "do not fit in uint64"),
         (numpy.ma.masked_less(numpy.arange(6), 2), "f4", "lose their mask"),
         (list(numpy.ma.masked_less(numpy.arange(6).reshape(2, 3), 2)), "f4", "lose their mask"),
+        (collections.deque(numpy.ma.masked_less(numpy.arange(6).reshape(2, 3), 2)), "f4", "lose their mask"),
+        (numpy.arange(6, dtype=">f4").tobytes(), ">f4", "return an array"),
     ],
 )
 def test_cells_that_would_be_saved_as_others_fail_the_job(returned, dtype, advice):
@@ -100,6 +104,22 @@ def test_big_endian_and_complex_cells_keep_their_values():
     assert future.result().tolist() == gridspan.attach(future.id, dtype=">f4").result().tolist() == [0, 1, 2, 3] * 2
     assert gridspan.submit(lambda _: cells, shape=4, **job).result().tolist() == [0, 2, 4, 6]
     assert gridspan.submit(lambda _: [1j], tasks=1, dtype="c8", reduce="concat", local=True).result() == [1j]
+
+
+def test_cells_that_a_function_writes_have_the_order_of_the_concatenated_dtype():
+    def shot(chunk):
+        chunk.write([1], ">f4")
+        chunk.write([2], "f4")
+        return [3]
+
+    assert gridspan.submit(shot, tasks=1, dtype=">f4", reduce="concat", local=True).result().tolist() == [1, 2, 3]
+
+
+@pytest.mark.parametrize("shape", [(2, 12), (6, 4)])
+def test_a_window_may_join_axes(shape):
+    window = [(12, numpy.ones(shape))]
+    result = gridspan.submit(lambda _: window, tasks=1, dtype="f8", shape=(4, 3, 4), windows=True, local=True).result()
+    assert result.sum(axis=(1, 2)).tolist() == [0, 12, 12, 0]
 
 
 def test_a_result_is_not_read_as_another_type():
