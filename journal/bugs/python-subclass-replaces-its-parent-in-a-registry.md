@@ -12,4 +12,4 @@ edits already.
 
 **Test.** `test_a_written_program` with "subclasses that register themselves", in `crates/api/python/tests/test_modules.py`.
 
-**Cost.** A kernel copies its modules' containers once for each such class.
+**Cost.** A kernel goes through all that its modules hold once for each such class.

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy
 
-from ._graph import REGISTERED, Form, Reader, Way
+from ._graph import REGISTERED, Form, Reader, Vertex, Way
 
 
 class Edit(NamedTuple):
@@ -45,7 +45,8 @@ _MAPPINGS = dict, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 _COLLECTIONS = list, set, weakref.WeakSet
 
 _objects: dict[Way, Any] = {}
-_holders: list[Any] = []
+_imported: list[str] = []
+_own: set[str] = set()
 _sent: dict[int, Any] = {}
 _failures: dict[str, BaseException] = {}
 
@@ -75,17 +76,20 @@ def start(modules: Modules) -> None:
     """Notes where every object is before any is edited. A module that fails matters only if it is used."""
     sys.meta_path.insert(0, _Refuser(modules.unknown))
     _failures.update(import_all(modules.names))
-    names = [name for name in modules.names if name not in _failures]
-    found = list(Reader(modules.own, reads_cells=False).walk(names))
+    _imported.extend(name for name in modules.names if name not in _failures)
+    _own.update(modules.own)
+    found = _walk()
     _objects.update((vertex.way, value) for value, vertex in found)
-    containers = (*_MAPPINGS, *_COLLECTIONS)
-    _holders.extend(value for value, it in found if it.form == "attributes" or issubclass(type(value), containers))
     # This node's import may have met an object first by another way.
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
+
+
+def _walk() -> list[tuple[Any, Vertex]]:
+    return list(Reader(_own, reads_cells=False).walk(_imported))
 
 
 class _Unpickler(pickle.Unpickler):
@@ -201,7 +205,9 @@ def new_class(make: Any, *arguments: Any) -> Any:
 
     They see the class while it is still empty, and what they did in the program has been sent.
     """
-    before = [(holder, _contents(holder)) for holder in _holders]
+    containers = (*_MAPPINGS, *_COLLECTIONS)
+    holders = [value for value, it in _walk() if it.form == "attributes" or issubclass(type(value), containers)]
+    before = [(holder, _contents(holder)) for holder in holders]
     made = make(*arguments)
     for holder, contents in before:
         _put_back(holder, contents)

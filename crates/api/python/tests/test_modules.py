@@ -244,6 +244,13 @@ PROGRAMS = {
             "        KNOWN[cls.name] = cls\nclass Solid(metaclass=Meta): name = 'solid'"
         },
     ),
+    "a subclass that is made after what it would change has been sent": (
+        "import media\nclass Salt(media.Medium): pass\nlook = lambda: (Salt.__name__, media.MADE)",
+        {
+            "media.py": "import collections\nMADE = collections.Counter()\nclass Medium:\n"
+            "    def __init_subclass__(cls): MADE['media'] += 1"
+        },
+    ),
     "a thread's settings": (
         "import solver\nsolver.OWN.v = 2\ndel solver.OWN.w\nlook = lambda: vars(solver.OWN)",
         {"solver.py": "import threading\nOWN = threading.local()\nOWN.v = OWN.w = 1"},
