@@ -10,4 +10,4 @@
 
 **Test.** `a_library_that_only_looks_at_a_file_takes_no_checkpoint` in `testing/system/tests/mpi/checkpoints.rs`, with HDF5, NumPy and Fortran.
 
-**Cost.** Such an open waits up to 20 ms if the file has only just been written, so that the next write is sure to change its time. A rank that opens a file so and writes nothing no longer counts it.
+**Cost.** Such an open waits up to 20 ms if the file has only just been written, so that the next write is sure to change its time. A rank that opens a file so and writes nothing no longer counts it, and [ranks that differ in this have their checkpoints skipped](rank-with-nothing-to-write-falls-out-of-step.md).

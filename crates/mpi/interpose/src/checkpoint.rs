@@ -2,7 +2,8 @@
 //!
 //! A file is finished when the last descriptor through which this process could write it is closed,
 //! or when it is renamed into place. HDF5 and Fortran open a file for reading and writing only to
-//! look at it. That finishes nothing, if the file is as it was.
+//! look at it. That finishes nothing, if the file is as it was. But so does a rank that has nothing
+//! new to write at one step, so such looks are counted: ranks that differ in them may be out of step.
 
 use std::{
     cell::Cell,
@@ -19,7 +20,10 @@ use gridspan_rank::protocol::{
     CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request,
 };
 
-use crate::{NODE, answer, stamp::Stamp};
+use crate::{
+    NODE, answer,
+    stamp::{Stamp, digest_if_times_miss_writes},
+};
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
@@ -28,6 +32,8 @@ thread_local!(static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) });
 /// The files whose completion takes a checkpoint.
 struct Watch {
     pattern: CString,
+    /// The pattern began with `./`, and so matches only a path within one of the `folders`.
+    is_anchored: bool,
     /// Whether the file alone is the checkpoint, and not the whole folder.
     alone: bool,
     /// Under `--checkpoint-on`, ranks other than 0 only help to finish a file of MPI-IO.
@@ -37,20 +43,29 @@ struct Watch {
     /// The rank's process id. A forked child that closes inherited descriptors takes no checkpoint.
     process: u32,
     /// The open files that the process may only be looking at, as it found them.
-    looked_at: Mutex<BTreeMap<PathBuf, Stamp>>,
+    looked_at: Mutex<BTreeMap<PathBuf, Found>>,
+}
+
+#[derive(Clone, Copy)]
+struct Found {
+    stamp: Stamp,
+    digest: Option<u64>,
 }
 
 pub fn initialize() {
-    let read = |name| CString::new(env::var(name).ok()?).ok();
+    let read = |name| env::var(name).ok();
     let (each, on) = (read(EACH_VARIABLE), read(ON_VARIABLE));
     let alone = on.is_some();
     let Some(pattern) = on.or(each) else { return };
+    let is_anchored = pattern.starts_with("./");
+    let Ok(pattern) = CString::new(pattern.trim_start_matches("./")) else { return };
     let takes = !alone || env::var_os("GRIDSPAN_RANK").is_none_or(|rank| rank == "0");
     let folders = [CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE].into_iter().flat_map(env::var_os);
     let folders = folders.map(|it| fs::canonicalize(&it).unwrap_or(it.into())).collect();
     let process = std::process::id();
     WATCH.get_or_init(|| Watch {
         pattern,
+        is_anchored,
         alone,
         takes,
         folders,
@@ -72,10 +87,9 @@ pub fn uncounted<T>(call: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// The file's whole path, if it matches. All ranks give the same answer.
-pub fn matching(path: &Path) -> Option<PathBuf> {
-    let watch = WATCH.get().filter(|_| !IS_UNCOUNTED.get())?;
-    fs::canonicalize(path).ok().filter(|path| watch.matches(path))
+/// Whether a whole path matches, which may differ from rank to rank. `None` if no file would.
+pub fn matches(path: &Path) -> Option<bool> {
+    WATCH.get().filter(|_| !IS_UNCOUNTED.get()).map(|watch| watch.matches(path))
 }
 
 /// Takes the checkpoint for a matching file.
@@ -87,19 +101,37 @@ pub fn finished(path: PathBuf) {
     }
 }
 
+/// Reports that a matching file, which could have been written, was closed as it was found.
+pub fn looked() {
+    if let Some(node) = NODE.get().filter(|_| watch().is_some_and(|it| !it.alone)) {
+        answer::<()>(node.ask(&Request::Looked));
+    }
+}
+
 impl Watch {
     fn matches(&self, path: &Path) -> bool {
         let within = self.folders.iter().flat_map(|folder| path.strip_prefix(folder));
-        let within = within.flat_map(|it| [it.to_owned(), Path::new(".").join(it)]);
-        within.chain(path.file_name().map(PathBuf::from)).chain([path.into()]).any(|form| {
+        let others = path.file_name().map(Path::new).into_iter().chain([path]);
+        within.chain(others.filter(|_| !self.is_anchored)).any(|form| {
             let Ok(form) = CString::new(form.as_os_str().as_bytes()) else { return false };
             // SAFETY: both are C strings.
             unsafe { libc::fnmatch(self.pattern.as_ptr(), form.as_ptr(), libc::FNM_PATHNAME) == 0 }
         })
     }
 
-    fn looked_at(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Stamp>> {
+    fn looked_at(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Found>> {
         self.looked_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Called while the descriptor is still open: to open and close another would drop the file's locks.
+    fn notice_unstamped_write(&self, path: &Path, descriptor: c_int) {
+        let found = self.looked_at().get(path).copied();
+        if let Some(Found { stamp, digest: digest @ Some(_) }) = found
+            && Stamp::of(path) == Some(stamp)
+            && digest_if_times_miss_writes(descriptor) != digest
+        {
+            self.looked_at().remove(path);
+        }
     }
 
     /// Whether a file that has just been closed was only looked at. What is written through a
@@ -112,7 +144,7 @@ impl Watch {
                     && line.windows(5).any(|it| it == b"rw-s ")
             })
         };
-        let found = self.looked_at().remove(path);
+        let found = self.looked_at().remove(path).map(|it| it.stamp);
         found.is_some() && found == Stamp::of(path) && !is_mapped()
     }
 }
@@ -129,7 +161,10 @@ pub fn opened(descriptor: c_int, flags: c_int) -> c_int {
         watch.looked_at().remove(&path);
     } else if !is_open(&path, Some(descriptor)) {
         match Stamp::settled(&path).filter(|it| it.bytes > 0 || flags & libc::O_CREAT == 0) {
-            Some(stamp) => watch.looked_at().insert(path, stamp),
+            Some(stamp) => {
+                let digest = digest_if_times_miss_writes(descriptor);
+                watch.looked_at().insert(path, Found { stamp, digest })
+            }
             None => watch.looked_at().remove(&path),
         };
     }
@@ -164,6 +199,7 @@ fn is_open(path: &Path, besides: Option<c_int>) -> bool {
 fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     let Some(watch) = watch() else { return close() };
     let path = written_through(descriptor).filter(|path| watch.matches(path));
+    path.iter().for_each(|path| watch.notice_unstamped_write(path, descriptor));
     let code = close();
     let Some(path) = path else { return code };
     // SAFETY: each thread has its own `errno`.
@@ -171,7 +207,7 @@ fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     match (is_open(&path, None), code) {
         // SAFETY: as above.
         (true, _) => unsafe { *libc::__errno_location() = errno },
-        (false, 0..) if watch.was_only_looked_at(&path) => {}
+        (false, 0..) if watch.was_only_looked_at(&path) => looked(),
         (false, 0..) => finished(path),
         (false, _) => report_failed_close(path, errno),
     }

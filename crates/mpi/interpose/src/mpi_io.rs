@@ -36,7 +36,13 @@ struct OpenFile {
 /// All ranks of the communicator have just opened the file for writing, and this one as `handle`.
 pub unsafe fn opened(communicator: Word, path: &Path, handle: Word) {
     type Duplicate = unsafe extern "C" fn(Word, *mut Word) -> c_int;
-    let Some(path) = checkpoint::matching(path) else { return };
+    let path = path.canonicalize().unwrap_or_else(|_| path.into());
+    let Some(matches) = checkpoint::matches(&path) else { return };
+    // A file in one rank's own folder may match for that rank alone.
+    // SAFETY: promised by the caller.
+    if unsafe { greatest(communicator, [matches.into()]) } == [0] {
+        return;
+    }
     let mut duplicate = 0;
     // SAFETY: the communicator is valid, and a word holds a handle of any ABI.
     succeed(|| unsafe { next!("PMPI_Comm_dup", Duplicate)(communicator, &mut duplicate) });
@@ -76,41 +82,49 @@ impl OpenFile {
         let Some(node) = NODE.get() else { return };
         let now = Stamp::of(&self.path);
         let is_written = now.is_some() && now != self.at_opening;
-        let taken: u64 = answer(node.ask(&Request::CheckpointsTaken));
-        let [is_written, most_taken] = self.greatest([is_written.into(), taken as c_long]);
+        let (taken, looks): (u64, u64) = answer(node.ask(&Request::CheckpointsTaken));
+        let own = [is_written.into(), taken as c_long, looks as c_long];
+        // SAFETY: the communicator is this file's own.
+        let [is_written, last, looks] =
+            unsafe { greatest(self.communicator, own) }.map(|it| it as u64);
         if is_written != 0 {
             // Some ranks may have finished matching files of their own. This one pairs up all the same.
-            answer::<()>(node.ask(&Request::SkipCheckpoints(most_taken as u64)));
+            answer::<()>(node.ask(&Request::SkipCheckpoints { last, looks }));
             checkpoint::finished(self.path.clone());
             // Under `--checkpoint-on`, what the others do next would be in rank 0's checkpoint.
-            self.greatest([0; 2]);
+            // SAFETY: as above.
+            unsafe { greatest(self.communicator, [0]) };
+        } else {
+            checkpoint::looked();
         }
         type Free = unsafe extern "C" fn(*mut Word) -> c_int;
         // SAFETY: the communicator is this file's own.
         succeed(|| unsafe { next!("PMPI_Comm_free", Free)(&mut self.communicator) });
     }
+}
 
-    /// Returns once every rank that had the file open has called it.
-    fn greatest(&self, own: [c_long; 2]) -> [c_long; 2] {
-        type Allreduce =
-            unsafe extern "C" fn(*const c_long, *mut c_long, c_int, Word, Word, Word) -> c_int;
-        // SAFETY: the names are C strings.
-        let symbol =
-            |name: &std::ffi::CStr| unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
-                as Word;
-        let (long, maximum) = match abi::own() {
-            Some(Abi::Mpich) => (0x4c00_0807, 0x5800_0001),
-            Some(Abi::Standard(_)) => (0x20a, 0x23),
-            _ => (symbol(c"ompi_mpi_long"), symbol(c"ompi_mpi_op_max")),
-        };
-        let mut all = [0; 2];
-        // SAFETY: the handles are valid, and both arrays hold two longs.
-        succeed(|| unsafe {
-            let reduce = next!("PMPI_Allreduce", Allreduce);
-            reduce(own.as_ptr(), all.as_mut_ptr(), 2, long, maximum, self.communicator)
-        });
-        all
-    }
+/// Returns once every rank of the communicator has called it.
+///
+/// # Safety
+/// The communicator is valid.
+unsafe fn greatest<const N: usize>(communicator: Word, own: [c_long; N]) -> [c_long; N] {
+    type Allreduce =
+        unsafe extern "C" fn(*const c_long, *mut c_long, c_int, Word, Word, Word) -> c_int;
+    // SAFETY: the names are C strings.
+    let symbol =
+        |name: &std::ffi::CStr| unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as Word;
+    let (long, maximum) = match abi::own() {
+        Some(Abi::Mpich) => (0x4c00_0807, 0x5800_0001),
+        Some(Abi::Standard(_)) => (0x20a, 0x23),
+        _ => (symbol(c"ompi_mpi_long"), symbol(c"ompi_mpi_op_max")),
+    };
+    let mut all = [0; N];
+    // SAFETY: the handles are valid, and both arrays hold `N` longs.
+    succeed(|| unsafe {
+        let reduce = next!("PMPI_Allreduce", Allreduce);
+        reduce(own.as_ptr(), all.as_mut_ptr(), N as c_int, long, maximum, communicator)
+    });
+    all
 }
 
 fn succeed(call: impl FnOnce() -> c_int) {

@@ -1,9 +1,14 @@
 //! Tells whether a file has been written between two moments.
 
 use std::{
-    ffi::CString,
-    mem::MaybeUninit,
-    os::unix::ffi::OsStrExt,
+    ffi::{CString, c_int},
+    fs::File,
+    hash::{DefaultHasher, Hasher},
+    mem::{ManuallyDrop, MaybeUninit},
+    os::{
+        fd::FromRawFd,
+        unix::{ffi::OsStrExt, fs::FileExt},
+    },
     path::Path,
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -14,6 +19,9 @@ const TICK: Duration = Duration::from_millis(20);
 
 /// The same, on a file system that keeps whole seconds.
 const COARSE_TICK: Duration = Duration::from_millis(1020);
+
+/// tmpfs, ramfs and hugetlbfs, and overlayfs, which may lie on one of them.
+const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 
 /// Differs once the file has been written.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,5 +53,28 @@ impl Stamp {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         thread::sleep(tick.saturating_sub(now.abs_diff(stamp.modified)));
         Some(stamp)
+    }
+}
+
+/// A digest of an open file, if it is in memory. A write through a mapping does not change the time
+/// of such a file.
+pub fn digest_if_times_miss_writes(descriptor: c_int) -> Option<u64> {
+    let mut found = MaybeUninit::<libc::statfs>::uninit();
+    // SAFETY: the call fills `found` if it succeeds.
+    let found = unsafe {
+        (libc::fstatfs(descriptor, found.as_mut_ptr()) == 0).then(|| found.assume_init())
+    };
+    found.filter(|it| IN_MEMORY.contains(&(it.f_type as u32)))?;
+    // SAFETY: the descriptor is open, and is not closed here.
+    let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) });
+    let (mut hasher, mut buffer, mut offset) = (DefaultHasher::new(), vec![0; 64 << 10], 0);
+    loop {
+        match file.read_at(&mut buffer, offset).ok()? {
+            0 => return Some(hasher.finish()),
+            bytes => {
+                hasher.write(&buffer[..bytes]);
+                offset += bytes as u64;
+            }
+        }
     }
 }

@@ -66,10 +66,13 @@ pub enum Request {
     Loaded(Build),
     /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
     Finalizing { waited: Duration, elapsed: Duration },
-    /// Answered with the number of the rank's latest checkpoint, as a `u64`.
+    /// Answered with the number of the rank's latest checkpoint and that of its looks, as two `u64`.
     CheckpointsTaken,
-    /// The rank will never take the checkpoints up to this one. Answered with `()`.
-    SkipCheckpoints(u64),
+    /// The rank will never take the checkpoints up to the `last`, and is in step with ranks that have
+    /// had so many `looks`. Answered with `()`.
+    SkipCheckpoints { last: u64, looks: u64 },
+    /// The rank has closed a matching file that it could have written, and did not. Answered with `()`.
+    Looked,
 }
 
 /// The origin of a stream that another rank has opened.

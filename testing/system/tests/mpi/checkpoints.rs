@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, wait_until};
 
 use crate::{MPIS, Running, User, files::at_first, signal};
 
@@ -58,9 +58,9 @@ fn a_restart_file_that_a_full_disk_has_cut_short_replaces_no_checkpoint() {
     user.open_gate();
     job.expect_exit(0);
     assert_eq!(job.output(), "1\n");
-    assert!(
-        user.read("full.err").contains("a checkpoint could not be taken: the node's disk is full")
-    );
+    // By that error the node is blamed, and not the job, even if the disk has room again at once.
+    let why = "a checkpoint could not be taken: the node's disk is full: No space left on device";
+    assert!(user.read("full.err").contains(why));
 }
 
 #[test]
@@ -144,4 +144,90 @@ fn a_rank_that_is_far_ahead_does_not_wait_for_another(user: &User) {
                   else for step in $(seq 50); do echo $step >ahead; done; :>over; fi";
     user.mpirun(&format!("-n 2 --checkpoint-each ahead sh -c '{script}'"));
     assert_eq!(user.read("ahead"), "50\n");
+}
+
+#[test]
+fn a_rank_with_nothing_to_write_is_not_paired_with_another_step() {
+    let user = User::at("north");
+    // Rank 1 writes nothing at step 2, so its second write is that of step 3.
+    let steps = r#"
+        cd $GRIDSPAN_CHECKPOINT
+        [ $GRIDSPAN_RESTARTS = 0 ] || exec cat state
+        echo 1 >state
+        until [ -e $1 ]; do sleep 0.05; done
+        if [ $GRIDSPAN_RANK = 0 ]; then echo 2 >state; else true 3<>state; echo 3 >state; fi
+        exec sleep 600"#;
+    fs::write(user.path("steps.sh"), steps).unwrap();
+    let options = "-n 2 --sites north,east --map-by round-robin --checkpoint-each state";
+    let mut job = user.start("idle", &format!("{options} bash steps.sh {}", user.gate()));
+    wait_for_checkpoint(&job, 1);
+    user.open_gate();
+    wait_until("it is skipped or saved", || {
+        user.read("idle.err").contains("checkpoint 2 is skipped")
+            || job.status()["mpi"]["checkpoint"] == 2
+    });
+    restart_from(&mut job, 1);
+    assert_eq!(job.output(), "1\n1\n");
+}
+
+#[test]
+fn a_pattern_matches_in_the_folder_that_it_names() {
+    let user = User::at("north");
+    user.fails("-n 1 --checkpoint-each '*/*.dat' sh -c ':>a.dat'", 0, "took no checkpoint");
+    let below = "mkdir in; :>in/a.dat";
+    user.fails(
+        &format!("-n 1 --checkpoint-each './*.dat' sh -c '{below}'"),
+        0,
+        "took no checkpoint",
+    );
+    let script = at_first(":>a.dat; exec sleep 600");
+    let job = format!("-n 1 --checkpoint-each './*.dat' sh -c '{script}'");
+    restart_from(&mut user.start("here", &job), 1);
+}
+
+#[test]
+fn a_file_of_mpi_io_that_matches_for_one_rank_alone_takes_a_checkpoint() {
+    // Both ranks of one node can reach the file.
+    let topology = THREE_SITES.replacen("nodes = 2", "nodes = 1, slots = 2", 1);
+    let user = User::on(&topology, "north");
+    for (id, mpi) in ["a", "b"].into_iter().zip(MPIS) {
+        user.compile("mpicc", mpi, "own_file.c", "solver");
+        let options = "-n 2 --sites north --checkpoint-on 'restart/*.bin'";
+        restart_from(&mut user.start(id, &format!("{options} ./solver")), 1);
+    }
+}
+
+#[test]
+fn a_write_through_a_mapping_counts_where_it_leaves_the_files_time_alone() {
+    let user = User::at("north");
+    let python = r#"
+import mmap, os
+name = f"/dev/shm/state.{os.urandom(8).hex()}"
+with open(name, "wb") as file: file.write(b"0")
+with open(name, "r+b") as file, mmap.mmap(file.fileno(), 1) as cells: cells[0] += 1
+open(name, "r+b").close()
+os.remove(name)
+open("state.last", "w").close()
+"#;
+    fs::write(user.path("map.py"), python).unwrap();
+    let script = at_first("/usr/bin/python3 map.py; echo written >&2; exec sleep 600");
+    let mut job =
+        user.start("mapped", &format!("-n 1 --checkpoint-each 'state.*' sh -c '{script}'"));
+    wait_for_words(&job, "written");
+    restart_from(&mut job, 3);
+}
+
+#[test]
+fn saving_goes_on_while_one_rank_is_far_behind_another() {
+    let user = User::at("north");
+    let steps = r#"
+        [ $GRIDSPAN_RESTARTS = 0 ] || exec cat $GRIDSPAN_CHECKPOINT/state
+        last=64
+        if [ $GRIDSPAN_RANK = 1 ]; then last=40; until [ -e over ]; do sleep 0.05; done; fi
+        for step in $(seq $last); do echo $step >$GRIDSPAN_CHECKPOINT/state; done
+        :>over; exec sleep 600"#;
+    fs::write(user.path("steps.sh"), steps).unwrap();
+    let mut job = user.start("drift", "-n 2 --checkpoint-each state sh steps.sh");
+    restart_from(&mut job, 40);
+    assert_eq!(job.output(), "40\n40\n");
 }

@@ -105,6 +105,9 @@ fn a_checkpoint_copies_a_file_once_and_no_more_than_the_scratch_limit() {
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(code) && said.contains(words), "{said}");
     }
+    // The user's own file is no scratch space.
+    let job = "gridspan mpirun -n 1 --checkpoint-on state bash -c 'echo 1<>state'";
+    lab.run("north", &format!("head -c 6M /dev/urandom >state; timeout 120 {job}"));
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use gridspan_model::{
+    codec,
     folder::{Modified, RawPath, SavedChanges},
     job::Blob,
     mpi::{Folder, Rank, Transcript},
@@ -15,6 +16,9 @@ use serde::{Deserialize, Serialize};
 
 /// A file set's list is one entry of the log, and must fit a frame with room to spare.
 pub const MAX_FILES: usize = 50_000;
+
+/// The same, for files with long names: a frame has 16 MiB.
+const MAX_LIST_BYTES: usize = (16 << 20) - (64 << 10);
 
 /// A message names this many lost files for each reason, and counts the rest.
 const NAMED_FILES: usize = 20;
@@ -34,10 +38,49 @@ pub struct Contents {
     /// What else is to be known of the ranks' own folders in `folders`.
     #[serde(default)]
     pub layouts: Ignorable<BTreeMap<Rank, Layout>>,
+    /// How often ranks had closed a matching file that they could have written, and did not. If they
+    /// differ in this, nobody can tell whether one only looked, or had nothing to write at a step.
+    #[serde(default)]
+    pub looks: Ignorable<BTreeSet<u64>>,
 }
 
-/// Every name in a rank's own folder, with what it is and when it was last written.
-pub type Layout = BTreeMap<PathBuf, (Shape, Modified)>;
+/// What a rank's own folder has besides its files' bytes. It repeats no name that the list of those
+/// files has, or implies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    links_and_empty_folders: BTreeMap<PathBuf, Shape>,
+    /// When each name was last written, in the order of all names.
+    times: Vec<Modified>,
+}
+
+impl Layout {
+    pub fn new(names: BTreeMap<PathBuf, (Shape, Modified)>) -> Self {
+        let parents = BTreeSet::from_iter(names.keys().filter_map(|name| name.parent()));
+        let shapes = names.iter().map(|(name, (shape, _))| (name, shape));
+        let others =
+            shapes.filter(|&(name, shape)| *shape != Shape::File && !parents.contains(&**name));
+        Self {
+            links_and_empty_folders: others
+                .map(|(name, shape)| (name.clone(), shape.clone()))
+                .collect(),
+            times: names.values().map(|&(_, time)| time).collect(),
+        }
+    }
+
+    /// Every name in the folder that has these files, with what it is and when it was last written.
+    pub fn names(&self, files: &Folder) -> BTreeMap<PathBuf, (Shape, Modified)> {
+        let mut shapes = BTreeMap::<&Path, &Shape>::new();
+        let files = files.keys().map(|name| (name, &Shape::File));
+        for (name, shape) in files.chain(&self.links_and_empty_folders) {
+            shapes.insert(name, shape);
+            for folder in name.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
+                shapes.entry(folder).or_insert(&Shape::Folder);
+            }
+        }
+        let timed = shapes.into_iter().zip(&self.times);
+        timed.map(|((name, shape), &time)| (name.into(), (shape.clone(), time))).collect()
+    }
+}
 
 /// What a name in a [`Layout`] is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,11 +148,18 @@ impl Contents {
         self.lost.extend(other.lost);
         self.changes.extend(other.changes.0);
         self.layouts.extend(other.layouts.0);
+        self.looks.extend(other.looks.0);
     }
 
-    pub fn file_count(&self) -> usize {
-        let files = self.folders.values().map(BTreeMap::len).sum::<usize>();
-        files.max(self.layouts.values().map(BTreeMap::len).sum()) + self.written.len()
+    /// Why it cannot go into the log, if it cannot.
+    pub fn excess(&self) -> Option<String> {
+        if self.folders.values().map(BTreeMap::len).sum::<usize>() + self.written.len() > MAX_FILES
+        {
+            return Some(format!("the ranks have left over {MAX_FILES} files to be saved at once"));
+        }
+        (codec::encode(self).len() > MAX_LIST_BYTES).then(|| {
+            "the list of the ranks' files would take over 16 MiB: use fewer files or shorter names".into()
+        })
     }
 
     /// All that is stored for it.
@@ -193,4 +243,39 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
     };
     let sentences: Vec<_> = reasons.into_iter().filter_map(sentence).collect();
     (!sentences.is_empty()).then(|| sentences.join("; "))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{Digest, mpi::File};
+
+    use super::*;
+
+    /// Each file lies in a folder of its own. There are also a link and an empty folder.
+    fn checkpoint(files: usize, name_bytes: usize) -> Contents {
+        let file = File { blob: Blob { digest: Digest([7; 32]), bytes: 1 }, executable: false };
+        let (mut folder, mut names) = (Folder::new(), BTreeMap::new());
+        for index in 0..files {
+            let name = PathBuf::from(format!("{index:0name_bytes$}/a"));
+            names.insert(name.parent().unwrap().into(), (Shape::Folder, 1 << 60));
+            names.insert(name.clone(), (Shape::File, (1 << 60) + index as Modified));
+            folder.insert(name, file);
+        }
+        names.insert("0-empty".into(), (Shape::Folder, 1));
+        names.insert("links".into(), (Shape::Folder, 2));
+        names.insert("links/up".into(), (Shape::Link(RawPath::new("..")), 3));
+        let layout = Layout::new(names.clone());
+        assert!(layout.names(&folder) == names);
+        let mut contents = Contents::default();
+        contents.folders.insert(FileGroup::Rank(0), folder);
+        contents.layouts.insert(0, layout);
+        contents
+    }
+
+    #[test]
+    fn only_files_count_towards_the_limit_and_each_name_is_listed_once() {
+        assert_eq!(checkpoint(MAX_FILES, 200).excess(), None);
+        assert!(checkpoint(MAX_FILES + 1, 5).excess().unwrap().contains("50000 files"));
+        assert!(checkpoint(5_000, 4_000).excess().unwrap().contains("16 MiB"));
+    }
 }

@@ -71,6 +71,8 @@ pub enum GangCommand {
     Store(FileSet),
     /// A rank has failed: end all of them, and say whether anything was lost.
     Stop,
+    /// Give up this checkpoint, since the ranks differ in their [looks](Contents::looks).
+    Skip(u64),
 }
 
 /// What a gateway reports about gangs.

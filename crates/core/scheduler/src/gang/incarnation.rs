@@ -1,6 +1,10 @@
 //! The scheduler's view of one live incarnation, and what to do about it next.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
     Peer, Time,
@@ -9,8 +13,7 @@ use gridspan_model::{
 };
 
 use gridspan_protocol::gang::{
-    Contents, Failure, FileSet, GangCommand, GangStatus, MAX_FILES, RECOVERY_TIME, Record, Step,
-    Waiting,
+    Contents, Failure, FileSet, GangCommand, GangStatus, RECOVERY_TIME, Record, Step, Waiting,
 };
 
 /// What the sites report of one incarnation's ranks, and the command that they are to carry out.
@@ -71,8 +74,11 @@ impl LiveIncarnation {
 
     pub fn command_for(&self, gateway: Peer) -> Option<GangCommand> {
         let listed = self.sites.get(&gateway)?.listed.as_ref();
-        self.command.filter(|&command| {
-            listed.is_none_or(|(file_set, _)| command != GangCommand::List(*file_set))
+        self.command.filter(|&command| match command {
+            GangCommand::List(wanted) => listed.is_none_or(|(file_set, _)| *file_set != wanted),
+            // A gateway of an earlier build counts no looks, and does not know this command.
+            GangCommand::Skip(_) => listed.is_some_and(|(_, list)| !list.looks.is_empty()),
+            GangCommand::Store(_) | GangCommand::Stop => true,
         })
     }
 
@@ -103,12 +109,22 @@ impl LiveIncarnation {
             (None, _) => self.next_command(record, finished),
         };
         match self.command? {
+            GangCommand::List(FileSet::Checkpoint(number)) if self.may_be_out_of_step(number) => {
+                self.command = Some(GangCommand::Skip(number));
+                None
+            }
             GangCommand::List(file_set) => self.draft(file_set),
             GangCommand::Store(file_set) if self.is_stored(file_set) => {
                 Some(Verdict::Commit(Step::Seal(file_set)))
             }
-            GangCommand::Store(_) | GangCommand::Stop => None,
+            GangCommand::Store(_) | GangCommand::Stop | GangCommand::Skip(_) => None,
         }
+    }
+
+    fn may_be_out_of_step(&self, number: u64) -> bool {
+        let lists = self.sites.values().filter_map(|site| site.listed.as_ref());
+        let lists = lists.filter(|(file_set, _)| *file_set == FileSet::Checkpoint(number));
+        BTreeSet::from_iter(lists.flat_map(|(_, list)| list.looks.iter())).len() > 1
     }
 
     fn is_stored(&self, file_set: FileSet) -> bool {
@@ -136,9 +152,10 @@ impl LiveIncarnation {
             (Some(FileSet::Outputs), _) => Some(GangCommand::Store(FileSet::Outputs)),
             _ if finished => Some(GangCommand::List(FileSet::Outputs)),
             (Some(file_set), _) => Some(GangCommand::Store(file_set)),
-            (None, Some(GangCommand::List(FileSet::Checkpoint(number)))) if is_new(&number) => {
-                self.command
-            }
+            (
+                None,
+                Some(GangCommand::List(FileSet::Checkpoint(number)) | GangCommand::Skip(number)),
+            ) if is_new(&number) => self.command,
             (None, _) if self.has_started() => {
                 let taken = self.statuses().filter_map(|status| status.taken).min();
                 taken.filter(is_new).map(|number| GangCommand::List(FileSet::Checkpoint(number)))
@@ -155,8 +172,7 @@ impl LiveIncarnation {
         lists.first()?;
         let mut all = Contents::default();
         lists.into_iter().for_each(|(_, list)| all.extend(Contents::clone(list)));
-        if all.file_count() > MAX_FILES {
-            let message = format!("the ranks have left over {MAX_FILES} files to be saved at once");
+        if let Some(message) = all.excess() {
             return Some(Verdict::Fail(Failure { at: Duration::ZERO, exit_code: 1, message }));
         }
         Some(Verdict::Commit(Step::Draft(file_set, Arc::new(all))))

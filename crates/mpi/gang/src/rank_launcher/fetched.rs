@@ -1,6 +1,7 @@
 //! Brings a node the files that were sent with the job, and its ranks' restart files.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
     os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
@@ -9,10 +10,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use gridspan_model::{
+    folder::Modified,
     job::Blob,
     mpi::{File, SOFTWARE_PATH, stays_inside},
 };
-use gridspan_protocol::gang::{Layout, Shape};
+use gridspan_protocol::gang::Shape;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tokio::task::spawn_blocking;
 
@@ -131,14 +133,14 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
             fetch(launcher, file, &root.join(name)).await?;
         }
         if let Some(layout) = launcher.spec.layouts.get(&rank) {
-            lay_out(&root, layout)?;
+            lay_out(&root, &layout.names(folder))?;
         }
     }
     Ok(())
 }
 
 /// Adds the folders and the links to the files, and gives them all their times.
-fn lay_out(root: &Path, layout: &Layout) -> Result<()> {
+fn lay_out(root: &Path, layout: &BTreeMap<PathBuf, (Shape, Modified)>) -> Result<()> {
     for (name, (shape, _)) in layout {
         let first = if let Shape::HardLink(first) = shape { first } else { name };
         ensure!(

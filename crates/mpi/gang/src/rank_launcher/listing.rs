@@ -10,10 +10,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use gridspan_executor::sandbox::View;
-use gridspan_model::folder::RawPath;
+use gridspan_model::folder::{Modified, RawPath};
 use gridspan_protocol::gang::{Layout, MAX_FILES, Shape};
 
 use crate::folder_protocol::nanoseconds;
+
+/// Ends a listing that links lead through ever more folders. Each file may have a deep one of its own.
+const MAX_NAMES: usize = 20 * MAX_FILES;
 
 /// What is in a folder.
 #[derive(Default)]
@@ -28,10 +31,10 @@ pub struct Listing {
 /// restart. Any other stays a link.
 pub fn list(view: &View, root: &Path) -> Result<Listing> {
     let resolved = view.resolve(root).with_context(|| root.display().to_string())?;
-    let (ancestors, first_names, listing) = Default::default();
-    let mut lister = Lister { view, root: resolved.clone(), ancestors, first_names, listing };
+    let (ancestors, first_names, files, names) = Default::default();
+    let mut lister = Lister { view, root: resolved.clone(), ancestors, first_names, files, names };
     lister.list(resolved, Path::new(""))?;
-    Ok(lister.listing)
+    Ok(Listing { files: lister.files, layout: Layout::new(lister.names) })
 }
 
 struct Lister<'a> {
@@ -41,7 +44,8 @@ struct Lister<'a> {
     ancestors: Vec<PathBuf>,
     /// By device and inode.
     first_names: BTreeMap<(u64, u64), PathBuf>,
-    listing: Listing,
+    files: Vec<(PathBuf, PathBuf)>,
+    names: BTreeMap<PathBuf, (Shape, Modified)>,
 }
 
 impl Lister<'_> {
@@ -108,14 +112,18 @@ impl Lister<'_> {
             let shape = Shape::HardLink(first.clone());
             return self.add(name, found, shape);
         }
-        self.listing.files.push((name.clone(), path));
+        ensure!(self.files.len() < MAX_FILES, "it would have over {MAX_FILES} files");
+        self.files.push((name.clone(), path));
         self.add(name, found, Shape::File)
     }
 
     fn add(&mut self, name: PathBuf, found: &Metadata, shape: Shape) -> Result<()> {
         name.to_str().with_context(|| format!("the name {name:?} is not UTF-8"))?;
-        ensure!(self.listing.layout.len() < MAX_FILES, "it would have over {MAX_FILES} files");
-        self.listing.layout.insert(name, (shape, nanoseconds(found.modified()?)));
+        ensure!(
+            self.names.len() < MAX_NAMES,
+            "it would have over {MAX_NAMES} files, links and folders"
+        );
+        self.names.insert(name, (shape, nanoseconds(found.modified()?)));
         Ok(())
     }
 

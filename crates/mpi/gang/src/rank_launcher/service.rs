@@ -172,10 +172,14 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             }
         },
         Request::CheckpointsTaken => {
-            wire::write(&mut stream, &launcher.snapshots.latest(from).unwrap_or_default()).await
+            wire::write(&mut stream, &launcher.snapshots.counts(from)).await
         }
-        Request::SkipCheckpoints(last) => {
-            snapshots::skip(launcher, from, last).await;
+        Request::Looked => {
+            launcher.snapshots.count_look(from);
+            wire::write(&mut stream, &()).await
+        }
+        Request::SkipCheckpoints { last, looks } => {
+            snapshots::skip(launcher, from, last, looks).await;
             wire::write(&mut stream, &()).await
         }
         Request::CheckpointFailed { file, errno } => {

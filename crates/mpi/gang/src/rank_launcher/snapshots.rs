@@ -1,10 +1,11 @@
 //! Copies of the ranks' files, which stay as they were while they are saved in the background.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, Read},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, Weak},
     time::Duration,
@@ -31,7 +32,7 @@ use crate::{
 };
 
 /// Bounds the disk that a rank's checkpoints take. A rank that has this many waits for the saving,
-/// and if nothing is being saved each new one replaces the one before. Each save skips to the
+/// and if nothing is being saved each new one replaces an earlier one. Each save skips to the
 /// latest, so only a very eager program meets this, or a rank that is far ahead of another.
 const MAX_UNSAVED: usize = 32;
 
@@ -52,6 +53,8 @@ pub struct Snapshots {
 struct State {
     /// The number of each rank's latest checkpoint, for the ranks that take any.
     latest: BTreeMap<Rank, u64>,
+    /// How often each rank has closed a matching file that it could have written, and did not.
+    looks: BTreeMap<Rank, u64>,
     checkpoints: BTreeMap<(Rank, u64), Snapshot>,
     /// Snapshots share one copy of a file that has not changed.
     copies: BTreeMap<Blob, Weak<TempPath>>,
@@ -63,6 +66,7 @@ struct State {
 struct Snapshot {
     folder: Folder,
     layout: Layout,
+    looks: u64,
     copies: Vec<Arc<TempPath>>,
 }
 
@@ -80,8 +84,19 @@ impl Snapshots {
     }
 
     /// `None` for a rank that takes no checkpoints.
-    pub fn latest(&self, rank: Rank) -> Option<u64> {
+    fn latest(&self, rank: Rank) -> Option<u64> {
         lock(&self.state).latest.get(&rank).copied()
+    }
+
+    /// The number of the rank's latest checkpoint, and that of its looks.
+    pub fn counts(&self, rank: Rank) -> (u64, u64) {
+        let state = lock(&self.state);
+        let of_rank = |counts: &BTreeMap<Rank, u64>| counts.get(&rank).copied().unwrap_or_default();
+        (of_rank(&state.latest), of_rank(&state.looks))
+    }
+
+    pub fn count_look(&self, rank: Rank) {
+        *lock(&self.state).looks.entry(rank).or_default() += 1;
     }
 
     pub fn open(&self, blob: Blob) -> Option<io::Result<fs::File>> {
@@ -106,14 +121,21 @@ impl Snapshots {
 
     /// Returns the latest checkpoint that all ranks here have taken, and whether this rank is to
     /// wait for room.
-    fn add(&self, rank: Rank, snapshot: Snapshot) -> (u64, bool) {
+    fn add(&self, rank: Rank, mut snapshot: Snapshot) -> (u64, bool) {
         let (wanted, state) = (*self.wanted.borrow(), &mut *lock(&self.state));
         let (unsaved, was_full) = self.unsaved(state, rank, wanted);
-        match unsaved.last() {
-            Some(&last) if was_full => _ = state.checkpoints.remove(&(rank, last)),
-            _ if unsaved.len() < 2 => _ = state.impatient.remove(&rank),
-            _ => {}
+        if !was_full && unsaved.len() < 2 {
+            state.impatient.remove(&rank);
         }
+        // All ranks keep the same numbers, evenly spread: every second, then every fourth. So saving
+        // goes on as a rank that is far behind reaches them.
+        while let (unsaved, true) = self.unsaved(state, rank, wanted)
+            && let Some(number) =
+                unsaved.into_iter().min_by_key(|&it| (it.trailing_zeros(), Reverse(it)))
+        {
+            state.checkpoints.remove(&(rank, number));
+        }
+        snapshot.looks = state.looks.get(&rank).copied().unwrap_or_default();
         let latest = state.latest.entry(rank).or_default();
         *latest += 1;
         state.checkpoints.insert((rank, *latest), snapshot);
@@ -134,14 +156,25 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
         return Ok(());
     }
     // A write that failed for lack of room leaves a file that is cut short, and closes well.
-    ensure!(!launcher.node.services.is_disk_full(None).await, "the node's disk is full");
+    if launcher.node.services.is_disk_full(None).await {
+        // The error itself must tell, since the disk may have room again when it is judged.
+        return Err(io::Error::from_raw_os_error(libc::ENOSPC)).context("the node's disk is full");
+    }
     let root = launcher.scratch.checkpoint(rank);
     let mut local_copy = None;
+    let mut room_bytes = launcher.snapshots.limit_bytes();
     let listing = match file {
         Some(path) => {
             let name = path.strip_prefix(&root).ok().or(path.file_name().map(Path::new));
             let name = name.context("the file has no name")?.to_owned();
             local_copy = launcher.copy_if_shared(&path, &launcher.scratch.temporary()).await?;
+            // The limit is on scratch space, and not on the user's own files. Elsewhere it only keeps
+            // a sparse file from growing as it is copied.
+            room_bytes =
+                match local_copy.is_some() || path.starts_with(&launcher.spec.work.directory) {
+                    true => u64::MAX,
+                    false => room_bytes.max(allocated_bytes(launcher, &path).unwrap_or_default()),
+                };
             let files = vec![(name, local_copy.as_deref().map_or(path, Path::to_owned))];
             Listing { files, ..Listing::default() }
         }
@@ -154,7 +187,7 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
         }
     }
     mark(launcher, rank).await;
-    let snapshot = copy(launcher, listing).await?;
+    let snapshot = copy(launcher, listing, room_bytes).await?;
     drop(local_copy);
     let (by_all, waits) = launcher.snapshots.add(rank, snapshot);
     launcher.say(FromRankLauncher::Taken(by_all)).await;
@@ -164,8 +197,13 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
     Ok(())
 }
 
+fn allocated_bytes(launcher: &RankLauncher, path: &Path) -> Result<u64> {
+    Ok(launcher.view()?.open(path)?.metadata()?.blocks() * 512)
+}
+
 /// Counts the checkpoints up to `last` as the rank's, with no snapshots. None of them can be saved.
-pub async fn skip(launcher: &RankLauncher, rank: Rank, last: u64) {
+pub async fn skip(launcher: &RankLauncher, rank: Rank, last: u64, looks: u64) {
+    lock(&launcher.snapshots.state).looks.insert(rank, looks);
     while launcher.snapshots.latest(rank).is_some_and(|latest| latest < last) {
         mark(launcher, rank).await;
         lock(&launcher.snapshots.state).latest.entry(rank).and_modify(|latest| *latest += 1);
@@ -224,6 +262,9 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
     match contents(&launcher, file_set).await {
         Ok(mut contents) => {
             contents.extend(restart_files);
+            if let Some(why) = contents.excess() {
+                return launcher.fail(1, why).await;
+            }
             launcher.flushes.flush().await;
             launcher.say(FromRankLauncher::Listed(file_set, contents)).await;
         }
@@ -264,13 +305,17 @@ fn list_checkpoint(launcher: &RankLauncher, number: u64) -> Result<Contents, Str
             snapshot.ok_or(format!("rank {rank} is out of step with the other ranks"))?;
         contents.folders.insert(FileGroup::Rank(rank), snapshot.folder.clone());
         contents.layouts.insert(rank, snapshot.layout.clone());
+        contents.looks.insert(snapshot.looks);
     }
     Ok(contents)
 }
 
-async fn copy(launcher: &RankLauncher, Listing { files, layout }: Listing) -> Result<Snapshot> {
+async fn copy(
+    launcher: &RankLauncher,
+    Listing { files, layout }: Listing,
+    mut room_bytes: u64,
+) -> Result<Snapshot> {
     let (store, view) = (launcher.scratch.copies(), launcher.view()?.clone());
-    let mut room_bytes = launcher.snapshots.limit_bytes();
     let copy_all = move || -> Result<Vec<_>> {
         let copy = |(name, path): (_, PathBuf)| {
             let copied = view.open(&path).map_err(Into::into);

@@ -35,6 +35,10 @@ const JOINING_TIME: Duration = Duration::from_secs(15);
 /// output.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(2);
 
+const UNEQUAL_LOOKS: &str = "some ranks have closed a matching file unwritten more often than others, \
+    so they may be at different steps. Have every rank write its file at every step, and open a file \
+    that is only read as read-only";
+
 struct Aggregator<'a> {
     proxy: &'a Arc<SiteProxy>,
     status: GangStatus,
@@ -119,6 +123,7 @@ impl<'a> Aggregator<'a> {
             Event::Shared(gateway, contribution) => self.fences.add_site(gateway, contribution),
             Event::Command(GangCommand::List(file_set)) => self.list(file_set),
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
+            Event::Command(GangCommand::Skip(number)) => self.skip(number, UNEQUAL_LOOKS),
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
                 self.status.stored = Some(file_set);

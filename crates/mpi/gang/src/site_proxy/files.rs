@@ -123,6 +123,9 @@ pub async fn idle(proxy: &SiteProxy) {
 
 /// Adds the changes to the shared folder, and what the ranks have printed, to the rank launchers' contents.
 pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Contents) {
+    if let Some(why) = contents.excess() {
+        return proxy.fail(why);
+    }
     if let FileSet::Checkpoint(number) = file_set
         && let Some(why) = folder::doubt(&proxy, number).await
     {
