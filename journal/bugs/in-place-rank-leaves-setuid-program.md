@@ -8,7 +8,8 @@
 
 **Fix.** The seccomp filter passes on every call whose mode has the setuid or setgid bit. The node carries out a `chmod` without
 them, unless it is of a folder, and refuses to create such a file. Kernels get the filter too if their site lists `writable`
-folders. The node's scratch folder is closed to other accounts.
+folders. The node's scratch folder is closed to other accounts. This missed
+[a kernel that is handed a folder from outside](kernel-is-handed-a-folder-through-a-socket-in-an-export.md).
 
 **Test.** `a_program_leaves_no_file_that_runs_with_the_rights_of_the_nodes_account` in `crates/runtime/executor/tests/kernels.rs`.
 

@@ -28,6 +28,8 @@ pub(crate) struct Described {
     pub listing: Listing,
     /// What the exports of its input and its files allow.
     pub rules: Rules,
+    /// For the user to read.
+    pub warnings: Vec<String>,
 }
 
 impl Client {
@@ -45,7 +47,7 @@ impl Client {
         self.require_ranks_view(&job.inputs).await?;
         let job = job.clone();
         let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
-        let (job, _archives) = &packing.await.expect("packing does not panic")?;
+        let (job, _archives, warnings) = &packing.await.expect("packing does not panic")?;
         let files = job.files.iter().map(|(name, location)| async move {
             let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
             let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
@@ -68,7 +70,7 @@ impl Client {
         let mut work = job.divisible(survey, files)?;
         let rules = of_files.into_iter().fold(rules, Rules::and);
         rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
-        Ok(Described { work, listing, rules })
+        Ok(Described { work, listing, rules, warnings: warnings.clone() })
     }
 
     /// Lists the input files and their chunks. A long list is saved on the replicas.

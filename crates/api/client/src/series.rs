@@ -52,7 +52,7 @@ impl Client {
         job: &ValidJob,
         described: &Described,
     ) -> Result<Option<Reuse>, Error> {
-        let Described { work, listing, rules } = described;
+        let Described { work, listing, rules, .. } = described;
         let Some(name) = &work.series else { return Ok(None) };
         if job.is_named && self.find(&job.id).await?.is_some() {
             return Ok(None);

@@ -69,13 +69,14 @@ impl Client {
         let wanted = job.wanted_input(self.site);
         let described = async {
             let described = self.describe_with(job, &wanted).await?;
-            Ok((self.reuse(job, &described).await?, described.work))
+            Ok((self.reuse(job, &described).await?, described.work, described.warnings))
         };
-        let ((reuse, work), confirmed) = self.prepare(described).await?;
+        let ((reuse, work, warnings), confirmed) = self.prepare(described).await?;
         let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
         let prepared = (Work::Divisible(Arc::new(work)), confirmed);
         let mut submitted =
             self.propose(&job.id, job.priority, job.own_files(), reuse, prepared).await?;
+        submitted.warnings.extend(warnings);
         if keeps_nothing {
             let why = "--incremental has no effect, since an export's rules let nothing of this job be kept";
             submitted.warnings.push(why.into());

@@ -128,7 +128,7 @@ pub(crate) async fn digest_as_sent(
     let hashed = tokio::task::spawn_blocking(move || {
         let archive = match (is_software, is_folder) {
             (true, _) => gridspan_software::pack(&owned).map(|packed| packed.archive),
-            (_, true) => gridspan_software::pack_folder(&owned).map(Some),
+            (_, true) => gridspan_software::pack_folder(&owned).map(|(archive, _)| Some(archive)),
             _ => Ok(None),
         };
         let archive = archive.map_err(|error| std::io::Error::other(format!("{error:#}")))?;

@@ -107,6 +107,7 @@ impl Runner {
             Some(root) if root.kind == Software::Root => {
                 // The host's own programs would hide the root's.
                 (policy.root, policy.readable) = (Some(root.path.clone()), Vec::new());
+                policy.exports.clear();
             }
             other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
         }

@@ -367,6 +367,68 @@ async fn a_program_leaves_no_file_that_runs_with_the_rights_of_the_nodes_account
     }
 }
 
+#[tokio::test]
+async fn a_folder_is_made_setgid_through_the_programs_own_links() {
+    let script = "mkdir a b c c/d; exec 7<a 8<c; \
+                  chmod 2750 /dev/fd/7 /proc/self/cwd/b /proc/self/fd/8/d; stat -c %a a b c/d";
+    for isolation in isolations() {
+        let folder = folder();
+        let runner =
+            runner(folder.path(), script, |it| (it.isolation, it.has_ranks) = (isolation, true));
+        assert_eq!(output(&runner, 0).await.unwrap(), "2750\n".repeat(3), "{isolation:?}");
+    }
+}
+
+/// Prints the name of each socket that it can connect to.
+const CALLER: &str = r#"/usr/bin/python3 - <<'END'
+import glob, os
+from socket import *
+for family, address in (AF_UNIX, "own"), (AF_UNIX, ""), (AF_INET, ("127.0.0.1", 0)):
+    own = socket(family); own.bind(address); own.listen(); socket(family).connect(own.getsockname())
+os.chdir(os.environ["FOLDER"])
+for name in sorted(glob.glob("*/*.socket")):
+    if socket(AF_UNIX).connect_ex(name) == 0: print(name.removesuffix(".socket"), end=" ")
+END"#;
+
+/// Whoever listens can hand the program a descriptor that leads out of its sandbox.
+#[tokio::test]
+async fn a_program_connects_to_the_sites_services_and_to_no_socket_of_a_users() {
+    use std::os::unix::{fs::chown, net::UnixListener};
+    const SERVICE: u32 = 101;
+    const PERSON: u32 = 4242;
+    let owners = [
+        ("apps/munge", SERVICE),
+        ("apps/person", PERSON),
+        ("export/person", PERSON),
+        ("export/root", 0),
+        ("export/service", SERVICE),
+        ("licences/keeper", PERSON),
+    ];
+    let (folder, mut listeners) = (folder(), Vec::new());
+    let at = |name: &str| folder.path().join(name);
+    for (name, account) in owners {
+        let path = at(name).with_extension("socket");
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        listeners.push(UnixListener::bind(&path).unwrap());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o777)).unwrap();
+        if chown(&path, Some(account), None).is_err() {
+            return eprintln!("only root can make sockets of other accounts");
+        }
+    }
+    chown(at("licences"), Some(PERSON), None).unwrap();
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        for has_ranks in [false, true] {
+            let runner = runner(folder.path(), CALLER, |it| {
+                (it.isolation, it.has_ranks) = (isolation, has_ranks);
+                it.readable.extend(["export", "licences"].map(at));
+                it.exports.push(at("export"));
+            });
+            let reached = output(&runner, 0).await.unwrap();
+            assert_eq!(reached, "apps/munge export/root licences/keeper ", "{isolation:?}");
+        }
+    }
+}
+
 #[test]
 fn the_owner_reads_for_a_program_nothing_that_the_program_could_not() {
     let folder = folder();

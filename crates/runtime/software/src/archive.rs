@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tar::{Builder, EntryType, Header};
 
-use crate::tree::{Entry, Tree};
+use crate::{
+    refusal::refusal,
+    tree::{Entry, Tree},
+};
 
 /// About 300 MB/s on one core, which is more than the links carry.
 const COMPRESSION_LEVEL: i32 = 3;
@@ -88,7 +91,7 @@ pub fn unpack(archive: &Path, folder: &Path) -> io::Result<()> {
             EntryType::Directory if entry.header().mode()? == 0o755 => {
                 _ = entry.unpack_in(folder)?
             }
-            _ => return Err(io::Error::other("the archive was not packed by Gridspan")),
+            _ => return Err(refusal("the archive was not packed by Gridspan")),
         }
     }
     // The checksum follows the last member.

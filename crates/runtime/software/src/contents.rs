@@ -10,7 +10,7 @@ use gridspan_model::{
     software::{FILE_NAME, Software},
 };
 
-use crate::{Installed, Memory, Seal, Store, Unpacked};
+use crate::{Installed, Memory, Seal, Store, Unpacked, is_refusal, refusal::refusal};
 
 /// A job's files on this machine, with its software and its folders unpacked.
 pub struct Contents {
@@ -39,8 +39,14 @@ impl Contents {
                 _ => kernel.folders.contains(&name).then(|| Store::for_folders(host_data, memory)),
             };
             if let Some(store) = store {
-                let explain =
-                    |it: io::Error| io::Error::new(it.kind(), format!("unpacking `{name}`: {it}"));
+                let explain = |error: io::Error| {
+                    let why = format!("unpacking `{name}`: {error}");
+                    if is_refusal(&error) {
+                        refusal(why)
+                    } else {
+                        io::Error::new(error.kind(), why)
+                    }
+                };
                 let unpacked = store.install(&path).map_err(explain)?;
                 path = unpacked.path();
                 contents.unpacked.push(unpacked);

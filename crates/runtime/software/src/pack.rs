@@ -92,14 +92,14 @@ fn in_one_state<T>(
     Ok(outcome)
 }
 
-/// Packs a folder of data.
-pub fn pack_folder(folder: &Path) -> Result<TempPath> {
+/// Packs a folder of data. Also returns the names of the keys that it has left out.
+pub fn pack_folder(folder: &Path) -> Result<(TempPath, Vec<PathBuf>)> {
     let (mut tree, listed) = (Tree::new(), (folder, folder.metadata()?));
-    tree::add(&mut tree, folder, Path::new(""), Links::Follow, &|_| false)?;
+    let keys = tree::add(&mut tree, folder, Path::new(""), Links::Follow, &|_| false)?;
     for name in tree.iter().filter(|(_, it)| matches!(it, Entry::Link(_))).map(|(name, _)| name) {
         ensure!(folder.join(name).exists(), "the link {} leads nowhere", name.display());
     }
-    in_one_state(listed, &tree, || write(&tree))
+    Ok((in_one_state(listed, &tree, || write(&tree))?, keys))
 }
 
 impl Packed {

@@ -82,5 +82,5 @@ fn add_interpreter(
         !text.contains(".so") || !(is_conda || text.starts_with(&format!("lib{name}.")))
     };
     let at = if is_conda { base.join("lib") } else { "lib".into() };
-    tree::add(tree, &prefix.join("lib"), &at, Links::Follow, &is_other)
+    tree::add(tree, &prefix.join("lib"), &at, Links::Follow, &is_other).map(drop)
 }

@@ -12,7 +12,10 @@ use anyhow::{Context, Result};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
-use crate::tree::{Entry, Tree};
+use crate::{
+    refusal::refusal,
+    tree::{Entry, Tree},
+};
 
 /// The list's name in an archive.
 const LIST: &str = ".gridspan-relocations";
@@ -97,10 +100,11 @@ fn places(bytes: &[u8], prefix: &str) -> Vec<usize> {
 pub fn apply(folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     // The list and the links are a user's, and must not lead the node elsewhere.
-    let inside =
-        |name: &Path| folder.join(name).canonicalize().ok().filter(|it| it.starts_with(&folder));
+    let inside = |name: &Path| {
+        folder.join(name).canonicalize().ok().filter(|it| it.starts_with(&folder) && it.is_file())
+    };
     let Some(list) = inside(LIST.as_ref()) else { return Ok(()) };
-    let list: Vec<Relocation> = postcard::from_bytes(&fs::read(list)?).map_err(io::Error::other)?;
+    let list: Vec<Relocation> = postcard::from_bytes(&fs::read(list)?).map_err(refusal)?;
     let (mut rewrites, mut room_bytes) = (HashMap::new(), MAX_GROWTH_BYTES);
     let new_path = folder.as_os_str().as_bytes();
     for relocation in list.iter().filter(|it| !it.prefix.is_empty()) {
@@ -115,9 +119,7 @@ pub fn apply(folder: &Path) -> io::Result<()> {
             memmem::find_iter(&bytes, &relocation.prefix).count().saturating_mul(each_bytes);
         if *count > MAX_REWRITES_OF_A_FILE || growth_bytes > room_bytes {
             let file = relocation.file.display();
-            return Err(io::Error::other(format!(
-                "its own path is to be put into {file} too often"
-            )));
+            return Err(refusal(format!("its own path is to be put into {file} too often")));
         }
         room_bytes -= growth_bytes;
         fs::write(&path, relocation.rewrite(&bytes, new_path)?)?;

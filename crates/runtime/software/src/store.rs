@@ -7,7 +7,10 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+    },
     path::{Path, PathBuf},
 };
 
@@ -99,10 +102,12 @@ impl Store {
         let unpack = |_| {
             Seal::remove(&tree);
             let outcome = archive::unpack(archive, &tree).and_then(|()| relocation::apply(&tree));
-            outcome.and_then(|()| Seal::create(&tree, |_, _| true)).inspect_err(|_| {
+            outcome.and_then(|()| Seal::create(&tree, |_, _| true)).inspect_err(|error| {
                 Seal::remove(&tree);
-                // The disk may be full, and the next attempt then has room.
-                self.evict(0);
+                // The next attempt then has room.
+                if matches!(error.kind(), StorageFull | QuotaExceeded) {
+                    self.evict(0);
+                }
             })
         };
         Ok(Unpacked { seal: Seal::open(&tree).or_else(unpack)?, claim })

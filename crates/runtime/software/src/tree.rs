@@ -33,16 +33,19 @@ pub enum Links {
 }
 
 /// Adds the folder `root` under the name `at`, less any keys, and the names within it that `skip`
-/// accepts.
+/// accepts. Returns the keys' names.
 pub fn add(
     tree: &mut Tree,
     root: &Path,
     at: &Path,
     links: Links,
     skip: &dyn Fn(&Path) -> bool,
-) -> Result<()> {
+) -> Result<Vec<PathBuf>> {
     let root = root.canonicalize().with_context(|| root.display().to_string())?;
-    Walk { tree, links, skip, at, open: Vec::new(), root: &root }.folder(&root, Path::new(""))
+    let mut walk = Walk { tree, links, skip, at, open: Vec::new(), keys: Vec::new(), root: &root };
+    walk.folder(&root, Path::new(""))?;
+    walk.keys.sort();
+    Ok(walk.keys)
 }
 
 struct Walk<'a> {
@@ -53,6 +56,7 @@ struct Walk<'a> {
     skip: &'a dyn Fn(&Path) -> bool,
     /// The folders that are being listed, so that a loop of links is noticed.
     open: Vec<PathBuf>,
+    keys: Vec<PathBuf>,
 }
 
 impl Walk<'_> {
@@ -74,6 +78,7 @@ impl Walk<'_> {
 
     fn entry(&mut self, path: PathBuf, name: &Path) -> Result<()> {
         if is_secret(&path) {
+            self.keys.push(name.into());
             return Ok(());
         }
         let kind = path.symlink_metadata().with_context(|| path.display().to_string())?.file_type();

@@ -127,4 +127,7 @@ fn a_glob_that_leads_through_the_same_folders_in_countless_ways_is_refused() {
     let find = |levels| source.find(&export.path().join("*/../".repeat(levels) + "shots"));
     assert_eq!(find(1).unwrap().len(), 100);
     assert!(find(3).is_err_and(|why| why.contains("the same folders too often")));
+    // Steps that list nothing count too.
+    let tail = export.path().join("*/../".to_owned() + &"0/../".repeat(300) + "shots");
+    assert!(source.find(&tail).is_err_and(|why| why.contains("the same folders too often")));
 }

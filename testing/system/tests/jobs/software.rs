@@ -126,6 +126,30 @@ END
 }
 
 #[test]
+fn software_that_nodes_refuse_fails_its_job_and_evicts_nobody_elses() {
+    let workstation = Workstation::new();
+    workstation.run(
+        r#"mkdir -p sound env/bin; echo >sound/table; printf e >env/note
+        (echo '_prefix_records = ['; seq 60 | sed "s/.*/('note', 'e', 'text'),/"; echo ]) >env/bin/conda-unpack"#,
+    );
+    let sound = "--sites west --software sound -- sh -c 'stat -c %w $GRIDSPAN_SOFTWARE/table'";
+    let unpacked_at = lines(&workstation, sound);
+    let refused =
+        format!("timeout 120 gridspan run {EIGHT} -o out --sites west --software env -- cat");
+    workstation.fails(&refused, 1, &["into note too often"]);
+    assert!(!lines(&workstation, sound).is_disjoint(&unpacked_at));
+}
+
+#[test]
+fn a_user_is_told_which_keys_a_broadcast_folder_is_sent_without() {
+    let said = Workstation::new().run(&format!(
+        "mkdir -p model/.aws; touch model/vp model/.netrc; \
+         gridspan run {EIGHT} -o out -b model=model -- cat 2>&1"
+    ));
+    assert!(said.contains("warning: --broadcast model is sent without .aws, .netrc"), "{said}");
+}
+
+#[test]
 fn a_root_file_system_is_entered_and_hides_the_hosts_own() {
     let workstation = Workstation::new();
     workstation.run(&format!("{ROOT}; printf m > model; tar -C root -cf root.tar ."));

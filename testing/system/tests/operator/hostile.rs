@@ -32,7 +32,7 @@ gridspan init consortium.toml
 gridspan up --host $NETWORK.1 gridspan/secrets/a.secret
 gridspan up --folder b --host $NETWORK.2 gridspan/secrets/b.secret
 gridspan up --folder c --host $NETWORK.3 gridspan/secrets/c.secret
-gridspan up --folder node --host compute gridspan/secrets/a.secret
+gridspan up --folder node --host compute ${EXPORT:+--export $HOME/$EXPORT} gridspan/secrets/a.secret
 gridspan invite --home c/gateway c/user/eve | gridspan join --home eve -
 "#;
 
@@ -198,6 +198,28 @@ fn no_key_that_setting_up_writes_reaches_a_job() {
         assert!(said.contains("plain") && !has_key, "{command}: {said}");
     }
     account.run("cmp gridspan/root/root-key.pem work/copy/root/root-key.pem");
+}
+
+#[test]
+fn a_kernel_cannot_read_a_key_in_an_export_by_its_path() {
+    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let account = Account::new(vec![
+        ("LICENCES", format!("{network}.9:1")),
+        ("NETWORK", network),
+        ("NAMESPACES", "true".into()),
+        ("EXPORT", "export".into()),
+    ]);
+    account.run("mkdir -p export/line/.ssh; echo plain >export/line/shots");
+    account.run(SET_UP);
+    let seen = account.run(
+        "cp gridspan/root/root-key.pem export; echo PRIVATE KEY >export/line/.ssh/id
+         export GRIDSPAN_HOME=$HOME/eve
+         timeout 120 sh -c 'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'
+         timeout 120 gridspan run --tasks 1 --reduce concat -o out -- \
+             sh -c \"cd $HOME/export; cat root-key.pem line/.ssh/id line/shots; true\" >&2
+         cat out",
+    );
+    assert_eq!(seen, "plain\n");
 }
 
 #[test]

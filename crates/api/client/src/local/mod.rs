@@ -124,7 +124,7 @@ impl LocalJob {
         }
         let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
         job.spare_own_files(file_source.site)?;
-        let (job, _archives) = &job.clone().packed()?;
+        let (job, _archives, _) = &job.clone().packed()?;
         let (mut listing, mut unwatched) = (ListingWriter::default(), Vec::new());
         let mut pin = |file: &SiteFile| {
             let digest = file_source.hash_unless_watched(file).map_err(Error::Invalid);

@@ -69,8 +69,10 @@ impl ValidJob {
         }
     }
 
-    /// The same job with archives for its folders, which last as long as the returned paths. Blocks.
-    pub(crate) fn packed(mut self) -> Result<(Self, Vec<TempPath>), Error> {
+    /// The same job with archives for its folders, which last as long as the returned paths, and
+    /// warnings of what those lack. Blocks.
+    pub(crate) fn packed(mut self) -> Result<(Self, Vec<TempPath>, Vec<String>), Error> {
+        let mut warnings = Vec::new();
         let mut archives = Vec::new();
         for (name, location) in &mut self.files {
             let is_kernel = self.kernel.program == Program::Sent(name.clone());
@@ -82,8 +84,15 @@ impl ValidJob {
                 )));
             }
             if location.site.is_none() && location.path.is_dir() && !is_kernel {
-                let archive = gridspan_software::pack_folder(&location.path)
+                let (archive, keys) = gridspan_software::pack_folder(&location.path)
                     .map_err(|error| Error::Invalid(format!("--broadcast {name}: {error:#}")))?;
+                if !keys.is_empty() {
+                    let keys = Vec::from_iter(keys.iter().map(|key| key.display().to_string()));
+                    warnings.push(format!(
+                        "--broadcast {name} is sent without {}: keys are never given to a job",
+                        keys.join(", ")
+                    ));
+                }
                 location.path = archive.to_path_buf();
                 self.kernel.folders.push(name.clone());
                 archives.push(archive);
@@ -92,7 +101,7 @@ impl ValidJob {
         if let Some(path) = self.software.take().filter(|path| path != NO_SOFTWARE) {
             archives.extend(self.pack_software(&path)?);
         }
-        Ok((self, archives))
+        Ok((self, archives, warnings))
     }
 
     fn pack_software(&mut self, path: &Path) -> Result<Option<TempPath>, Error> {

@@ -172,6 +172,7 @@ async fn ready(
     let copy = copy.ok_or(ChunkFault::Unprepared)?;
     let files = job.unpacked.of(context, &job.files, &copy).await;
     let files = files.map_err(|error| match Seal::exists(&copy) {
+        true if gridspan_software::is_refusal(&error) => ChunkFault::Kernel(error.to_string()),
         true => own_fault(error),
         false => ChunkFault::Unprepared,
     })?;

@@ -9,7 +9,10 @@ use std::{
 
 use gridspan_executor::sandbox::{Limits, Policy};
 use gridspan_model::{Capacity, User, destination::Destination};
-use gridspan_storage::{base::CREDENTIALS, exports};
+use gridspan_storage::{
+    base::{CREDENTIALS, secrets_in_export},
+    exports,
+};
 use tokio::time::sleep;
 
 use super::Context;
@@ -48,7 +51,8 @@ impl Context {
         let (config, mut readable) = (&self.home.config.node, self.installed_software());
         let closed = self.exports_closed_to(user);
         let open = self.home.config.exports.iter().filter(|export| !closed.contains(export));
-        readable.extend(open.chain(&config.readable).cloned());
+        let exports = Vec::from_iter(open.cloned());
+        readable.extend(exports.iter().chain(&config.readable).cloned());
         let free_bytes = health::free_bytes(&self.scratch)
             .map(|now| now.max(self.hello.resources.scratch_bytes));
         let scratch_bytes = config.scratch_limit_mib.map(|mib| mib.saturating_mul(1 << 20));
@@ -65,7 +69,9 @@ impl Context {
             isolation: self.isolation,
             scratch,
             hidden: self.secrets().into_iter().chain(closed).collect(),
+            keys: exports.iter().flat_map(|export| secrets_in_export(export)).collect(),
             readable,
+            exports,
             writable,
             writes_to_host: !config.writable.is_empty(),
             destinations,

@@ -68,8 +68,11 @@ async fn fill(context: &Arc<Context>, job: &NodeJob, from: &Upstreams) -> io::Re
     }
     tracing::info!(job = %job.id, seconds = began.elapsed().as_secs_f64(), "the files have arrived");
     copy.seal().await?;
-    job.unpacked.of(context, &job.files, &copy.folder).await?;
-    job.files.on_host.publish(&copy.folder)
+    match job.unpacked.of(context, &job.files, &copy.folder).await {
+        // A refused archive is no fault of this host's. The chunks fail on it, and so end the job.
+        Err(error) if !gridspan_software::is_refusal(&error) => Err(error),
+        _ => job.files.on_host.publish(&copy.folder),
+    }
 }
 
 async fn fetch(

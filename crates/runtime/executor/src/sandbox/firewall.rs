@@ -2,7 +2,8 @@
 //!
 //! Ranks need the host's network, and so do kernels that may reach a licence server or whose host
 //! has no namespaces. Each `connect` and `listen` of theirs comes to a thread of the owner's, which
-//! checks it and carries it out on the program's own socket.
+//! checks it and carries it out on the program's own socket. A sandbox with a network of its own
+//! passes on `connect` alone, if it is shown folders in which users can make sockets.
 
 use std::{
     collections::HashSet,
@@ -281,7 +282,9 @@ impl Broker {
         // With a mount namespace, a program finds only what it may use. Landlock hides no name.
         let found = fs::read_link(path_of(&file)).map_err(|_| Errno::NOENT)?;
         let is_shown = || self.view.resolve(&found).is_ok() && !found.starts_with("/dev/shm");
-        if self.view.isolation == Isolation::Namespaces || is_shown() {
+        if (self.view.isolation == Isolation::Namespaces || is_shown())
+            && self.view.trusts_socket(&found, &fstat(&file)?)
+        {
             Ok(file)
         } else {
             Err(Errno::ACCESS)

@@ -67,7 +67,11 @@ pub struct Policy {
     pub scratch: PathBuf,
     /// What stays hidden although it lies in something that is shown.
     pub hidden: Vec<PathBuf>,
+    /// Keys that were found in the exports. They are hidden too, unless a link has taken their place.
+    pub keys: Vec<PathBuf>,
     pub readable: Vec<PathBuf>,
+    /// Those of them in which users keep their own files, and so can listen on sockets.
+    pub exports: Vec<PathBuf>,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
     /// Whether any of those is a folder that people use outside the sandbox.
@@ -113,10 +117,10 @@ impl Policy {
     }
 
     /// Whether the owner answers some of the programs' calls: those that could leave a setuid
-    /// file, and those that the firewall judges.
+    /// file or reach a user's socket, and those that the firewall judges.
     fn has_filter(&self) -> bool {
         self.isolation != Isolation::None
-            && (self.writes_to_host || !self.has_own_network())
+            && (self.writes_to_host || !self.exports.is_empty() || !self.has_own_network())
             && seccomp::is_available(self.isolation)
     }
 

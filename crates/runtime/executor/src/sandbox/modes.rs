@@ -4,10 +4,7 @@
 //! would have that account's rights, and its keys. The filter passes on only those calls whose mode
 //! has one of the two bits.
 
-use std::{
-    os::fd::OwnedFd,
-    path::{Path, PathBuf},
-};
+use std::{os::fd::OwnedFd, path::Path};
 
 use libc::{c_int, c_long};
 use rustix::{
@@ -62,15 +59,12 @@ pub(super) fn carry_out(call: &Call) -> Result<(), Errno> {
 }
 
 fn find(call: &Call, folder: c_int, path: &Path, flags: c_int) -> Result<OwnedFd, Errno> {
-    // The C library's `lchmod` opens the file first, and then names it in this way.
-    let opened = path.strip_prefix("/proc/self/fd").ok().and_then(|it| it.to_str()?.parse().ok());
-    match opened {
-        Some(number) => call.descriptor_numbered(number)?.copy(),
-        None if *path != PathBuf::new() => {
-            let follows = flags & libc::AT_SYMLINK_NOFOLLOW == 0;
-            call.open(folder, path, if follows { OFlags::empty() } else { OFlags::NOFOLLOW })
-        }
-        None if flags & libc::AT_EMPTY_PATH != 0 => call.descriptor_numbered(folder)?.copy(),
-        None => Err(Errno::NOENT),
+    let follows = flags & libc::AT_SYMLINK_NOFOLLOW == 0;
+    if path != Path::new("") {
+        call.open(folder, path, if follows { OFlags::empty() } else { OFlags::NOFOLLOW })
+    } else if flags & libc::AT_EMPTY_PATH != 0 {
+        call.descriptor_numbered(folder)?.copy()
+    } else {
+        Err(Errno::NOENT)
     }
 }

@@ -85,7 +85,6 @@ fn filter(has_firewall: bool) -> Result<BpfProgram> {
     ];
     let about_sockets = [
         (libc::SYS_socket, other_sockets),
-        (libc::SYS_connect, vec![]),
         (libc::SYS_listen, vec![]),
         // These would connect a socket without `connect`.
         (libc::SYS_sendto, vec![has_bit(3, libc::MSG_FASTOPEN)?]),
@@ -94,6 +93,8 @@ fn filter(has_firewall: bool) -> Result<BpfProgram> {
     ];
     // These keep their arguments in memory, where a filter cannot judge them.
     let mut rules = vec![(libc::SYS_io_uring_setup, vec![]), (libc::SYS_openat2, vec![])];
+    // A network of its own does not keep a program from a socket that has a path.
+    rules.push((libc::SYS_connect, vec![]));
     rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
     let is_set =
         |argument, bit: c_int| condition(argument, SeccompCmpOp::MaskedEq(bit as u64), bit);
@@ -194,6 +195,13 @@ impl<'a> Call<'a> {
 
     /// A handle on what the caller finds at `path`, starting from its descriptor `folder`.
     pub(super) fn open(&self, folder: c_int, path: &Path, flags: OFlags) -> Result<OwnedFd, Errno> {
+        let (folder, path) = match through_own_link(path) {
+            Some((libc::AT_FDCWD, rest)) if rest == Path::new("") => (libc::AT_FDCWD, ".".as_ref()),
+            Some((number, rest)) if rest == Path::new("") => {
+                return self.descriptor_numbered(number)?.copy();
+            }
+            other => other.unwrap_or((folder, path)),
+        };
         let own = PathBuf::from(format!("/proc/{}", self.thread.as_raw_nonzero()));
         let handle = OFlags::PATH | OFlags::CLOEXEC;
         let root = open(own.join("root"), handle, Mode::empty())?;
@@ -261,6 +269,18 @@ impl<'a> Call<'a> {
         // A caller that has been killed needs no answer.
         let _ = request(self.listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response);
     }
+}
+
+/// For a path that starts at one of the caller's links in `/proc`, which would lead the owner
+/// elsewhere: the descriptor that the link stands for, and the rest of the path.
+fn through_own_link(path: &Path) -> Option<(c_int, &Path)> {
+    let after = |starts: &[&str]| starts.iter().find_map(|start| path.strip_prefix(start).ok());
+    if let Some(rest) = after(&["/proc/self/cwd", "/proc/thread-self/cwd"]) {
+        return Some((libc::AT_FDCWD, rest));
+    }
+    let mut parts = after(&["/proc/self/fd", "/proc/thread-self/fd", "/dev/fd"])?.iter();
+    let number = parts.next()?.to_str()?.parse().ok().filter(|&number| number >= 0)?;
+    Some((number, parts.as_path()))
 }
 
 /// One of a program's descriptors. This does not keep it open.

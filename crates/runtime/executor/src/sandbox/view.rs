@@ -8,7 +8,7 @@ use std::{
     sync::OnceLock,
 };
 
-use rustix::fs::{Access as Right, FileType, Mode, OFlags, fstat, open};
+use rustix::fs::{Access as Right, FileType, Mode, OFlags, Stat, fstat, open, stat};
 
 use super::{Folder, Isolation, Policy, mounts::path_of};
 
@@ -49,6 +49,9 @@ const COMPLAINTS: [&str; 9] = [
 const OPEN_A_FOLDER: &str = "send it along (--broadcast, --software, or for mpirun --share), or \
     ask the site's operator to add its folder to `readable`";
 
+/// Accounts with lower numbers are services', such as MUNGE's.
+const FIRST_PERSONS_ACCOUNT: u32 = 1000;
+
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 
@@ -75,12 +78,19 @@ pub struct View {
     pub(super) rules: Vec<(PathBuf, Access)>,
     pub(super) isolation: Isolation,
     temporary: PathBuf,
+    /// The exports, and the folders that a user has named.
+    users_folders: Vec<PathBuf>,
 }
 
 impl View {
     pub(super) fn new(policy: &Policy, folder: &Folder) -> Self {
-        let mut view =
-            Self { rules: Vec::new(), isolation: policy.isolation, temporary: folder.temporary() };
+        let exports = policy.exports.iter().flat_map(fs::canonicalize);
+        let mut view = Self {
+            rules: Vec::new(),
+            isolation: policy.isolation,
+            temporary: folder.temporary(),
+            users_folders: exports.chain(policy.pinned.iter().map(|it| it.path.clone())).collect(),
+        };
         let system = SYSTEM.iter().filter(|_| policy.root.is_none());
         view.add(system.chain(&HOST_FACTS), Access::Readable);
         view.add(&policy.readable, Access::Readable);
@@ -109,6 +119,9 @@ impl View {
         view.rules.extend(private.map(|path| (path.clone(), Access::Hidden)));
         let hidden = policy.hidden.iter().flat_map(fs::canonicalize);
         view.rules.extend(hidden.map(|path| (path, Access::Hidden)));
+        // A link that a user puts in a key's place must not hide what it leads to from other jobs.
+        let keys = policy.keys.iter().filter(|key| key.canonicalize().is_ok_and(|it| it == **key));
+        view.rules.extend(keys.map(|key| (key.clone(), Access::Hidden)));
         view.rules.extend(policy.served.iter().map(|path| (path.clone(), Access::Served)));
         view.rules.sort_by_key(|(path, _)| path.components().count());
         view
@@ -194,6 +207,23 @@ impl View {
     /// Whether programs may write at a path that [`Self::resolve`] has returned.
     pub fn may_write(&self, path: &Path) -> bool {
         self.rule(path).1 == Access::Writable
+    }
+
+    /// Whether programs may connect to the socket that they find at `path`. A user who listens on
+    /// one could hand them a descriptor of the host's `/`, below which no mount hides anything.
+    /// So it must be root's or the owner's, or a service's in a folder that the site has listed.
+    pub(super) fn trusts_socket(&self, path: &Path, socket: &Stat) -> bool {
+        if [0, rustix::process::geteuid().as_raw()].contains(&socket.st_uid) {
+            return true;
+        }
+        let Ok(path) = self.resolve(path) else { return false };
+        let depth = self.rule(&path).0.components().count();
+        let Some(listed) = path.ancestors().nth(depth) else { return false };
+        // A program can mount a user's folder over one that is listed.
+        stat(&path).is_ok_and(|it| (it.st_dev, it.st_ino) == (socket.st_dev, socket.st_ino))
+            && !self.users_folders.iter().any(|folder| folder == listed)
+            && (socket.st_uid < FIRST_PERSONS_ACCOUNT
+                || stat(listed).is_ok_and(|it| it.st_uid == socket.st_uid))
     }
 
     /// The host's folder that appears as `/tmp`, if the sandbox has its own.

@@ -24,7 +24,7 @@ use gridspan_model::{
 
 pub use self::{
     followed::Followed,
-    secrets::{CREDENTIALS, Secrets, find_secret, is_secret},
+    secrets::{CREDENTIALS, Secrets, find_secret, is_secret, secrets_in_export},
 };
 use crate::exports::{self, by_handle};
 

@@ -1,5 +1,5 @@
-//! Keys that no job may read or write. This one list guards every way in which a file can reach a
-//! job: an export, an upload, an archive, the shared folder and `--in-place`.
+//! Keys that no job may read or write. This one list guards inputs, uploads, archives and the shared
+//! folder. Folders that a sandbox is shown, as exports or with `--in-place`, are only searched in part.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -28,6 +28,9 @@ const SITE_SECRET_START: &[u8] = b"# Keep this secret.";
 /// Bounds the search for keys in a folder, which each of a job's nodes makes on a shared disk.
 const MOST_SEARCHED: usize = 20_000;
 
+/// Lower, since every job's start waits for the search of each export, which is usually large.
+const MOST_SEARCHED_IN_AN_EXPORT: usize = 2_000;
+
 /// Keys lie near the top of their folders, and caches further down.
 const DEPTH: usize = 2;
 
@@ -50,19 +53,30 @@ fn is_site_secret(real: &Path) -> bool {
 
 /// A secret that this folder holds or lies in. Of a large folder only the upper levels are searched.
 pub fn find_secret(folder: &Path) -> Option<PathBuf> {
-    let mut paths = VecDeque::from([(folder.canonicalize().ok()?, true)]);
-    let mut room = MOST_SEARCHED;
-    while let Some((path, is_folder)) = paths.pop_front() {
-        if is_secret(&path) {
-            return Some(path);
+    search(folder, MOST_SEARCHED).next()
+}
+
+/// The secrets in an export's upper levels, which a sandbox that is shown the export must hide.
+pub fn secrets_in_export(export: &Path) -> impl Iterator<Item = PathBuf> {
+    search(export, MOST_SEARCHED_IN_AN_EXPORT)
+}
+
+/// Looks at `room` entries at most, from the top down, and not into a folder that is a secret.
+fn search(folder: &Path, mut room: usize) -> impl Iterator<Item = PathBuf> + use<> {
+    let mut paths = VecDeque::from_iter(folder.canonicalize().map(|top| (top, true)));
+    std::iter::from_fn(move || {
+        while let Some((path, is_folder)) = paths.pop_front() {
+            if is_secret(&path) {
+                return Some(path);
+            }
+            let entries = (is_folder && room > 0).then(|| fs::read_dir(path).ok()).flatten();
+            for entry in entries.into_iter().flatten().flatten().take(room) {
+                paths.push_back((entry.path(), entry.file_type().is_ok_and(|it| it.is_dir())));
+                room -= 1;
+            }
         }
-        let entries = (is_folder && room > 0).then(|| fs::read_dir(path).ok()).flatten();
-        for entry in entries.into_iter().flatten().flatten().take(room) {
-            paths.push_back((entry.path(), entry.file_type().is_ok_and(|it| it.is_dir())));
-            room -= 1;
-        }
-    }
-    None
+        None
+    })
 }
 
 /// Whether it is some member's Gridspan home, or the root's folder.

@@ -21,6 +21,10 @@ const MAX_FILES: usize = 4_000_000;
 /// part of the pattern. Links and `..` can lead it through a few folders in countless ways.
 const MAX_REPEATED_ENTRIES: usize = 200_000;
 
+/// The same for all its steps, even those that list nothing. Each counts for the names in its path,
+/// which Linux looks up one by one.
+const MAX_REPEATED_NAMES: usize = 10_000_000;
+
 /// Bounds the memory in which a search notes where it has been.
 const MAX_FOLDERS: usize = 4_000_000;
 
@@ -108,6 +112,9 @@ pub struct Walk {
     /// Each folder that has been listed, by device and inode, with how many parts were then left.
     listed: HashSet<(u64, u64, usize)>,
     repeated_entries: usize,
+    /// The same as `listed`, for each folder that a recent step has reached.
+    reached: HashSet<(u64, u64, usize)>,
+    repeated_names: usize,
 }
 
 impl Walk {
@@ -120,6 +127,9 @@ impl Walk {
             }
         }
         let folder = found.filter(Metadata::is_dir);
+        if let Some(folder) = &folder {
+            self.count_step(path, folder, parts)?;
+        }
         match (folder, parts) {
             (None, []) => self.add(path),
             (None, _) | (Some(_), []) => Ok(()),
@@ -140,6 +150,16 @@ impl Walk {
                 self.stat(&path, fs::symlink_metadata)?.map_or(Ok(()), |_| self.follow(&path, rest))
             }
         }
+    }
+
+    fn count_step(&mut self, path: &Path, folder: &Metadata, parts: &[Pattern]) -> io::Result<()> {
+        if self.reached.len() == MAX_FOLDERS {
+            self.reached.clear();
+        }
+        if !self.reached.insert((folder.dev(), folder.ino(), parts.len())) {
+            self.repeated_names += path.iter().count();
+        }
+        if self.repeated_names > MAX_REPEATED_NAMES { Err(too_often()) } else { Ok(()) }
     }
 
     /// `parts` begin with `**`.
@@ -199,9 +219,7 @@ impl Walk {
             return Err(io::Error::other(format!("it searches more than {MAX_FOLDERS} folders")));
         }
         if is_repeated && self.repeated_entries > MAX_REPEATED_ENTRIES {
-            return Err(io::Error::other(
-                "it leads through the same folders too often, by links, `..` or several `**`",
-            ));
+            return Err(too_often());
         }
         let mut wanted = Vec::new();
         self.repeated_entries += usize::from(is_repeated);
@@ -214,6 +232,10 @@ impl Walk {
         }
         Ok(wanted)
     }
+}
+
+fn too_often() -> io::Error {
+    io::Error::other("it leads through the same folders too often, by links, `..` or several `**`")
 }
 
 fn at(path: &Path, error: io::Error) -> io::Error {
