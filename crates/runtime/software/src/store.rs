@@ -121,7 +121,9 @@ impl Store {
         };
         let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         let mut unused: Vec<_> = entries.filter_map(unused).collect();
-        unused.sort_by_key(|(used, ..)| std::cmp::Reverse(*used));
+        // An archive that could not be unpacked must not take the place of one that was.
+        let is_whole = |entry: &Path| entry.join(TREE).exists();
+        unused.sort_by_cached_key(|(used, entry, _)| std::cmp::Reverse((is_whole(entry), *used)));
         unused.iter().skip(kept).for_each(|(_, path, _)| drop(fs::remove_dir_all(path)));
     }
 
