@@ -10,4 +10,4 @@
 
 **Test.** `an_archive_gives_the_same_files_as_its_folder`.
 
-**Cost.** An archive that cannot be packed, or has devices that the user cannot make, is unpacked twice.
+**Cost.** An archive that cannot be packed, or has devices that the user cannot make, is unpacked twice. One that has a device and is no root file system is now refused, as its folder is.

@@ -10,6 +10,9 @@ use std::io::{Read, Seek};
 /// Enough that samples cannot pass for headers by chance, and few enough to cost nothing.
 const TRACES_TRIED: usize = 16;
 const SAMPLE_BYTES: u64 = 4;
+/// Whole numbers, swapped, are all vanishingly small, and so would seem smooth. Such a sample counts
+/// for more than real data jumps, and for less than noise does, which is about 85.
+const TINY_SAMPLE: u64 = 16;
 const INTERVAL: Field = Field::at(117, 2);
 /// tracl, tracr, fldr, tracf, cdp and trid: small numbers, when read in the right order.
 const COUNTERS: [Field; 6] = [
@@ -81,8 +84,9 @@ fn weigh(
         } else {
             first = Some((samples, interval));
             evidence.interval = Reverse(interval);
-            evidence.interval_zeros =
-                [10, 100, 1000].iter().filter(|&&round| interval % round == 0).count();
+            // A short interval, swapped, is a multiple of 256 and may look round: 250 gives 64,000.
+            let is_round = |round: &&u64| interval % **round == 0 && interval % 256 != 0;
+            evidence.interval_zeros = [10, 100, 1000].iter().filter(is_round).count();
         }
         let counters = COUNTERS.map(|at| order.signed(&header, at).unsigned_abs());
         evidence.counters.0 += counters.iter().sum::<u64>();
@@ -101,5 +105,6 @@ fn roughness(file: &mut impl Read, samples: u64, order: ByteOrder) -> Result<u64
     let words = bytes.chunks_exact(SAMPLE_BYTES as usize);
     let words = words.map(|sample| order.unsigned(sample, Field::at(1, 4)));
     let exponents = Vec::from_iter(words.filter(|&it| it != 0).map(|it| it >> 23 & 0xff));
-    Ok(exponents.windows(2).map(|pair| pair[0].abs_diff(pair[1])).sum())
+    let jumps: u64 = exponents.windows(2).map(|pair| pair[0].abs_diff(pair[1])).sum();
+    Ok(jumps + TINY_SAMPLE * exponents.iter().filter(|&&it| it <= 1).count() as u64)
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{JobId, Rate, Time};
+use gridspan_model::{JobId, Rate, Time, planted::Bug};
 use gridspan_protocol::gang::{FileSet, GangId, Step};
 
 use crate::{
@@ -65,6 +65,7 @@ impl Seals {
             }
             let step = match call.standing() {
                 Standing::Saved => Step::Seal(seal.file_set),
+                _ if Bug::CheckpointSealedEarly.is_planted() => Step::Seal(seal.file_set),
                 Standing::Short | Standing::Unseen if now - seal.copying_since <= seal.limit => {
                     return true;
                 }
