@@ -202,10 +202,11 @@ fn extract(archive: &Path, folder: &Path, tar_options: &[&str]) -> Result<()> {
     };
     let mut command = Command::new(tool);
     command.args(options).arg(folder).args((!is_zip).then_some("-f"));
-    let output = command.arg(archive.canonicalize()?).stdin(Stdio::null()).output();
+    let output =
+        command.arg(archive.canonicalize()?).env("LC_MESSAGES", "C").stdin(Stdio::null()).output();
     let output = output.with_context(|| format!("`{tool}` is needed to read it"))?;
-    if !output.status.success() {
-        let said = String::from_utf8_lossy(&output.stderr);
+    let said = String::from_utf8_lossy(&output.stderr);
+    if !output.status.success() && !lacks_only_devices(&said) {
         let said = said.lines().find(|line| !line.trim().is_empty()).unwrap_or_default().trim();
         bail!("it is damaged, or is neither a folder, an archive nor an image file ({said})");
     }
@@ -216,6 +217,12 @@ fn extract(archive: &Path, folder: &Path, tar_options: &[&str]) -> Result<()> {
         ensure!(end == [0; 1024], "the archive is cut short");
     }
     Ok(())
+}
+
+/// Whether `tar` complains only of devices, which an ordinary account cannot make and which are never sent.
+fn lacks_only_devices(said: &str) -> bool {
+    let complaints = Vec::from_iter(said.lines().filter(|line| !line.contains("previous errors")));
+    !complaints.is_empty() && complaints.iter().all(|line| line.contains(": Cannot mknod: "))
 }
 
 /// Most archives hold one folder, which holds the software.
@@ -250,6 +257,15 @@ mod tests {
             let names = |packed: Result<Packed>| Vec::from_iter(packed.unwrap().tree.into_keys());
             assert_eq!(names(pack(archive.path())), names(pack_software(folder.path(), false)));
         }
+    }
+
+    #[test]
+    fn a_device_that_cannot_be_made_is_no_damage() {
+        let device = "tar: ./dev/null: Cannot mknod: Operation not permitted\n";
+        let end = "tar: Exiting with failure status due to previous errors\n";
+        assert!(lacks_only_devices(&format!("{device}{end}")));
+        assert!(!lacks_only_devices(&format!("{device}tar: Unexpected EOF in archive\n{end}")));
+        assert!(!lacks_only_devices(""));
     }
 
     #[test]
