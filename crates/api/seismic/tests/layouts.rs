@@ -113,8 +113,8 @@ fn an_su_image_of_257_samples_is_read_in_its_own_order_whatever_its_interval() {
 fn whole_numbers_short_intervals_and_vanishing_samples_do_not_hide_an_su_file_s_order() {
     let folds = |at: usize| (1 + at / 8 % 60) as f32;
     let fading = |at: usize| 1e-36 * 0.93f32.powi(at as i32);
-    let cases: [(fn(usize) -> f32, _); 4] =
-        [(folds, 4000), (|_| 1.0, 250), (|_| 1.1, 250), (fading, 0)];
+    type Sample = fn(usize) -> f32;
+    let cases: [(Sample, _); 4] = [(folds, 4000), (|_| 1.0, 250), (|_| 1.1, 250), (fading, 0)];
     for (value, interval) in cases {
         for big_endian in [true, false] {
             let mut file = File::su(big_endian).header().set(115, 2, 257).set(117, 2, interval);
