@@ -7,7 +7,7 @@
 **Cause** Local kernels got the original's path, and no sandbox.
 
 **Fix** Each kernel has a mount namespace in which the job's files are read-only (`sandbox/shield.rs`). A node's whole sandbox would hide what the user has installed.
-Where there are no namespaces, and for the ranks of `--nodes`, which must share memory, kernels get copies.
+Where there are no namespaces, kernels get copies.
 
 **Test** `a_local_kernel_cannot_change_the_users_files` in `testing/system/tests/jobs/own_files.rs`.
 

@@ -11,6 +11,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::{
+    fs::{XattrFlags, fremovexattr, fsetxattr, getxattr},
+    io::Errno,
+};
 use tempfile::NamedTempFile;
 
 use crate::{Error, options::site_prefix};
@@ -115,15 +119,16 @@ impl OutputFile {
         sync_folders()
     }
 
-    /// Gives the draft the owner, group and mode of the file that it replaces, as far as this
+    /// Gives the draft the owner, group, mode and access list of the file that it replaces, as far as this
     /// account and the file system allow.
     fn inherit_rights(&self) {
         let (Kind::Ordinary, Ok(old)) = (&self.kind, self.path.metadata()) else { return };
         let draft = self.draft.as_file();
         let _ = fchown(draft, None, Some(old.gid()));
         let mut mode = old.mode() & 0o777;
-        if !draft.metadata().is_ok_and(|new| new.gid() == old.gid()) {
-            // Another group must get no more than everybody had.
+        let is_same_group = draft.metadata().is_ok_and(|new| new.gid() == old.gid());
+        if !is_same_group || copy_access_list(&self.path, draft).is_err() {
+            // These bits were another group's, or a list's mask. It must get no more than everybody had.
             mode &= 0o707 | (mode & 0o007) << 3;
         }
         let _ = draft.set_permissions(Permissions::from_mode(mode));
@@ -141,6 +146,20 @@ impl OutputFile {
         self.draft.rewind()?;
         io::copy(&mut self.draft, &mut target).map(drop)
     }
+}
+
+/// Gives `new` the access control list of `old`, or none if that has none.
+fn copy_access_list(old: &Path, new: &File) -> rustix::io::Result<()> {
+    const NAME: &str = "system.posix_acl_access";
+    const MOST_BYTES: usize = 1 << 16;
+    let mut list = vec![0; MOST_BYTES];
+    let copied = match getxattr(old, NAME, &mut list[..]) {
+        Ok(bytes) => return fsetxattr(new, NAME, &list[..bytes], XattrFlags::empty()),
+        // The folder may have given it one.
+        Err(Errno::NODATA) => fremovexattr(new, NAME),
+        Err(error) => Err(error),
+    };
+    if matches!(copied, Err(Errno::NODATA | Errno::NOTSUP)) { Ok(()) } else { copied }
 }
 
 /// Follows links as opening `path` would, but stops at one in `/proc` that stands for an open file.
@@ -191,5 +210,29 @@ impl Write for OutputFile {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_output_keeps_the_access_list_of_the_file_that_it_replaces() {
+        const NAME: &str = "system.posix_acl_access";
+        let old = NamedTempFile::new().unwrap();
+        // As `setfacl -m u:UID:rw` leaves a private file: a version, then each entry's tag, rights and id.
+        let user = rustix::process::getuid().as_raw();
+        let entries = [(1, 6, !0), (2, 6, user), (4, 0, !0), (16, 6, !0), (32, 0, !0)];
+        let words = entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]);
+        let list = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+        match fsetxattr(old.as_file(), NAME, &list, XattrFlags::empty()) {
+            Err(Errno::NOTSUP) => return,
+            set => set.unwrap(),
+        }
+        OutputFile::create(old.path()).unwrap().keep().unwrap();
+        let mut kept = [0; 64];
+        let bytes = getxattr(old.path(), NAME, &mut kept[..]).unwrap();
+        assert_eq!(kept[..bytes], list);
     }
 }

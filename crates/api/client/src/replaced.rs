@@ -9,13 +9,13 @@ use std::{
 
 use gridspan_model::{
     Site,
-    job::{Divisible, Origin, Output, SiteFile, Split, Work},
+    job::{Divisible, Kernel, Origin, Output, SiteFile, Split, Work},
 };
 use gridspan_protocol::client_api::Inspection;
 use gridspan_storage::input::{self, FileSource};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
-use crate::{Client, Error, JobStatus, OutputFile, output_kind};
+use crate::{Client, Error, JobStatus, OutputFile, environment::parts, output_kind};
 
 /// The files that exist already, and that writing a job's results to some path would replace.
 #[derive(Clone, Default)]
@@ -54,7 +54,22 @@ impl Replaced {
         if self.0.is_empty() {
             return Ok(());
         }
-        WalkDir::new(path).into_iter().flatten().try_for_each(|it| self.spare_file(it.path()))
+        // Packing follows links, except in a root file system.
+        let entries = WalkDir::new(path).follow_links(!gridspan_software::is_root(path));
+        // An empty file in a folder may be the one that the shell has just made for the output.
+        let counts = |it: &DirEntry| it.depth() == 0 || it.metadata().is_ok_and(|it| it.len() > 0);
+        entries.into_iter().flatten().filter(counts).try_for_each(|it| self.spare_file(it.path()))
+    }
+
+    /// Refuses if an argument or a variable has the absolute path of one of them.
+    pub(crate) fn spare_named(&self, kernel: &Kernel) -> Result<(), Error> {
+        let words = kernel.arguments.iter().chain(kernel.environment.iter().map(|(_, it)| it));
+        // To the kernel, such a path means something else.
+        let is_own = |path: &Path| {
+            path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm")
+        };
+        let mut paths = words.flat_map(|it| parts(it)).filter(|it| it.is_absolute() && !is_own(it));
+        paths.try_for_each(|path| self.spare_file(path))
     }
 
     fn spare_file(&self, path: &Path) -> Result<(), Error> {
@@ -100,6 +115,7 @@ impl Client {
                         replaced.spare_exported(file)?;
                     }
                 }
+                older.spare_named(&work.kernel)?;
                 self.spare_inputs(&status.spec.name, work, &replaced, &older).await
             }
             Work::Mpi(work) => {

@@ -83,6 +83,26 @@ impl Member<'_> {
         Ok(tokio::try_join!(own_part, coordinate(&mut links, output))?.1)
     }
 
+    /// Runs every rank on this machine, each as if on a node of its own, since their sandboxes
+    /// share no memory.
+    pub async fn run_alone(self, input: &File, output: &File) -> Result<String, Error> {
+        let (nothing, mut links, mut others) = (&File::open("/dev/null")?, Vec::new(), Vec::new());
+        for rank in 1..self.size {
+            let ((mut ours, theirs), output) = (tokio::io::duplex(1 << 16), tempfile::tempfile()?);
+            links.push(Box::new(theirs) as Box<dyn Link>);
+            others.push(async move {
+                let ran = self.run(rank, nothing, &output, &mut ours).await;
+                let stderr = ran.map_err(Fault::Failed)?;
+                report(&mut ours, stderr, Some(output)).await.map_err(|_| Fault::Lost)
+            });
+        }
+        match tokio::try_join!(self.lead(input, output, links), try_join_all(others)) {
+            Ok((stderr, _)) => Ok(stderr),
+            Err(Fault::Failed(error)) => Err(error),
+            Err(Fault::Lost) => Err(io::Error::other("a rank's output is lost").into()),
+        }
+    }
+
     /// Runs one rank. Unless it is rank 0, its success must then be [`report`]ed.
     pub async fn run(
         self,
@@ -91,44 +111,21 @@ impl Member<'_> {
         output: &File,
         link: &mut impl Link,
     ) -> Result<String, Error> {
-        self.run_ranks(&[(rank, input, output)], Some(link)).await
-    }
-
-    /// Runs every rank on this machine, with the same output as [`lead`](Self::lead).
-    pub async fn run_alone(self, input: &File, mut output: &File) -> Result<String, Error> {
-        let nothing = File::open("/dev/null")?;
-        let others = (1..self.size).map(|_| tempfile::tempfile()).collect::<Result<Vec<_>, _>>()?;
-        let mut ranks = vec![(0, input, output)];
-        ranks.extend((1..).zip(&others).map(|(rank, output)| (rank, &nothing, output)));
-        let stderr = self.run_ranks(&ranks, None).await?;
-        output.seek(SeekFrom::End(0))?;
-        for mut other in others {
-            other.rewind()?;
-            io::copy(&mut other, &mut output)?;
-        }
-        Ok(stderr)
-    }
-
-    async fn run_ranks(
-        self,
-        ranks: &[(Rank, &File, &File)],
-        link: Option<&mut dyn Link>,
-    ) -> Result<String, Error> {
-        let kernels = try_join_all(ranks.iter().map(|_| self.runner.prepare(self.task))).await?;
+        let mut kernel = self.runner.prepare(self.task).await?;
         let layout = NodeLayout {
             name: format!("gridspan-chunk-{:x}", self.attempt),
             world_size: self.size,
-            ranks: ranks.iter().map(|&(rank, ..)| rank).collect(),
+            ranks: vec![rank],
             programs: Default::default(),
             address: self.address,
             ports: self.ports,
             interconnect: self.interconnect.clone(),
             may_trace: false,
             spans_sites: false,
-            scratch: kernels[0].sandbox.home(),
+            scratch: kernel.sandbox.home(),
         };
         // Most programs do without the library, such as one that is statically linked to its MPI.
-        let (linkage, warning) = match self.linkage(&kernels[0]).await {
+        let (linkage, warning) = match self.linkage(&kernel).await {
             Ok(linkage) => (linkage, String::new()),
             Err(error) => {
                 let why = format!("a rank runs without Gridspan's MPI library: {error:#}");
@@ -139,34 +136,30 @@ impl Member<'_> {
         let (linkage, warning) = ([(0, linkage)].into(), &warning);
         let (mut launcher, mut requests) =
             Launcher::new(layout, linkage).await.map_err(start_error)?;
-        let firewalls = Vec::from_iter(kernels.iter().map(|it| it.sandbox.firewall().clone()));
-        let mut runs = Vec::new();
-        for (mut kernel, &(rank, input, output)) in kernels.into_iter().zip(ranks) {
-            kernel.command.env("GRIDSPAN_RANK", rank.to_string());
-            kernel.command.env("GRIDSPAN_RANKS", self.size.to_string());
-            let pmi =
-                launcher.admit(rank, &kernel.sandbox, &mut kernel.command).map_err(start_error)?;
-            runs.push(self.runner.run_prepared(kernel, input, output, pmi).map_err(move |error| {
-                match error {
-                    Error::Kernel(fault) => Error::Kernel(
-                        format!("at rank {rank}, {fault}\n{warning}").trim_end().into(),
-                    ),
-                    other => other,
+        let firewall = kernel.sandbox.firewall().clone();
+        kernel.command.env("GRIDSPAN_RANK", rank.to_string());
+        kernel.command.env("GRIDSPAN_RANKS", self.size.to_string());
+        let pmi =
+            launcher.admit(rank, &kernel.sandbox, &mut kernel.command).map_err(start_error)?;
+        let run =
+            self.runner.run_prepared(kernel, input, output, pmi).map_err(|error| match error {
+                Error::Kernel(fault) => {
+                    Error::Kernel(format!("at rank {rank}, {fault}\n{warning}").trim_end().into())
                 }
-            }));
-        }
+                other => other,
+            });
         let mut inside = BTreeSet::new();
-        let stderrs = tokio::select! {
+        let stderr = tokio::select! {
             // A rank's last request comes before its exit.
             biased;
-            fault = serve(&mut requests, &mut inside, link, self.address, &firewalls) => return Err(Error::Kernel(fault)),
-            outcome = try_join_all(runs) => outcome?,
+            fault = serve(&mut requests, &mut inside, link, self.address, &firewall) => return Err(Error::Kernel(fault)),
+            outcome = run => outcome?,
         };
         match inside.first() {
             Some(rank) => {
                 Err(Error::Kernel(format!("rank {rank} exited without calling MPI_Finalize")))
             }
-            None => Ok(stderrs.concat() + warning),
+            None => Ok(stderr + warning),
         }
     }
 
@@ -199,30 +192,22 @@ fn start_error(error: anyhow::Error) -> Error {
 async fn serve(
     requests: &mut UnboundedReceiver<Request>,
     inside: &mut BTreeSet<Rank>,
-    mut link: Option<&mut dyn Link>,
+    link: &mut impl Link,
     host: Ipv4Addr,
-    firewalls: &[Firewall],
+    firewall: &Firewall,
 ) -> String {
-    let new_listeners = || {
-        let ports = firewalls.iter().flat_map(|firewall| firewall.publish_ports(host));
-        Vec::from_iter(ports.map(|port| SocketAddrV4::new(host, port)))
-    };
-    let allow = |listeners: Vec<SocketAddrV4>| {
-        firewalls.iter().for_each(|firewall| listeners.iter().for_each(|&it| firewall.allow(it)));
-    };
+    let allow = |all: Vec<SocketAddrV4>| all.into_iter().for_each(|it| firewall.allow(it));
     while let Some(request) = requests.recv().await {
-        match (request, link.as_mut()) {
-            (Request::Joined(rank), _) => _ = inside.insert(rank),
-            (Request::Finalized(rank), _) => _ = inside.remove(&rank),
-            (Request::Abort { rank, code }, _) => {
+        match request {
+            Request::Joined(rank) => _ = inside.insert(rank),
+            Request::Finalized(rank) => _ = inside.remove(&rank),
+            Request::Abort { rank, code } => {
                 return format!("rank {rank} called MPI_Abort with code {code}");
             }
-            (Request::Fence { data, answer }, None) => {
-                allow(new_listeners());
-                _ = answer.send(data);
-            }
-            (Request::Fence { data, answer }, Some(link)) => {
-                let sent = wire::write(link, &Report::Fence(data, new_listeners())).await;
+            Request::Fence { data, answer } => {
+                let ports = firewall.publish_ports(host).into_iter();
+                let listeners = ports.map(|port| SocketAddrV4::new(host, port)).collect();
+                let sent = wire::write(link, &Report::Fence(data, listeners)).await;
                 match async { sent }.and_then(|()| wire::read(link)).await {
                     Ok((all_data, listeners)) => {
                         allow(listeners);

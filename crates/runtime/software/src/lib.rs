@@ -22,7 +22,7 @@ mod watch;
 
 pub use contents::Contents;
 pub use installed::Installed;
-pub use pack::{Packed, pack, pack_folder};
+pub use pack::{Packed, is_root, pack, pack_folder};
 pub use platform::of_this_machine;
 pub use refusal::is_refusal;
 pub use seal::Seal;

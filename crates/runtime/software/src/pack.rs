@@ -123,13 +123,17 @@ impl Packed {
     }
 }
 
+/// Whether a folder is a root file system, whose links lead to places within it.
+pub fn is_root(folder: &Path) -> bool {
+    let has = |name: &str| folder.join(name).symlink_metadata().is_ok();
+    SIGNS_OF_A_ROOT.into_iter().any(has) && !has("conda-meta") && !has("pyvenv.cfg")
+}
+
 /// The archive of a folder that `lasts` is kept for the next job.
 fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
     let (root, mut tree) = (folder.canonicalize()?, Tree::new());
     let listed = (root.as_path(), root.metadata()?);
-    let has = |name: &str| root.join(name).symlink_metadata().is_ok();
-    let is_root = SIGNS_OF_A_ROOT.into_iter().any(has) && !has("conda-meta") && !has("pyvenv.cfg");
-    let (kind, interpreter) = if is_root {
+    let (kind, interpreter) = if is_root(&root) {
         let is_mounted =
             |name: &Path| MOUNT_POINTS.iter().any(|it| name.parent() == Some(Path::new(it)));
         tree::add(&mut tree, &root, Path::new(""), Links::Keep, &is_mounted)?;

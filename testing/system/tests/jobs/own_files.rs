@@ -1,6 +1,8 @@
 //! No output, and no local kernel, harms a file of the user's.
 
-use crate::{EIGHT, Workstation};
+use std::process::Command;
+
+use crate::{BINARY, EIGHT, Workstation};
 
 const ONE: &str = "--tasks 1 --reduce concat";
 
@@ -9,13 +11,14 @@ fn fetch_and_report_spare_every_file_of_their_job_under_any_name() {
     let workstation = Workstation::new();
     let sent = workstation.outside("sent").display().to_string();
     workstation.run(&format!(
-        "mkdir tables; for name in line0 line1 other0 model far tables/gain {sent}; do echo $name >$name; done
-         printf '#!/bin/sh\\ncat' >kernel; chmod +x kernel; touch -d @1 line? other0 tables/gain
+        "mkdir tables; for name in line0 line1 other0 model far named tables/gain {sent}; do echo $name >$name; done
+         printf '#!/bin/sh\\ncat' >kernel; chmod +x kernel; touch -d @1 line? other0 named tables/gain
          gridspan run --id done -i 'line*' -i 'north:other*' --split file --chunks 0 --reduce concat \
-             -b m=model -b f=north:far -b t=tables -b s={sent} -- ./kernel &&
+             -b m=model -b f=north:far -b t=tables -b s={sent} -- ./kernel v=$PWD/named &&
          ln -s line0 link && ln far twin"
     ));
-    let names = ["model", "kernel", "line1", "other0", "tables/gain", "link", "twin", &sent];
+    let names =
+        ["model", "kernel", "line1", "other0", "tables/gain", "link", "twin", "named", &sent];
     for (name, command) in names.iter().flat_map(|name| [(name, "fetch"), (name, "report")]) {
         workstation.fails(&format!("gridspan {command} done -o {name}"), 2, &["would replace it"]);
     }
@@ -108,8 +111,83 @@ fn local_kernels_that_run_at_once_have_temporary_folders_of_their_own() {
          until [ -s {met}0 -a -s {met}1 ]; do sleep .05; done; cat {files}"
     );
     let job = "-i eight --split bytes:4 --reduce concat";
-    workstation.run(&format!("gridspan run --local -j 2 {job} -o out -- sh -c '{kernel}'"));
-    assert_eq!(workstation.read("out"), b"abcdabcdefghefgh");
+    for nodes in [1, 2] {
+        workstation.run(&format!(
+            "rm -f {met}?; gridspan run --local -j 2 --nodes {nodes} {job} -o out \
+                 -- sh -c '[ ${{GRIDSPAN_RANK:-0}} = 0 ] || exit 0; {kernel}'"
+        ));
+        assert_eq!(workstation.read("out"), b"abcdabcdefghefgh");
+    }
+}
+
+/// Runs a script as a user without a cluster, in `/tmp/project`. It has a `/tmp` and a `/mnt` of its
+/// own, since its kernels may delete all that they find there.
+#[track_caller]
+fn alone(script: &str) -> String {
+    let script = format!(
+        "set -e; exec 3<{BINARY}; mount -t tmpfs tmpfs /tmp; mount -t tmpfs tmpfs /mnt
+         cat <&3 >/mnt/gridspan; chmod +x /mnt/gridspan; unset TMPDIR; mkdir /tmp/project; cd /tmp/project
+         run() {{ timeout 120 /mnt/gridspan run --local --reduce concat \"$@\"; }}
+         {script}"
+    );
+    let output = Command::new("unshare").args(["-rm", "sh", "-c", &script]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn a_local_kernel_may_empty_its_temporary_folders() {
+    let printed = alone(
+        "echo survey >in; echo notes >notes
+         run --tasks 2 -o out -- sh -ec 'echo 1 >$TMPDIR/part; cat $TMPDIR/part; rm -rf $TMPDIR/*'
+         run -i in --split bytes:2 -o copy -- sh -c 'cat; rm -rf /tmp/*; true'
+         cat out copy in notes",
+    );
+    assert_eq!(printed, "1\n1\nsurvey\nsurvey\nnotes\n");
+}
+
+#[test]
+fn a_local_kernel_cannot_change_an_input_or_a_broadcast_folder_by_its_path() {
+    let printed = alone(
+        "for folder in /mnt /tmp/project; do
+             cd $folder; mkdir tables; echo a >in; echo b >tables/times
+             run -i in --split file -b t=tables -o out \
+                 -- sh -c \"echo c | tee $PWD/in $PWD/tables/times $PWD/log; true\"
+             cat in tables/times log
+         done",
+    );
+    assert_eq!(printed, "a\nb\nc\n".repeat(2));
+}
+
+#[test]
+fn a_local_kernel_finds_its_interpreter_its_neighbours_and_named_files_in_tmp() {
+    let printed = alone(
+        "mkdir -p /tmp/venv/bin /tmp/code /tmp/a/b; cp /bin/sh /tmp/venv/bin
+         echo 1 >/tmp/code/near; echo 2 >/tmp/vel; echo 3 >/tmp/a/m
+         printf '#!/tmp/venv/bin/sh\\ncat ${0%%/*}/near ${1#*=} $2' >/tmp/code/k; chmod +x /tmp/code/k
+         run --tasks 1 -b m=/tmp/a/b/../m -o /dev/stdout -- /tmp/code/k v=/tmp/vel {m}",
+    );
+    assert_eq!(printed, "1\n2\n3\n");
+}
+
+#[test]
+fn a_local_job_on_several_nodes_makes_no_copy_of_its_model() {
+    alone(
+        "mkdir /mnt/small; mount -t tmpfs -o size=64m tmpfs /mnt/small; truncate -s 128M model
+         export TMPDIR=/mnt/small; run --nodes 2 --tasks 1 -b m=model -o out -- test -s {m}",
+    );
+}
+
+#[test]
+fn run_spares_files_behind_links_and_in_arguments_but_not_the_one_that_the_shell_has_made() {
+    let printed = alone(
+        "mkdir model v3; ln -s ../v3 model/current; echo fast >v3/vp
+         for rest in '-b m=model -- echo' \"-- echo if=$PWD/v3/vp\" \"-x V=$PWD/v3/vp -- echo\"; do
+             run --tasks 1 -o model/current/vp $rest || echo $?
+         done
+         run --tasks 1 --software . -o /dev/stdout -- echo image >image; cat v3/vp image",
+    );
+    assert_eq!(printed, "2\n2\n2\nfast\nimage\n");
 }
 
 #[test]

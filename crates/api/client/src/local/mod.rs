@@ -73,7 +73,7 @@ pub struct LocalJob {
     /// The files whose stamps may miss a write, and what they held before anything was read of them.
     unwatched: Vec<(SiteFile, Digest)>,
     contents: Contents,
-    protection: Protection,
+    policy: Policy,
     /// For each crop: the array's file, and each chunk's box of it.
     crops: Vec<(SiteFile, Boxes)>,
     table: PageTable,
@@ -124,6 +124,7 @@ impl LocalJob {
         }
         let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
         job.spare_own_files(file_source.site)?;
+        let mut originals = Vec::from_iter(job.own_files().into_iter().map(|(_, path)| path));
         let (job, _archives, _) = &job.clone().packed()?;
         let (mut listing, mut unwatched) = (ListingWriter::default(), Vec::new());
         let mut pin = |file: &SiteFile| {
@@ -134,6 +135,7 @@ impl LocalJob {
         for location in &job.inputs {
             for file in find(&file_source, &location.path)? {
                 pin(&file)?;
+                originals.push(file.path.clone());
                 let (input, of_file) =
                     file_source.divide(file, &job.split).map_err(Error::Invalid)?;
                 listing.push(&input);
@@ -167,6 +169,10 @@ impl LocalJob {
         let protection = Protection::best(&work, scratch.path());
         // A program may find its libraries by its own path.
         let is_kernel = |name: &String| work.kernel.program == Program::Sent(name.clone());
+        let (Program::Installed(program) | Program::Sent(program)) = &work.kernel.program;
+        let sent = files.iter().find(|(name, _)| is_kernel(name));
+        let program = sent.map_or(Path::new(program), |(_, file)| &file.path);
+        let policy = protection.policy(&work.kernel, program, &originals, scratch.path());
         let paths = whole.map(|(name, file)| match job.is_archive(name) || is_kernel(name) {
             true => Ok((name.clone(), file.path.clone())),
             false => Ok((name.clone(), protection.hand_out(name, &file.path, scratch.path())?)),
@@ -200,7 +206,7 @@ impl LocalJob {
             files,
             unwatched,
             contents,
-            protection,
+            policy,
             crops,
             scratch,
         }))
@@ -312,7 +318,7 @@ impl LocalJob {
             policy: Policy {
                 limits,
                 has_ranks: self.work.needs.nodes.get() > 1,
-                ..self.protection.policy(&self.work.kernel, self.scratch.path())
+                ..self.policy.clone()
             },
             slots,
             demand,

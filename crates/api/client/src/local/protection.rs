@@ -1,18 +1,24 @@
 //! Gives a local job's kernels what a node would: files that they cannot change, and their own `/tmp`.
 
 use std::{
+    collections::BTreeSet,
     env,
     fs::{self, Permissions},
     io,
     os::unix::fs::{PermissionsExt, symlink},
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use gridspan_executor::sandbox::{Isolation, Policy, TEMPORARY_FOLDERS, can_shield};
 use gridspan_model::{
-    job::{Divisible, Kernel, Program},
+    job::{Divisible, Kernel},
     software::Software,
 };
+
+use crate::environment::SearchPath;
+
+/// Each file that is protected takes a mount in each sandbox. Beyond this, their folders are.
+const MOST_MOUNTS: usize = 256;
 
 /// How the user's files are kept from a local job's kernels.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,16 +35,17 @@ impl Protection {
     pub(super) fn best(work: &Divisible, scratch: &Path) -> Self {
         match work.kernel.software {
             Some(Software::Root) => Self::Sandbox,
-            // The ranks of one machine share memory, which they cannot from namespaces of their own.
-            _ if work.needs.nodes.get() == 1 && can_shield(scratch) => Self::Shield,
+            _ if can_shield(scratch) => Self::Shield,
             _ => Self::Copies,
         }
     }
 
     /// Where kernels are to find the job's file of this name.
     pub(super) fn hand_out(self, name: &str, path: &Path, scratch: &Path) -> io::Result<PathBuf> {
-        // A mount protects what a link leads to, and not the link.
-        if self == Self::Sandbox || self == Self::Shield && !path.is_symlink() {
+        // A mount protects what a link leads to, and not the link. A folder that `..` leaves may be hidden.
+        let is_direct =
+            !path.is_symlink() && !path.components().any(|it| it == Component::ParentDir);
+        if self == Self::Sandbox || self == Self::Shield && is_direct {
             return Ok(path.to_owned());
         }
         let folder = scratch.join("copies").join(name);
@@ -53,18 +60,61 @@ impl Protection {
         Ok(copy)
     }
 
-    pub(super) fn policy(self, kernel: &Kernel, scratch: &Path) -> Policy {
+    /// `originals` are the job's files and folders, where the user keeps them.
+    pub(super) fn policy(
+        self,
+        kernel: &Kernel,
+        program: &Path,
+        originals: &[PathBuf],
+        scratch: &Path,
+    ) -> Policy {
         let plain = Policy { scratch: scratch.into(), ..Policy::default() };
         match self {
             Self::Sandbox => Policy { isolation: Isolation::Namespaces, ..plain },
             Self::Shield => {
-                let mut writable = temporary_installations(kernel);
-                writable.extend(temporary_project().into_iter().chain([scratch.into()]));
-                Policy { is_shielded: true, writable, ..plain }
+                let project = temporary_project();
+                let is_in_project = |path: &Path| project.iter().any(|it| path.starts_with(it));
+                // Any other file in a temporary folder is out of sight, or shown read-only.
+                let real = originals.iter().flat_map(fs::canonicalize);
+                let protected =
+                    mounts_over(real.filter(|it| !is_temporary(it) || is_in_project(it)).collect());
+                let mut writable = named_places(kernel, program);
+                writable.retain(|path| {
+                    is_in_project(path) && !protected.iter().any(|it| path.starts_with(it))
+                });
+                let mut readable = temporary_needs(kernel, program);
+                readable.retain(|path| !is_in_project(path));
+                readable.extend(protected);
+                readable.extend(project.filter(|it| !writable.contains(it)));
+                readable.push(scratch.into());
+                Policy { is_shielded: true, readable, writable, ..plain }
             }
             Self::Copies => plain,
         }
     }
+}
+
+/// Where a command may mean to write: what its words, its variables and its scripts name, or the
+/// folder of that if it is not there yet.
+fn named_places(kernel: &Kernel, program: &Path) -> Vec<PathBuf> {
+    let variables = kernel.environment.iter().filter(|(name, _)| !name.ends_with("PATH"));
+    let words = kernel.arguments.iter().chain(variables.map(|(_, it)| it)).map(String::as_str);
+    let words = SearchPath::of_job(&kernel.environment).mentions(program, words).words;
+    let place = |word: &PathBuf| word.ancestors().take(2).find_map(|it| it.canonicalize().ok());
+    words.iter().filter(|it| it.is_absolute()).filter_map(place).collect()
+}
+
+/// Few enough paths that enclose all of these.
+fn mounts_over(mut paths: BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+    while paths.len() > MOST_MOUNTS {
+        let deepest = paths.iter().map(|it| it.components().count()).max().unwrap_or(1);
+        paths = paths.iter().map(|it| it.components().take(deepest - 1).collect()).collect();
+    }
+    paths
+}
+
+fn is_temporary(path: &Path) -> bool {
+    TEMPORARY_FOLDERS.into_iter().any(|it| path.starts_with(it) && path != Path::new(it))
 }
 
 /// For a user who works in `/tmp/project` or below it: that folder, which holds no kernel's scratch files.
@@ -74,30 +124,31 @@ fn temporary_project() -> Option<PathBuf> {
     here.ancestors().find(|it| it.parent().is_some_and(is_temporary)).map(Path::to_owned)
 }
 
-/// The programs that the kernel may need and that its own `/tmp` would hide, such as a virtual
-/// environment there.
-fn temporary_installations(kernel: &Kernel) -> Vec<PathBuf> {
-    let installed = match &kernel.program {
-        Program::Installed(name) => Some(name),
-        Program::Sent(_) => None,
+/// What the kernel may need and its own `/tmp` would hide: programs with their installations, such
+/// as a virtual environment, and the files that its arguments and variables name. A path within a
+/// line of shell may be a scratch file, which an old one of the same name must not stand in for.
+fn temporary_needs(kernel: &Kernel, program: &Path) -> Vec<PathBuf> {
+    let values = kernel.arguments.iter().chain(kernel.environment.iter().map(|(_, it)| it));
+    let words = values.flat_map(|it| it.split_once('=').map(|it| it.1).into_iter().chain([&**it]));
+    let words = words.map(Path::new).chain([program]);
+    let files = Vec::from_iter(words.filter(|it| it.is_absolute() && it.is_file()));
+    let search_path = SearchPath::of_job(&kernel.environment);
+    let with_interpreters = |file: &&Path| search_path.mentions(file, std::iter::empty()).certain;
+    // A script may import its neighbours.
+    let with_folder = |file: PathBuf| {
+        let is_program = file.extension().is_some_and(|end| end == "py")
+            || file.metadata().is_ok_and(|it| it.permissions().mode() & 0o111 != 0);
+        file.parent().filter(|_| is_program).map(Path::to_owned).into_iter().chain([file])
     };
-    let is_program = |path: &PathBuf| {
-        path.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o111 != 0)
-    };
-    let words = installed.into_iter().chain(&kernel.arguments);
-    let programs = words.map(PathBuf::from).filter(is_program);
     let given = kernel.environment.iter().filter(|(name, _)| name.ends_with("PATH"));
     let lists = Vec::from_iter(given.map(|(_, list)| list.into()).chain(env::var_os("PATH")));
-    let is_temporary = |path: &Path| {
-        let is_within = |folder| path.starts_with(folder) && path != Path::new(folder);
-        TEMPORARY_FOLDERS.into_iter().any(is_within)
-    };
     let with_prefix = |path: PathBuf| {
         let bin = path.ancestors().take(2).find(|it| it.ends_with("bin"));
         let prefix = bin.and_then(Path::parent).filter(|it| is_temporary(it));
         prefix.map_or_else(|| path.clone(), Path::to_owned)
     };
-    let paths = programs.chain(lists.iter().flat_map(env::split_paths));
+    let files = files.iter().flat_map(with_interpreters).filter(|it| it.is_absolute());
+    let paths = files.flat_map(with_folder).chain(lists.iter().flat_map(env::split_paths));
     let with_targets = paths.flat_map(|path| path.canonicalize().into_iter().chain([path]));
     with_targets.filter(|path| is_temporary(path)).map(with_prefix).collect()
 }

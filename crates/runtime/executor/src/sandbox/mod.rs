@@ -171,6 +171,9 @@ impl Folder {
         let made = tempfile::Builder::new().prefix("sandbox-").tempdir_in(&policy.scratch)?;
         let folder = Self(made.path().canonicalize()?);
         [folder.home(), folder.temporary()].iter().try_for_each(fs::create_dir)?;
+        if policy.is_shielded {
+            fs::create_dir(folder.cover())?;
+        }
         for target in &policy.temporary_links {
             std::os::unix::fs::symlink(
                 target,
@@ -190,13 +193,19 @@ impl Folder {
         self.0.join("tmp")
     }
 
+    /// Appears as `/tmp` in a shielded sandbox, whose mount points must not be in its `$TMPDIR`.
+    fn cover(&self) -> PathBuf {
+        self.0.join("cover")
+    }
+
     fn temporary_inside(&self, isolation: Isolation) -> PathBuf {
         if isolation == Isolation::Namespaces { "/tmp".into() } else { self.temporary() }
     }
 
-    /// What lies directly in the home and the temporary folder.
+    /// What lies directly in the home and the temporary folders.
     fn entries(&self) -> io::Result<BTreeSet<PathBuf>> {
         let entries = self.home().read_dir()?.chain(self.temporary().read_dir()?);
+        let entries = entries.chain(self.cover().read_dir().into_iter().flatten());
         entries.map(|entry| Ok(entry?.path())).collect()
     }
 

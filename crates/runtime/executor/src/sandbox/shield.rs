@@ -2,6 +2,7 @@
 //! find all that the user has installed. See [`Policy::is_shielded`].
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     os::{fd::OwnedFd, unix::fs::symlink},
@@ -15,16 +16,10 @@ use rustix::{
 };
 
 use super::{
-    Policy, Sandbox, TEMPORARY_FOLDERS, View, account,
+    Folder, Policy, Sandbox, TEMPORARY_FOLDERS, View, account,
     mounts::{path_of, set_read_only},
     view::Access,
 };
-
-/// Something in the host's temporary folders that programs must still find there.
-enum Shown {
-    Link(PathBuf),
-    Mount(OwnedFd),
-}
 
 /// Whether this host can shield a sandbox, found by trying it in `scratch`.
 pub fn can_shield(scratch: &Path) -> bool {
@@ -33,7 +28,12 @@ pub fn can_shield(scratch: &Path) -> bool {
 }
 
 /// For the subreaper, while it has one thread.
-pub(super) fn arrange(policy: &Policy, view: &View, identity: account::Identity) -> Result<()> {
+pub(super) fn arrange(
+    policy: &Policy,
+    folder: &Folder,
+    view: &View,
+    identity: account::Identity,
+) -> Result<()> {
     // Root needs no user namespace, in which it would lose its rights to others' files.
     if unshare(libc::CLONE_NEWNS).is_err() {
         unshare(libc::CLONE_NEWUSER | libc::CLONE_NEWNS)?;
@@ -41,57 +41,53 @@ pub(super) fn arrange(policy: &Policy, view: &View, identity: account::Identity)
     }
     // What the automounter brings in later still appears.
     mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    for path in policy.readable.iter().flat_map(fs::canonicalize) {
-        let protected =
-            mount::mount_bind_recursive(&path, &path).and_then(|()| set_read_only(&path, true));
-        protected.with_context(|| format!("cannot protect {path:?}"))?;
-    }
     let [on_disk @ .., in_memory] = TEMPORARY_FOLDERS.map(|it| fs::canonicalize(it).ok());
     let covered = Vec::from_iter(on_disk.iter().chain([&in_memory]).flatten());
-    let shown = find_shown(view, &covered)?;
-    let own = locate(view.temporary())?;
+    // All is found before anything is covered. The longer path decides, and else the read-only one.
+    let own = [folder.home(), folder.temporary()];
+    let writable = policy.writable.iter().chain(&own).map(|path| (path, false));
+    let named = writable.chain(policy.readable.iter().map(|path| (path, true)));
+    let named =
+        named.filter_map(|(path, is_read_only)| Some((path.canonicalize().ok()?, is_read_only)));
+    let mounts = BTreeSet::from_iter(
+        named.filter(|(it, _)| it.parent().is_some() && !covered.contains(&it)),
+    );
+    let sources = mounts.iter().map(|(path, _)| locate(path)).collect::<Result<Vec<_>, _>>()?;
+    let is_covered = |path: &PathBuf| covered.iter().any(|it| path.starts_with(it) && path != *it);
+    let links =
+        view.rules.iter().filter(|(path, access)| *access == Access::Link && is_covered(path));
+    let links =
+        BTreeMap::from_iter(links.filter_map(|(path, _)| Some((path, path.read_link().ok()?))));
+    let cover = locate(&folder.cover())?;
     for folder in on_disk.iter().flatten() {
-        mount::mount_bind(path_of(&own), folder)?;
+        mount::mount_bind(path_of(&cover), folder)?;
     }
     if let Some(folder) = &in_memory {
         mount::mount("tmpfs", folder, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"")?;
     }
-    for (path, shown) in shown {
-        show(path, shown).with_context(|| format!("cannot mount {path:?}"))?;
+    for (path, target) in links {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        // Two temporary folders share one cover.
+        if !path.is_symlink() {
+            symlink(target, path)?;
+        }
+    }
+    for ((path, is_read_only), source) in mounts.iter().zip(&sources) {
+        show(source, path, *is_read_only).with_context(|| format!("cannot mount {path:?}"))?;
     }
     Ok(())
 }
 
-/// What the policy names within the folders that are about to be `covered`.
-fn find_shown<'a>(view: &'a View, covered: &[&PathBuf]) -> Result<Vec<(&'a Path, Shown)>> {
-    let mut found: Vec<(&Path, Shown)> = Vec::new();
-    for (path, access) in &view.rules {
-        let is_covered = covered.iter().any(|folder| path.starts_with(folder));
-        let is_found = found.iter().any(|(outer, _)| path.starts_with(outer));
-        if is_covered && !covered.contains(&path) && !is_found {
-            let shown = match access {
-                Access::Link => Shown::Link(path.read_link()?),
-                _ => Shown::Mount(locate(path)?),
-            };
-            found.push((path, shown));
-        }
+fn show(source: &OwnedFd, path: &Path, is_read_only: bool) -> io::Result<()> {
+    let source = path_of(source);
+    if Path::new(&source).is_dir() {
+        fs::create_dir_all(path)?;
+    } else if !path.exists() {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        File::create_new(path)?;
     }
-    Ok(found)
-}
-
-fn show(path: &Path, shown: Shown) -> io::Result<()> {
-    fs::create_dir_all(path.parent().unwrap_or(path))?;
-    match shown {
-        Shown::Link(target) => symlink(target, path),
-        Shown::Mount(source) => {
-            let source = path_of(&source);
-            match Path::new(&source).is_dir() {
-                true => fs::create_dir_all(path)?,
-                false => drop(File::create_new(path)?),
-            }
-            Ok(mount::mount_bind_recursive(source, path)?)
-        }
-    }
+    mount::mount_bind_recursive(source, path)?;
+    if is_read_only { Ok(set_read_only(path, true)?) } else { Ok(()) }
 }
 
 fn locate(path: &Path) -> rustix::io::Result<OwnedFd> {

@@ -181,7 +181,7 @@ impl Subreaper {
             }
             Isolation::Landlock => launcher.ruleset = Some(landlock::ruleset(policy, view)?),
             Isolation::None if policy.is_shielded => {
-                super::shield::arrange(policy, view, identity)?
+                super::shield::arrange(policy, folder, view, identity)?
             }
             Isolation::None => {}
         }
