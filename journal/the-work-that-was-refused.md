@@ -25,12 +25,12 @@ Those of its own features (quotas that were passed together, ranks under a cap o
 | A hung mount holds up a site's submissions. | `one-hosts-hung-mount-blocks-a-sites-submissions` |
 | A leader with a hung disk stays if its device is busy. | `hung-folder-on-a-busy-device-keeps-the-leader` |
 | UDP that is dropped or throttled stops a site. | `udp-dropped-after-the-handshake-stops-a-site`, `throttled-udp-stops-a-site` |
-| With every node on one address, the first message between ranks at different sites fails the job. | the audit's parts `operators` and `leftovers` |
+| With every node on one address, the first message between ranks at different sites fails the job. | `ranks-cannot-reach-each-other-on-one-loopback-address` |
 | `mpirun`, killed as it tidies up, leaves its own files in the user's folder. | the audit's part `folder-changes` |
 | A file of settings in the user's home, such as `~/.petscrc`, is not seen by the ranks, and nothing says so. | none yet |
 | In `links_full_at_4_mbit…` a replica loses its leader for a moment, in about one run of 20. | that test |
 | A straggler's chunk crosses again for a second attempt that never starts. It costs no answer. | [the cache's test](bugs/the-cache-test-counted-17-for-16.md) |
-| `software::an_image_file…` failed once under load, and `caches::idle_links…` is marginal. Neither cause is known. | those tests |
+| `software::an_image_file…` failed once under load, and `caches::idle_links…` is marginal. | [their page](bugs/two-more-tests-that-fail-now-and-then.md) |
 | Seed 900000186 overran the 10 s for tidying, and a replica's slow cable was not named in 30 s. `resume` of a million files was once refused. | none; they were seen only on that tree |
 
 Its closing note also speaks of a product bug that `make test` found and that was then fixed. It does not say which, and the commit that would is lost.

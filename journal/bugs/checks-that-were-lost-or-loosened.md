@@ -18,3 +18,8 @@ They guard speed, so their causes were not chased. Each bug was put back for a m
 | `random_nights_of_few_unequal_shots_…` | 1.2, 1.3 | 1.198 | 1.325 if chunks' costs are not remembered: caught. 1.239 without the planner's longest-first schedule: **not caught** at 1.3 |
 
 **Cost.** `make test` builds one more copy of the programs.
+
+## Checks that changed with the fixes
+
+- The planted bug "a checkpoint is sealed before every site has stored it" was masked by the replicas' new roll call. It now passes that too. Its test and checker are the same, but the test no longer shows which of the two defences was needed.
+- The audit's part `operators` demanded that `dismiss SITE` shuts the site's users out, which was [a bug](dismissing-a-site-takes-its-users-results.md). It now demands that of `revoke SITE`.

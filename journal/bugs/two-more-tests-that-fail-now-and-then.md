@@ -1,0 +1,20 @@
+# Two more tests that fail now and then
+
+**Found by** running the suites on a busy machine, and after other fixes.
+
+## `an_image_file_runs_only_at_the_site_that_names_a_wrapper`
+
+**Seen.** The job's log lacked "2 nodes are left out".
+
+**Cause,** by reading. That note comes in the reports of the sites that cannot run the job. The job is so short that the one site that can may end it before any has arrived.
+
+**Fix.** The test demands the same words of a job that goes on until it has them. The short job is still checked for where it ran.
+
+## `idle_links_between_two_runs_give_the_second_its_best_shares`
+
+**Seen.** After a job's description had grown by one byte, the second run fetched 0.105 surveys, where the test allows 0.1. With later changes to the messages it passed again.
+
+**Cause.** The simulation is deterministic, but any change of a message's size gives another run. With seeds 0 to 7 the figure was 0.098 to 0.165, so the test passes by luck.
+Why the second run fetches a tenth of the survey was not found.
+
+**Not fixed.** The test's bound and seed are as they were. It guards speed and no answer, and any change to a message may turn it red.
