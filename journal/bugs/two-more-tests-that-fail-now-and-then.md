@@ -8,7 +8,8 @@
 
 **Cause,** by reading. That note comes in the reports of the sites that cannot run the job. The job is so short that the one site that can may end it before any has arrived.
 
-**Fix.** The test demands the same words of a job that goes on until it has them. The short job is still checked for where it ran.
+**Not fixed.** A test that waits for the note in a longer job was written and taken back: its review found it weaker, since the guide promises the note for every job.
+The scheduler should write the note itself as it takes the job up.
 
 ## `idle_links_between_two_runs_give_the_second_its_best_shares`
 

@@ -48,6 +48,7 @@ fn direct(count: u64, order: JobDirective) -> Event {
 
 fn opening() -> Vec<Step> {
     let order = JobDirective {
+        left_out: Default::default(),
         is_stopped: false,
         is_input_touched: false,
         job: JOB,

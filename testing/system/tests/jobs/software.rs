@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site};
 
 use crate::{BINARY, EIGHT, Workstation};
 
@@ -179,15 +179,11 @@ fn an_image_file_runs_only_at_the_site_that_names_a_wrapper() {
     ));
     let job = "--software root.sqfs -- sh -c 'cat /etc/os-release; echo $GRIDSPAN_SITE'";
     assert_eq!(lines(&workstation, &format!("--id image {job}")), ["Xwest".to_owned()].into());
-    // The other sites' reports say why, and so short a job may end before one has arrived.
-    let endless = "--software root.sqfs -- sh -c 'while :; do :; done'";
-    workstation.run(&format!("gridspan submit --id endless {EIGHT} {endless}"));
-    wait_until("the log names the nodes that are left out", || {
+    assert!(
         workstation
-            .run("gridspan logs endless")
+            .run("gridspan logs image")
             .contains("2 nodes are left out: each has no wrapper")
-    });
-    workstation.run("gridspan cancel endless");
+    );
     workstation.run("head -c 5000 root.sqfs > short.sqfs");
     workstation.fails(
         &format!("gridspan run {EIGHT} -o out --software short.sqfs -- cat"),
