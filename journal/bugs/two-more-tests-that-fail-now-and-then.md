@@ -4,12 +4,13 @@
 
 ## `an_image_file_runs_only_at_the_site_that_names_a_wrapper`
 
-**Seen.** The job's log lacked "2 nodes are left out".
+**Seen.** The job's log lacked "2 nodes are left out", in 1 run of 40.
 
 **Cause,** by reading. That note comes in the reports of the sites that cannot run the job. The job is so short that the one site that can may end it before any has arrived.
 
-**Not fixed.** A test that waits for the note in a longer job was written and taken back: its review found it weaker, since the guide promises the note for every job.
-The scheduler should write the note itself as it takes the job up.
+**Fix.** The scheduler writes the note itself, from the nodes that it already knows. The test is as it was: one that waited for the note in a longer job was found weaker by its review, and was taken back.
+
+**Cost.** A new scheduler repeats the note, and so does a gateway of an earlier build.
 
 ## `idle_links_between_two_runs_give_the_second_its_best_shares`
 

@@ -13,7 +13,7 @@ use gridspan_model::{
 
 use super::{job::ScheduledJob, share::Share};
 use crate::View;
-use gridspan_protocol::message::JobReport;
+use gridspan_protocol::{gang::Availability, message::JobReport};
 
 /// A job record goes into the log when its job ends, so it stays within about 100 kB.
 const MOST_SAMPLES: usize = 160;
@@ -35,6 +35,8 @@ pub struct JobHistory {
     last_move: Option<(Site, Site, u64)>,
     /// Whether to say, as soon as the time is known, that a new scheduler has taken over.
     inherited: bool,
+    /// The most nodes of each site that the user has been told cannot run the job's software.
+    unfit_nodes: BTreeMap<Site, u32>,
 }
 
 impl JobHistory {
@@ -50,6 +52,7 @@ impl JobHistory {
             memory: BTreeMap::new(),
             last_move: None,
             inherited,
+            unfit_nodes: BTreeMap::new(),
         }
     }
 
@@ -155,6 +158,35 @@ impl ScheduledJob {
 
     pub(super) fn note_fault(&mut self, view: View, site: Option<Site>, text: String) {
         self.job_history.note(self.elapsed_s(view), site, NoteKind::Fault, text);
+    }
+
+    /// Says why a site's nodes cannot run the job's software, whenever there are more of them than
+    /// before. The site could say so itself, but a short job may end before it is heard.
+    pub(super) fn note_unfit_nodes(&mut self, view: View, site: Site, nodes: &Availability) {
+        let needs = &self.work.needs;
+        if needs.platform == Default::default() || !needs.allows_site(site) {
+            return;
+        }
+        let mut reasons = BTreeMap::<String, u32>::new();
+        for group in &nodes.groups {
+            if let Some(why) = group.resources.platform.lacks(&needs.platform) {
+                let count = reasons.entry(why).or_default();
+                *count = count.saturating_add(group.nodes);
+            }
+        }
+        let count = reasons.values().copied().fold(0, u32::saturating_add);
+        let told = self.job_history.unfit_nodes.entry(site).or_default();
+        if count <= *told {
+            return;
+        }
+        *told = count;
+        for (why, count) in reasons {
+            let text = match count {
+                1 => format!("a node is left out: it {why}"),
+                _ => format!("{count} nodes are left out: each {why}"),
+            };
+            self.note_fault(view, Some(site), text);
+        }
     }
 
     pub(super) fn update_history(&mut self, now: Time, view: View) {

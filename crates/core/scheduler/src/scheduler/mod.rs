@@ -261,6 +261,11 @@ impl Scheduler {
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
                 of_jobs.extend(question.map(|question| (*job, question)));
+                for leader in view.catalog.leaderships().map(|leadership| leadership.gateway) {
+                    if let Some(nodes) = self.gangs.availability(leader) {
+                        run.note_unfit_nodes(view, leader.site, nodes);
+                    }
+                }
             }
             run.update_history(now, view);
         }

@@ -118,8 +118,6 @@ pub struct SiteJob {
     needs_files: bool,
     /// How many of the job's chunks have been condemned.
     condemned: u64,
-    /// The largest number of nodes that the user has been told cannot run the job's software.
-    unfit_nodes: usize,
     margins: Margins,
     health: Health,
     evidence: Evidence,
@@ -179,7 +177,6 @@ impl SiteJob {
             is_inherited: false,
             needs_files: false,
             condemned: 0,
-            unfit_nodes: 0,
             margins: Margins::new(now),
             health: Health::default(),
             evidence: Evidence::default(),

@@ -1,6 +1,6 @@
 //! What a site does for a job now and then: count its slots, and find the attempts that run late.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::RangeBounds, time::Duration};
+use std::{cmp::Reverse, ops::RangeBounds, time::Duration};
 
 use gridspan_model::{Chunk, HostId, NodeId, Time, planted::Bug, status::NoteKind};
 
@@ -59,8 +59,6 @@ pub enum ReviewStage {
 pub struct CountInProgress {
     counts: SlotCount,
     last_host: Option<HostId>,
-    /// How many nodes cannot run the job's software, for each reason.
-    unfit: BTreeMap<String, usize>,
     fitting_nodes: usize,
     /// Of the nodes that fit: how many have time for a chunk, and when the last leaves.
     nodes_with_time: usize,
@@ -182,13 +180,6 @@ impl SiteJob {
     }
 
     fn count(&self, now: Time, node_table: &NodeTable, node: &Node, count: &mut CountInProgress) {
-        let needed = &self.request.needs.platform;
-        if self.request.is_allowed_here
-            && *needed != Default::default()
-            && let Some(why) = node.hello.resources.platform.lacks(needed)
-        {
-            *count.unfit.entry(why).or_default() += 1;
-        }
         let (slots, charge) = (u64::from(node.slots(&self.request)), node.charge(&self.request));
         if slots == 0 {
             return;
@@ -239,22 +230,6 @@ impl SiteJob {
         );
         self.counts = counts;
         self.expect_share(self.fair_share);
-        self.note_unfit_nodes(count.unfit);
-    }
-
-    /// Says why nodes cannot run the job's software, whenever there are more of them than before.
-    fn note_unfit_nodes(&mut self, reasons: BTreeMap<String, usize>) {
-        let count = reasons.values().sum();
-        if count > self.unfit_nodes {
-            self.unfit_nodes = count;
-            for (why, count) in reasons {
-                let text = match count {
-                    1 => format!("a node is left out: it {why}"),
-                    _ => format!("{count} nodes are left out: each {why}"),
-                };
-                self.status.note(NoteKind::Fault, text);
-            }
-        }
     }
 
     /// What to say if the nodes all leave too soon for a chunk.
