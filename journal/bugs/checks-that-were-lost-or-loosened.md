@@ -23,3 +23,5 @@ They guard speed, so their causes were not chased. Each bug was put back for a m
 
 - The planted bug "a checkpoint is sealed before every site has stored it" was masked by the replicas' new roll call. It now passes that too. Its test and checker are the same, but the test no longer shows which of the two defences was needed.
 - The audit's part `operators` demanded that `dismiss SITE` shuts the site's users out, which was [a bug](dismissing-a-site-takes-its-users-results.md). It now demands that of `revoke SITE`.
+- `a_site_and_its_replica_take_the_place_of_others_in_mid_job` demanded that no chunk of a drained site runs elsewhere. Its kernel turns far quicker near the end, so the cross-check now has hosts compute the
+  slowest site's first chunk for comparison, which fails the test whenever that site is the drained one. That one chunk is now excepted. The site's count of credited chunks must still not change.

@@ -120,6 +120,11 @@ impl Fabric {
         }
     }
 
+    /// Names the process that a message to this peer would reach. It differs after every restart.
+    pub fn process_of(&self, peer: Peer) -> Option<u64> {
+        self.0.overlay.as_ref()?.process_of(peer)
+    }
+
     /// Opens a stream to a gateway or a replica, without a round trip. It waits out outages, and
     /// fails once the remote process is known to have died or restarted.
     pub fn open(&self, to: Peer, priority: Priority, route: Route) -> io::Result<Stream> {

@@ -105,6 +105,7 @@ impl Driver {
     }
 
     pub fn handle(&mut self, event: Event) {
+        self.sender.note_event(&event);
         self.replica.handle(self.now, event);
         while let Some(effect) = self.replica.poll() {
             // The receivers of these queues end only with the process.

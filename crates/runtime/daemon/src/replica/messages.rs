@@ -25,16 +25,31 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 pub struct MessageSender {
     fabric: Fabric,
     large_messages: BTreeMap<Peer, JoinHandle<io::Result<()>>>,
+    /// The process of each replica that has last said what its build understands.
+    introduced: BTreeMap<Peer, Option<u64>>,
 }
 
 impl MessageSender {
     pub fn new(fabric: Fabric) -> Self {
-        Self { fabric, large_messages: BTreeMap::new() }
+        Self { fabric, large_messages: BTreeMap::new(), introduced: BTreeMap::new() }
+    }
+
+    /// Every message about the log says what its sender's build understands.
+    pub fn note_event(&mut self, event: &Event) {
+        if let Event::Message { from, message: Message::Consensus(_) } = *event {
+            self.introduced.insert(from, self.fabric.process_of(from));
+        }
     }
 
     /// A large message is dropped while another is on its way to the same replica. Raft sends it
     /// again.
     pub fn send(&mut self, to: Peer, message: &Message) {
+        // A leader that has restarted may be of an earlier build. The report is soon repeated.
+        if matches!(message, Message::Copies(_))
+            && self.introduced.get(&to) != Some(&self.fabric.process_of(to))
+        {
+            return;
+        }
         let bytes = wire::encode(message);
         if bytes.len() <= CONTROL_BYTES || !matches!(message, Message::Consensus(_)) {
             self.fabric.send(to, bytes);

@@ -106,6 +106,10 @@ impl Overlay {
         self.open_on(to, StreamOptions { priority, route, message: false })
     }
 
+    pub fn process_of(&self, peer: Peer) -> Option<u64> {
+        self.router.lock().process_of(peer)
+    }
+
     pub fn network(&self) -> Arc<Network> {
         self.router.lock().network()
     }

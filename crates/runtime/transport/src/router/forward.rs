@@ -79,6 +79,10 @@ impl Router {
         }
     }
 
+    pub fn process_of(&self, peer: Peer) -> Option<u64> {
+        Some(self.topology.quickest_to(peer)?.last()?.0)
+    }
+
     pub(super) fn send_feedback(&mut self, now: Time) {
         let topology = self.topology.clone();
         for (peer, feedback) in self.streams.take_feedback(|to| topology.quickest_to(to).is_some())
