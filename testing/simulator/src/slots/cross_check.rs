@@ -64,6 +64,19 @@ fn sites_that_write_rubbish_at_once_are_outvoted() {
     }
 }
 
+/// The quick sites' outputs are doubted only once the slow one has answered. By then their only
+/// slots have second attempts at the chunk that hangs.
+#[test]
+fn a_check_does_not_wait_behind_a_second_attempt_at_a_chunk_that_hangs() {
+    let mut world = consortium(&[1, 1, 1], 1);
+    [1, 2].into_iter().for_each(|site| drop(world.alter(site, |it| it.slowness = Some(0.01))));
+    let hot = vec![Hot { from: 0.875, to: 1.0, factor: 1e6 }];
+    Submission { hot, ..counting(8, 3.0) }.follow(&mut world);
+    world.run_for(seconds(25.0));
+    let progress = world.job_record_of("job").progress;
+    assert_eq!(progress.computed, 7, "{:?}", progress.waiting_for);
+}
+
 #[test]
 fn two_sites_that_disagree_fail_the_job() {
     let mut world = consortium(&[4, 4, 0], 1);

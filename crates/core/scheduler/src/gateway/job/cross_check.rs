@@ -82,6 +82,24 @@ impl SiteJob {
         self.follow_evidence(cx);
     }
 
+    /// A check that has found no slot takes that of a second attempt. Those of a chunk that hangs
+    /// would otherwise keep it out for ever.
+    pub(super) fn make_way_for_checks(&mut self, cx: &mut Context) {
+        let is_ready = |chunk: &Chunk| self.repeats.contains(chunk);
+        let Some(check) = self.evidence.chunk_to_check().filter(is_ready) else { return };
+        let mut hosts = &self.evidence.overdue_hosts(cx.site.now) - &self.hosts_at(check);
+        if hosts.is_empty() {
+            return;
+        }
+        let others = self.attempts.live_within(..).filter(|&(chunk, _)| chunk != check);
+        let others = others.map(|(chunk, it)| (chunk, it.node, it.host, it.is_expendable()));
+        for (chunk, node, host, is_expendable) in Vec::from_iter(others) {
+            if (is_expendable || self.attempts.live_at(chunk).count() > 1) && hosts.remove(&host) {
+                self.recall(cx, node, chunk);
+            }
+        }
+    }
+
     pub(super) fn follow_evidence(&mut self, cx: &mut Context) {
         let orders = self.evidence.take_orders();
         orders.release.into_iter().for_each(|chunk| self.partials.stop_withholding(chunk));

@@ -21,7 +21,9 @@ use gridspan_protocol::message::{
     Answer, Check, Clearance, Findings, JobReport, Outputs, Reference, Ruling, Specimen,
 };
 
-use crate::tuning::{FAR_SOONER, LONG_WAIT, MAX_FAILURES, SLICE, is_far_sooner, least_usual};
+use crate::tuning::{
+    FAR_SOONER, LONG_WAIT, MAX_FAILURES, SLICE, SLOW_ROUND, is_far_sooner, least_usual,
+};
 
 /// After each check that a host passes, this many times as many of its outputs may wait for an
 /// ordinary one before it is checked again. So a kernel that is often rightly empty costs few checks.
@@ -191,6 +193,13 @@ impl Evidence {
             true => !busy.contains(&host),
             false => self.wants_answer(busy) && self.may_answer(host),
         }
+    }
+
+    /// The hosts that have had time to finish an ordinary chunk since their checks were ordered.
+    pub fn overdue_hosts(&self, now: Time) -> BTreeSet<HostId> {
+        let Some(reference) = &self.reference else { return BTreeSet::new() };
+        let time = SLOW_ROUND.saturating_add(reference.specimen.took);
+        self.checked.iter().filter(|(_, it)| now - it.since > time).map(|(&id, _)| id).collect()
     }
 
     /// Whether any host should.

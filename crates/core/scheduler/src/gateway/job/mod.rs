@@ -285,6 +285,7 @@ impl SiteJob {
             .collect();
         self.repeats.iter().for_each(|&chunk| self.prefetcher.claim(single(chunk)));
         self.is_stale = self.is_stopped && self.attempts.live_count() > 0;
+        self.make_way_for_checks(cx);
     }
 
     /// Follows every event that concerns the job.
