@@ -9,6 +9,8 @@ chunk moved to a site whose slots were taken in the same way.
 
 **Fix.** A check that is overdue takes the slot of a second attempt. Of 1,088 such jobs none then took over 3 s.
 
+**Left.** A check still waits, for 30 s and more, behind a chunk's only attempt at its site. The simulator shows that if the chunk that hangs begins on a doubted host with one slot.
+
 **Test.** `a_check_does_not_wait_behind_a_second_attempt_at_a_chunk_that_hangs`.
 
 **Cost.** That second attempt begins again.

@@ -68,9 +68,9 @@ fn sites_that_write_rubbish_at_once_are_outvoted() {
 /// slots have second attempts at the chunk that hangs.
 #[test]
 fn a_check_does_not_wait_behind_a_second_attempt_at_a_chunk_that_hangs() {
-    let mut world = consortium(&[1, 1, 1], 1);
+    let mut world = consortium(&[2, 1, 1], 1);
     [1, 2].into_iter().for_each(|site| drop(world.alter(site, |it| it.slowness = Some(0.01))));
-    let hot = vec![Hot { from: 0.875, to: 1.0, factor: 1e6 }];
+    let hot = vec![Hot { from: 0.0, to: 0.125, factor: 1e6 }];
     Submission { hot, ..counting(8, 3.0) }.follow(&mut world);
     world.run_for(seconds(25.0));
     let progress = world.job_record_of("job").progress;
