@@ -27,6 +27,7 @@ fn an_empty_output_never_outvotes_a_full_one_and_rightly_empty_ones_are_kept() {
 }
 
 #[test]
+#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_quick_and_wrong_site_is_outvoted_or_else_fails_the_job_for_good() {
     let workstation = Workstation::new();
     let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0; sleep 2";

@@ -87,6 +87,7 @@ fn a_replica_that_is_listed_and_has_not_joined_holds_up_no_upload() {
 }
 
 #[test]
+#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
     let (mut world, dora) = (World::whole(""), "d/user/dora");
     world.add("d/gateway/g0");

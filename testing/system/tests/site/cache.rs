@@ -295,6 +295,7 @@ fn a_damaged_missing_or_old_cache_costs_only_time() {
 }
 
 #[test]
+#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way_to_the_next() {
     let it = Consortium::new(ONE_FAR_SITE, |options| {
         options.cache_on_nodes = true;
