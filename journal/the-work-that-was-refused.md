@@ -24,7 +24,7 @@ Those of its own features (quotas that were passed together, ranks under a cap o
 | `--checkpoint-on` gives exit 5 after a restart if any rank but the first printed. | `checkpoint-on-exits-5-after-a-restart` |
 | A hung mount holds up a site's submissions. | `one-hosts-hung-mount-blocks-a-sites-submissions` |
 | A leader with a hung disk stays if its device is busy. | `hung-folder-on-a-busy-device-keeps-the-leader` |
-| UDP that is dropped or throttled stops a site. | `udp-dropped-after-the-handshake-stops-a-site`, `throttled-udp-stops-a-site` |
+| UDP that is dropped or throttled stops a site. | [its page](bugs/udp-dropped-after-the-handshake-stops-a-site.md), `throttled-udp-stops-a-site` |
 | With every node on one address, the first message between ranks at different sites fails the job. | `ranks-cannot-reach-each-other-on-one-loopback-address` |
 | `mpirun`, killed as it tidies up, leaves its own files in the user's folder. | the audit's part `folder-changes` |
 | A file of settings in the user's home, such as `~/.petscrc`, is not seen by the ranks, and nothing says so. | none yet |

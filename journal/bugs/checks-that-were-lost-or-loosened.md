@@ -38,6 +38,6 @@ so `testing/known-bugs/run` will often say that it has passed. No fix has been t
 | test | what it showed |
 | --- | --- |
 | `a_quick_and_wrong_site_is_outvoted_or_else_fails_the_job_for_good` | **A wrong result with exit 0.** The wrong site of two had all 12 chunks within 0.5 s, before the other had begun one, so nothing was compared. Whether 6ee5efc3 does the same is not known. |
-| `a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked` | Her `fetch` failed just after the dismissal. The cause is not known, nor whether a later one would have worked. |
+| `a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked` | Her `fetch` failed just after the dismissal. [It has since been fixed](fetch-fails-just-after-the-users-site-is-dismissed.md). |
 | `a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way_to_the_next` | [A straggler's needless fetch](the-cache-test-counted-17-for-16.md). |
 | `a_chunk_that_the_slots_catch_up_with_crosses_a_thin_link_once`, in the run after | 1.15 copies crossed, where it allows 1.1, in one run of five. It may be the same needless fetch. |

@@ -15,7 +15,8 @@ folder, so MUNGE and licence servers still work.
 **Not fixed.** A descriptor can arrive without `connect`: the job sends one end of a socket pair in a datagram, or the user calls
 a socket on which the job listens. Such a user can still read the node's key. A filter cannot see a datagram's address. Landlock
 on top of the namespaces would guard the key's contents, but it forbids mounts, and so containers inside a sandbox. The limits in
-`docs/design/security.md` say so.
+`docs/design/security.md` say so. Two newer means were tried too. Landlock's right to reach a socket by its path stops the datagram, but it
+also forbids all mounts. `SO_PASSRIGHTS` cannot tell the job's own descriptors, which MPI and Python's `multiprocessing` pass, from a user's.
 
 **Test.** `a_program_connects_to_the_sites_services_and_to_no_socket_of_a_users` in `crates/runtime/executor/tests/kernels.rs`. It
 needs root.

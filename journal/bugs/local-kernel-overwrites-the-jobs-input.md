@@ -6,7 +6,7 @@
 
 **Cause** Only what was handed out to kernels was read-only, and of a folder that is a copy.
 
-**Fix** The inputs and the originals of broadcast files, folders and software are read-only too. Beyond 256 paths, the folders that hold them are. What a link within a folder leads to is not protected.
+**Fix** The inputs and the originals of broadcast files, folders and software are read-only too. Beyond 256 paths, the folders that hold them are.
 
 **Test** `a_local_kernel_cannot_change_an_input_or_a_broadcast_folder_by_its_path` in `testing/system/tests/jobs/own_files.rs`.
 

@@ -102,6 +102,7 @@ pub fn work() -> Arc<Divisible> {
         costs: None,
         crops: Vec::new(),
         series: None,
+        software_essence: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&[Input { file, header_bytes: 0, runs }]),
         files: Vec::new(),
@@ -122,5 +123,6 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         work,
         uploaded_from: Vec::new(),
 submission: Default::default(),
+globs: Default::default(),
     })
 }

@@ -51,6 +51,7 @@ fn opening() -> Vec<Step> {
         left_out: Default::default(),
         is_stopped: false,
         is_input_touched: false,
+        parent: None,
         job: JOB,
         spec: Some(spec("a", Work::Divisible(work()))),
         entitlement: <_>::default(),
@@ -69,6 +70,7 @@ fn opening() -> Vec<Step> {
         clearance: <_>::default(),
         reference: None,
         is_alone: false,
+        judges_hosts: true,
         check: None,
     };
     let hello = |n| Hello {

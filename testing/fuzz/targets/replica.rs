@@ -127,6 +127,9 @@ fn mpi() -> Work {
 inherited: Default::default(),
 in_place: None,
         counts_restarts_anew: Default::default(),
+        umask: Default::default(),
+        stack_bytes: Default::default(),
+        software_essence: Default::default(),
     }))
 }
 
@@ -147,7 +150,8 @@ libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, see
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (me, now) = (peer(0, Role::Replica), Time::default());
     let disk = Durable::found(me, [me]);
-    let start = Start { me, listed: [me].into(), disk, trust_disk: false, seed: 0 };
+    let start =
+        Start { me, listed: [me].into(), disk, trust_disk: false, disk_current_at: None, seed: 0 };
     let replica = Replica::new(now, start);
     let mut lone = Lone { replica, now, serial: Serial::default(), tickets: 0 };
     while lone.serial == Serial::default() {

@@ -120,7 +120,7 @@ impl Folder {
 
     /// What all the hosts have as their file system in memory. It goes with the lab, whose nodes
     /// are given no time to tidy up.
-    pub(crate) fn host_memory(&self) -> PathBuf {
+    pub fn host_memory(&self) -> PathBuf {
         let mut hasher = DefaultHasher::new();
         self.root.hash(&mut hasher);
         format!("/dev/shm/gridspan-lab-{:x}", hasher.finish()).into()

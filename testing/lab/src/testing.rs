@@ -1,7 +1,9 @@
 //! A lab for a test, in one line. Everything here panics instead of returning an error.
 
 use std::{
+    fs,
     ops::Deref,
+    path::{Path, PathBuf},
     process::{Command, Output},
     thread,
     time::{Duration, Instant},
@@ -89,6 +91,28 @@ impl TestLab {
         let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(status.success(), "`{script}` at {at}: {status}\n{stdout}{stderr}");
         stdout.into_owned()
+    }
+
+    /// Gives the site's nodes a file or a folder of their own at `path`, by mounting `own` there.
+    pub fn mount_on_nodes(&self, at: &str, own: &Path, path: &Path) {
+        let hosts = self.options().hosts_at(site(at));
+        for host in hosts.iter().filter(|host| host.role == gridspan_model::Role::Node) {
+            let home = self.folder().home(host);
+            let is_node = |process: &PathBuf| {
+                let line = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
+                let words = Vec::from_iter(line.split('\0'));
+                fs::read_to_string(process.join("comm")).is_ok_and(|it| it == "gridspan\n")
+                    && words.get(1) == Some(&"node")
+                    && words.iter().any(|word| Path::new(word) == home)
+            };
+            let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+            // A site may have more hosts than nodes.
+            let Some(node) = processes.find(is_node) else { continue };
+            let mut mount = Command::new("nsenter");
+            mount.arg("-t").arg(node.file_name().unwrap());
+            mount.args(["--all", "--preserve-credentials", "mount", "--bind"]).args([own, path]);
+            assert!(mount.status().unwrap().success());
+        }
     }
 
     /// The sum over a site's gateways, and over the metric's labels.

@@ -52,6 +52,11 @@ pub struct Machine {
     pub kernels_skip_work: Option<u8>,
     /// Kernels take their usual time, and every byte of their outputs is this.
     pub kernels_miscompute: Option<u8>,
+    /// Kernels do as with `kernels_skip_work` only with this chance, and otherwise compute rightly.
+    pub skipping_chance: Option<f64>,
+    /// Kernels write nothing for a chunk that any has finished before, or fail on it.
+    pub kernels_skip_repeats: bool,
+    pub kernels_refuse_repeats: bool,
     /// Stands for the installed programs that kernels use.
     pub build: u64,
     /// What a node that starts here offers besides its cores.

@@ -92,7 +92,7 @@ impl World {
                 _ => SickHost::Member(peer),
             };
             let is_hung = part != HostPart::Processor && sickness.rate == Rate::default();
-            SickPart { host, part, is_hung }
+            SickPart { host, part, is_hung, is_faulty: false }
         };
         SickParts(noticed.map(describe).collect())
     }

@@ -1,6 +1,6 @@
 //! Results and the log on real replicas, whose disks are lost, rolled back and damaged.
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, process::Command};
 
 use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 use gridspan_model::Role;
@@ -280,6 +280,19 @@ fn a_result_that_outgrows_the_disks_after_it_was_accepted_waits_and_says_why() {
     assert!(lab.crashes().unwrap().is_empty());
 }
 
+#[test]
+fn a_partial_that_the_replicas_have_no_room_for_waits_and_says_why() {
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
+    let filler = "--tasks 1 --reduce sum:f64 --cells 13000000 --windows -- true";
+    lab.run("north", &format!("gridspan submit --id one {filler} && gridspan wait one"));
+    let job = "--tasks 1 --reduce concat -- head -c 30000000 /dev/zero";
+    lab.run("north", &format!("gridspan submit --id two {job}"));
+    let status = || lab.attempt("north", "gridspan status two --json").stdout;
+    wait_until("it says why", || String::from_utf8_lossy(&status()).contains("no room for"));
+    lab.run("north", "gridspan remove one && timeout 120 gridspan wait two");
+    assert!(lab.crashes().unwrap().is_empty());
+}
+
 impl Consortium {
     /// Submits a sum of these outputs, of which the last is held back until [`Self::expect_sum`].
     fn begin_large_sum(&self, outputs: impl Iterator<Item = Vec<u8>>, options: &str) -> String {
@@ -308,6 +321,153 @@ impl Consortium {
         self.lab
             .event(&format!("{{ do = 'kill', what = 'replica', site = '{}' }}", find().unwrap()));
     }
+}
+
+#[test]
+fn two_replicas_of_three_go_on_after_one_of_them_is_restarted() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    lab.run("north", "gridspan run --id night --tasks 1 --reduce concat -o before -- echo image");
+    lab.event("{ do = 'kill', what = 'replica', site = 'west' }");
+    lab.event("{ do = 'kill', what = 'replica', site = 'east', for_s = 1 }");
+    let fetch = "gridspan fetch night -o after && cmp before after";
+    wait_until("the result is fetched", || lab.attempt("north", fetch).status.success());
+}
+
+#[test]
+fn a_replica_that_cannot_read_its_disk_is_named_and_holds_up_no_job() {
+    let folder = tempfile::tempdir().unwrap();
+    let library = folder.path().join("misread.so").display().to_string();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/misread.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o", &library]).status();
+    assert!(built.unwrap().success());
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library));
+    });
+    let job = "--tasks 8 --sites north --reduce concat -o out -- sh -c 'echo $GRIDSPAN_CHUNK'";
+    let run = || lab.run("north", &format!("timeout 120 gridspan run {job} && seq 0 7 | cmp out"));
+    wait_until("status names it", || {
+        run();
+        let status = lab.attempt("north", "gridspan status").stdout;
+        String::from_utf8_lossy(&status).contains("replica0 has a disk that does not give back")
+    });
+    run();
+}
+
+/// Three sites, whose replicas keep the first chunk of the cancelled job `night`. Its preview is far
+/// larger than all the buffers on its way, and is in `north`'s file `before`.
+fn with_kept_work() -> TestLab {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    let window = r"\0\0\0\0\0\0\0\0\1\0\0\0\0\0\0\0image...";
+    let kernel = format!("sh -c '[ $GRIDSPAN_CHUNK = 0 ] || exec sleep 600; printf \"{window}\"'");
+    let job = "--tasks 2 --reduce sum:u64 --cells 12000000 --windows";
+    lab.run("north", &format!("gridspan submit --id night {job} -- {kernel}"));
+    let status = |field: &str| {
+        let status = lab.attempt("north", "gridspan status night --json").stdout;
+        serde_json::from_slice::<Value>(&status).unwrap_or_default()[field].clone()
+    };
+    wait_until("a chunk is saved", || status("saved") == 1);
+    lab.run("north", "gridspan cancel night");
+    wait_until("it is salvaged", || status("is_salvaging") == false);
+    lab.run(
+        "north",
+        "gridspan fetch night --partial -o before; [ $(head -c 8 before) = image... ]",
+    );
+    lab
+}
+
+/// The folder of each replica for the partials of the first job.
+fn first_jobs_folders(lab: &TestLab) -> Vec<(String, PathBuf)> {
+    let members = lab.processes().unwrap().into_iter().map(|process| process.member);
+    let replicas = members.filter(|member| member.peer.role == Role::Replica);
+    replicas
+        .map(|it| (it.peer.site.to_string(), lab.folder().data(&it).join("partials/1")))
+        .collect()
+}
+
+const FETCH_AGAIN: &str =
+    "timeout 100 gridspan fetch night --partial -o after; cmp before after && rm after";
+
+#[test]
+fn a_stopped_jobs_work_outlives_every_replicas_disk_and_a_hung_one_holds_up_nobody() {
+    let lab = with_kept_work();
+    let folders = first_jobs_folders(&lab);
+    for (at, folder) in &folders {
+        let event = format!("do = 'kill', what = 'replica', site = '{at}', for_s = 3600");
+        lab.event(&format!("{{ {event}, disk = 'empty' }}"));
+        let is_whole =
+            || lab.attempt("north", "gridspan upgrade wait --timeout 1s").status.success();
+        wait_until("the replica is missed", || !is_whole());
+        lab.event("{ do = 'heal' }");
+        wait_until("it has recovered", is_whole);
+        assert!(folder.join("0-0").exists(), "{at} is shown as recovered without the chunk");
+    }
+    lab.run("north", FETCH_AGAIN);
+
+    // To open this never ends.
+    assert!(Command::new("mkfifo").arg(folders[0].1.join("0-1")).status().unwrap().success());
+    lab.run("north", FETCH_AGAIN);
+}
+
+#[test]
+fn kept_work_leaves_room_for_results_and_a_replica_without_room_for_it_recovers() {
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
+    let is_whole = || lab.attempt("north", "gridspan upgrade wait --timeout 1s").status.success();
+    let stop_west = || {
+        lab.event("{ do = 'kill', what = 'replica', site = 'west', for_s = 3600 }");
+        wait_until("the replica is missed", || !is_whole());
+    };
+    let status = |field: &str| {
+        let status = lab.attempt("north", "gridspan status night --json").stdout;
+        serde_json::from_slice::<Value>(&status).unwrap_or_default()[field].clone()
+    };
+    wait_until("all have started", is_whole);
+    stop_west();
+    let kernel = "sh -c '[ $GRIDSPAN_CHUNK != 8 ] || exec sleep 600; head -c 9000000 /dev/zero'";
+    lab.run("north", &format!("gridspan submit --id night --tasks 9 --reduce concat -- {kernel}"));
+    wait_until("the chunks are computed", || status("computed") == 8);
+    lab.run("north", "gridspan cancel night");
+    wait_until("they are salvaged", || status("is_salvaging") == false);
+    lab.event("{ do = 'heal' }");
+    wait_until("it has recovered", is_whole);
+
+    let mut members = lab.processes().unwrap().into_iter().map(|process| process.member);
+    let west =
+        members.find(|it| it.peer.role == Role::Replica && it.peer.site == site("west")).unwrap();
+    let holds_at_west = |script: &str| {
+        let mut shell = lab.exec_on(west.peer.site, west.peer.name, "sh");
+        let script = format!("cd {} && {script}", lab.folder().data(&west).display());
+        shell.args(["-c", &script]).status().unwrap().success()
+    };
+    assert!(holds_at_west("[ $(du -sm partials | cut -f1) -le 64 ]"), "it takes too much room");
+    assert!(holds_at_west("rm -f partials/1/* && head -c 64M /dev/zero >filler"));
+    stop_west();
+    lab.event("{ do = 'heal' }");
+    wait_until("it has recovered without room for the work", is_whole);
+}
+
+#[test]
+fn a_preview_outlives_the_replica_that_sends_it() {
+    let lab = with_kept_work();
+    wait_until("all have the chunk", || {
+        first_jobs_folders(&lab).iter().all(|(_, folder)| folder.join("0-0").exists())
+    });
+    // So the preview comes from east, the nearer of the other two, and takes minutes.
+    let own = first_jobs_folders(&lab).into_iter().find(|(at, _)| at == "north").unwrap().1;
+    fs::remove_file(own.join("0-0")).unwrap();
+    let set_links = |mbit: u32| {
+        for to in ["east", "west"] {
+            lab.event(&format!("{{ do = 'link', between = ['north', '{to}'], mbit = {mbit} }}"));
+        }
+    };
+    set_links(4);
+    std::thread::scope(|scope| {
+        scope.spawn(|| lab.run("north", FETCH_AGAIN));
+        wait_until("the preview has begun", || {
+            lab.attempt("north", "find . -name '.gridspan-*' -size +0 | grep -q .").status.success()
+        });
+        lab.event("{ do = 'kill', what = 'replica', site = 'east' }");
+        set_links(200);
+    });
 }
 
 /// Just enough for a result to count as large.

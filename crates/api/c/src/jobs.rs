@@ -26,7 +26,7 @@ pub unsafe extern "C" fn gridspan_run(
             let why = "--output: gridspan_run puts the result in your buffer, and writes no file";
             return Err(Error::Invalid(why.into()));
         }
-        client.submit(&job).await?;
+        submit(&client, &job).await?;
         let status = wait(&client, &job.id, result_bytes).await?;
         // SAFETY: as above.
         unsafe { collect(&client, &status, result, capacity) }.await
@@ -45,8 +45,15 @@ pub unsafe extern "C" fn gridspan_submit(options: *const *const c_char, id: *mut
             // SAFETY: `GRIDSPAN_ID_BYTES` holds the longest id that a checked job can have.
             unsafe { ptr::copy_nonoverlapping(text.as_ptr(), id, text.len()) };
         }
-        client.submit(&job).await.map(drop)
+        submit(&client, &job).await
     })
+}
+
+async fn submit(client: &Client, job: &ValidJob) -> Result<(), Error> {
+    for warning in client.submit(job).await?.warnings {
+        let _ = writeln!(io::stderr(), "gridspan: job {}: warning: {warning}", job.id);
+    }
+    Ok(())
 }
 
 /// # Safety

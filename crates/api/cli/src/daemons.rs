@@ -9,7 +9,7 @@ use std::{
 
 use gridspan_daemon::{gateway, node, replica};
 use gridspan_model::{Name, Role, config::NodeConfig, membership::majority_site};
-use gridspan_transport::Home;
+use gridspan_transport::{Credentials, Home};
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -18,6 +18,9 @@ use tracing_subscriber::EnvFilter;
 
 /// Enough for several Gb/s, and few enough that many gateways share one machine.
 const MAX_WORKER_THREADS: usize = 4;
+
+/// How often a gateway or a replica looks whether its home has been given another key.
+const KEY_POLL: Duration = Duration::from_secs(2);
 
 /// The commands that run a daemon.
 #[derive(clap::Subcommand)]
@@ -129,7 +132,10 @@ impl Command {
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
                 share_one_heap();
-                until_stopped(many_threads(), gateway::run(home, folders.data))
+                until_stopped(
+                    many_threads(),
+                    until_replaced(home.credentials.clone(), gateway::run(home, folders.data)),
+                )
             }
             Self::Node(NodeArguments {
                 folders,
@@ -174,7 +180,10 @@ impl ReplicaArguments {
             replica::refound(&home, &data)
         } else {
             let options = replica::Options { data, trust_disk: self.trust_disk };
-            until_stopped(many_threads(), replica::run(home, options))
+            until_stopped(
+                many_threads(),
+                until_replaced(home.credentials.clone(), replica::run(home, options)),
+            )
         }
     }
 }
@@ -234,6 +243,25 @@ fn many_threads() -> Builder {
 
 fn one_thread() -> Builder {
     Builder::new_current_thread()
+}
+
+/// A new key voids a gateway's or a replica's old one, so the daemon ends, for systemd to start again.
+async fn until_replaced(
+    credentials: Credentials,
+    daemon: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let watch = async {
+        loop {
+            tokio::time::sleep(KEY_POLL).await;
+            let credentials = credentials.clone();
+            let is_replaced = tokio::task::spawn_blocking(move || credentials.has_been_replaced());
+            anyhow::ensure!(!is_replaced.await?, "its home has a new key: start it again");
+        }
+    };
+    tokio::select! {
+        outcome = daemon => outcome,
+        outcome = watch => outcome,
+    }
 }
 
 /// Runs a daemon until a signal comes. That drops every task, and with them the sessions and the

@@ -3,6 +3,7 @@
 use std::{
     env, io,
     path::{Path, PathBuf},
+    sync::Mutex,
     sync::atomic::{AtomicBool, AtomicUsize},
     thread,
 };
@@ -35,6 +36,7 @@ pub struct Client {
     /// None inside a rank.
     pub(crate) home: Option<PathBuf>,
     pub(crate) identities: Identities,
+    pub(crate) listings: crate::mpi::Listings,
     pub(crate) proposal: LatestProposal,
     /// A change that has surely not been made is not tried again.
     pub(crate) is_stopping: AtomicBool,
@@ -53,6 +55,7 @@ impl Client {
                 sites: world.sites,
                 home: None,
                 identities: <_>::default(),
+                listings: <_>::default(),
                 proposal: <_>::default(),
                 is_stopping: <_>::default(),
             });
@@ -79,7 +82,8 @@ impl Client {
         Ok(Self {
             gateways: Gateways::Dialled {
                 credentials,
-                addresses,
+                addresses: Mutex::new(addresses),
+                site: Some(site),
                 preferred,
                 renewal_tried: <_>::default(),
             },
@@ -87,6 +91,7 @@ impl Client {
             sites: home.config.sites.iter().map(|site| site.name).collect(),
             home: Some(folder.into()),
             identities: <_>::default(),
+            listings: <_>::default(),
             proposal: <_>::default(),
             is_stopping: <_>::default(),
         })
@@ -95,10 +100,11 @@ impl Client {
     /// Dials these addresses in place of the site's gateways. Each must lead to one of them, as a
     /// forwarded port does.
     pub fn through(mut self, forwarded: Vec<String>) -> Self {
-        if let Gateways::Dialled { addresses, .. } = &mut self.gateways
+        if let Gateways::Dialled { addresses, site, .. } = &mut self.gateways
             && !forwarded.is_empty()
         {
-            *addresses = forwarded;
+            *addresses = Mutex::new(forwarded);
+            *site = None;
         }
         self
     }
@@ -138,8 +144,12 @@ impl Client {
             JobStatus { job, .. } if job != meant.job => Err(Error::Invalid(format!(
                 "job {id} has ended, and has been started again since: cancel it again to stop that"
             ))),
-            // What its ranks have written is being saved.
-            JobStatus { outcome: None, .. } => self.watch_status(id, |_| {}).await,
+            // What its ranks have written is being saved, which may need files that only this
+            // machine has.
+            saving @ JobStatus { outcome: None, .. } => tokio::select! {
+                ended = self.watch_status(id, |_| {}) => ended,
+                never = self.serve_folder(&saving) => match never {},
+            },
             ended => Ok(ended),
         }
     }
@@ -149,8 +159,18 @@ impl Client {
         let meant = self.status(id).await?;
         // No such job now means that an earlier attempt has removed it.
         match self.change(Request::remove(&meant)).await? {
-            Response::Removed | Response::NoSuchJob => Ok(()),
-            other => Err(unexpected(other)),
+            Response::Removed | Response::NoSuchJob => {}
+            other => return Err(unexpected(other)),
+        }
+        // The scheduler leaves a job alone that has another number, as a resumed one has.
+        let is_resumption = |now: &JobStatus| {
+            meant.spec.submission.is_some() && now.spec.submission == meant.spec.submission
+        };
+        match self.find(id).await {
+            Ok(Some(now)) if is_resumption(&now) => Err(Error::Failed(format!(
+                "job {id} has been resumed meanwhile, and is not removed"
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -164,7 +184,15 @@ impl Client {
         id: &str,
         observe: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<JobStatus, Error> {
-        Ok(self.watch_and_deliver(id, observe).await?.0)
+        let (status, delivery) = self.watch_and_deliver(id, observe).await?;
+        match (delivery, Self::result_of(&status)) {
+            (Ok(_), _) => Ok(status),
+            (Err(error), Ok(_)) => Err(error),
+            (Err(error), Err(Error::Failed(why))) => {
+                Err(Error::Failed(format!("{why}. Also, {error}")))
+            }
+            (Err(error), Err(why)) => Err(Error::incomplete(format!("{why}. Also, {error}"))),
+        }
     }
 
     /// As [`watch`](Self::watch), and tells what became of an MPI job's changes.
@@ -172,9 +200,10 @@ impl Client {
         &self,
         id: &str,
         observe: impl FnMut(Result<&JobStatus, &Error>),
-    ) -> Result<(JobStatus, crate::Delivery), Error> {
+    ) -> Result<(JobStatus, Result<crate::Delivery, Error>), Error> {
         let status = self.watch_and_serve(id, observe).await?;
-        self.deliver_once(&status).await.map(|delivery| (status, delivery))
+        let delivery = self.deliver_once(&status).await;
+        Ok((status, delivery))
     }
 
     pub(crate) async fn watch_and_serve(
@@ -261,7 +290,10 @@ impl Client {
                 Err(Error::skipped(id, status.job_record.progress.chunks, skipped.clone()))
             }
             Some(Outcome::Failed(why)) => Err(Error::Failed(format!("job {id} failed: {why}"))),
-            Some(Outcome::Cancelled) => Err(Error::Failed(format!("job {id} was cancelled"))),
+            Some(Outcome::Cancelled) => {
+                let lost = shortfall.map(|why| format!(", and {why}")).unwrap_or_default();
+                Err(Error::Failed(format!("job {id} was cancelled{lost}")))
+            }
             None => {
                 Err(Error::Invalid(format!("job {id} has not ended; `gridspan wait {id}` first")))
             }

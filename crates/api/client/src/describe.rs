@@ -30,6 +30,8 @@ pub(crate) struct Described {
     pub rules: Rules,
     /// For the user to read.
     pub warnings: Vec<String>,
+    /// Where its uploads came from, with an environment that is sent unasked.
+    pub own_files: Vec<(String, std::path::PathBuf)>,
 }
 
 impl Client {
@@ -46,8 +48,12 @@ impl Client {
         job.spare_own_files(self.site)?;
         self.require_ranks_view(&job.inputs).await?;
         let job = job.clone();
-        let packing = tokio::task::spawn_blocking(|| job.with_users_environment()?.packed());
-        let (job, _archives, warnings) = &packing.await.expect("packing does not panic")?;
+        let packing = tokio::task::spawn_blocking(|| {
+            let job = job.with_users_environment()?;
+            Ok::<_, Error>((job.own_files(), job.packed()?))
+        });
+        let (own_files, (job, _archives, warnings)) =
+            &packing.await.expect("packing does not panic")?;
         let files = job.files.iter().map(|(name, location)| async move {
             let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
             let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
@@ -67,10 +73,17 @@ impl Client {
         let ((survey, Inspected { listing, rules, .. }), files) =
             tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+        self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
         let rules = of_files.into_iter().fold(rules, Rules::and);
         rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
-        Ok(Described { work, listing, rules, warnings: warnings.clone() })
+        Ok(Described {
+            work,
+            listing,
+            rules,
+            warnings: warnings.clone(),
+            own_files: own_files.clone(),
+        })
     }
 
     /// Lists the input files and their chunks. A long list is saved on the replicas.
@@ -138,7 +151,7 @@ impl Client {
         let (mut whole, mut digests, mut unmatched) =
             (ListingWriter::default(), Vec::new(), Vec::new());
         let mut rules = Rules::default();
-        let mut keys = Vec::new();
+        let (mut keys, mut chunks) = (Vec::new(), 0u64);
         for (site, pattern) in patterns {
             let answer = listings.try_next().await?.expect("each pattern has its answer");
             let listing = answer.listing;
@@ -147,7 +160,9 @@ impl Client {
             rules = rules.and(answer.rules);
             unmatched.extend(listing.is_empty().then(|| self.no_match(*site, pattern)));
             for segment in listing.segments() {
-                whole.push_segment(&segment?);
+                let segment = segment?;
+                chunks = chunks.saturating_add(segment.input.chunks());
+                whole.push_segment(&segment);
             }
             if input::is_glob(pattern) && !listing.is_empty() {
                 let matched = Matched { site: *site, pattern: pattern.clone(), listing };
@@ -157,9 +172,13 @@ impl Client {
         match unmatched.first().cloned() {
             None => {
                 let tasks = wanted.tasks.map(|count| Listing::of_tasks(self.site, count));
-                let digests = if hashes_chunks { wanted.digests(digests) } else { digests };
+                // If some files were not hashed, the others' digests would be taken for theirs.
+                let is_hashed = hashes_chunks && digests.len() as u64 == chunks;
+                let digests = if is_hashed { wanted.digests(digests) } else { Vec::new() };
                 let listing = tasks.unwrap_or(whole.finish());
-                wanted.require_whole_gathers(&listing, &keys)?;
+                if !wanted.was_accepted {
+                    wanted.require_whole_gathers(&listing, &keys)?;
+                }
                 Ok(Ok(Inspected { listing, digests, rules, keys }))
             }
             Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),
@@ -223,10 +242,27 @@ impl Client {
             return self.exported(location, false).await.map(exported);
         }
         let here = FileSource::unrestricted(self.site).describe(location.path.clone());
+        // The rules of a rank's file are known only to the site from which its job's folder comes.
+        if let Ok(here) = &here
+            && let Some(site) = self.distant_origin(&here.path)
+        {
+            match self.exported(&Location { site: Some(site), ..location.clone() }, true).await {
+                Ok(there) if there.1.confines() && self.has_same_bytes(here, &there.0).await? => {
+                    return Ok(exported(there));
+                }
+                Ok(_) | Err(Error::Invalid(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         // The same path may lead to another file on this machine, and then the user means this one.
         match (self.exported(location, here.is_ok()).await, here) {
             (Ok(there), Ok(here)) if there.0 == here => Ok(exported(there)),
-            (Ok(there), Err(_)) => Ok(exported(there)),
+            (Ok(there), Err(_)) if !self.is_in_rank() => Ok(exported(there)),
+            // The site's disks still have what ranks have removed.
+            (Ok(there), Err(_)) => match self.difference(self.site, &location.path).await? {
+                Some((path, how)) => Err(Error::in_file(&path, how)),
+                None => Ok(exported(there)),
+            },
             // Through a rank's mount every file has another stamp, and an upload would escape its
             // export's rules. Other files are uploaded, so that a rank at any site names the same job.
             (Ok(there), Ok(here))

@@ -13,7 +13,14 @@ use gridspan_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{Client, Error, Splitter, find_result, gateways::require_sound, retry::RETRY_TIMEOUT};
+use crate::{
+    Client, Error, Splitter, find_result,
+    gateways::{Connection, require_sound},
+    retry::RETRY_TIMEOUT,
+};
+
+/// A preview is made and sent anew after each break, so it may never get further than the last.
+const MOST_PREVIEW_BREAKS: u32 = 5;
 
 /// A download in progress, which can go on over a new connection.
 struct Download<'a, W> {
@@ -50,15 +57,29 @@ impl Client {
             self.require_same_job(id).await?;
             Ok((preview, connection))
         };
-        let (Preview { result, missing }, mut connection) = match self.retry_from_start(begin).await
-        {
-            Err(Error::Invalid(_)) if Self::output_of(&self.status(id).await?).is_ok() => {
-                return self.fetch(id, sink).await;
+        let (mut written, mut breaks) = (blake3::Hasher::new(), 0);
+        let missing = loop {
+            let (Preview { result, missing }, connection) = match self.retry_from_start(begin).await
+            {
+                Err(Error::Invalid(_)) if Self::output_of(&self.status(id).await?).is_ok() => {
+                    return match written.count() {
+                        0 => self.fetch(id, sink).await,
+                        _ => Err(outdated_preview(id)),
+                    };
+                }
+                begun => begun?,
+            };
+            match receive_preview(connection, result, &mut written, sink).await {
+                Ok(true) => {
+                    require_sound(&written, result, format!("the preview of job {id}"))?;
+                    break missing;
+                }
+                Ok(false) => return Err(outdated_preview(id)),
+                Err(error) if error.is_transient() && breaks < MOST_PREVIEW_BREAKS => breaks += 1,
+                Err(error) => return Err(error),
             }
-            begun => begun?,
+            self.back_off().await;
         };
-        let take = |_, step: &[u8]| sink.write_all(step).map_err(Error::unwritable);
-        connection.receive_blob(result, format!("the preview of job {id}"), take).await?;
         let missing = match &status.spec.work {
             Work::Divisible(work) => work.survey.numbers_of(&missing),
             Work::Mpi(_) => missing,
@@ -134,4 +155,30 @@ impl<W: Write> Download<'_, W> {
             })
             .await
     }
+}
+
+/// Passes over what is `written` already, and writes the rest. Returns false, with nothing written, if
+/// this preview begins with other bytes.
+async fn receive_preview(
+    mut connection: Connection,
+    preview: Blob,
+    written: &mut blake3::Hasher,
+    sink: &mut impl Write,
+) -> Result<bool, Error> {
+    let Some(rest) = preview.bytes.checked_sub(written.count()) else { return Ok(false) };
+    let mut again = blake3::Hasher::new();
+    connection.receive_bytes(written.count(), |step| Ok(_ = again.update(step))).await?;
+    if again.finalize() != written.finalize() {
+        return Ok(false);
+    }
+    let take = |step: &[u8]| {
+        sink.write_all(step).map(|()| _ = written.update(step)).map_err(Error::unwritable)
+    };
+    connection.receive_bytes(rest, take).await.map(|()| true)
+}
+
+fn outdated_preview(id: &str) -> Error {
+    Error::Unknown(format!(
+        "the preview of job {id} broke off, and the job has saved other work since: fetch it again"
+    ))
 }

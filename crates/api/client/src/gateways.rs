@@ -11,12 +11,12 @@ use std::{
 };
 
 use futures::future::select_ok;
-use gridspan_model::{Role, codec::Encoded, job::Blob, version::ProtocolVersion};
+use gridspan_model::{Role, Site, codec::Encoded, job::Blob, version::ProtocolVersion};
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
 };
-use gridspan_transport::{Credentials, Holder, heartbeat, wire};
+use gridspan_transport::{Credentials, Holder, Home, heartbeat, wire};
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -49,7 +49,10 @@ pub enum Gateways {
     /// A user dials them with a certificate.
     Dialled {
         credentials: Box<Credentials>,
-        addresses: Vec<String>,
+        /// It only grows.
+        addresses: Mutex<Vec<String>>,
+        /// Whose gateways those are, unless the user has named the addresses.
+        site: Option<Site>,
         preferred: AtomicUsize,
         renewal_tried: Mutex<Option<Instant>>,
     },
@@ -90,9 +93,9 @@ impl Gateways {
 
     async fn connect(&self) -> Result<Connection, Error> {
         let (credentials, addresses, preferred) = match self {
-            Self::Dialled { credentials, addresses, preferred, renewal_tried } => {
+            Self::Dialled { credentials, addresses, preferred, renewal_tried, .. } => {
                 renew_if_due(credentials, renewal_tried).await;
-                (credentials, addresses, preferred)
+                (credentials, &addresses.lock().unwrap().clone(), preferred)
             }
             Self::Relayed(node) => {
                 let stream = node.client_api().and_then(|stream| {
@@ -117,20 +120,37 @@ impl Gateways {
                 dial(credentials, &addresses[index]).await.map(|connection| (index, connection))
             })
         });
-        let ((index, connection), _) = select_ok(attempts).await?;
+        let ((index, connection), _) =
+            select_ok(attempts).await.inspect_err(|_| self.look_for_successors())?;
         preferred.store(index, Relaxed);
         Ok(connection)
     }
 
+    /// Takes up the gateways that the home has heard of since this client began.
+    fn look_for_successors(&self) {
+        let Self::Dialled { credentials, addresses, site: Some(site), .. } = self else { return };
+        let Some(home) = credentials.home().and_then(|home| Home::load(home).ok()) else { return };
+        if let Some(membership) = home.credentials.membership() {
+            let _ = credentials.adopt_membership(membership.text());
+        }
+        let mut known = addresses.lock().unwrap();
+        for gateway in home.config.site(*site).into_iter().flat_map(|site| &site.gateways) {
+            if !known.contains(&gateway.inside) {
+                known.push(gateway.inside.clone());
+            }
+        }
+    }
+
     pub fn count(&self) -> usize {
-        if let Self::Dialled { addresses, .. } = self { addresses.len() } else { 1 }
+        if let Self::Dialled { addresses, .. } = self { addresses.lock().unwrap().len() } else { 1 }
     }
 
     /// Reaches that one of [`count`](Self::count) gateways, and no other.
     pub async fn connect_to(&self, index: usize) -> Result<Connection, Error> {
         match self {
             Self::Dialled { credentials, addresses, .. } => {
-                dial(credentials, &addresses[index]).await
+                let address = addresses.lock().unwrap()[index].clone();
+                dial(credentials, &address).await
             }
             Self::Relayed(_) => self.connect().await,
         }
@@ -257,7 +277,7 @@ async fn dial(credentials: &Credentials, address: &str) -> Result<Connection, Er
         let _ = credentials.reload_certificate();
     }
     let opening = async {
-        let (peer, mut stream) = gridspan_transport::dial(credentials, address).await?;
+        let (peer, mut stream) = gridspan_identity::dial_gateway(credentials, address).await?;
         if peer.role != Role::Gateway {
             return Err(io::Error::other(format!("it is {peer}")));
         }

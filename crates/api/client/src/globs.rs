@@ -1,7 +1,7 @@
-//! Remembers which files each glob has matched, so that the next job on it can warn of lost ones.
+//! Refuses a glob that has lost files since the user's last job on it.
 //!
-//! A survey usually only grows. A file that is gone may have been deleted by mistake, and the image
-//! would then lack its shots with nothing else to show for it.
+//! The scheduler does so from a summary, wherever that job was submitted. The user's home has the
+//! whole list, which misses no file and can name those that are gone.
 
 use std::{
     collections::BTreeSet,
@@ -9,9 +9,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{Site, codec, job::Listing};
+use gridspan_model::{
+    Site, codec,
+    job::{Glob, Listing},
+};
+use gridspan_protocol::request::{Request, Response};
 
-use crate::Error;
+use crate::{Client, Error, client::unexpected};
 
 /// In the user's home.
 const FOLDER: &str = "globs";
@@ -27,34 +31,64 @@ pub(crate) struct Matched {
 }
 
 impl Matched {
-    /// Replaces the record of this glob in `home`, and returns a warning if it had more files.
-    pub fn record(&self, home: &Path) -> Option<String> {
-        let glob = format!("{}:{}", self.site, self.pattern.display());
-        let record = home.join(FOLDER).join(&blake3::hash(glob.as_bytes()).to_hex()[..32]);
-        let earlier = fs::read(&record).ok().and_then(|bytes| codec::decode(&bytes).ok());
+    /// `globs` is how many the job has in all.
+    pub fn summary(&self, globs: usize) -> Glob {
+        let paths = paths(&self.listing);
+        Glob::new(self.site, &self.pattern, paths.iter().map(PathBuf::as_path), globs)
+    }
+
+    /// Fails if the record of this glob in `home` has files that are gone.
+    pub fn require_no_loss(&self, home: &Path) -> Result<(), Error> {
+        let earlier = fs::read(self.path(home)).ok().and_then(|bytes| codec::decode(&bytes).ok());
         let now = paths(&self.listing);
         let lost = Vec::from_iter(earlier.iter().flat_map(paths).filter(|it| !now.contains(it)));
-        let written = self.write(&record).map_err(|error| Error::in_file(&record, error));
         if lost.is_empty() {
-            let unwatched = |why| format!("files that {glob} loses will go unnoticed: {why}");
-            return written.err().map(unwatched);
+            return Ok(());
         }
         let named = lost.iter().take(MOST_NAMED).map(|path| path.display().to_string());
         let more =
             (lost.len() > MOST_NAMED).then(|| format!("and {} more", lost.len() - MOST_NAMED));
-        Some(format!(
-            "{glob} has lost {} of the files that it matched in your last job: {}",
-            lost.len(),
-            Vec::from_iter(named.chain(more)).join(", ")
-        ))
+        let files = Vec::from_iter(named.chain(more)).join(", ");
+        Err(Error::Invalid(Glob::refusal(&self.name(), &files)))
     }
 
-    fn write(&self, record: &Path) -> io::Result<()> {
+    /// Replaces that record. A home that cannot be written to leaves the check to the scheduler.
+    pub fn record(&self, home: &Path) -> io::Result<()> {
+        let record = self.path(home);
         let folder = record.parent().expect("it is in the home");
         fs::create_dir_all(folder)?;
         let draft = tempfile::NamedTempFile::new_in(folder)?;
         fs::write(&draft, codec::encode(&self.listing))?;
         Ok(draft.persist(record).map(drop)?)
+    }
+
+    fn name(&self) -> String {
+        format!("{}:{}", self.site, self.pattern.display())
+    }
+
+    fn path(&self, home: &Path) -> PathBuf {
+        home.join(FOLDER).join(&blake3::hash(self.name().as_bytes()).to_hex()[..32])
+    }
+}
+
+impl Client {
+    /// Holds each path against the scheduler's summary, which finds more than two summaries show.
+    pub(crate) async fn require_no_hidden_loss(&self, matched: &[Matched]) -> Result<(), Error> {
+        for glob in matched {
+            let earlier = match self.read(Request::LastGlob(glob.name())).await? {
+                Response::LastGlob(Some(earlier)) => earlier,
+                Response::LastGlob(None) => continue,
+                other => return Err(unexpected(other)),
+            };
+            let now = paths(&glob.listing);
+            let count = move || earlier.lost_among(now.iter().map(PathBuf::as_path));
+            let lost = tokio::task::spawn_blocking(count).await.expect("counting does not panic");
+            if lost > 0 {
+                let files = format!("at least {lost}");
+                return Err(Error::Invalid(Glob::refusal(&glob.name(), &files)));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -34,10 +34,11 @@ impl Replaced {
         Self(files.collect())
     }
 
-    /// Refuses if a file that a site has just listed is one of them. Its stamp gives it away.
+    /// Refuses if a file that a site has just listed is one of them. The lower half of its stamp
+    /// gives it away, which neither a move nor a `chmod` changes.
     pub(crate) fn spare_listed(&self, listed: &SiteFile) -> Result<(), Error> {
         self.refuse_if(|file, _| {
-            (file.stamp, file.bytes) == (listed.stamp, listed.bytes)
+            (file.stamp as u32, file.bytes) == (listed.stamp as u32, listed.bytes)
                 || (file.site, &file.path) == (listed.site, &listed.path)
         })
     }

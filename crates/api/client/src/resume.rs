@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    ffi::OsString,
     fmt::Display,
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,8 +26,12 @@ use gridspan_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Error, Submitted, client::job_in, installations::Comparison,
-    submit::again_if_files_are_wanted, survey::WantedInput, upload::digest_as_sent,
+    Client, Error, Submitted,
+    client::job_in,
+    installations::{Comparison, unconfirmed},
+    submit::again_if_files_are_wanted,
+    survey::WantedInput,
+    upload::is_as_sent,
 };
 
 /// How long to wait for a job that has just stopped to save its finished work on the replicas. Work
@@ -82,16 +87,18 @@ impl Client {
         }
         if !kept.partials.is_empty() {
             match self.compare_installations(&status).await? {
-                Comparison::Same => {}
+                Comparison::Same if crate::installations::is_recorded(&status) => {}
                 // Computing that work again is better than waiting for its site.
-                Comparison::Unknown => kept.partials.clear(),
+                Comparison::Same | Comparison::Unknown(_) => kept.partials.clear(),
                 Comparison::Changed(what) => return Err(changed(what.as_ref(), &status)),
             }
         }
         let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
+        self.require_ranks_view_again(&status, &selection.patterns).await?;
         let wanted = WantedInput::of(&earlier.survey, selection);
-        let now = self.list(&wanted, !kept.partials.is_empty()).await??;
+        let now = self.list(&wanted, !kept.partials.is_empty() && can_be_hashed(earlier)).await??;
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
+        let warning = require_no_new_cut(id, &wanted, &listing, &now)?;
         let survey = self.save_survey(&now.listing, &wanted).await?;
         if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
             return Err(Error::Invalid(format!(
@@ -103,8 +110,9 @@ impl Client {
         rules.and(now.rules).confine(&mut work.needs).map_err(Error::Forbidden)?;
         // Kernels are told how many chunks there are, so with another count all may differ.
         let digests = if work.chunks() == earlier.chunks() { &now.digests[..] } else { &[] };
+        let digests = unless_moved(digests, &listing, &now.listing, &work)?;
         let inheritance =
-            Arc::new(Inheritance::new(status.job, kept.partials, work.tree(), digests));
+            Arc::new(Inheritance::new(status.job, kept.partials, work.tree(), &digests));
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let spec = JobSpec {
             submitted_at,
@@ -115,7 +123,10 @@ impl Client {
         let resumption = Resumption { spec: Arc::new(spec), inheritance };
         let status = job_in(self.change(Request::Resume(resumption)).await?, id)?;
         if status.spec.submitted_at == submitted_at {
-            return Ok(Submitted::new(status, false));
+            return Ok(Submitted {
+                warnings: Vec::from_iter(warning),
+                ..Submitted::new(status, false)
+            });
         }
         Ok(Submitted::new(self.identities.require_same(status)?, false))
     }
@@ -131,8 +142,10 @@ impl Client {
             ))
         };
         self.same_files(status, work).await?;
-        if let Comparison::Changed(what) = self.compare_installations(status).await? {
-            return Err(stale(&format_args!("{what} has changed")));
+        match self.compare_installations(status).await? {
+            Comparison::Same => {}
+            Comparison::Unknown(why) => return Err(unconfirmed(id, &why)),
+            Comparison::Changed(what) => return Err(stale(&format_args!("{what} has changed"))),
         }
         if *work.survey.has_no_input {
             return Ok(());
@@ -140,7 +153,9 @@ impl Client {
         let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {
             stale(&format_args!("whether its input has changed cannot be told: {error}"))
         })?;
-        let now = self.list(&WantedInput::of(&work.survey, selection), true).await??;
+        self.require_ranks_view_again(status, &selection.patterns).await?;
+        let now =
+            self.list(&WantedInput::of(&work.survey, selection), can_be_hashed(work)).await??;
         let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
         let listing = chosen.transpose()?.map_or(now.listing, |(listing, _)| listing);
         let is_same = match status.job_record.progress.inputs {
@@ -155,7 +170,7 @@ impl Client {
         self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
     }
 
-    /// The replicas keep a long manifest only for a while after its job is done.
+    /// A long manifest of a job that is done is not copied to a replica that has lost it.
     pub(crate) async fn manifest(
         &self,
         id: &str,
@@ -193,6 +208,8 @@ impl Client {
             let original = status.spec.uploaded_from.iter().find(|(known, _)| known == name);
             match (origin, original) {
                 (Origin::Exported(file), _) => {
+                    self.require_ranks_view_again(status, &[(file.site, file.path.clone())])
+                        .await?;
                     let (now, digest, allowed) = self.inspect_again(file).await?;
                     let mut read = status.file_digests.iter().filter(|it| it.0 == id).peekable();
                     let is_same = match read.peek() {
@@ -203,7 +220,7 @@ impl Client {
                     (*file, rules) = (now, rules.and(allowed));
                 }
                 (Origin::Uploaded(blob), Some((_, path))) if path.exists() => {
-                    if digest_as_sent(&work.kernel, name, path).await? != blob.digest {
+                    if !is_as_sent(work, name, path, blob.digest, self.essence_of(blob)).await? {
                         return Err(changed(path, status));
                     }
                 }
@@ -236,6 +253,39 @@ impl Client {
     }
 }
 
+/// A gateway's bound is for one pattern, and a job may have thousands.
+pub(crate) fn can_be_hashed(work: &Divisible) -> bool {
+    *work.survey.has_no_input
+        || work.survey.input_chunks() <= gridspan_protocol::client_api::MAX_HASHED_CHUNKS
+}
+
+/// The chunks' digests, but for those that now lie in a file of another name, which kernels are told.
+fn unless_moved(
+    digests: &[Digest],
+    earlier: &Listing,
+    now: &Listing,
+    work: &Divisible,
+) -> Result<Vec<Digest>, Error> {
+    let names = |listing: &Listing| -> Result<Vec<_>, Error> {
+        let mut names = Vec::new();
+        for segment in listing.segments() {
+            names.extend(segment?.chunks().map(|it| it.file.path.file_name().map(OsString::from)));
+        }
+        Ok(names)
+    };
+    let mut digests = digests.to_vec();
+    if !(digests.is_empty() || *work.survey.has_no_input) {
+        let chosen = work.survey.subset.as_ref().map(|it| now.only(&it.chosen)).transpose()?;
+        let now = names(chosen.as_ref().map_or(now, |(listing, _)| listing))?;
+        for (digest, (old, new)) in digests.iter_mut().zip(names(earlier)?.into_iter().zip(now)) {
+            if old != new {
+                *digest = Digest([0; 32]);
+            }
+        }
+    }
+    Ok(digests)
+}
+
 fn changed(path: &Path, status: &JobStatus) -> Error {
     let id = &status.spec.name;
     let why = format!(
@@ -243,6 +293,35 @@ fn changed(path: &Path, status: &JobStatus) -> Error {
          it back, or run the job again under another id"
     );
     Error::in_file(path, why)
+}
+
+/// Refuses to resume if a repair has left a gather in two files. A job that was accepted with such
+/// files, before they were looked for, goes on as it began: then this returns a warning.
+fn require_no_new_cut(
+    id: &str,
+    wanted: &WantedInput,
+    earlier: &Listing,
+    now: &Inspected,
+) -> Result<Option<String>, Error> {
+    let Some(cut) = wanted.cut_gather(&now.keys) else { return Ok(None) };
+    // The stamp's lower half is not changed by a `chmod`.
+    let files = |listing: &Listing| -> Result<BTreeSet<_>, Error> {
+        let files = listing.segments().map(|segment| Ok(segment?.input.file));
+        files.map(|file| file.map(|it| (it.path, it.bytes, it.stamp as u32))).collect()
+    };
+    let (earlier, present) = (files(earlier)?, files(&now.listing)?);
+    let unchanged = BTreeSet::from_iter(earlier.intersection(&present).map(|it| &it.0));
+    let keys = Vec::from_iter(now.keys.iter().filter(|it| unchanged.contains(&it.0)).cloned());
+    match wanted.cut_gather(&keys) {
+        Some(cut) => Ok(Some(format!(
+            "{cut}, and is a chunk in each, as when job {id} was submitted. If that is one gather, \
+             put its traces into one file, and run the job again under another id"
+        ))),
+        None => Err(Error::Invalid(format!(
+            "{cut}, and would be a chunk in each. If that is one gather, put its traces into one \
+             file. If not, run the job again under another id, with `:unsorted` in --split"
+        ))),
+    }
 }
 
 /// Refuses to resume if a subset's numbers may now mean other chunks.
@@ -268,7 +347,7 @@ fn require_same_input(
 /// Refuses to resume if the set of input files differs. A file's contents may be repaired, but a
 /// file that is gone would be missing from a result that looks whole, and a new one may be only an
 /// editor's backup.
-fn require_same_paths(id: &str, earlier: &Listing, now: &Listing) -> Result<(), Error> {
+pub(crate) fn require_same_paths(id: &str, earlier: &Listing, now: &Listing) -> Result<(), Error> {
     let paths = |listing: &Listing| -> Result<BTreeSet<(Site, PathBuf)>, Error> {
         let files = listing.segments().map(|segment| Ok(segment?.input.file));
         files.map(|file| file.map(|file| (file.site, file.path))).collect()
@@ -284,4 +363,30 @@ fn require_same_paths(id: &str, earlier: &Listing, now: &Listing) -> Result<(), 
         path,
         format!("it matches --input now, and is no part of job {id}: move it away"),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::job::{GatherKeys, Input, Run, TraceFormat};
+
+    use super::*;
+
+    #[test]
+    fn files_that_number_their_gathers_alike_are_refused_only_if_a_repair_has_made_them_so() {
+        let listing = |stamps: [u64; 2]| -> Listing {
+            let input = |(path, stamp): (&str, u64)| {
+                let file =
+                    SiteFile { site: "a".parse().unwrap(), path: path.into(), bytes: 1, stamp };
+                Input { file, header_bytes: 0, runs: vec![Run { bytes: 1, repeat: 1 }] }
+            };
+            ["one", "two"].into_iter().zip(stamps).map(input).collect()
+        };
+        let split = Split::Gathers(TraceFormat::Su, "cdp".into());
+        let wanted = WantedInput::whole(Selection { patterns: Vec::new(), split });
+        let keys = ["one", "two"].map(|path| (path.into(), GatherKeys::of(&[7]).unwrap())).to_vec();
+        let now = Inspected { listing: listing([1, 2]), keys, ..Inspected::default() };
+        let warning = require_no_new_cut("night", &wanted, &listing([1, 2]), &now).unwrap();
+        assert!(warning.unwrap().contains("cdp 7 is in both one and two"));
+        assert!(require_no_new_cut("night", &wanted, &listing([1, 3]), &now).is_err());
+    }
 }

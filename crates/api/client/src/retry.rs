@@ -5,7 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use gridspan_protocol::{
     client_api::ApiRequest,
-    request::{Request, Response, STILL_COPYING},
+    request::{NODES_ARE_AWAY, Request, Response, STILL_COPYING},
 };
 use gridspan_transport::heartbeat;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -70,14 +70,17 @@ impl Client {
                     _ if may_have_committed => {
                         Error::Unknown(format!("the outcome is unknown: {error}"))
                     }
-                    Error::Unavailable(why) => refused(&why),
+                    Error::Unavailable(why) if !why.ends_with(NODES_ARE_AWAY) => refused(&why),
                     other => other,
                 });
             }
             self.back_off().await;
             if !may_have_committed {
                 let confirmed = timeout_at(deadline, self.confirm()).await;
-                confirmed.unwrap_or_else(|_| Err(refused(&error.to_string())))?;
+                confirmed.unwrap_or_else(|_| match error.to_string() {
+                    why if why.ends_with(NODES_ARE_AWAY) => Err(error),
+                    why => Err(refused(&why)),
+                })?;
             }
         }
     }

@@ -32,8 +32,8 @@ const FILES_AT_ONCE: usize = 16;
 
 /// What one of a job's files holds.
 struct Contents {
-    /// Of all its bytes. That of a cropped file is worked out only if the job will check it.
-    digest: Option<Digest>,
+    /// Of all its bytes.
+    digest: Digest,
     cropped: Option<Cropped>,
 }
 
@@ -84,7 +84,7 @@ impl Client {
         Ok(Some(Reuse {
             keys: Some(Arc::new(Keys::of(&keys, trusts_stamps))),
             inheritance: inheritance.map(Arc::new),
-            file_digests: exported.filter_map(|id| Some((id, files[id.0].digest?))).collect(),
+            file_digests: exported.map(|id| (id, files[id.0].digest)).collect(),
         }))
     }
 
@@ -98,9 +98,8 @@ impl Client {
         // The whole file is hashed before its tiles. The job checks that it is still the same, and
         // so it was when the tiles were hashed.
         let digest = match &file.origin {
-            Origin::Uploaded(blob) => Some(blob.digest),
-            Origin::Exported(_) if crop.is_some() && !work.needs.verifies_input => None,
-            Origin::Exported(file) => Some(self.inspect_again(file).await?.1),
+            Origin::Uploaded(blob) => blob.digest,
+            Origin::Exported(file) => self.inspect_again(file).await?.1,
         };
         let Some(crop) = crop else { return Ok(Contents { digest, cropped: None }) };
         let tiling = crop.tiling.fine();
@@ -186,7 +185,9 @@ impl Client {
             let status = self.salvaged(&earlier.name).await?;
             let comparing = self.compare_installations(&status);
             let (kept, comparison) = tokio::try_join!(self.kept_work(&earlier.name), comparing)?;
-            let is_usable = kept.job == earlier.job && matches!(comparison, Comparison::Same);
+            let is_usable = kept.job == earlier.job
+                && crate::installations::is_recorded(&status)
+                && matches!(comparison, Comparison::Same);
             Ok(is_usable.then_some(kept.partials))
         };
         match asking.await {
@@ -249,10 +250,16 @@ fn common_digest(
 ) -> Digest {
     let kernel = Kernel { timeout: None, ..work.kernel.clone() };
     let needs = Needs { verifies_input: false, ..work.needs.clone() };
-    let named = work.files.iter().map(|file| &file.name).zip(files.iter().map(|file| file.digest));
+    let named =
+        work.files.iter().map(|file| &file.name).zip(files.iter().map(|it| Some(it.digest)));
     let whole = BTreeMap::from_iter(named.filter(|(name, _)| work.is_given_whole(name)));
     let arrays = BTreeMap::from_iter(work.crops.iter().map(|crop| (&crop.name, &crop.tiling)));
-    let all = (kernel, needs, &work.output, &job.split, whole, arrays, revocations);
+    // A kernel is given an exported file under its own name.
+    let names = BTreeMap::from_iter(work.files.iter().filter_map(|file| match &file.origin {
+        Origin::Exported(own) => Some((&file.name, own.path.file_name().map(OsStrExt::as_bytes))),
+        Origin::Uploaded(_) => None,
+    }));
+    let all = (kernel, needs, &work.output, &job.split, whole, arrays, revocations, names);
     Digest(blake3::hash(&codec::encode(&all)).into())
 }
 

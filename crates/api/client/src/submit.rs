@@ -8,12 +8,12 @@ use std::{
 
 use gridspan_model::{
     InputDigest, Peer, Role, SubmissionId,
-    job::{JobSpec, NamedFile, Origin, Work},
+    job::{Glob, Globs, JobSpec, NamedFile, Origin, Work},
     status::Outcome,
     version::Since,
 };
 use gridspan_protocol::{
-    request::{JobStatus, Request, Response, different_job},
+    request::{JobStatus, Request, Response, different_job, is_different_job},
     series::Reuse,
 };
 use gridspan_transport::wire;
@@ -21,7 +21,12 @@ use rand::{TryRngCore, rngs::OsRng};
 use tokio::time::Instant;
 
 use crate::{
-    Client, Error, ValidJob, client::job_in, identities::Proposal, installations::Comparison,
+    Client, Error, ValidJob,
+    client::job_in,
+    describe::Described,
+    identities::Proposal,
+    installations::{Comparison, unconfirmed},
+    older::Older,
 };
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
@@ -62,20 +67,62 @@ impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
-        again_if_files_are_wanted(|| self.submit_once(job)).await
+        let submit = || again_if_files_are_wanted(|| self.submit_once(job));
+        match submit().await {
+            // Another job may have matched a file that came after this one's listing.
+            Err(Error::Invalid(why)) if why.ends_with(Glob::ADVICE) => submit().await,
+            outcome => outcome,
+        }
     }
 
     async fn submit_once(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let wanted = job.wanted_input(self.site);
         let described = async {
             let described = self.describe_with(job, &wanted).await?;
-            Ok((self.reuse(job, &described).await?, described.work, described.warnings))
+            Ok((self.reuse(job, &described).await?, described))
         };
-        let ((reuse, work, warnings), confirmed) = self.prepare(described).await?;
+        let ((reuse, Described { work, warnings, own_files, .. }), confirmed) =
+            self.prepare(described).await?;
         let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
-        let prepared = (Work::Divisible(Arc::new(work)), confirmed);
-        let mut submitted =
-            self.propose(&job.id, job.priority, job.own_files(), reuse, prepared).await?;
+        let matched = wanted.globs.into_inner().unwrap();
+        if let Some(home) = self.home.as_ref().filter(|_| !job.accepts_lost_files)
+            && let Err(lost) = matched.iter().try_for_each(|glob| glob.require_no_loss(home))
+            // A retry attaches to its job, whatever later jobs have matched.
+            && self.find(&job.id).await?.is_none()
+        {
+            return Err(lost);
+        }
+        let all = matched.iter().map(|glob| glob.summary(matched.len())).collect();
+        let globs =
+            Globs { all, may_have_lost_files: job.accepts_lost_files, may_look_closer: false };
+        let propose = |work, may_look_closer| {
+            let about = (own_files.clone(), Globs { may_look_closer, ..globs.clone() });
+            let prepared = (Work::Divisible(work), confirmed);
+            self.propose(&job.id, job.priority, about, reuse.clone(), prepared)
+        };
+        let work = Arc::new(work);
+        let mut outcome = propose(work.clone(), !matched.is_empty()).await;
+        if matches!(&outcome, Err(Error::Invalid(why)) if why == Glob::DOUBT) {
+            self.require_no_hidden_loss(&matched).await?;
+            outcome = propose(work.clone(), false).await;
+        }
+        let mut submitted = match outcome {
+            Err(Error::Invalid(why)) if is_different_job(&why) => {
+                match self.older_job(job, &work).await? {
+                    Older::No => match self.with_earlier_folders(&job.id, &work).await? {
+                        Some(work) => propose(Arc::new(work), false).await,
+                        None => Err(Error::Invalid(why)),
+                    },
+                    Older::Restamped(work) => propose(Arc::from(work), false).await,
+                    Older::Unconfirmed => Err(Error::Invalid(format!(
+                        "{why}. It is from before an upgrade, so its files may only seem to have changed: \
+                     `gridspan wait {}` follows it as it is",
+                        job.id
+                    ))),
+                }
+            }
+            outcome => outcome,
+        }?;
         submitted.warnings.extend(warnings);
         if keeps_nothing {
             let why = "--incremental has no effect, since an export's rules let nothing of this job be kept";
@@ -87,8 +134,7 @@ impl Client {
             self.require_same_bytes(job, &submitted.status).await?;
             self.proposal.send_replace(Proposal::Accepted);
         } else if let Some(home) = &self.home {
-            let globs = wanted.globs.into_inner().unwrap();
-            submitted.warnings.extend(globs.iter().filter_map(|glob| glob.record(home)));
+            matched.iter().for_each(|glob| _ = glob.record(home));
         }
         Ok(submitted)
     }
@@ -99,8 +145,12 @@ impl Client {
         let Work::Divisible(work) = &status.spec.work else { return Ok(()) };
         let differs =
             |what: &str| Error::Invalid(different_job(&job.id, &format!("{what} has changed")));
-        if let Comparison::Changed(what) = self.compare_installations(status).await? {
-            return Err(differs(&what));
+        let is_done =
+            matches!(status.outcome, Some(Outcome::Saved(_) | Outcome::Incomplete { .. }));
+        match self.compare_installations(status).await? {
+            Comparison::Changed(what) => return Err(differs(&what)),
+            Comparison::Unknown(why) if is_done => return Err(unconfirmed(&job.id, &why)),
+            Comparison::Same | Comparison::Unknown(_) => {}
         }
         for &(id, digest) in &status.file_digests {
             if let Some(NamedFile { name, origin: Origin::Exported(file) }) = work.files.get(id.0)
@@ -114,8 +164,11 @@ impl Client {
         else {
             return Ok(());
         };
-        let digests =
-            self.list(&job.wanted_input(self.site), true).await?.unwrap_or_default().digests;
+        let digests = self
+            .list(&job.wanted_input(self.site), crate::resume::can_be_hashed(work))
+            .await?
+            .unwrap_or_default()
+            .digests;
         if digests.len() as u64 == work.chunks() && InputDigest::of_all(&digests) != inputs {
             return Err(differs("an input file"));
         }
@@ -131,7 +184,8 @@ impl Client {
         describe: impl Fn() -> F,
     ) -> Result<Submitted, Error> {
         again_if_files_are_wanted(|| async {
-            self.propose(id, priority, Vec::new(), None, self.prepare(describe()).await?).await
+            self.propose(id, priority, Default::default(), None, self.prepare(describe()).await?)
+                .await
         })
         .await
     }
@@ -156,7 +210,7 @@ impl Client {
         &self,
         id: &str,
         priority: i8,
-        uploaded_from: Vec<(String, PathBuf)>,
+        (uploaded_from, globs): (Vec<(String, PathBuf)>, Globs),
         reuse: Option<Reuse>,
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
@@ -174,6 +228,7 @@ impl Client {
             work,
             uploaded_from,
             submission: Since(Some(submission)),
+            globs: Since(globs),
         };
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "the arguments and environment are too long: put them in a file";

@@ -23,6 +23,8 @@ pub struct WantedInput {
     pub replaced: Replaced,
     /// Filled in as the input is listed.
     pub globs: Mutex<Vec<Matched>>,
+    /// It is that of an existing job, which may be older than the check for gathers in two files.
+    pub was_accepted: bool,
 }
 
 impl WantedInput {
@@ -33,6 +35,7 @@ impl WantedInput {
             chosen: None,
             replaced: Replaced::default(),
             globs: Mutex::default(),
+            was_accepted: false,
         }
     }
 
@@ -40,7 +43,7 @@ impl WantedInput {
     pub fn of(survey: &Survey, selection: Selection) -> Self {
         let tasks = survey.has_no_input.then(|| survey.input_chunks());
         let chosen = survey.subset.as_ref().map(|subset| subset.chosen.clone());
-        Self { tasks, chosen, ..Self::whole(selection) }
+        Self { tasks, chosen, was_accepted: true, ..Self::whole(selection) }
     }
 
     /// The survey and its manifest's bytes, unless a file would contribute nothing or too much.
@@ -74,21 +77,26 @@ impl WantedInput {
         listing: &Listing,
         files: &[(PathBuf, GatherKeys)],
     ) -> Result<(), Error> {
-        let Split::Gathers(_, key) = &self.selection.split else { return Ok(()) };
-        let cut = match By::key(key) {
-            Ok(By::Key(key)) if key.names_shots() => cut_shot(files),
-            _ => shared_value(files),
+        let (Some(cut), Split::Gathers(_, key)) = (self.cut_gather(files), &self.selection.split)
+        else {
+            return Ok(());
         };
-        let Some((value, [one, other])) = cut else { return Ok(()) };
         // A file that is named twice has its values twice, and is refused in plainer words.
         require_sound_files(listing, &self.replaced)?;
         Err(Error::Invalid(format!(
-            "{key} {value} is in both {} and {}, and would be a chunk in each. If that is one \
-             gather, put its traces into one file. If each file has gathers of its own, write \
-             `{key}:unsorted` in --split",
-            one.display(),
-            other.display(),
+            "{cut}, and would be a chunk in each. If that is one gather, put its traces into one \
+             file. If each file has gathers of its own, write `{key}:unsorted` in --split"
         )))
+    }
+
+    /// Names a gather that seems to have traces in two of the files.
+    pub fn cut_gather(&self, files: &[(PathBuf, GatherKeys)]) -> Option<String> {
+        let Split::Gathers(_, key) = &self.selection.split else { return None };
+        let (value, [one, other]) = match By::key(key) {
+            Ok(By::Key(key)) if key.names_shots() => cut_shot(files),
+            _ => shared_value(files),
+        }?;
+        Some(format!("{key} {value} is in both {} and {}", one.display(), other.display()))
     }
 
     /// The digests of the job's chunks, given those of the whole input.

@@ -4,7 +4,7 @@ use std::{cell::RefCell, fs::File, path::Path, time::Duration};
 
 use gridspan_model::{
     Digest,
-    job::{Blob, Kernel, SiteFile},
+    job::{Blob, Divisible, SiteFile},
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
@@ -117,25 +117,35 @@ impl Client {
     }
 }
 
-/// The digest that the job's file of this name would have, if it were uploaded from `path` now.
-pub(crate) async fn digest_as_sent(
-    kernel: &Kernel,
+/// Whether the job's file of this name, which was `sent` from `path`, would be the same now.
+/// A folder may also be known by the essence that was `recorded` of it.
+pub(crate) async fn is_as_sent(
+    work: &Divisible,
     name: &str,
     path: &Path,
-) -> Result<Digest, Error> {
+    sent: Digest,
+    recorded: Option<Digest>,
+) -> Result<bool, Error> {
+    let (kernel, essence) = (&work.kernel, *work.software_essence);
     let is_software = kernel.software.is_some() && name == gridspan_model::software::FILE_NAME;
     let (is_folder, owned) = (kernel.folders.iter().any(|it| it == name), path.to_owned());
-    let hashed = tokio::task::spawn_blocking(move || {
+    let compared = tokio::task::spawn_blocking(move || {
         let archive = match (is_software, is_folder) {
-            (true, _) => gridspan_software::pack(&owned).map(|packed| packed.archive),
-            (_, true) => gridspan_software::pack_folder(&owned).map(|(archive, _)| Some(archive)),
+            (true, _) => match gridspan_software::pack(&owned) {
+                Ok(packed) if essence.is_some() && packed.essence == essence => return Ok(true),
+                packed => packed.map(|packed| packed.archive),
+            },
+            (_, true) => match gridspan_software::pack_folder(&owned) {
+                Ok(packed) if recorded.is_some() && packed.essence == recorded => return Ok(true),
+                packed => packed.map(|packed| Some(packed.archive)),
+            },
             _ => Ok(None),
         };
         let archive = archive.map_err(|error| std::io::Error::other(format!("{error:#}")))?;
-        digest_of(archive.as_deref().unwrap_or(&owned))
+        digest_of(archive.as_deref().unwrap_or(&owned)).map(|digest| digest == sent)
     })
     .await;
-    hashed.expect("hashing does not panic").map_err(|error| Error::in_file(path, error))
+    compared.expect("hashing does not panic").map_err(|error| Error::in_file(path, error))
 }
 
 fn digest_of(path: &Path) -> std::io::Result<Digest> {

@@ -7,6 +7,7 @@ pairs are chosen, the nodes then have the same objects, referring to each other 
 
 import os
 import sys
+import threading
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection
@@ -17,8 +18,9 @@ from typing import Any
 import cloudpickle
 
 from ._fresh import Import
-from ._graph import WEAK, Atom, Reader, Vertex, Way, counted, is_another_at
+from ._graph import WEAK, Atom, Reader, Vertex, Way, counted, database_of, holds_rows, in_order, is_another_at
 from ._restore import Edit
+from ._stale import is_telling
 
 
 @dataclass
@@ -30,6 +32,19 @@ class Changes:
     """The values that differ at every import."""
     unsteady_arrays: list[Way] = field(default_factory=list)
     """The arrays that do. They are sent, since the program may have filled them."""
+    connections: list[tuple[Way, str, str]] = field(default_factory=list)
+    """Those that this thread has opened for itself, as a kernel's will. Each has its holder, key and database."""
+    shared_arrays: dict[int, Any] = field(default_factory=dict)
+    """By their ids, the arrays that are sent along with views of them."""
+    settings: dict[Atom, list[tuple[Way, Any]]] = field(default_factory=dict)
+    """Those that a cached result may be older than, as in `_stale.Settings`."""
+
+
+@dataclass
+class WeakEntries:
+    """What a weak collection holds: each member alone, or each key with its value."""
+
+    rows: list[tuple[Any, ...]]
 
 
 @dataclass
@@ -93,15 +108,30 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
                 for key in keys
                 if differs(pair, key) or is_unsure and _is_plain_value(key, theirs[key])
             }
+            if is_own and issubclass(type(pair.value), threading.local):
+                changes.connections += [(way, *it) for it in _take_connections(new, theirs, reader)]
+            for key, value in new.items():
+                if isinstance(old := theirs.get(key), Atom) and is_telling(old) and reader.atom(value):
+                    changes.settings.setdefault(old, []).append(((*way, key), value))
             order = keys if form == "items" and keys != list(theirs) else None
             if new or gone or order:
                 changes.edits.append(Edit(way, form, new, gone, order))
     return changes
 
 
+def _take_connections(new: dict[Any, Any], theirs: dict[Any, Atom | int], reader: Reader) -> list[tuple[str, str]]:
+    """Removes those that the import does not open, and gives their keys and databases."""
+    unopened = None, reader.atom(None)
+    databases = [(key, database_of(it, reader.roots)) for key, it in new.items() if theirs.get(key) in unopened]
+    taken = [(key, database) for key, database in databases if database is not None and not holds_rows(new[key])]
+    for key, _ in taken:
+        del new[key]
+    return taken
+
+
 def _copy(value: Any) -> Any:
     if isinstance(value, WEAK):
-        return set(value) if isinstance(value, weakref.WeakSet) else dict(value.items())
+        return WeakEntries(list(zip(in_order(value)) if isinstance(value, weakref.WeakSet) else value.items()))
     return value.copy()
 
 

@@ -7,7 +7,9 @@ number, which has no identity worth keeping. The way to an object is the keys th
 import abc
 import ctypes
 import enum
+import functools
 import hashlib
+import importlib
 import io
 import itertools
 import marshal
@@ -16,6 +18,7 @@ import pickle
 import random
 import re
 import sys
+import tempfile
 import threading
 import weakref
 from collections import deque
@@ -37,6 +40,8 @@ from typing import Any, Literal
 
 import cloudpickle
 import numpy
+
+from . import _caches
 
 Way = tuple[Any, ...]
 # How an object is given other parts. One that is "whole" cannot be, and is replaced.
@@ -60,6 +65,8 @@ REGISTERED = "__registered__"
 # The encoding of an open file follows the process's locale.
 _ENCODING = re.compile(r" encoding='[^']*'")
 _HEAP_TYPE = 1 << 9
+_BASE = vars(numpy.ndarray)["base"]
+_NO_ROWS = b"BEGIN TRANSACTION;\nCOMMIT;"
 # From this length, a list or a dictionary of plain values is compared in one piece, which is far quicker.
 _TABLE_LENGTH = 1000
 
@@ -99,21 +106,26 @@ class Reader:
 
     def walk(self, modules: Sequence[str]) -> Iterator[tuple[Any, Vertex]]:
         """Each object that the modules hold, the modules first."""
-        pending = deque[tuple[Any, Way, bool]]((sys.modules[name], (name,), True) for name in modules)
-        seen: dict[int, tuple[int, Any]] = {}
+        return self.walk_from([(sys.modules[name], (name,)) for name in modules], {})
+
+    def walk_from(
+        self, starts: Sequence[tuple[Any, Way]], seen: dict[int, tuple[int, Any]]
+    ) -> Iterator[tuple[Any, Vertex]]:
+        """Leaves out what has been `seen`, and adds to that."""
+        pending = deque[tuple[Any, Way, bool]]((value, way, True) for value, way in starts)
         while pending:
             value, way, is_held = pending.popleft()
             kind, form, parts = self.open(value)
             # What lies within a whole object is that object's affair, and may be a copy made for its pickle.
             is_code = type(value) in (FunctionType, CellType) or issubclass(type(value), type)
             is_users = form == "attributes" and (is_code or self.is_own(type(value).__module__))
-            is_view = type(value) is numpy.ndarray and "base" in parts
+            is_view = issubclass(type(value), numpy.ndarray) and "base" in parts
             vertex = Vertex(way, kind, form if is_held or is_users else "whole")
             parts = counted(vertex, parts)
             for key, part in parts.items() if len(way) < _LONGEST_WAY else ():
                 atom = self.atom(part, way)
                 if atom is None and id(part) not in seen:
-                    seen[id(part)] = len(modules) + len(seen), part
+                    seen[id(part)] = len(starts) + len(seen), part
                     pending.append((part, (*way, key), vertex.form != "whole" or is_held and is_view))
                 vertex.parts[key] = atom or seen[id(part)][0]
             yield value, vertex
@@ -177,6 +189,8 @@ class Reader:
             parts = {name: getattr(value, name) for name in ("__defaults__", "__kwdefaults__", "__name__", "__doc__")}
             parts.update(vars(value), __closure__=value.__closure__)
             return ("function", value.__globals__.get("__name__"), _code(value.__code__)), "attributes", parts
+        if kind is _caches.CACHED and self.is_own(value.__module__):
+            return "cache", "whole", {**_instance(value), "entries": _caches.entries(value)}
         if kind is CellType:
             with suppress(ValueError):
                 return "cell", "attributes", {"cell_contents": value.cell_contents}
@@ -206,15 +220,33 @@ class Reader:
         if kind in (numpy.ndarray, numpy.memmap) and not value.dtype.hasobject:
             layout = "array", repr(value.dtype), value.shape, value.flags.writeable
             if (offset := offset_in_base(value)) is not None:
-                return (layout, value.strides, offset), "whole", {"base": value.base}
+                return (layout, value.strides, offset), "whole", {"base": base_of(value)}
             cells = numpy.ascontiguousarray(value if self.reads_cells else []).reshape(-1).view("u1")
             form: Form = "cells" if value.flags.owndata and value.flags.writeable else "whole"
             return (layout, value.strides, form), form, {"cells": _digest(cells.data)}
+        if self.is_view_with_attributes(value):
+            place = repr(value.dtype), value.shape, value.flags.writeable, value.strides, offset_in_base(value)
+            return ("view", place), "whole", {**_instance(value), "base": base_of(value)}
         if issubclass(kind, enum.Enum):
             return ("member", kind.__qualname__, _text(value)), "attributes", _instance(value)
-        if kind is random.Random or str(kind.__module__).startswith("numpy.random.") and hasattr(kind, "random"):
+        if is_generator(kind):
             return _open_generator(value)
         return _open_instance(value, self)
+
+    def is_view_with_attributes(self, value: Any) -> bool:
+        """Whether it shows a plain array's cells through a subclass, as a masked array does.
+
+        NumPy would pickle a copy of the cells. A class that has its own way to be pickled keeps it.
+        """
+        kind: Any = type(value)
+        if kind is numpy.ndarray or not issubclass(kind, numpy.ndarray) or hasattr(kind, "__slots__"):
+            return False
+        if kind not in (_masked_array(), numpy.recarray, numpy.matrix):
+            hooks = "__reduce__", "__reduce_ex__", "__setstate__"
+            is_plain = all(getattr(kind, it) is getattr(numpy.ndarray, it) for it in hooks)
+            if not (is_plain and (kind.__module__ == "__main__" or self.is_own(kind.__module__))):
+                return False
+        return not value.dtype.hasobject and offset_in_base(value) is not None
 
     def _table_digest(self, table: Any) -> bytes | None:
         if len(table) < _TABLE_LENGTH:
@@ -254,9 +286,46 @@ def is_closed_file(value: Any) -> bool:
 
 def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
     """Its state is one part, so that an unseeded one stays each kernel's own, though it has been used here."""
-    seed = getattr(getattr(getattr(value, "bit_generator", None), "_seed_seq", None), "entropy", None)
-    is_unseeded = isinstance(seed, int) and seed >> 80 > 0
-    return type(value).__qualname__, "whole", {"state": pickle.dumps(value), "is_unseeded": is_unseeded}
+    return type(value).__qualname__, "whole", {"state": pickle.dumps(value), "is_unseeded": _is_unseeded(value)}
+
+
+def is_generator(kind: type) -> bool:
+    return kind is random.Random or str(kind.__module__).startswith("numpy.random.") and hasattr(kind, "random")
+
+
+def _is_unseeded(generator: Any) -> bool:
+    seed = getattr(getattr(getattr(generator, "bit_generator", None), "_seed_seq", None), "entropy", None)
+    return isinstance(seed, int) and seed >> 80 > 0
+
+
+def belongs_to_process(value: Any) -> bool:
+    """Whether it can be pickled, but a copy would serve a kernel worse than one that the kernel has made."""
+    if is_generator(type(value)):
+        # Only NumPy's newer ones show whether they were given a seed.
+        return _is_unseeded(value) or not hasattr(value, "bit_generator")
+    while type(value) is numpy.ndarray:
+        value = value.base
+    # A compiled operator would take its library along, which was built for this processor.
+    attributes = _held_by(value).values() if not issubclass(type(value), (dict, list, tuple, ModuleType)) else ()
+    has_library = any(issubclass(type(it), ctypes.CDLL) for it in (value, *attributes))
+    return has_library or issubclass(type(value), (numpy.memmap, tempfile.TemporaryDirectory))
+
+
+def database_of(value: Any, roots: Sequence[str]) -> str | None:
+    """If it is a connection, what it is connected to."""
+    with suppress(Exception):
+        if issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ())):
+            return _placeless(tuple(value.execute("PRAGMA database_list").fetchone())[-1], roots)
+        if hasattr(value, "cursor") and isinstance(value.dsn, str):
+            return value.dsn
+    return None
+
+
+def holds_rows(connection: Any) -> bool:
+    """Whether another connection to the same database would lack some."""
+    data = _data_within(connection)
+    has_own = "other rows" in data or data.get("rows") not in (None, _digest(_NO_ROWS))
+    return has_own or bool(getattr(connection, "in_transaction", False))
 
 
 def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, Any]]:
@@ -279,7 +348,10 @@ def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, 
         is_plain = all(getattr(kind, it, None) is getattr(object, it, None) for it in hooks)
         if is_plain and not reducer and len(reduced[1]) == 1 and items is pairs is None:
             return name, "attributes", _instance(value)
-        return name, "whole", dict(enumerate([make, arguments, state, list(items or ()), list(pairs or ())]))
+        # NumPy leaves the attributes of a subclass out of its pickle.
+        left_out = _instance(value) if issubclass(kind, numpy.ndarray) and reader.is_own(kind.__module__) else {}
+        pickled = [make, arguments, state, list(items or ()), list(pairs or ())]
+        return name, "whole", {**dict(enumerate(pickled)), **left_out}
     except Exception:
         pass
     # What cannot be pickled is known by all that it shows of itself.
@@ -296,7 +368,9 @@ def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, 
 
 
 def _data_within(value: Any) -> dict[str, bytes]:
-    """Digests of what a compiled object shows of its data: a factorisation's arrays, or a database's rows in memory."""
+    """Digests of what a compiled object shows of its data: a factorisation's arrays, a database's rows in memory,
+    or what a hash or a compressor would give if it were finished now.
+    """
     digests: dict[str, bytes] = {}
     for name, attribute in vars(type(value)).items():
         if isinstance(attribute, (GetSetDescriptorType, MemberDescriptorType)) and not name.startswith("_"):
@@ -310,7 +384,54 @@ def _data_within(value: Any) -> dict[str, bytes]:
         with suppress(Exception):
             if not tuple(value.execute("PRAGMA database_list").fetchone())[-1]:
                 digests["rows"] = _digest("\n".join(value.iterdump()).encode())
+        with suppress(Exception):
+            if rows := _temporary_rows(value):
+                digests["other rows"] = _digest(repr(rows).encode())
+    if fed := bytes_fed(value):
+        digests["fed"] = str(fed).encode()
+    with suppress(Exception):
+        if hasattr(value, "hexdigest"):
+            copy = value.copy() if hasattr(value, "copy") else value
+            digests["hash"] = copy.digest() if value.digest_size else copy.digest(64)
+        elif type(value).__module__ == "zlib":
+            digests["rest"] = _digest(value.copy().flush())
     return digests
+
+
+def bytes_fed(value: Any) -> int:
+    """To a compressor or a decompressor of `bz2` or `lzma`, which can be neither copied nor asked."""
+    kind: Any = type(value)
+    if getattr(kind, "__module__", None) not in ("_bz2", "_lzma") or not kind.__name__.endswith("ompressor"):
+        return 0
+    place = _place_of_count(kind)
+    return 0 if place is None else _words(value)[place]
+
+
+@functools.cache
+def _place_of_count(kind: Any) -> int | None:
+    """The library's count of its input lies within the object. Two that are fed here show where."""
+    library, found = importlib.import_module(kind.__module__[1:]), []
+    for length in 300, 700:
+        probe, data = kind(), hashlib.shake_128().digest(length)
+        data = data if hasattr(probe, "compress") else library.compress(data)
+        (getattr(probe, "compress", None) or probe.decompress)(data)
+        found.append({place for place, word in enumerate(_words(probe)) if word == len(data)})
+    return min(found[0] & found[1], default=None)
+
+
+def _words(value: Any) -> Sequence[int]:
+    return memoryview(ctypes.string_at(id(value), type(value).__basicsize__ // 4 * 4)).cast("I")
+
+
+def _temporary_rows(connection: Any) -> list[tuple[Any, ...]]:
+    """Those of SQLite's temporary tables, and of attached databases that have no file."""
+    cursor, rows = connection.cursor(), []
+    cursor.row_factory = None
+    for number, database, file in cursor.execute("PRAGMA database_list").fetchall():
+        query = f"SELECT name FROM `{database}`.sqlite_master WHERE type = 'table'"
+        for (table,) in cursor.execute(query).fetchall() if number and not file else ():
+            rows += [(database, table, *it) for it in cursor.execute(f"SELECT * FROM `{database}`.`{table}`")]
+    return rows
 
 
 def _placeless(value: Any, roots: Sequence[str]) -> str:
@@ -339,10 +460,39 @@ def is_another_at(way: Way, value: Any) -> bool:
     return found is not None and found is not value
 
 
+def _masked_array() -> Any:
+    # Importing `numpy.ma` would slow every kernel's start.
+    return getattr(sys.modules.get("numpy.ma"), "MaskedArray", None)
+
+
+def left_out_of_pickle(array: Any) -> dict[str, Any]:
+    """The attributes of a subclass's array, unless the class has its own way to be pickled."""
+    kind, masked = type(array), _masked_array()
+    hooks, parent, pickled = ["__reduce__", "__reduce_ex__"], numpy.ndarray, ["__class__"]
+    if masked and issubclass(kind, masked):
+        hooks, parent, pickled = [*hooks, "__getstate__"], masked, [*pickled, "_mask", "_fill_value"]
+    if any(getattr(kind, it) is not getattr(parent, it) for it in hooks):
+        return {}
+    return {name: it for name, it in _instance(array).items() if name not in pickled}
+
+
+def plain_view(array: Any) -> Any:
+    """Without a subclass's own attributes and methods."""
+    return numpy.ndarray.view(array, numpy.ndarray)
+
+
+def base_of(array: Any) -> Any:
+    """What holds a view's cells. Behind a subclass, NumPy names only the next view."""
+    base = _BASE.__get__(array)
+    while issubclass(type(base), numpy.ndarray) and _BASE.__get__(base) is not None:
+        base = _BASE.__get__(base)
+    return base
+
+
 def offset_in_base(array: Any) -> int | None:
-    """For a view of another array, the number of bytes between their starts."""
-    base = array.base
-    if type(array) is type(base) is numpy.ndarray and base.flags.owndata and base.flags.forc and array.size:
+    """For a view of a plain array, the number of bytes between their starts."""
+    base, array = base_of(array), plain_view(array)
+    if type(base) is numpy.ndarray and base.flags.owndata and base.flags.forc and array.size:
         return int(array.ctypes.data - base.ctypes.data)
     return None
 
@@ -377,9 +527,13 @@ def _order(value: Any) -> str:
 
 def _text(value: Any) -> str:
     try:
-        return _ADDRESS.sub("", repr(value))
+        return without_addresses(repr(value))
     except Exception:
         return ""
+
+
+def without_addresses(text: str) -> str:
+    return _ADDRESS.sub("", text)
 
 
 def _digest(contents: bytes | memoryview) -> bytes:

@@ -26,6 +26,11 @@ _LAUNCH = (
     'exec "$python" -u -m gridspan._serve "$@"'
 )
 _NO_SOFTWARE = "none"
+_UNSTEADY = (
+    "If the program is the same, one of its values differs in each run, such as an array from `numpy.empty` or the "
+    "order of a loop over a set: use `zeros` and `sorted`. A `functools.cache` may hold other results too: call "
+    "`cache_clear()` before each job. `gridspan.attach` gives the earlier job as it is"
+)
 
 
 def submit(
@@ -55,6 +60,7 @@ def submit(
     sites: str | Iterable[str] = (),
     require: str | Iterable[str] = (),
     skip_failed: int = 0,
+    accept_lost_files: bool = False,
     nodes: int = 1,
     software: PathName | bool | None = None,
     warm: bool = False,
@@ -111,6 +117,7 @@ def submit(
         *output_options,
         *(["--windows"] if windows else []),
         f"--skip-failed={skip_failed}",
+        *(["--accept-lost-files"] if accept_lost_files else []),
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
     ]
@@ -141,7 +148,12 @@ def submit(
             job = _native.LocalJob(options, connect(home) if needs_client else None)
             return Future(id or "local", job, layout, progress_bar, cleanup.pop_all().close)
         client = connect(home)
-        return Future(client.submit(options, list(temporary)), client, layout, progress_bar)
+        try:
+            return Future(client.submit(options, list(temporary)), client, layout, progress_bar)
+        except InvalidJob as refusal:
+            if not any(f"the file `{name}` is new or has changed" in str(refusal) for name in (TASK, MODULES)):
+                raise
+            raise InvalidJob(f"{refusal}. {_UNSTEADY}") from None
 
 
 def attach(

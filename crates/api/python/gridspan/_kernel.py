@@ -2,6 +2,7 @@
 
 import functools
 import math
+import operator
 import mmap
 import os
 import struct
@@ -14,7 +15,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _crop, _native
+from . import _crop, _native, _restore
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -143,6 +144,7 @@ class Task:
                 chunk = replace(chunk, _byte_order=">")
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
+            _restore.check_connections()
             if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
                 continue
             if output is None:
@@ -169,9 +171,7 @@ class Task:
             if self.windows:
                 # A result that a chunk fills is one window.
                 is_whole = isinstance(value, numpy.ndarray) or numpy.isscalar(value)
-                value = [(0, _shaped(name, value, shape))] if is_whole else list(value)
-                if any(not 0 <= first <= size - numpy.size(cells) for first, cells in value):
-                    raise ValueError(f"a window of `{name}` lies outside it: keep to its {size} cells")
+                value = [(0, _shaped(name, value, shape))] if is_whole else _within(name, value, size)
             self._write(chunk, value if self.windows else _shaped(name, value, shape), dtype, shape, first_cell)
             first_cell += size
 
@@ -222,15 +222,33 @@ def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:
         raise ValueError(f"the output has the shape {given}, which is no part of {shape}: transpose it, or ravel it")
 
 
+def _within(name: str | None, windows: Any, size: int) -> Any:
+    """One at a time, since a generator may give them all in one buffer."""
+    for first, cells in windows:
+        if not 0 <= first <= size - numpy.size(cells):
+            raise ValueError(f"a window of `{name}` lies outside it: keep to its {size} cells")
+        yield first, cells
+
+
+def _is_part_with_gaps(given: tuple[int, ...], shape: tuple[int, ...]) -> bool:
+    """As a column of an image is."""
+    if len(given) != len(shape) or any(map(operator.gt, given, shape)):
+        return False
+    after = next((axis + 1 for axis, size in enumerate(given) if size > 1), len(given))
+    return 0 not in given and given[after:] != shape[after:]
+
+
 def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) -> None:
     """A window's cells follow one another, so one with several axes must consist of whole rows."""
+    is_cut = _is_part_with_gaps(given, shape)
     if _axes(given) > 1 and _axes(shape) > 1:
         steps = _steps(given, math.prod(given))
-        if not steps <= _steps(shape, math.prod(given)) or first % max(steps, default=1):
-            raise ValueError(
-                f"a window of the shape {given} at cell {first} is not whole rows of {shape}: "
-                "return a window for each row, or ravel it if its cells do follow one another"
-            )
+        is_cut = is_cut or not steps <= _steps(shape, math.prod(given)) or first % max(steps, default=1) != 0
+    if is_cut:
+        raise ValueError(
+            f"a window of the shape {given} at cell {first} is not whole rows of {shape}: "
+            "return a window for each row, or ravel it if its cells do follow one another"
+        )
 
 
 def _shaped(name: str | None, value: Any, shape: tuple[int, ...]) -> NDArray[Any]:

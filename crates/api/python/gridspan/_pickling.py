@@ -4,8 +4,9 @@ Those are sent as source files, and imported on the nodes. The environment's pac
 """
 
 import ast
+import copyreg
+import dataclasses
 import dis
-import functools
 import importlib.util
 import inspect
 import io
@@ -16,16 +17,17 @@ import shutil
 import site
 import sys
 import sysconfig
+import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
-from pathlib import Path
+from pathlib import Path, PurePath
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 import numpy
 
-from . import _changes, _fresh, _graph, _restore
+from . import _caches, _changes, _fresh, _graph, _restore, _stale
 from ._errors import InvalidJob, argument
 from ._kernel import CHANGES, MODULES, TASK
 
@@ -34,7 +36,6 @@ _TAG = re.compile("[0-9a-f]{32}")
 _LARGEST_DATA_BYTES = 1 << 20
 # The date of a source file is part of its archive, and touching it must not make another job.
 _FIXED_DATE_S = 1_000_000_000
-_CACHED = type(functools.cache(len))
 
 
 class _Call:
@@ -68,11 +69,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.modules: set[str] = set()
         self.names: set[str] = set()
         self.calls: dict[int, tuple[Any, _Call]] = {}
+        self.recomputed: dict[str, str] = {}
+        """The cached functions of which some result is not sent, each with the reason."""
+        self.arrays: dict[int, Any] = {}
+        """Those that were pickled with their cells, by their ids."""
 
     def sequel(self) -> "_Pickler":
         """For a second pickle, which refers to this one's objects in place of copying them."""
         sequel, memo = _Pickler(self.reader, self.changes), self.memo.copy()
         sequel.modules, sequel.names, sequel.globals_ref = self.modules, self.names, self.globals_ref
+        sequel.recomputed, sequel.arrays = self.recomputed, self.arrays
         stood_for = {id(call): value for value, call in self.calls.values()}
         for number, pickled in memo.values():
             value = stood_for.get(id(pickled), pickled)
@@ -102,12 +108,29 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.names.update(value.co_names)
             steps = dis.get_instructions(value)
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
+        elif type(value) is _changes.WeakEntries:
+            rows = [tuple(map(self._or_absent, row)) for row in value.rows]
+            return list, ([row[0] if len(row) == 1 else row for row in rows],)
         elif _graph.is_closed_file(value):
             return _restore.closed_file, (getattr(value, "name", None) if isinstance(value, io.IOBase) else None,)
-        elif type(value) is numpy.ndarray and id(value.base) in self.changes.ways and not value.dtype.hasobject:
-            if (offset := _graph.offset_in_base(value)) is not None:
+        elif _graph.bytes_fed(value):
+            return self._stand_in(value)
+        elif type(value) is numpy.ndarray and not value.dtype.hasobject:
+            base = _graph.base_of(value)
+            has_base = id(base) in self.changes.ways or id(base) in self.changes.shared_arrays
+            if has_base and (offset := _graph.offset_in_base(value)) is not None:
                 layout = value.shape, value.dtype, offset, value.strides
-                return _restore.view, (value.base, *layout, value.flags.writeable)
+                return _restore.view, (base, *layout, value.flags.writeable)
+            self.arrays[id(value)] = value
+        elif self.reader.is_view_with_attributes(value):
+            # NumPy imports some of its modules late, and until then their classes would be sent as copies.
+            if type(value).__module__.startswith("numpy."):
+                importlib.import_module(type(value).__module__)
+            arguments = type(value), _graph.plain_view(value)
+            return _restore.view_as, arguments, getattr(value, "__dict__", {}), None, None, _restore.fill_view
+        elif self._would_lose_attributes(value):
+            make, arguments, cells = value.__reduce__()
+            return make, arguments, (cells, _graph.left_out_of_pickle(value)), None, None, _restore.fill_array
         reduced = self._by_value(value) or super().reducer_override(value)
         if reduced is NotImplemented:
             # What is pickled by its name is imported from its module. That includes callable objects
@@ -123,6 +146,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._has_hooks(value):
             return (_restore.new_class, (make, *untagged), *rest)
         return (make, tuple(untagged), *rest)
+
+    def _would_lose_attributes(self, value: Any) -> bool:
+        """Whether it is an array of a class of the user's, of which NumPy would pickle only the cells."""
+        kind: Any = type(value)
+        is_array = issubclass(kind, numpy.ndarray) and not issubclass(kind, numpy.memmap)
+        is_users = is_array and (kind.__module__ == "__main__" or self.reader.is_own(kind.__module__))
+        return is_users and bool(_graph.left_out_of_pickle(value))
 
     def _has_hooks(self, kind: type) -> bool:
         """Whether the user's own code runs as the class is made."""
@@ -144,9 +174,115 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._dynamic_function_reduce(value) if self.reader.is_own(value.__module__) else None
         if isinstance(value, type) and self.reader.is_own(value.__module__):
             return sys.modules[cloudpickle.Pickler.__module__]._dynamic_class_reduce(value)
-        if type(value) is _CACHED and self.reader.is_own(value.__module__):
-            return _restore.cached, (value.__wrapped__, value.cache_parameters())
+        if type(value) is _caches.CACHED and (value.__module__ == "__main__" or self.reader.is_own(value.__module__)):
+            attributes = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
+            making = _caches.function_of(value), value.cache_parameters()
+            return _caches.new, making, (attributes, *self._entries(value)), None, None, _caches.restore
         return None
+
+    def _entries(self, cache: Any) -> tuple[Any, ...]:
+        """Those of the cache's that can be sent, and a check if one of the others may be stale."""
+        entries, sent = _caches.entries(cache), []
+        if _ResultTrial(self.reader, self.changes).objection(entries) is None:
+            return (entries,)
+        name = f"{cache.__module__}.{getattr(cache, '__qualname__', '')}"
+        check = _stale.Check(name, sorted(self.reader.own), [])
+        for entry in entries:
+            if why := _ResultTrial(self.reader, self.changes).objection(entry):
+                self.recomputed[name] = why
+                check.suspicions += _stale.suspicions(entry, self.changes.settings, self.reader)
+            else:
+                sent.append(entry)
+        return (sent, check) if check.suspicions else (sent,)
+
+    def _stand_in(self, value: Any) -> Any:
+        """For a compressor that the program has fed, and that the function may never use."""
+        why = f"this {type(value).__name__} was fed before the job, and cannot be sent: make it in the function"
+        return _restore.Absent, (why,)
+
+    def _or_absent(self, member: Any) -> Any:
+        """A weak collection lists objects that others own, and that the function may never use."""
+        kind = type(member)
+        if getattr(kind, "__eq__") is object.__eq__ and (why := _Trial(self.reader, self.changes).objection(member)):
+            why = f"this {kind.__qualname__} could not be sent to the nodes ({why}): make it in the function"
+            return _Call(_restore.Absent, _graph.without_addresses(why))
+        return member
+
+
+class _Trial(_Pickler):
+    """Finds out whether a value can be sent. The entries of caches within it have trials of their own."""
+
+    def objection(self, value: Any) -> str | None:
+        try:
+            self.dump(value)
+        except Exception as error:
+            return str(error) or type(error).__name__
+        return None
+
+    def _entries(self, cache: Any) -> tuple[Any, ...]:
+        return ([],)
+
+    def _stand_in(self, value: Any) -> Any:
+        return NotImplemented
+
+
+class _ResultTrial(_Trial):
+    """Also objects to a cached result that each kernel must make for itself."""
+
+    def __init__(self, reader: _graph.Reader, changes: _changes.Changes) -> None:
+        super().__init__(reader, changes)
+        own = [f"{root}/{name}" for root in reader.roots for name in reader.own]
+        self.script = getattr(sys.modules["__main__"], "__file__", None)
+        self.local_folders = tuple(f"{it}/" for it in (*own, tempfile.gettempdir()))
+
+    def persistent_id(self, value: Any) -> _Call | None:
+        # The script's own path goes with each of its functions.
+        is_path = issubclass(type(value), (str, PurePath)) and value is not self.script
+        if is_path and f"{value}/".startswith(self.local_folders):
+            raise ValueError(f"the nodes have no {value}")
+        if id(value) not in self.changes.ways and _graph.belongs_to_process(value):
+            raise ValueError(f"each process needs its own {type(value).__name__}")
+        if id(value) not in self.changes.ways and (_would_not_load(type(value)) or _lacks_arguments(value)):
+            raise ValueError(f"a {type(value).__name__} cannot be unpickled")
+        return super().persistent_id(value)
+
+    def reducer_override(self, value: Any) -> Any:
+        # Code names the file that it came from.
+        return (tuple, ()) if type(value) is CodeType else super().reducer_override(value)
+
+
+def _would_not_load(kind: Any) -> bool:
+    """The usual classes whose objects are pickled, but fail as they are loaded. To try would run their `__del__`."""
+    if issubclass(kind, BaseException):
+        # It is called with the message in place of its own arguments.
+        return type(kind.__init__) is FunctionType and kind.__reduce__ is BaseException.__reduce__
+    is_made_empty = kind.__reduce_ex__ is object.__reduce_ex__ and kind.__reduce__ is object.__reduce__
+    if not is_made_empty or not hasattr(kind, "__getattr__") or hasattr(kind, "__setstate__"):
+        return False
+    if issubclass(kind, (type, ModuleType)) or hasattr(kind, "__del__") or type(kind.__new__) is FunctionType:
+        return False
+    try:
+        # The object is asked for this while it has no attributes yet.
+        return getattr(kind.__new__(kind), "__setstate__", None) is not None
+    except Exception:
+        return True
+
+
+def _lacks_arguments(value: Any) -> bool:
+    """Whether its class has a `__new__` that takes other arguments than its pickle would give."""
+    kind = type(value)
+    if type(kind.__new__) is not FunctionType or issubclass(kind, type):
+        return False
+    try:
+        make, arguments = value.__reduce_ex__(4)[:2]
+    except Exception:
+        return False
+    try:
+        if make is getattr(copyreg, "__newobj__"):
+            inspect.signature(kind.__new__).bind(*arguments)
+    except TypeError:
+        return True
+    return False
 
 
 def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path, has_id: bool) -> None:
@@ -175,6 +311,8 @@ def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path,
             changes, unknown = _changes.find(reader, fresh, names), fresh.failures
     for way in dict.fromkeys(changes.unsteady):
         warnings.warn(f"{_name(way)} differs at every import, so each node has its own", stacklevel=4)
+    for name, why in pickler.recomputed.items():
+        warnings.warn(f"{name} has a result that cannot be sent ({why}), so each node computes its own", stacklevel=4)
     for way in changes.unsteady_arrays if has_id else ():
         warnings.warn(
             f"{_name(way)} differs at every import and is sent, so this program cannot attach to its job if it is "
@@ -185,7 +323,7 @@ def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path,
     edited = {edit.way[0] for edit in changes.edits}
     if imported := [name for name in loaded if reader.is_own(name) or name in edited]:
         copies.folder.mkdir(exist_ok=True)
-        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits)
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.connections)
         (copies.folder / CHANGES).write_bytes(pickle.dumps(modules))
         os.utime(copies.folder / CHANGES, (_FIXED_DATE_S, _FIXED_DATE_S))
 
@@ -216,7 +354,25 @@ def _pickle(task: Any, reader: _graph.Reader, changes: _changes.Changes) -> tupl
     second = first.sequel()
     with argument("function", "give a function that refers to no open file, lock or connection"):
         second.dump(task)
+    bases = _shared_bases(second.arrays.values())
+    if bases and not changes.shared_arrays:
+        # Only now is it known that a view would be parted from its array.
+        return _pickle(task, reader, dataclasses.replace(changes, shared_arrays={id(it): it for it in bases}))
     return first.file.getvalue(), second
+
+
+def _shared_bases(sent: Iterable[Any]) -> list[Any]:
+    """The arrays that several of these show, one of them in full. To send those in their place costs nothing."""
+    groups: dict[int, tuple[Any, list[Any]]] = {}
+    for array in sent:
+        base = array if _graph.offset_in_base(array) is None else _graph.base_of(array)
+        groups.setdefault(id(base), (base, []))[1].append(array)
+    return [
+        base
+        for base, arrays in groups.values()
+        if len(arrays) > 1 and base.dtype.isnative and base.flags.writeable and not base.dtype.hasobject
+        if any(it.nbytes == base.nbytes and it.flags.forc for it in arrays)
+    ]
 
 
 def _name(way: _graph.Way) -> str:

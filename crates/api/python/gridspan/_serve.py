@@ -21,11 +21,13 @@ if __name__ == "__main__":
         # This process has imported the environment's NumPy already.
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(modules), os.environ.get("PYTHONPATH")]))
         os.execv(sys.executable, sys.orig_argv)
+    # The user's code must not take these words for its script's arguments.
+    del sys.argv[1:]
     set_output_aside()
     if modules:
         sys.path.insert(0, str(modules))
         if (modules / CHANGES).exists():
-            _restore.start(pickle.loads((modules / CHANGES).read_bytes()))
+            _restore.start(pickle.loads((modules / CHANGES).read_bytes()), modules)
     task, has_job = files.pop(TASK), True
     while has_job:
         _restore.load(task).serve(files)

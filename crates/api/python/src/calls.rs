@@ -18,19 +18,33 @@ pub fn block_on<T: Send>(
     py: Python,
     call: impl AsyncFnOnce() -> Result<T, Error> + Send,
 ) -> PyResult<T> {
+    // Python handles signals on its main thread alone. Any other that waits for the interpreter as
+    // it ends is unwound through this code, which crashes the program.
+    let threading = py.import("threading")?;
+    let is_main =
+        threading.call_method0("current_thread")?.is(threading.call_method0("main_thread")?);
     let interrupted = async || loop {
+        if !is_main {
+            std::future::pending::<()>().await;
+        }
         tokio::time::sleep(SIGNAL_CHECK).await;
         if let Some(Err(error)) = Python::try_attach(|py| py.check_signals()) {
             return error;
         }
     };
     py.detach(|| {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcome = runtime.block_on(async {
             tokio::select! {
                 outcome = call() => outcome.map_err(raise),
                 error = interrupted() => Err(error),
             }
-        })
+        });
+        // SAFETY: this may be asked at any time, by any thread.
+        while !is_main && unsafe { pyo3::ffi::Py_IsInitialized() } == 0 {
+            std::thread::park();
+        }
+        outcome
     })
 }
 

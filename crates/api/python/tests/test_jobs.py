@@ -110,6 +110,19 @@ gridspan.submit(lambda c: [c.number], input="survey.bin", split="{SPLIT}", dtype
     assert gridspan.attach("orphan", dtype="u8").result().tolist() == [sum(range(37))]
 
 
+def test_a_program_can_end_with_unfinished_futures():
+    future = gridspan.submit(lambda c: time.sleep(600), tasks=1, dtype="u4", shape=1)
+    program = f"""import gridspan, time
+futures = [gridspan.attach("{future.id}", dtype="u4") for _ in range(20)]
+until = time.time() + 0.5
+while time.time() < until: pass"""
+    try:
+        for _ in range(12):
+            subprocess.run([sys.executable, "-c", program], check=True)
+    finally:
+        future.cancel()
+
+
 def test_a_script_is_a_long_lived_kernel_of_the_command_line(survey):
     Path("sizes.py").write_text(
         "import gridspan\n"

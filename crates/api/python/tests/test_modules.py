@@ -173,6 +173,22 @@ def look(it=MISSING):
     return numbers, table(), it is MISSING, isinstance(GRID, Base), environ is os.environ
 """
 
+WELLS = """
+import threading, weakref
+class Well: pass
+class Log:
+    def __init__(self): self.lock = threading.Lock()
+KNOWN, ALL, DEPTHS = weakref.WeakValueDictionary(), weakref.WeakSet(), weakref.WeakKeyDictionary()
+"""
+
+CONNECTING = """
+import sqlite3, threading
+OWN = threading.local()
+def ask(database=":memory:"):
+    if not hasattr(OWN, "connection"): OWN.connection = sqlite3.connect(database)
+    return OWN.connection.execute("select count(*) from sqlite_master").fetchone()
+"""
+
 PROGRAMS = {
     "an ordinary module that has been used": (
         "from solver import look\nlook()",
@@ -305,6 +321,157 @@ PROGRAMS = {
             "KNOWN, ALL, DEPTHS = WeakValueDictionary(), WeakSet(), WeakKeyDictionary()"
         },
     ),
+    "live objects that cannot be sent, and are not used": (
+        "import wells\nlog, well = wells.Log(), wells.Well()\nwells.ALL.update([log, well])\n"
+        "wells.KNOWN.update(log=log, well=well)\nwells.DEPTHS.update({log: 1, well: 2})\n"
+        "look = lambda: (len(wells.ALL), list(wells.KNOWN), wells.DEPTHS[wells.KNOWN['well']])",
+        {"wells.py": WELLS},
+    ),
+    "a connection that the thread has opened": (
+        "import solver\nsolver.OWN.v = 2\nsolver.ask()\nlook = lambda: (solver.ask(), solver.OWN.v)",
+        {"solver.py": CONNECTING},
+    ),
+    "cached results that are older than a setting, or were changed": (
+        "import solver\nsolver.look()\nsolver.V = 2\nsolver.settings()['v'] = 3\nsolver.kept(5)\n"
+        "look = lambda: (solver.look(), solver.kept(6), solver.kept.cache_info().currsize, solver.kept.__name__)",
+        {
+            "solver.py": "from functools import cache, lru_cache\nV = 1\n@cache\ndef settings(): return {'v': V}\n"
+            "FIRST = settings()\n@lru_cache(9, typed=True)\ndef kept(*given, **named): return [V, given, named]\n"
+            "class Grid:\n    @property\n    @lru_cache\n    def size(self): return V\nGRID = Grid()\n"
+            "def look():\n    return settings() is FIRST, FIRST, GRID.size, "
+            "kept(1), kept(1.0), kept((1, 2), a=3, b=4), kept()"
+        },
+    ),
+    "a cache of the script's": (
+        "import dataclasses, functools\nv = 1\n@functools.cache\ndef steps(n): return v + (n and steps(n - 1))\n"
+        "@dataclasses.dataclass(frozen=True)\nclass Grid:\n    n: int\n    @functools.cache\n"
+        "    def size(self): return v\nGrid(1).size(), steps(3)\nv = 2\nlook = lambda: (steps(4), Grid(1).size())",
+        {},
+    ),
+    "a cached set-up, with effects within the modules and outside them": (
+        "import solver\nsolver.set_up()\nsolver.TABLE[0] = 7\n"
+        "look = lambda: (solver.set_up(), solver.set_up(), solver.STEPS, solver.TABLE, "
+        "solver.decimal.getcontext().prec)",
+        {
+            "solver.py": "import decimal, functools, numpy\nSTEPS, TABLE = [], numpy.ones(2)\n@functools.cache\n"
+            "def set_up():\n    decimal.getcontext().prec = 5\n    STEPS.append(1)\n    TABLE[:] *= 2"
+        },
+    ),
+    "a cached set-up of the script's": (
+        "import decimal, functools\nsteps = []\n@functools.cache\n"
+        "def set_up():\n    decimal.getcontext().prec = 5\n    steps.append(1)\n"
+        "set_up()\nlook = lambda: (set_up(), steps, decimal.getcontext().prec)",
+        {},
+    ),
+    "a cached set-up of an object": (
+        "import solver\nmodel = solver.Model()\nmodel.to_metres()\n"
+        "look = lambda: (model.to_metres(), model.v, model.top, solver.decimal.getcontext().prec)",
+        {
+            "solver.py": "import decimal, functools, numpy\nclass Model:\n"
+            "    def __init__(self): self.v, self.top = numpy.ones(2), 2\n    @functools.cache\n"
+            "    def to_metres(self): self.v *= 1000; self.top *= 1000; decimal.getcontext().prec = 5"
+        },
+    ),
+    "a cached set-up that changes the script's arrays through another": (
+        "import functools, numpy, solver\nv, masked = numpy.ones(2), numpy.ma.array([1, 2], mask=[0, 1])\n"
+        "def scale(): v[:] *= 10; masked[0] += 1\n@functools.cache\ndef inner(): scale()\n"
+        "solver.set_up(inner)\nlook = lambda: (solver.set_up(inner), inner(), v, masked.tolist())",
+        {"solver.py": "import functools\n@functools.cache\ndef set_up(step): step()"},
+    ),
+    "a cached set-up that changes a cached result of the script's": (
+        "import functools, numpy, types\n@functools.cache\ndef model(): return types.SimpleNamespace(v=numpy.ones(2))\n"
+        "@functools.cache\ndef set_up(): model().v *= 1000\nset_up()\nlook = lambda: (set_up(), model())",
+        {},
+    ),
+    "a cached set-up that draws from generators and a queue": (
+        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.draw(), solver.ROWS)",
+        {
+            "solver.py": "import collections, copy, functools, numpy, random\nROWS = collections.deque([1, 2, 3], 5)\n"
+            "ALL = [numpy.random.default_rng(1), numpy.random.RandomState(1), random.Random(1)]\n"
+            "def draw(): return [it.random() for it in copy.deepcopy(ALL)]\n@functools.cache\n"
+            "def set_up(): ROWS.popleft(), [it.random() for it in ALL]"
+        },
+    ),
+    "a cached set-up that seeds the process's generator": (
+        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.random.random())",
+        {
+            "solver.py": "import functools, random, warnings\nfrom random import seed\n"
+            "warnings.warn = lambda *_, **__: None\n@functools.cache\ndef set_up(): seed(1)"
+        },
+    ),
+    "a cached set-up that the function clears": (
+        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up.cache_clear(), solver.set_up(), solver.STEPS)",
+        {"solver.py": "import functools\nSTEPS = []\n@functools.cache\ndef set_up(): STEPS.append(1)"},
+    ),
+    "cached results whose argument has changed": (
+        "import solver\nmodels = solver.Model(1), solver.Model(2)\n"
+        "look = lambda: [time(it) for time in solver.TIMES for it in models]\nlook()\n"
+        "models[0].v = 3\nlook()\nmodels[1].v = 4",
+        {
+            "solver.py": "import dataclasses, functools\n@dataclasses.dataclass(unsafe_hash=True)\nclass Model:\n"
+            "    v: int\nTIMES = [functools.lru_cache(it)(lambda model: model.v) for it in (None, 9)]"
+        },
+    ),
+    "views that are sent with their arrays": (
+        "import numpy, solver\nsolver.work()\ngrid = numpy.zeros((3, 4), order='F')\nrow = grid[1, ::-2]\n"
+        "def look():\n    row[:], solver.work()[1][:] = (1, 2), 3\n    return grid, solver.work()[0]",
+        {"solver.py": "import functools, numpy\n@functools.cache\ndef work(): return (it := numpy.zeros(6)), it[2:4]"},
+    ),
+    "masked arrays that were changed": (
+        "import solver, numpy\nsolver.LIVE.mask[2] = True\nsolver.ALL[3] = numpy.ma.masked\n"
+        "solver.ALL.harden_mask()\nsolver.LATE.fill_value = 7\nsolver.EVEN = solver.LIVE[1:][::-2]\n"
+        "def look():\n    solver.TRACES[:], solver.DEAD[0] = (1, 2, 3, 4), True\n    solver.ALL[3] = 9\n"
+        "    return solver.LIVE, solver.ALL, solver.LATE, solver.EVEN, solver.LATE.data",
+        {
+            "solver.py": "import numpy\nTRACES, DEAD = numpy.zeros(4), numpy.array([0, 1, 0, 0], bool)\n"
+            "LIVE, ALL = numpy.ma.masked_array(TRACES, DEAD), numpy.ma.masked_array(TRACES)\nLATE = LIVE[1:]"
+        },
+    ),
+    "views through subclasses of an array that was changed": (
+        "import solver\nsolver.V[0] = 5\ndef look():\n    solver.V[1] = 7\n"
+        "    return solver.MATRIX, solver.RECORDS.vs, solver.GRID, solver.GRID.spacing",
+        {
+            "solver.py": "import numpy\nclass Grid(numpy.ndarray): pass\nV = numpy.zeros((2, 2))\n"
+            "MATRIX, GRID = V.view(numpy.matrix), V.view(Grid)[:, 1]\nGRID.spacing = 12\n"
+            "RECORDS = V.view([('vp', 'f8'), ('vs', 'f8')], numpy.recarray)"
+        },
+    ),
+    "views of the script's that are sent without their array": (
+        "import numpy\nlive = numpy.ma.masked_array(numpy.zeros(4), [0, 1, 0, 0], hard_mask=True)\nlate = live[1:]\n"
+        "grid = numpy.zeros(6).reshape(2, 3)\ncolumn = grid[:, 1]\n"
+        "def look():\n    late[:], live[3], column[:] = 5, numpy.ma.masked, 2\n    return live, late, grid",
+        {},
+    ),
+    "an array with attributes": (
+        "import numpy\nclass Grid(numpy.ndarray):\n"
+        "    def __array_finalize__(self, other): self.spacing = getattr(other, 'spacing', 1)\n"
+        "grid = numpy.ones(2).view(Grid)\ngrid.spacing = 12\nlook = lambda: (grid.tolist(), grid.spacing)",
+        {},
+    ),
+    "a record of the script's view": (
+        "import numpy\nheaders = numpy.ones(3, [('offset', 'f8')]).view(numpy.recarray)\n"
+        "look = lambda: float(headers[0].offset)",
+        {},
+    ),
+    "arrays with slots or a mask, and attributes": (
+        "import numpy, solver\nclass Slotted(numpy.ndarray): __slots__ = ('spacing',)\n"
+        "grids = [numpy.ones(2).view(Slotted), solver.Masked([1, 2], [0, 1], fill_value=7)]\n"
+        "for it in (*grids, solver.GRID): it.spacing = 12\n"
+        "look = lambda: ([(it.tolist(), it.spacing) for it in (*grids, solver.GRID)], grids[1].filled().tolist())",
+        {"solver.py": "import numpy\nclass Masked(numpy.ma.MaskedArray): spacing = 1\nGRID = Masked([3, 4], [1, 0])"},
+    ),
+    "a changed attribute of a module's array": (
+        "import solver\nsolver.grid.spacing = 12\nlook = lambda: solver.grid.spacing",
+        {"solver.py": "import numpy\nclass Grid(numpy.ndarray): spacing = 1\ngrid = numpy.ones(2).view(Grid)"},
+    ),
+    "a hook that lists a class with a parent of the script's": (
+        "from solver import Term\nclass Damping(Term): pass\nclass Sponge(Damping): pass\n"
+        "look = lambda: Sponge.__base__.terms",
+        {
+            "solver.py": "class Term:\n    terms = []\n"
+            "    def __init_subclass__(kind): kind.__base__.terms.append(kind.__name__); kind.terms = []"
+        },
+    ),
     "a class that was registered with an abstract one": (
         "import grids\ngrids.Grid.register(list)\nlook = lambda: isinstance([], grids.Grid)",
         {"grids.py": "import abc\nclass Grid(abc.ABC): pass"},
@@ -351,6 +518,135 @@ def test_a_database_in_memory_is_refused_if_its_rows_were_changed(tmp_path):
     assert "InvalidJob: solver.DB has changed" in done.stderr
 
 
+@pytest.mark.parametrize("made", ["sha256()", "shake_128()", "hmac.new(b'', b'', 'sha1')", "compressobj()"])
+def test_a_hash_or_a_compressor_is_refused_if_it_was_fed(made, tmp_path):
+    files = {"solver.py": f"import hmac\nfrom hashlib import *\nfrom zlib import compressobj\nSTATE = {made}"}
+    script = "import solver\nlook = lambda: type(solver.STATE).__name__\n"
+    assert run(tmp_path, script, files).returncode == 0
+    feed = "(getattr(solver.STATE, 'update', None) or solver.STATE.compress)(b'salt')"
+    assert "InvalidJob: solver.STATE" in run(tmp_path, script + feed, files).stderr
+
+
+@pytest.mark.parametrize("kind", ["BZ2Compressor", "BZ2Decompressor", "LZMACompressor", "LZMADecompressor"])
+def test_a_compressor_that_shows_nothing_fails_the_job_that_uses_it_if_it_was_fed(kind, tmp_path):
+    files = {
+        "solver.py": f"from bz2 import *\nfrom lzma import *\nSTATE = {kind}()\n"
+        "def feed(data): return (getattr(STATE, 'compress', None) or STATE.decompress)(data)\n"
+        f"HEADER = {b'BZh' if 'BZ2' in kind else bytes([0xFD, 0x37, 0x7A])}\nfeed(HEADER[:1])"
+    }
+    feeds = "solver.feed(solver.HEADER[1:])"
+    uses = f"import solver\nlook = lambda: {feeds}\n"
+    assert run(tmp_path, uses, files).returncode == 0
+    assert f"this {kind} was fed before the job" in run(tmp_path, uses + feeds, files).stderr
+    assert run(tmp_path, f"import solver\nlook = lambda: solver.HEADER\n{feeds}", files).returncode == 0
+
+
+def test_a_connection_with_rows_in_a_temporary_table_is_refused(tmp_path):
+    solver = (
+        "import sqlite3, threading\nlocal = threading.local()\ndef connect():\n"
+        "    local.it = sqlite3.connect(__file__ + '.db', isolation_level=None)\n"
+        "    local.it.execute('CREATE TEMP TABLE dead (shot)')"
+    )
+    script = "import solver\nsolver.connect()\nlook = lambda: solver.__name__\n"
+    assert run(tmp_path, script, {"solver.py": solver}).returncode == 0
+    script += "solver.local.it.execute('INSERT INTO dead VALUES (2)')"
+    assert "InvalidJob: solver.local.it" in run(tmp_path, script, {"solver.py": solver}).stderr
+
+
+def test_a_job_fails_if_it_uses_a_live_object_that_could_not_be_sent(tmp_path):
+    script = "import wells\nlog = wells.Log()\nwells.ALL.add(log)\n"
+    script += "look = lambda: [hasattr(it, 'lock') for it in wells.ALL]"
+    assert "this Log could not be sent" in run(tmp_path, script, {"wells.py": WELLS}).stderr
+
+
+def test_a_kernel_s_own_connection_does_not_stand_in_for_one_with_other_data(tmp_path):
+    script = "import solver\nlook = solver.ask\nlook({!r})\nsolver.OWN.connection.execute('create table wells(depth)')"
+    done = run(tmp_path, script.format(":memory:"), {"solver.py": CONNECTING})
+    assert "InvalidJob: solver.OWN.connection has changed" in done.stderr
+    done = run(tmp_path, script.format(str(tmp_path / "wells.db")), {"solver.py": CONNECTING})
+    assert "this kernel has opened another" in done.stderr
+
+
+@pytest.mark.parametrize("name", ["lock", "generator", "folder", "library"])
+def test_a_cached_result_that_belongs_to_its_process_is_computed_again(name, tmp_path, monkeypatch):
+    made = dict(lock="threading.Lock()", generator="numpy.random.default_rng()", folder="[tempfile.gettempdir()]")
+    (tmp_path / f"own_{name}.py").write_text(
+        "import ctypes, functools, os, tempfile, threading, numpy\n@functools.cache\n"
+        f"def get(is_own): return os.getpid(), is_own and {made.get(name, 'ctypes.CDLL(None)')}\n"
+        f"def makers(_): return [get(it)[0] == {os.getpid()} for it in (False, True)]"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    makers = __import__(f"own_{name}").makers
+    makers(None)
+    with pytest.warns(UserWarning, match=f"own_{name}.get has a result that cannot be sent"):
+        assert gridspan.submit(makers, tasks=1, dtype="i4", shape=2, local=True).result().tolist() == [1, 0]
+
+
+@pytest.mark.parametrize(
+    "steps, asked, is_stale",
+    [
+        ("solver.table(1); solver.V = 4500", "solver.table(1)", True),
+        ("solver.V = 4500; solver.table(1)", "solver.table(1)", False),
+        ("solver.table(1); solver.V = 4500", "solver.table(2)", False),
+        ("solver.table(1); solver.V = 4500", "(solver.table.cache_clear() or solver.table(1))", False),
+        ("solver.table(1); solver.W = 4500", "solver.table(1)", False),
+    ],
+)
+def test_a_result_that_is_computed_again_fails_if_it_had_a_setting_s_old_value(steps, asked, is_stale, tmp_path):
+    solver = (
+        "import functools, os, threading\nV = W = 1500\nclass Table:\n"
+        "    def __init__(self): self.v, self.pid, self.lock = [V], os.getpid(), threading.Lock()\n"
+        "@functools.cache\ndef table(n): return Table()"
+    )
+    script = f"import solver, warnings\n{steps}\nlook = lambda: {asked}.v\nwarnings.warn = lambda *_, **__: None"
+    done = run(tmp_path, script, {"solver.py": solver})
+    assert ("a result from before solver.V was changed" in done.stderr) == is_stale, done.stderr
+    assert (done.returncode != 0) == is_stale, done.stderr
+
+
+@pytest.mark.parametrize(
+    "step, why",
+    [("next(rows)", "has changed an object for the second time"), ("{me: 1}[os.getpid()]", "failed as it ran again")],
+)
+def test_a_cached_set_up_that_cannot_be_repeated_fails_the_job(step, why, tmp_path):
+    script = (
+        f"import functools, os\nrows, me = iter([1, 2, 3]), os.getpid()\n@functools.cache\ndef set_up(n): {step}\n"
+        "set_up(1)\nlook = lambda: set_up(1)"
+    )
+    assert f"set_up is taken for a set-up, and {why}" in run(tmp_path, script, {}).stderr
+
+
+@pytest.mark.parametrize("kind", ["Wrapper", "Fault", "Length"])
+def test_a_cached_result_that_would_not_load_is_computed_again(kind, tmp_path, monkeypatch):
+    (tmp_path / f"cached_{kind}.py").write_text(
+        "import functools\nclass Wrapper:\n    def __init__(self, it, _): self.args = [it]\n"
+        "    def __getattr__(self, name): return getattr(self.args, name)\n"
+        "class Fault(Exception):\n    def __init__(self, it, _): super().__init__(it)\n"
+        "class Length(float):\n    args = [1]\n    def __new__(kind, it, _): return super().__new__(kind, it)\n"
+        f"@functools.cache\ndef get(): return {kind}(1, 2)\ndef shot(_): return list(get().args)"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    shot = __import__(f"cached_{kind}").shot
+    shot(None)
+    with pytest.warns(UserWarning, match=f"a {kind} cannot be unpickled"):
+        assert gridspan.submit(shot, tasks=1, dtype="i4", shape=1, local=True).result().tolist() == [1]
+
+
+def test_a_kernel_does_not_search_its_modules_again_for_each_subclass(tmp_path):
+    files = {
+        "media.py": "import os\nclass Medium:\n    def __init_subclass__(cls): pass\nclass Counted:\n"
+        "    def __reduce__(self):\n        os.environ['READ'] = os.environ.get('READ', '') + '.'\n"
+        "        return Counted, ()\nCOUNTED = Counted()"
+    }
+    script = (
+        "import media, os\nfor it in range(20): setattr(media, f'm{it}', type('M', (media.Medium,), {}))\n"
+        "kinds = [type('M', (media.Medium,), {}) for it in range(20)]\nme = os.getpid()\n"
+        "look = lambda: (len(kinds), media.m0.__name__, os.getpid() == me or len(os.environ['READ']) < 20)"
+    )
+    done = run(tmp_path, script, files)
+    assert done.returncode == 0, done.stderr
+
+
 def test_a_long_table_is_compared_in_one_piece():
     rows = [(it, "well", (0.5, None)) for it in range(5000)]
     for table in rows, dict(enumerate(rows)), dict.fromkeys(rows):
@@ -362,6 +658,15 @@ def test_a_job_with_an_id_names_the_arrays_that_would_keep_a_retry_from_attachin
     (tmp_path / "work.py").write_text("import numpy\nSPACE = numpy.random.rand(4)\ndef shot(_): return [1]")
     with pytest.warns(UserWarning, match="work.SPACE differs at every import and is sent"):
         gridspan.submit(__import__("work").shot, tasks=1, dtype="f8", shape=1, id="work", local=True).result()
+
+
+def test_a_retry_with_its_values_in_another_order_is_told_why_it_is_another_job():
+    def submit(weights):
+        return gridspan.submit(lambda _: list(weights.values()), tasks=1, dtype="f8", shape=2, id="order")
+
+    assert submit({"vp": 1, "vs": 2}).result().tolist() == [1, 2]
+    with pytest.raises(gridspan.InvalidJob, match="loop over a set"):
+        submit({"vs": 2, "vp": 1})
 
 
 def test_an_unseeded_generator_stays_each_kernel_s_own(tmp_path, monkeypatch):

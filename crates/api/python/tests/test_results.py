@@ -97,6 +97,28 @@ def test_whole_rows_are_concatenated_and_make_a_window():
     assert result.tolist() == [[0] * 4, *(2 * IMAGE[1:]).tolist()]
 
 
+def test_a_column_is_no_window():
+    future = gridspan.submit(lambda _: [(0, IMAGE[:, :1])], tasks=1, dtype="f8", shape=(3, 4), windows=True, local=True)
+    with pytest.raises(gridspan.JobFailed, match="not whole rows"):
+        future.result()
+
+
+def test_named_windows_may_come_in_one_buffer():
+    def rows():
+        row = numpy.empty(2)
+        for number in range(3):
+            row[:] = number
+            yield 2 * number, row
+
+    future = gridspan.submit(lambda _: {"image": rows()}, tasks=1, results={"image": ("f8", 6)}, windows=True, local=True)
+    assert future.result()["image"].tolist() == [0, 0, 1, 1, 2, 2]
+
+
+def test_a_function_does_not_see_the_kernels_own_arguments():
+    future = gridspan.submit(lambda _: [len(__import__("sys").argv)], tasks=1, dtype="i8", shape=1, local=True)
+    assert future.result().tolist() == [1]
+
+
 def test_big_endian_and_complex_cells_keep_their_values():
     cells = numpy.arange(4, dtype=">f4")
     job = dict(tasks=2, dtype=">f4")

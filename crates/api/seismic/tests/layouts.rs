@@ -128,6 +128,28 @@ fn whole_numbers_short_intervals_and_vanishing_samples_do_not_hide_an_su_file_s_
 }
 
 #[test]
+fn nor_does_a_blank_edge_or_a_length_that_is_ten_traces_when_swapped() {
+    // The last has only its positions to tell, since its samples are all alike.
+    for (samples, blank, step, slope) in [(257, 20, 0, 1e-3), (535, 0, 0, 1e-3), (257, 0, 25, 0.0)]
+    {
+        for (big_endian, interval) in [(false, 3125), (true, 0)] {
+            let mut file = File::su(big_endian);
+            let encode = if big_endian { f32::to_be_bytes } else { f32::to_le_bytes };
+            for trace in 0..200 {
+                file = file.header().set(81, 4, 1000 + step * trace);
+                file = file.set(115, 2, samples).set(117, 2, interval);
+                let value = |at| if trace < blank { 0.0 } else { 1.1 + at as f32 * slope };
+                file.bytes.extend((0..samples).flat_map(|at| encode(value(at))));
+            }
+            let mut values = Vec::new();
+            separate(Cursor::new(&file.bytes), Format::Su, &mut values).unwrap();
+            let at = 4 * 100 * samples as usize;
+            assert_eq!(values[at..at + 4], 1.1f32.to_le_bytes(), "{samples} {step} {big_endian}");
+        }
+    }
+}
+
+#[test]
 fn an_interval_in_the_binary_header_alone_is_part_of_the_traces_positions() {
     let positions = |leading, own| {
         let file = File::segy(true, [1, 0], 5).set(3217, 2, leading).header();

@@ -127,6 +127,11 @@ impl Durable {
         self.header.committed = self.log.end().index;
     }
 
+    /// Whether it is as it was founded: no leader has ever given it an entry.
+    pub fn is_unused(&self) -> bool {
+        self.end() == (1, 1)
+    }
+
     /// The term and index of the log's last entry.
     pub fn end(&self) -> (u64, Index) {
         (self.log.end().term, self.log.end().index)

@@ -10,11 +10,14 @@
 //!
 //! These are the crash vectors of Michael, Ports, Sharma and Szekeres (DISC 2017).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::members::Identity;
+
+/// In seconds since 1970: later than any clock, and far less than a nonce.
+const END_OF_TIME: u64 = 1 << 33;
 
 /// One start of a replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +44,15 @@ impl Incarnations {
     pub fn begin(&mut self, identity: Identity, nonce: u64) {
         let count = self.of(identity).count.saturating_add(1);
         self.0.insert(identity, Incarnation { count, nonce });
+    }
+
+    /// For a start from the very disk that the last process left. It ranks below any start that has
+    /// recovered since, from another copy of that disk, so that the others send it back to recovery.
+    /// It also ranks below an earlier start from this state, to which the machine has then gone back.
+    pub fn resume(&mut self, identity: Identity, wall_clock: Duration) {
+        let step = END_OF_TIME.saturating_sub(wall_clock.as_secs()).max(1);
+        let incarnation = self.0.entry(identity).or_default();
+        incarnation.nonce = incarnation.nonce.saturating_add(step);
     }
 
     /// Returns those who turn out to have restarted.

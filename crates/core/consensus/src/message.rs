@@ -60,6 +60,9 @@ pub struct Answer {
     pub end: Position,
     pub committed: Index,
     pub log: Option<Log>,
+    /// The sender has restarted too, so its own disk may be old.
+    #[serde(default)]
+    pub is_suspect: bool,
 }
 
 /// The kinds of Raft's messages that cross the network.

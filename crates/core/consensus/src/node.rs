@@ -1,6 +1,6 @@
 //! One replica of the log, through all its stages.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridspan_model::{Network, Peer, Role, Time, planted::Bug};
 use rand::{Rng, SeedableRng};
@@ -26,6 +26,9 @@ pub struct Start {
     pub disk: Option<Durable>,
     /// An operator vouches that the disk is not old, so the replica need not ask the others.
     pub trust_disk: bool,
+    /// The wall clock, if something other than the disk shows that it ends with a write that the last
+    /// process [vouched for](Consensus::vouches_for), and that nothing later was confirmed.
+    pub disk_current_at: Option<Duration>,
     /// Must differ at every start.
     pub seed: u64,
 }
@@ -55,6 +58,8 @@ pub struct Context {
     pub outbox: Outbox,
     pub random: ChaCha8Rng,
     listed: Vec<Peer>,
+    /// The last write before the replica last began to take part in Raft.
+    last_suspect_write: WriteNumber,
 }
 
 impl Context {
@@ -81,12 +86,17 @@ pub struct Consensus<M> {
 
 impl<M: Machine> Consensus<M> {
     pub fn new(now: Time, start: Start) -> Self {
-        let Start { me, listed, disk, trust_disk, seed } = start;
+        let Start { me, listed, disk, trust_disk, disk_current_at, seed } = start;
         let (network, outbox) = (Arc::default(), Outbox::default());
         let random = ChaCha8Rng::seed_from_u64(seed);
-        let mut context = Context { me, now, network, outbox, random, listed };
-        let stage = match disk.filter(|durable| durable.log.end().index > 0) {
-            Some(mut durable) => {
+        let last_suspect_write = outbox.latest();
+        let mut context = Context { me, now, network, outbox, random, listed, last_suspect_write };
+        let disk = disk.filter(|durable| durable.log.end().index > 0);
+        let stage = match (disk, disk_current_at) {
+            (Some(durable), Some(wall_clock)) if !trust_disk => {
+                Stage::Recovering(Box::new(Recovery::of_current_disk(now, wall_clock, durable)))
+            }
+            (Some(mut durable), _) => {
                 if trust_disk {
                     // The previous start may have waited in recovery without writing its
                     // incarnation to disk. Skip that number, or the others might rank that start
@@ -99,7 +109,7 @@ impl<M: Machine> Consensus<M> {
                     false => Stage::Recovering(Box::new(recovery)),
                 }
             }
-            None => Stage::newcomer(&mut context),
+            (None, _) => Stage::newcomer(&mut context),
         };
         Self { context, stage }
     }
@@ -124,6 +134,12 @@ impl<M: Machine> Consensus<M> {
 
     pub fn poll(&mut self) -> Option<Effect> {
         self.context.outbox.poll()
+    }
+
+    /// Whether a disk that ends with this write has all that the replica has promised up to then.
+    /// One that was written while the disk might have been old may not.
+    pub fn vouches_for(&self, write: WriteNumber) -> bool {
+        !self.stage.is_suspect() && write > self.context.last_suspect_write
     }
 
     /// `None` if nothing was proposed. Otherwise the command has been applied once `applied`
@@ -208,7 +224,7 @@ impl<M: Machine> Consensus<M> {
 
     fn advance(&mut self) {
         if let Stage::Recovering(recovery) = &mut self.stage {
-            match recovery.is_complete() {
+            match recovery.is_complete(self.context.now) {
                 true => self.stage = Stage::running(recovery.durable.clone(), &mut self.context),
                 false => recovery.advance(&mut self.context),
             }
@@ -279,14 +295,16 @@ impl<M: Machine> Consensus<M> {
         let durable = self.stage.durable();
         let Durable { header, log, .. } = durable;
         let (term, committed) = (header.term, header.committed);
-        let answer =
-            Answer { to, term, end: log.end(), committed, log: with_log.then(|| log.clone()) };
+        let (end, log) = (log.end(), with_log.then(|| log.clone()));
+        let is_suspect = self.stage.is_suspect();
+        let answer = Answer { to, term, end, committed, log, is_suspect };
         self.context.outbox.send_once_synced(durable, peer, Body::Answer(Box::new(answer)));
     }
 }
 
 impl<M: Machine> Stage<M> {
     fn running(durable: Durable, context: &mut Context) -> Self {
+        context.last_suspect_write = context.outbox.latest();
         context.outbox.persist(context.now, Write::Replace(durable.clone()));
         Self::Running(Box::new(Running::new(durable, context)))
     }
@@ -295,6 +313,11 @@ impl<M: Machine> Stage<M> {
     fn newcomer(context: &mut Context) -> Self {
         let identity = Identity(context.random.random::<u64>() | 1 << 63);
         Self::running(Durable::empty(identity), context)
+    }
+
+    /// Whether its disk may be old.
+    fn is_suspect(&self) -> bool {
+        matches!(self, Self::Recovering(recovery) if recovery.current_since.is_none())
     }
 
     fn durable(&self) -> &Durable {

@@ -4,6 +4,13 @@
 //! it may have been part of has another member among them. It takes up the latest of their logs and
 //! the highest of their terms, and counts its vote in that term as spent. Until then it takes no
 //! part in Raft. It does answer such questions itself, so that all can restart together.
+//!
+//! But the answer of a replica that is recovering too may come from a second old disk. So unless
+//! enough of the answers are from replicas whose disks are beyond doubt, it waits until every voter
+//! has answered.
+//!
+//! A replica that knows its disk to be current asks too, since the log may have been founded anew
+//! meanwhile. But it soon goes on without the answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,10 +33,18 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 const FIRST_LOG_WAIT: Duration = Duration::from_secs(1);
 const LOG_WAIT_DOUBLINGS: u32 = 4;
 
+/// How long a replica whose disk is current waits for answers, and for a later log that it has heard of.
+const CURRENT_WAIT: Duration = Duration::from_secs(3);
+const CURRENT_LOG_WAIT: Duration = Duration::from_secs(30);
+
 /// The state of a replica that has started, and may not yet take part in Raft.
 pub struct Recovery {
     pub durable: Durable,
+    /// When it started, if its disk is known not to be old.
+    pub current_since: Option<Time>,
     answers: BTreeMap<Identity, (Peer, Position)>,
+    /// Those that have answered only while their own disks might have been old.
+    suspects: BTreeSet<Identity>,
     next_query: Time,
     next_log_query: Time,
     log_queries: u32,
@@ -38,11 +53,22 @@ pub struct Recovery {
 impl Recovery {
     pub fn new(mut durable: Durable, nonce: u64) -> Self {
         durable.header.incarnations.begin(durable.identity, nonce);
+        Self::begin(durable, None)
+    }
+
+    pub fn of_current_disk(now: Time, wall_clock: Duration, mut durable: Durable) -> Self {
+        durable.header.incarnations.resume(durable.identity, wall_clock);
+        Self::begin(durable, Some(now))
+    }
+
+    fn begin(mut durable: Durable, current_since: Option<Time>) -> Self {
         durable.header.vote = Some(durable.identity);
         let never = Time::default();
         Self {
             durable,
+            current_since,
             answers: BTreeMap::new(),
+            suspects: BTreeSet::new(),
             next_query: never,
             next_log_query: never,
             log_queries: 0,
@@ -77,6 +103,14 @@ impl Recovery {
 
     /// Takes an answer to this incarnation's question.
     pub fn hear(&mut self, from: Identity, peer: Peer, answer: Answer) {
+        if answer.is_suspect && !self.answers.contains_key(&from) {
+            self.suspects.insert(from);
+        } else if !answer.is_suspect && self.suspects.remove(&from) {
+            self.answers.remove(&from);
+        } else if answer.is_suspect && !self.suspects.contains(&from) {
+            // A late one, which the answer that is here has overtaken.
+            return;
+        }
         let Durable { header, log, .. } = &mut self.durable;
         header.term = header.term.max(answer.term);
         let Some(theirs) = answer.log.filter(|theirs| theirs.is_whole()) else {
@@ -96,13 +130,20 @@ impl Recovery {
     /// The peer has restarted since it answered, perhaps with less.
     pub fn forget(&mut self, identity: Identity) {
         self.answers.remove(&identity);
+        self.suspects.remove(&identity);
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.durable.memberships().iter().all(|members| self.lacking(members) == 0)
+    pub fn is_complete(&self, now: Time) -> bool {
+        let is_behind = self.answers.keys().any(|&other| !self.covers(other));
+        let wait = if is_behind { CURRENT_LOG_WAIT } else { CURRENT_WAIT };
+        self.current_since.is_some_and(|since| now - since >= wait)
+            || self.durable.memberships().iter().all(|members| self.lacking(members) == 0)
     }
 
     pub fn why_waiting(&self) -> String {
+        if self.current_since.is_some() {
+            return "it has just restarted".into();
+        }
         let memberships = self.durable.memberships();
         let members = memberships.iter().max_by_key(|members| self.lacking(members));
         let members = members.expect("there is always one");
@@ -112,7 +153,8 @@ impl Recovery {
             .map(|peer| peer.to_string())
             .collect();
         format!(
-            "it has restarted, so its disk may be old, and it needs to hear from {} more of {}",
+            "it has restarted, so its disk may be old, and it needs to hear from {} more of {}. If they \
+             are gone for good, and this disk was not restored, start it once with --trust-disk",
             self.lacking(members),
             silent.join(", ")
         )
@@ -122,7 +164,22 @@ impl Recovery {
     fn lacking(&self, members: &Members) -> usize {
         let voters = members.voters().count();
         let needed = (voters - voters / 2).min(self.others(members).count());
-        needed.saturating_sub(self.others(members).filter(|&other| self.covers(other)).count())
+        let covered = || self.others(members).filter(|&other| self.covers(other));
+        let lacking = needed.saturating_sub(covered().count());
+        // In a new consortium all are recovering, and none has anything to lose.
+        let is_new = self.durable.log.end().index == 1;
+        let running = covered().filter(|other| is_new || !self.suspects.contains(other));
+        let silent = self.others(members).filter(|&other| self.is_silent(members, other));
+        lacking.max(needed.saturating_sub(running.count()).min(silent.count()))
+    }
+
+    /// Whether it may yet show a later log. One that has answered under a new identity has none.
+    fn is_silent(&self, members: &Members, other: Identity) -> bool {
+        let is_at_its_place = |&(peer, _): &(Peer, Position)| members.peer_of(other) == Some(peer);
+        match self.answers.contains_key(&other) {
+            true => !self.covers(other),
+            false => !self.answers.values().any(is_at_its_place),
+        }
     }
 
     fn others(&self, members: &Members) -> impl Iterator<Item = Identity> {
@@ -135,10 +192,12 @@ impl Recovery {
     }
 
     /// Whether it has answered as a member. One that has answered as a stranger is asked again: it
-    /// may since have been given a log which says more.
+    /// may since have been given a log which says more. So is a suspect.
     fn has_heard(&self, peer: Peer) -> bool {
         let memberships = self.durable.memberships();
         let mut identities = memberships.iter().filter_map(|members| members.identity_of(peer));
-        identities.next_back().is_some_and(|identity| self.answers.contains_key(&identity))
+        identities.next_back().is_some_and(|identity| {
+            self.answers.contains_key(&identity) && !self.suspects.contains(&identity)
+        })
     }
 }

@@ -20,7 +20,7 @@ pub use clock::Clock;
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;
 pub use omissions::Entangled;
-pub use operation::{Operation, Refusal};
+pub use operation::{Operation, Refusal, TOO_LONG};
 pub use saving::{Packed, Span};
 pub use tree::{Found, Freed, Inode, Tree, mount_points};
 

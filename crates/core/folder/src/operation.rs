@@ -10,6 +10,16 @@ use crate::{Change, Inode, InodeId, Place, Tree};
 /// Keeps a message far below the limit of a frame, even if every entry is a long link.
 const LISTED_AT_ONCE: usize = 2048;
 
+/// Linux takes no longer path, so none could be delivered. Saving a tree spells out every path, and
+/// without a bound its memory would grow as the square of the depth.
+const MAX_PATH_BYTES: usize = 4096;
+
+/// The reason with which a longer one is denied.
+pub const TOO_LONG: &str = "a path in the job's folder may have at most 4,096 bytes";
+
+/// The longest name that a rank can give, with its slash.
+const MAX_STEP_BYTES: usize = 256;
+
 /// A change to names. Unlike a write it can be refused, so a rank waits for the sequencer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
@@ -52,7 +62,7 @@ pub enum Refusal {
     /// The inode has lost its last name.
     Stale,
     Locked,
-    /// The user's site will not show it, for this reason.
+    /// The user's site will not show it, or the folder cannot hold it, for this reason.
     Denied(String),
 }
 
@@ -77,6 +87,7 @@ impl Tree {
                 Ok(_) => Err(Refusal::Exists),
                 Err(_) => {
                     self.changeable(&at)?;
+                    self.require_room(&at, 0)?;
                     Ok((self.next, Some(Change::Make { inode: self.next, at, kind, mode })))
                 }
             },
@@ -85,7 +96,7 @@ impl Tree {
                 (_, None) => Err(Refusal::Missing),
                 (_, Some(Inode { kind: Kind::Directory, .. })) => Err(Refusal::IsFolder),
                 (_, Some(Inode { is_writable: false, .. })) => Err(Refusal::ReadOnly),
-                _ => Ok((inode, Some(Change::Link { inode, at }))),
+                _ => self.require_room(&at, 0).map(|()| (inode, Some(Change::Link { inode, at }))),
             },
             Operation::Remove { at, is_folder } => {
                 let inode = self.changeable(&at)?.ok_or(Refusal::Missing)?;
@@ -103,6 +114,9 @@ impl Tree {
                         self.removable(old, self.inodes[&inode].kind == Kind::Directory)?
                     }
                     None => {}
+                }
+                if from.folder != to.folder || step_bytes(&to.name) > step_bytes(&from.name) {
+                    self.require_room(&to, self.longest_path_within(inode))?;
                 }
                 Ok((inode, Some(Change::Move { inode, from, to })))
             }
@@ -128,6 +142,35 @@ impl Tree {
         if self.inodes[&at.folder].is_writable { Ok(found) } else { Err(Refusal::ReadOnly) }
     }
 
+    /// Refuses a name whose path from the mount point, with `more_bytes` after it, is too long.
+    fn require_room(&self, at: &Place, more_bytes: usize) -> Result<(), Refusal> {
+        let own_bytes = step_bytes(&at.name) + more_bytes;
+        // A folder's name is found by searching the one above, which few paths are deep enough to need.
+        if own_bytes + self.ancestors(at.folder).count() * MAX_STEP_BYTES <= MAX_PATH_BYTES {
+            return Ok(());
+        }
+        let name_of = |id| {
+            let beside = &self.inode(self.inode(id)?.parent)?.entries;
+            beside.iter().find_map(|(name, &entry)| (entry == id).then_some(name))
+        };
+        let above_bytes: usize =
+            self.ancestors(at.folder).filter_map(name_of).map(step_bytes).sum();
+        if above_bytes + own_bytes <= MAX_PATH_BYTES {
+            return Ok(());
+        }
+        Err(Refusal::Denied(TOO_LONG.into()))
+    }
+
+    fn longest_path_within(&self, folder: InodeId) -> usize {
+        let (mut longest_bytes, mut waiting) = (0, vec![(folder, 0)]);
+        while let Some((id, bytes)) = waiting.pop() {
+            longest_bytes = longest_bytes.max(bytes);
+            let entries = self.inodes[&id].entries.iter();
+            waiting.extend(entries.map(|(name, &entry)| (entry, bytes + step_bytes(name))));
+        }
+        longest_bytes
+    }
+
     fn removable(&self, inode: InodeId, as_folder: bool) -> Result<(), Refusal> {
         match (self.inodes[&inode].kind == Kind::Directory, as_folder) {
             (true, false) => Err(Refusal::IsFolder),
@@ -136,4 +179,9 @@ impl Tree {
             _ => Ok(()),
         }
     }
+}
+
+/// What a name adds to a path.
+fn step_bytes(name: &RawPath) -> usize {
+    name.as_os_str().len() + 1
 }

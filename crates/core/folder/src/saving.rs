@@ -209,14 +209,61 @@ impl Tree {
                     is_intact: inode.version == 0,
                 });
                 let now = Some(Entry { mode, modified, content });
-                changes.push(Change { origin, ..Change::new(path, was, now) });
+                let is_mode_chosen = inode.is_mode_chosen;
+                changes.push(Change { origin, is_mode_chosen, ..Change::new(path, was, now) });
             }
         }
         for change in &mut changes {
             // A delivery keeps, under another name, what it does not expect to find.
             change.was.take_if(|_| only_copies.contains(&self.directory.join(&*change.path)));
         }
+        // Of the working directory and of a shared folder, only the mode can change.
+        for (id, found) in &self.found {
+            let Some(&Inode { mode, modified, .. }) = self.inodes.get(id) else { continue };
+            if found.original.kind == Kind::Directory
+                && found.original.mode != mode
+                && self.writable_roots().any(|root| root == &*found.path)
+            {
+                let (was, content) = (Some(found.original.clone()), Content::Unchanged);
+                let now = Some(Entry { mode, modified, content });
+                changes.push(Change::new(relative(&found.path), was, now));
+            }
+        }
         (ChangeSet { changes }, left_out)
+    }
+
+    /// Has a delivery keep the user's files that ranks have read and then removed or rewritten. That
+    /// is all that a move to another file system looks like, so they may be the only copies of lost
+    /// files. A patch leaves its original anyway.
+    pub fn spare_read_files(&self, changes: &mut ChangeSet) {
+        let spent = self.found.iter().filter(|(id, _)| {
+            self.inodes.get(id).is_none_or(|it| it.kind == Kind::File && it.version > 0)
+        });
+        let read = spent.map(|(_, it)| &it.path).filter(|path| self.read.contains(path));
+        let read = BTreeSet::from_iter(read.map(|path| path.to_path_buf()));
+        for change in &mut changes.changes {
+            if !matches!(change.now, Some(Entry { content: Content::Patch { .. }, .. })) {
+                change.was.take_if(|_| read.contains(&self.directory.join(&*change.path)));
+            }
+        }
+    }
+
+    /// Whether ranks have read a file of the user's that had one of these sizes, and have left none
+    /// as long in its place. One that is as long has been moved back, or is the next restart file.
+    pub fn may_have_moved_away(&self, sizes: &BTreeSet<u64>) -> bool {
+        let gone = self.found.iter().filter(|(id, it)| {
+            sizes.contains(&it.original.bytes)
+                && self.read.contains(&it.path)
+                && self.inodes.get(id).is_none_or(|now| now.bytes != it.original.bytes)
+        });
+        let mut gone =
+            BTreeSet::from_iter(gone.map(|(_, it)| (it.path.clone(), it.original.bytes)));
+        if !gone.is_empty() {
+            for (path, id) in self.paths() {
+                gone.remove(&(path, self.inodes[&id].bytes));
+            }
+        }
+        !gone.is_empty()
     }
 
     fn is_original(&self, path: &RawPath, id: InodeId) -> bool {

@@ -493,3 +493,17 @@ fn checkpoints_of_a_growing_log_and_a_rewritten_state_hold_on_to_few_packs() {
         assert!(packed.packs().len() < 20 && stored < 2 * (1000 + state_bytes), "{stored}");
     }
 }
+
+#[test]
+fn no_path_grows_longer_than_could_be_delivered_by_making_or_by_moving_folders() {
+    let mut job = Job::new();
+    let nested = |top: char, depth| vec![top.to_string().repeat(255); depth].join("/");
+    let mut is_done = |act| job.perform(0, &act).is_some();
+    assert!((1..=16).all(|depth| is_done(Act::MakeFolder(nested('a', depth)))));
+    assert!(!is_done(Act::MakeFolder(nested('a', 17))));
+    assert!(!is_done(Act::Write(nested('a', 16) + "/file", None, vec![1])));
+    assert!((1..=8).all(|depth| is_done(Act::MakeFolder(nested('b', depth)))));
+    let below = |depth| Act::Move(nested('b', 1), nested('a', depth) + "/" + &nested('b', 1));
+    assert!(!is_done(below(9)) && is_done(below(8)));
+    assert!((1..=100).all(|depth| is_done(Act::MakeFolder(vec!["c"; depth].join("/")))));
+}

@@ -7,7 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use gridspan_model::folder::{Kind, Modified, Original, RawPath};
+use gridspan_model::{
+    folder::{Kind, Modified, Original, RawPath},
+    mpi::Rank,
+};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +57,12 @@ pub struct Inode {
     pub(crate) is_listed: bool,
     pub(crate) entries: BTreeMap<RawPath, InodeId>,
     pub(crate) extents: RangeMap<u64, Source>,
+    /// The rank that made it. Ranks with copies of the folder make every file anew that they change.
+    #[serde(default)]
+    pub maker: Option<Rank>,
+    /// A rank has set its mode since it was made.
+    #[serde(default)]
+    pub(crate) is_mode_chosen: bool,
 }
 
 /// Bytes of a piece that a tree no longer uses. No byte of a piece is ever used twice.
@@ -91,6 +100,8 @@ impl Inode {
             is_listed,
             entries,
             extents,
+            maker: None,
+            is_mode_chosen: false,
         }
     }
 
@@ -191,7 +202,7 @@ impl Tree {
         alone.inodes.remove(&id)
     }
 
-    pub fn apply(&mut self, Logged { time, change, .. }: &Logged, freed: &mut Vec<Freed>) {
+    pub fn apply(&mut self, Logged { rank, time, change }: &Logged, freed: &mut Vec<Freed>) {
         match change {
             Change::Listed { folder, first, entries, is_last } => {
                 self.list(*folder, *first, entries, *is_last)
@@ -204,7 +215,8 @@ impl Tree {
                     let (kind, mode, bytes) = (kind.clone(), *mode, bytes as u64);
                     let new =
                         Original { kind, mode, bytes, modified: *time, stamp: 0, is_linked: false };
-                    self.inodes.insert(*inode, Inode::new(&new, at.folder, true));
+                    let new = Inode { maker: Some(*rank), ..Inode::new(&new, at.folder, true) };
+                    self.inodes.insert(*inode, new);
                     self.bind(at, *inode, *time, freed);
                 }
             }
@@ -234,6 +246,7 @@ impl Tree {
                     inode.version += 1;
                 }
                 inode.mode = mode.unwrap_or(inode.mode);
+                inode.is_mode_chosen |= mode.is_some();
                 inode.modified = modified.unwrap_or(inode.modified);
             }
             Change::Remove { .. } | Change::Move { .. } | Change::Point | Change::Ended(_) => {}

@@ -13,6 +13,8 @@ const LANES: usize = 64;
 const LARGEST: f64 = 1e140;
 /// A longer word of a text is not a number, and need not be kept whole.
 const LONGEST_NUMBER: usize = 512;
+/// These may enclose a number, as in JSON or a table.
+const BRACKETS: &[u8] = b"()[]{}<>\"'|";
 
 /// Stands for one chunk's output. Outputs that differ only by rounding have fingerprints that
 /// [agree](Self::agrees_with).
@@ -113,7 +115,7 @@ impl FingerprintMaker {
     /// For an output of so many results.
     pub fn new(results: usize) -> Self {
         Self {
-            results: vec![Lanes { sums: [0.0; LANES], squares: [0.0; LANES] }; results.max(1)],
+            results: vec![Lanes::EMPTY; results.max(1)],
             exact: blake3::Hasher::new(),
             is_full: false,
             length: 0,
@@ -172,10 +174,15 @@ impl FingerprintMaker {
         if self.word.is_empty() {
             return;
         }
-        let text = self.word.contains(&b'.').then(|| str::from_utf8(&self.word).ok()).flatten();
-        match text.and_then(|text| text.parse::<f64>().ok()) {
-            Some(value) => self.results[0].add(self.length, &[value], |it| it),
-            None => self.words.extend_from_slice(&self.word),
+        for (place, piece) in (0..).zip(self.word.split_inclusive(|byte| BRACKETS.contains(byte))) {
+            let is_closed = piece.last().is_some_and(|byte| BRACKETS.contains(byte));
+            let (body, bracket) = piece.split_at(piece.len() - usize::from(is_closed));
+            let text = body.contains(&b'.').then(|| str::from_utf8(body).ok()).flatten();
+            match text.and_then(|text| text.parse::<f64>().ok()) {
+                Some(value) => self.results[0].add(self.length + place, &[value], |it| it),
+                None => self.words.extend_from_slice(body),
+            }
+            self.words.extend_from_slice(bracket);
         }
         self.words.push(b' ');
         self.word.clear();
@@ -198,6 +205,8 @@ impl FingerprintMaker {
 }
 
 impl Lanes {
+    const EMPTY: Self = Self { sums: [0.0; LANES], squares: [0.0; LANES] };
+
     fn add<T: Copy>(&mut self, mut place: u64, mut cells: &[T], value_of: impl Fn(T) -> f64) {
         while !cells.is_empty() {
             let lane = (place % LANES as u64) as usize;
@@ -256,6 +265,13 @@ mod tests {
         assert!(!image.agrees_with(&of_image(|_| f32::NAN)));
         assert!(of_image(|_| f32::NAN).agrees_with(&of_image(|_| f32::NAN)));
         assert!(!image.is_empty() && of_image(|_| 0.0).is_empty());
+    }
+
+    #[test]
+    fn numbers_in_brackets_may_be_rounded() {
+        let json = |number: &str| Fingerprint::of(None, format!("{{\"a\":[{number}]}}").as_bytes());
+        assert!(json("0.333333").agrees_with(&json("0.333334")));
+        assert!(!json("0.333333").agrees_with(&json("0.34")));
     }
 
     #[test]

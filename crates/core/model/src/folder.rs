@@ -99,7 +99,7 @@ pub enum Kind {
 /// The blobs that hold a job's changes, in a checkpoint or in its result.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedChanges {
-    /// An encoded [`ChangeSet`]. A checkpoint has none if it still rests on the user's files.
+    /// An encoded [`ChangeSet`]. An earlier build's checkpoint has none if it rests on the user's files.
     pub manifest: Option<Blob>,
     /// Only in a checkpoint: the folder from which ranks restart.
     pub tree: Option<Blob>,
@@ -130,6 +130,9 @@ pub struct Change {
     /// from the digests of the file's blocks. Large files have none.
     #[serde(default)]
     pub digest: Option<Digest>,
+    /// The mode is from a `chmod`, and not just what the `umask` has left.
+    #[serde(default)]
+    pub is_mode_chosen: bool,
 }
 
 /// What an [`Entry`] began as. It has a group and other names, which the job does not see.
@@ -196,7 +199,7 @@ impl SavedChanges {
 
 impl Change {
     pub fn new(path: RawPath, was: Option<Original>, now: Option<Entry>) -> Self {
-        Self { path, was, now, origin: None, digest: None }
+        Self { path, was, now, origin: None, digest: None, is_mode_chosen: false }
     }
 }
 

@@ -67,8 +67,24 @@ pub struct SiteRecord {
     pub root: Option<Order<String>>,
     #[serde(rename = "member")]
     pub members: Vec<Member>,
+    /// One that names another site's member counts only at this site.
     #[serde(rename = "revocation")]
     pub revocations: Vec<Revocation>,
+    #[serde(default, rename = "root_admission")]
+    pub root_admissions: Vec<RootAdmission>,
+    /// The fingerprints of gateways that this one believes although their invitations have expired,
+    /// for members that were out of touch until then.
+    #[serde(default)]
+    pub witnessed: BTreeSet<String>,
+}
+
+/// A key that a gateway has certified on the root's word alone. It outlasts that root, so it is
+/// where a thief of the root key would hide.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RootAdmission {
+    pub member: Member,
+    pub fingerprint: String,
+    pub at: Version,
 }
 
 /// A site's setting. If its gateways disagree, the latest order holds.
@@ -115,12 +131,18 @@ impl Version {
 }
 
 impl Revocation {
-    fn voids(&self, member: Member) -> bool {
+    pub fn voids(&self, member: Member) -> bool {
         member.joined < self.before && self.whom.covers(member.peer)
     }
 
     fn is_among(&self, others: &[Self]) -> bool {
         others.iter().any(|other| other.whom == self.whom && other.before >= self.before)
+    }
+
+    /// Adds to `own` those of `others` that it lacks.
+    pub fn take_over(own: &mut Vec<Self>, others: &[Self]) {
+        let lacking = Vec::from_iter(others.iter().filter(|other| !other.is_among(own)));
+        own.extend(lacking);
     }
 }
 
@@ -129,15 +151,30 @@ impl SiteRecord {
     pub fn includes(&self, other: &Self) -> bool {
         other.revocations.iter().all(|revocation| revocation.is_among(&self.revocations))
             && BTreeSet::from_iter(&other.members).is_subset(&BTreeSet::from_iter(&self.members))
+            && !Order::is_later(&other.draining, &self.draining)
+            && !Order::is_later(&other.root, &self.root)
     }
 
-    /// Takes over the members and revocations that this lacks.
+    /// Takes over the members, revocations and orders that this lacks.
     pub fn include(&mut self, other: &Self) {
-        let lost = other.revocations.iter().filter(|lost| !lost.is_among(&self.revocations));
-        self.revocations.extend(Vec::from_iter(lost));
+        Revocation::take_over(&mut self.revocations, &other.revocations);
+        let lost = other.root_admissions.iter().filter(|it| !self.root_admissions.contains(it));
+        self.root_admissions.extend(Vec::from_iter(lost.cloned()));
         self.members.extend(&other.members);
         self.members.sort();
         self.members.dedup();
+        if Order::is_later(&other.draining, &self.draining) {
+            self.draining.clone_from(&other.draining);
+        }
+        if Order::is_later(&other.root, &self.root) {
+            self.root.clone_from(&other.root);
+        }
+    }
+}
+
+impl<T> Order<T> {
+    fn is_later(one: &Option<Self>, other: &Option<Self>) -> bool {
+        one.as_ref().map(|it| it.version) > other.as_ref().map(|it| it.version)
     }
 }
 
@@ -216,6 +253,13 @@ impl Membership {
         self.site(site).is_none() && self.retirements.iter().any(|it| it.whom.site == site)
     }
 
+    /// The revocations that cover any of the site's nodes.
+    pub fn revocations_of_nodes(&self, site: Site) -> impl Iterator<Item = &Revocation> {
+        self.revocations.iter().filter(move |Revocation { whom, .. }| {
+            whom.site == site && whom.role.is_none_or(|role| role == Role::Node)
+        })
+    }
+
     /// Whether the replica's dismissal is complete. Until then it is listed, and serves its copies.
     pub fn has_cut_off(&self, replica: Peer) -> bool {
         self.dismissed.contains(&replica)
@@ -224,9 +268,40 @@ impl Membership {
 
     /// A root that is restored from an old copy may sign a later charter that lacks something.
     pub fn has_revocations_of(&self, other: &Self) -> bool {
-        other.revocations.iter().all(|revocation| revocation.is_among(&self.revocations))
-            && other.retirements.iter().all(|retirement| retirement.is_among(&self.retirements))
+        self.lacks_of(other).is_empty() && self.has_dismissals_of(other)
+    }
+
+    /// The other's revocations that this does not have.
+    pub fn lacks_of(&self, other: &Self) -> Vec<Revocation> {
+        other.revocations.iter().filter(|it| !it.is_among(&self.revocations)).copied().collect()
+    }
+
+    pub fn has_dismissals_of(&self, other: &Self) -> bool {
+        other.retirements.iter().all(|retirement| retirement.is_among(&self.retirements))
             && self.dismissed.is_superset(&other.dismissed)
+    }
+
+    /// A gateway or replica that the other lists, and that this has neither listed nor dismissed.
+    pub fn dropped_from(&self, other: &Self) -> Option<Peer> {
+        let listed = |it: &Self| Vec::from_iter(it.gateways().map(|it| it.0).chain(it.replicas()));
+        let kept = listed(self);
+        let is_dismissed = |peer: &Peer| {
+            let mut retirements = self.retirements.iter();
+            self.dismissed.contains(peer)
+                || retirements.any(|it| it.whom.covers(*peer) && !it.is_among(&other.retirements))
+        };
+        listed(other).into_iter().find(|peer| !kept.contains(peer) && !is_dismissed(peer))
+    }
+
+    /// Whether anybody has heard from the gateway.
+    pub fn has_heard_of(&self, gateway: Member) -> bool {
+        self.members.contains(&gateway) || self.pins.iter().any(|pin| pin.gateway == gateway)
+    }
+
+    /// Whether the root lists the gateway, or once did.
+    pub fn has_listed(&self, gateway: Member) -> bool {
+        self.gateways().any(|(peer, _)| peer == gateway.peer)
+            || self.retirements.iter().any(|retirement| retirement.voids(gateway))
     }
 
     pub fn joinings(&self, peer: Peer) -> impl Iterator<Item = Version> {
@@ -236,11 +311,16 @@ impl Membership {
     /// Whether the replica is a first one, on its first host. Any later host has an empty disk in
     /// place of one that the log may have counted on.
     pub fn may_found(&self, replica: Peer) -> bool {
+        self.founders.contains(&replica)
+            && self.times_joined(replica) == 1
+            && !self.revocations.iter().any(|revocation| revocation.whom.covers(replica))
+    }
+
+    /// How often a replica of this name is known to have joined.
+    pub fn times_joined(&self, replica: Peer) -> usize {
         let earlier = self.founder_joinings.iter().filter(|member| member.peer == replica);
         let joinings = self.joinings(replica).chain(earlier.map(|member| member.joined));
-        self.founders.contains(&replica)
-            && BTreeSet::from_iter(joinings).len() == 1
-            && !self.revocations.iter().any(|revocation| revocation.whom.covers(replica))
+        BTreeSet::from_iter(joinings).len()
     }
 
     /// Whoever has this name now, if anybody does.
@@ -321,6 +401,24 @@ pub fn majority_site(replicas: &[Peer]) -> Option<Site> {
 fn site_with(least: usize, replicas: &[Peer]) -> Option<Site> {
     let count = |site| replicas.iter().filter(|peer| peer.site == site).count();
     replicas.iter().map(|peer| peer.site).find(|&site| count(site) >= least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_gateway_takes_over_the_orders_that_it_has_lost() {
+        let order = |version, value| Some(Order { version: Version(version), value });
+        let lost = SiteRecord { draining: order(2, true), ..SiteRecord::default() };
+        for (own, kept) in [(None, true), (order(1, false), true), (order(3, false), false)] {
+            let mut restored = SiteRecord { draining: own, ..SiteRecord::default() };
+            assert_eq!(restored.includes(&lost), !kept);
+            restored.include(&lost);
+            assert!(restored.includes(&lost));
+            assert_eq!(restored.draining.unwrap().value, kept);
+        }
+    }
 }
 
 #[cfg(test)]

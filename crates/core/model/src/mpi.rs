@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HostId, Needs, Peer, Site,
+    Digest, HostId, Needs, Peer, Site,
     folder::SharedFolder,
     job::Blob,
     version::{Ignorable, Requires, Since},
@@ -71,6 +71,15 @@ pub struct Mpi {
     /// Whether `max_restarts` counts only the restarts since the last new checkpoint.
     #[serde(default)]
     pub counts_restarts_anew: Ignorable<bool>,
+    /// The user's. Without one, ranks have their node's.
+    #[serde(default)]
+    pub umask: Ignorable<Option<u32>>,
+    /// The user's `ulimit -s`, with `u64::MAX` for unlimited. Without one, ranks have their node's.
+    #[serde(default)]
+    pub stack_bytes: Ignorable<Option<u64>>,
+    /// Stands for what its software computes. A retry may bring another archive of the same essence.
+    #[serde(default)]
+    pub software_essence: Ignorable<Option<Digest>>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.
@@ -189,6 +198,9 @@ pub struct Pin {
     /// By these a node that shares the user's storage knows the file without reading it.
     pub inode: u64,
     pub stamp: u64,
+    /// Only a script or a parameter file names it, perhaps as an output.
+    #[serde(default)]
+    pub is_indirect: Ignorable<bool>,
 }
 
 /// The ranks of one site in one incarnation. What they print makes one stream of records.
@@ -242,7 +254,8 @@ pub struct MpiProgress {
     pub exit_code: Option<u8>,
     /// Whether its result was saved. A job that fails for losing other files still has one.
     pub has_outputs: bool,
-    /// What is missing from a done job's result, or in doubt. Its commands then exit with 5.
+    /// What is missing from a done job's result, or in doubt. Its commands then exit with 5. For a
+    /// cancelled job: what could not be saved.
     #[serde(default)]
     pub shortfall: Option<String>,
     /// For a job on several sites: how long its ranks waited, and where it might run faster.

@@ -129,6 +129,15 @@ pub enum Call {
     Examine,
     /// Asks another gateway of the site which of these files the user has sent to it.
     SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
+    /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
+    /// gateway for the set of its nodes' answers.
+    Present(Peer, gridspan_model::job::Kernel, Vec<crate::reads::Use>),
+    /// Asks which of these paths the job's kernels have written to. A node answers for itself. A
+    /// gateway answers another for its site, and a node for all sites.
+    Written(JobId, std::collections::BTreeSet<crate::reads::Use>),
+    /// Gives a gateway marks for what the job's kernels have newly written on the calling node, so
+    /// that it can answer for that node. Answered with `()`.
+    Wrote(JobId, Vec<u64>),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -281,7 +290,9 @@ impl Call {
             (Self::Installed { .. }, Node, Gateway) | (Self::Program(..), Gateway, Node) => {
                 is_same_site
             }
-            (Self::Program(..), Gateway, Gateway) => true,
+            (Self::Present(..) | Self::Written(..), Gateway, Node)
+            | (Self::Written(..) | Self::Wrote(..), Node, Gateway) => is_same_site,
+            (Self::Program(..) | Self::Present(..) | Self::Written(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,
@@ -305,7 +316,7 @@ impl Call {
             }
             (Self::Partial { .. }, Gateway | Node, Node) => is_same_site,
             (Self::NodeSet { .. } | Self::FolderBlocks(..), Node, Node) => is_same_site,
-            (Self::Partial { .. }, Replica, Replica) => true,
+            (Self::Partial { .. } | Self::ListPartials(_), Replica, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
                 true
             }

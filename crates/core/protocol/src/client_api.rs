@@ -81,7 +81,14 @@ pub enum ApiRequest {
     Changes { job: String, packs: Option<Vec<Blob>> },
     /// Answered in bulk with those bytes of the job's result, or of what has been saved of it so far.
     Thumbnail { since: Requires<3>, job: String, grid: Grid },
+    /// What the user's kernel would find on each site's nodes now. Answered in bulk with
+    /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
+    Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),
 }
+
+/// An input with more chunks is not hashed, so that its digests fit an answer and a gateway's memory.
+/// Its job is resumed from nothing.
+pub const MAX_HASHED_CHUNKS: u64 = 1 << 23;
 
 /// A request to find the files that a path or a glob names at a site, and the chunks in each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +202,9 @@ pub struct HostListing {
     pub exports: Exports,
     /// What no other host need search again.
     pub searched: Searched,
+    /// The folders that links on the pattern's way lead to on this host.
+    #[serde(default)]
+    pub linked: Vec<PathBuf>,
 }
 
 /// Storage that a pattern has been matched in: the folder that it was relative to, and the volume.

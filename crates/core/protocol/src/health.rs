@@ -34,6 +34,9 @@ pub struct Health {
     /// For a node: why it cannot mount an MPI job's folder, if so.
     #[serde(default)]
     pub mount_failure: Option<String>,
+    /// From a site's leader: whether the site has ranks, or chunks that are not saved.
+    #[serde(default)]
+    pub is_site_busy: Option<bool>,
 }
 
 /// A daemon's answer when a gateway of its site examines it.
@@ -66,6 +69,9 @@ pub struct GatewayHealth {
     /// Those that the process may use.
     pub cores: u32,
     pub has_aes: bool,
+    /// How many nodes have a session with it. An earlier build does not say.
+    #[serde(default)]
+    pub nodes: Option<u64>,
 }
 
 /// The size and free space of the disk that holds a daemon's data.

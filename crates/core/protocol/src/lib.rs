@@ -13,6 +13,7 @@ pub mod gang;
 pub mod get;
 pub mod health;
 pub mod message;
+pub mod reads;
 pub mod recovery;
 pub mod request;
 pub mod series;

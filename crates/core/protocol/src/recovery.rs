@@ -18,7 +18,11 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::series::Keys;
+use crate::{
+    message::Precedent,
+    reads::{self, Reads, Report},
+    series::Keys,
+};
 
 /// The digests of the builds of an installed kernel, at each site.
 pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;
@@ -30,6 +34,9 @@ pub struct Installation {
     pub build: Option<Digest>,
     /// The other files that the kernel's arguments and variables name. All sites must have the same.
     pub files: BTreeMap<PathBuf, Digest>,
+    /// What its kernels have really used.
+    #[serde(default)]
+    pub reads: Report,
 }
 
 /// What each site that answers has now. Its nodes may differ.
@@ -47,8 +54,6 @@ pub const CHANGED_UNSEEN: &str =
 
 /// Follows the name of an input whose read waits for the job to verify its input.
 pub const TOUCHED: &str = "its stamp has moved, so its bytes are to be checked";
-
-const SEND_IT: &str = "make it the same everywhere, or send one with --broadcast";
 
 /// What a site found in its part of a job's input, in two passes that agreed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,6 +101,21 @@ pub struct Record {
     /// For a job in a series, for as long as the replicas keep its partials for later ones.
     #[serde(default)]
     pub keys: Option<Arc<Keys>>,
+    /// What its kernels have used outside it. Once it has ended, less its `shared_reads`.
+    #[serde(default)]
+    pub reads: Reads,
+    /// For each site, the number of the catalog's list of the software that was used there.
+    #[serde(default)]
+    pub shared_reads: BTreeMap<Site, u64>,
+    /// Unused. It holds its place in the snapshots of earlier builds.
+    #[serde(default)]
+    pub uncompared: Option<Site>,
+    /// A later job of its series has failed for wrong work, which it may have taken from this one.
+    #[serde(default)]
+    pub is_discredited: bool,
+    /// Dropped when the job ends, unless another may take over its work.
+    #[serde(default)]
+    pub precedent: Precedent,
 }
 
 impl Record {
@@ -107,8 +127,9 @@ impl Record {
     /// For the job that takes over this one's partials. It remembers the files and the builds that
     /// those were computed with, and fails if it finds others.
     pub fn for_successor(self) -> Self {
-        let Self { programs, named_files, file_digests, .. } = self;
-        Self { programs, named_files, file_digests, ..Self::default() }
+        let Self { programs, named_files, file_digests, mut precedent, .. } = self;
+        precedent.warrants.values_mut().for_each(|it| it.is_forgotten = true);
+        Self { programs, named_files, file_digests, precedent, ..Self::default() }
     }
 
     /// Whether the job may use what a node of this site computes with this installation.
@@ -116,8 +137,12 @@ impl Record {
         let builds = self.programs.get(&site);
         let has_build =
             |build| builds.is_some_and(|it| it.contains(&build) || it.len() >= MOST_BUILDS_A_SITE);
-        let has_file = |(path, digest)| self.named_files.get(path).map(|it| &it.0) == Some(digest);
-        found.build.is_none_or(has_build) && found.files.iter().all(has_file)
+        let has_file = |(path, digest): (&PathBuf, _)| {
+            self.named_files.get(path).map(|it| &it.0) == Some(digest) || self.reads.is_output(path)
+        };
+        found.build.is_none_or(has_build)
+            && found.files.iter().all(has_file)
+            && self.reads.has_admitted(site, &found.reads)
     }
 
     /// Whether the site has run only other builds so far.
@@ -125,20 +150,24 @@ impl Record {
         found.build.zip(self.programs.get(&site)).is_some_and(|(new, run)| !run.contains(&new))
     }
 
+    /// Whether a gateway must first ask the nodes what they have now, and what they have written.
+    pub fn is_in_doubt(&self, site: Site, found: &Installation) -> bool {
+        self.is_further_build(site, found) || self.reads.misfit(site, &found.reads).is_some()
+    }
+
     /// Admits the installation, or notes why it does not fit. A site's nodes may have several builds
     /// side by side, but one may not take another's place: `beside` are those that it still has.
     /// Without those, a further build is left undecided.
     pub fn admit(&mut self, site: Site, found: Installation, beside: Option<&BTreeSet<Digest>>) {
         let is_further = self.is_further_build(site, &found);
-        let differing = found.files.iter().find_map(|(path, digest)| {
-            Some((path.display(), self.named_files.get(path).filter(|it| it.0 != *digest)?.1))
+        let mut inputs = found.files.iter().filter(|(path, _)| !self.reads.is_output(path));
+        let differing = inputs.find_map(|(path, digest)| {
+            Some((path, self.named_files.get(path).filter(|it| it.0 != *digest)?.1))
         });
         let misfit = match differing {
-            Some((path, first)) if first == site => {
-                format!("{path} has changed at {site}, or differs between its nodes: {SEND_IT}")
-            }
-            Some((path, first)) => format!("{path} differs between {first} and {site}: {SEND_IT}"),
-            None if is_further && beside.is_none() => return,
+            Some((path, first)) => reads::differs(path, first, site),
+            None if beside.is_none() && self.is_in_doubt(site, &found) => return,
+            None if let Some(why) = self.reads.misfit(site, &found.reads) => why,
             None if is_further && beside.is_some_and(|it| !self.programs[&site].is_subset(it)) => {
                 format!(
                     "the kernel or one of its libraries has changed at {site} since the job began: \
@@ -152,6 +181,7 @@ impl Record {
                 for (path, digest) in found.files {
                     self.named_files.entry(path).or_insert((digest, site));
                 }
+                self.reads.add(site, found.reads);
                 return;
             }
         };

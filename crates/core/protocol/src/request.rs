@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridspan_model::{
     Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
     codec::Encoded,
-    job::{Blob, JobSpec},
+    job::{Blob, Glob, JobSpec},
     mpi::{Folder, Transcript},
     status::{JobRecord, Outcome, Progress, Stall},
     version::ProtocolVersion,
@@ -21,6 +21,9 @@ use crate::{
 
 /// Why a job is not accepted yet, although it will be if its client keeps asking.
 pub const STILL_COPYING: &str = "the replicas are still copying or checking the job's files";
+
+/// Follows a site's name in the refusal of a job that fits on none of the nodes that are there.
+pub const NODES_ARE_AWAY: &str = "lacks nodes that may be restarting: try again in a few minutes";
 
 /// Why a submission is refused whose client must send the job's files again.
 pub const NOT_SENT: &str = "one of the job's files is not yours, and no gateway remembers that you \
@@ -83,6 +86,10 @@ pub enum Request {
     /// Whether the user may name these files in a job without having sent them. Answered with
     /// `Confirmed`, unless one belongs to another user's job and to none of this user's.
     MayName(Vec<Digest>),
+    /// What the job's kernels have used outside it. Only for one that [`JobStatus::has_reads`].
+    Reads(String),
+    /// What the glob of this name matched in the user's last job on it. Only after a [`Glob::DOUBT`].
+    LastGlob(String),
 }
 
 /// What an operator asks about all users' jobs.
@@ -104,6 +111,10 @@ pub enum Operation {
     Allow { user: Option<User>, change: AllowanceChange },
     /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
     RaiseVersion(ProtocolVersion),
+    /// As `List`, for the jobs that have ended.
+    ListEnded(Option<User>),
+    /// As `Cancel`, but removes jobs that have ended, with all that is saved of them.
+    Remove { user: User, job: Option<String>, before: Option<JobId> },
 }
 
 /// The scheduler's answer to a [`Request`].
@@ -132,9 +143,11 @@ pub enum Response {
     Series(Series),
     Queue(Box<Queue>),
     Changes(gridspan_model::folder::SavedChanges),
+    Reads(JobId, crate::reads::Reads),
+    LastGlob(Option<Glob>),
 }
 
-/// The open jobs, as an operator sees them.
+/// The open jobs, or those that have ended, as an operator sees them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Queue {
     /// Oldest first. A very long queue is cut short.
@@ -157,6 +170,12 @@ pub struct QueuedJob {
     pub submitted_at: Duration,
     pub chunks: u64,
     pub computed: u64,
+    /// What each replica keeps of its result, checkpoints and uploads.
+    #[serde(default)]
+    pub saved_bytes: u64,
+    /// It has stopped, so the replicas also keep the outputs of its computed chunks.
+    #[serde(default)]
+    pub has_kept_work: bool,
 }
 
 /// All that a user is told about one job.
@@ -173,6 +192,9 @@ pub struct JobStatus {
     pub programs: crate::recovery::Programs,
     pub named_files: crate::recovery::NamedFiles,
     pub job_record: JobRecord,
+    /// Whether [`Request::Reads`] has anything to tell.
+    #[serde(default)]
+    pub has_reads: bool,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.
@@ -276,6 +298,11 @@ pub fn objection_to_version(request: &Request, version: ProtocolVersion) -> Opti
              have upgraded every host and run `gridspan upgrade finish`"
         )
     })
+}
+
+/// Whether [`different_job`] has given this reason.
+pub fn is_different_job(why: &str) -> bool {
+    why.starts_with("--id ") && why.contains(" already names a different job (")
 }
 
 /// Why a job is refused under an id that is in use.

@@ -4,6 +4,8 @@
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
 
+mod globs;
+mod reads;
 mod series;
 
 use std::{
@@ -14,12 +16,12 @@ use std::{
 use gridspan_model::{
     ChunkSet, Digest, FileId, JobId, Name, Peer, Site, SubmissionId, User,
     cost::Measurements,
-    job::{Blob, Divisible, JobSpec, Work},
-    mpi::Incarnation,
+    job::{Blob, Divisible, Glob, JobSpec, Work},
+    mpi::{Incarnation, IncarnationRecord},
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
     version::{Ignorable, InForce, ProtocolVersion, Requires, Since},
 };
-use gridspan_protocol::message::{Leadership, TAINTED};
+use gridspan_protocol::message::{Leadership, Precedent, TAINTED};
 use serde::{Deserialize, Serialize};
 
 use gridspan_protocol::{
@@ -53,16 +55,20 @@ const DROPPED_BY_UPGRADE: &str = "the consortium was upgraded to Gridspan 0.4 be
 /// An entry of the log. Applying one twice changes nothing, if it is of a kind that is proposed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
+    /// If the job is there already, the ranks that submit it may adopt it.
     Submit(Arc<JobSpec>),
     Elect(Leadership),
     End {
         job: JobId,
         ending: Ending,
     },
-    /// Lets the job's result do without these chunks.
+    /// The scheduler's verdicts on a job's chunks. Its result may do without these.
     Skip {
         job: JobId,
         chunks: ChunkSet,
+        /// Replaces the job's. An earlier build ignores it, and could not read a new kind of entry.
+        #[serde(default)]
+        precedent: Option<Precedent>,
     },
     /// The replicas have all that they will get of a stopped job: this many chunks, held or
     /// skipped.
@@ -151,6 +157,11 @@ impl Entry {
             .filter(|_| self.ending.as_ref().is_some_and(|it| it.outcome.result().is_none()))
     }
 
+    /// How many chunks the replicas held or had skipped when the stopped job's salvage ended.
+    pub(crate) fn salvaged_chunks(&self) -> u64 {
+        self.ending.as_ref().map_or(0, |ending| ending.job_record.progress.saved)
+    }
+
     /// Whether it has failed because the cross-check found, too late, that its work may be wrong.
     pub(crate) fn is_tainted(&self) -> bool {
         let outcome = self.ending.as_ref().map(|it| &it.outcome);
@@ -199,6 +210,11 @@ pub struct Catalog {
     /// Those of the jobs that were removed last, oldest first.
     #[serde(default)]
     removed: Ignorable<VecDeque<SubmissionId>>,
+    /// What each user's globs matched last, the oldest first.
+    #[serde(default)]
+    globs: Ignorable<BTreeMap<User, VecDeque<Glob>>>,
+    #[serde(default)]
+    shared_reads: reads::SharedReads,
 }
 
 impl Default for Catalog {
@@ -234,6 +250,8 @@ impl Catalog {
             is_counted_late: Since(false),
             is_taken_over: true,
             removed: Since::default(),
+            globs: Since::default(),
+            shared_reads: BTreeMap::new(),
         }
     }
 
@@ -242,6 +260,8 @@ impl Catalog {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
                     self.admit(spec, recovery::Record::default());
+                } else if let Some(entry) = self.adoptee(&spec).and_then(|job| self.open_mut(job)) {
+                    Arc::make_mut(&mut entry.spec).parent = spec.parent;
                 }
             }
             Command::Elect(leadership) => {
@@ -250,7 +270,12 @@ impl Catalog {
                     self.leaderships.insert(site, leadership);
                 }
             }
-            Command::Skip { job, chunks } => self.skip(job, &chunks),
+            Command::Skip { job, chunks, precedent } => {
+                self.skip(job, &chunks);
+                if let Some((entry, precedent)) = self.open_mut(job).zip(precedent) {
+                    entry.kept.precedent = precedent;
+                }
+            }
             Command::FileRead(job, file, digest) => {
                 self.jobs
                     .entry(job)
@@ -262,7 +287,13 @@ impl Catalog {
                     .and_modify(|it| _ = it.kept.programs.entry(site).or_default().insert(digest));
             }
             Command::Installed(job, site, found, beside) => {
-                self.jobs.entry(job).and_modify(|it| it.kept.admit(site, found, beside.as_ref()));
+                if let Some(entry) = self.jobs.get_mut(&job) {
+                    // An ended job's reads have been put away, and cannot be compared with.
+                    let is_late = entry.ending.is_some() && found.reads != <_>::default();
+                    if !is_late {
+                        entry.kept.admit(site, found, beside.as_ref());
+                    }
+                }
             }
             Command::InputTouched(job) => {
                 self.jobs.entry(job).and_modify(|it| it.kept.is_input_touched = true);
@@ -349,20 +380,30 @@ impl Catalog {
         self.jobs.get_mut(&job).filter(|entry| entry.ending.is_none())
     }
 
-    fn admit(&mut self, spec: Arc<JobSpec>, kept: recovery::Record) {
+    fn admit(&mut self, mut spec: Arc<JobSpec>, kept: recovery::Record) {
+        if !spec.globs.all.is_empty() {
+            self.remember_globs(Arc::make_mut(&mut spec));
+        }
         let (gang, credits) = Default::default();
         self.jobs.insert(self.next_job(), Entry { spec, ending: None, gang, credits, kept });
         self.submitted += 1;
     }
 
-    fn resume(&mut self, Resumption { spec, inheritance }: Resumption) {
+    fn resume(&mut self, Resumption { spec, mut inheritance }: Resumption) {
         if self.job(inheritance.from).and_then(Entry::resumable).is_none() {
             return;
         }
         let earlier = self.jobs.remove(&inheritance.from);
+        if earlier.as_ref().is_some_and(|it| it.kept.is_discredited) {
+            Arc::make_mut(&mut inheritance).partials.clear();
+        }
         let keys = earlier.as_ref().and_then(|earlier| earlier.keys_for_resumption(&spec));
         let earlier = earlier.filter(|_| !inheritance.partials.is_empty());
-        let kept = earlier.map(|it| it.kept.for_successor()).unwrap_or_default();
+        let mut kept = earlier.map(|it| self.record_after(&it.kept)).unwrap_or_default();
+        // Any other chunk may have been repaired by now.
+        let reused = spec.work.divisible().map(|work| inheritance.chunks(work.tree()));
+        let reused = reused.unwrap_or_default();
+        kept.precedent.reference.take_if(|(_, it)| !reused.contains(it.specimen.chunk));
         self.admit(spec, recovery::Record { inheritance: Some(inheritance), keys, ..kept });
     }
 
@@ -395,12 +436,21 @@ impl Catalog {
     fn end(&mut self, job: JobId, ending: Ending) {
         let Some(entry) = self.open_mut(job) else { return };
         entry.ending = Some(ending);
-        (entry.kept.is_salvaging, entry.kept.inheritance) = (entry.resumable().is_some(), None);
+        entry.kept.is_salvaging = entry.resumable().is_some();
+        let has_inherited = entry.kept.inheritance.take().is_some_and(|it| !it.partials.is_empty());
+        let may_have_inherited_taint = has_inherited && entry.is_tainted();
+        if entry.resumable().is_none() && entry.kept.keys.is_none() {
+            entry.kept.precedent = Precedent::default();
+        }
         entry.gang.close();
         if let Work::Mpi(work) = &mut Arc::make_mut(&mut entry.spec).work {
             Arc::make_mut(work).inherited.0.clear();
         }
         entry.credits.clear();
+        if may_have_inherited_taint {
+            self.discredit_series(job);
+        }
+        self.share_reads(job);
         self.drop_superseded_blocks(job);
         let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
         for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_JOB_RECORDS) {
@@ -417,7 +467,8 @@ impl Catalog {
         self.jobs.values().flat_map(Entry::blobs).collect()
     }
 
-    /// The uploads of each user's latest jobs, which the next will probably offer again.
+    /// The uploads of each user's latest jobs, which the next will probably offer again. Then the
+    /// lists of all jobs' inputs, which keep `fetch --output` from replacing one.
     pub(crate) fn reusable_uploads(&self) -> BTreeSet<Blob> {
         let (mut blobs, mut room, mut jobs) = (BTreeSet::new(), REUSABLE_BYTES, BTreeMap::new());
         for (_, Entry { spec, .. }) in self.jobs().rev() {
@@ -430,6 +481,12 @@ impl Catalog {
                 if blob.bytes <= room && blobs.insert(blob) {
                     room -= blob.bytes;
                 }
+            }
+        }
+        let works = self.jobs.values().rev().filter_map(Entry::divisible);
+        for blob in works.filter_map(|work| work.survey.manifest.stored()) {
+            if blob.bytes <= room && blobs.insert(blob) {
+                room -= blob.bytes;
             }
         }
         blobs
@@ -451,6 +508,25 @@ impl Catalog {
 
     pub(crate) fn named(&self, owner: Peer, name: &str) -> Option<JobId> {
         self.jobs().find(|(_, e)| e.belongs_to(owner) && e.spec.name == name).map(|(id, _)| id)
+    }
+
+    /// The job's parent, if that has ranks running.
+    pub(crate) fn running_parent(&self, spec: &JobSpec) -> Option<(JobId, &IncarnationRecord)> {
+        let parent = spec.parent?;
+        let entry = self.job(parent).filter(|entry| entry.ending.is_none())?;
+        Some((parent, entry.gang.live()?.1))
+    }
+
+    /// The open job to which a rank's submission attaches, if no running ranks lend it their nodes.
+    /// These ranks are to lend theirs, or they might wait for a job that waits for their slots.
+    pub(crate) fn adoptee(&self, spec: &JobSpec) -> Option<JobId> {
+        self.running_parent(spec)?;
+        self.named(spec.owner, &spec.name).filter(|job| {
+            let entry = &self.jobs[job];
+            entry.ending.is_none()
+                && entry.divisible().is_some()
+                && self.running_parent(&entry.spec).is_none()
+        })
     }
 
     pub(crate) fn jobs(&self) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {

@@ -123,6 +123,13 @@ pub const DEFAULT_WAIT: Duration = Duration::from_secs(5);
 /// condemned although a site that could try it is away.
 pub const LONG_WAIT: Duration = Duration::from_secs(30);
 
+/// Kernels that have finished nothing, and have not used the processor for this long, are taken to
+/// hang. Other hosts' outputs are then used without a comparison.
+pub const IDLE_WAIT: Duration = Duration::from_secs(60);
+
+/// The same if those outputs came with complaints.
+pub const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
+
 /// A job that has been kept from its share for this long preempts jobs of lower priority.
 pub const STARVATION: Duration = Duration::from_secs(10);
 

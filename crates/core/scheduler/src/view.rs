@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Network, Peer, Site};
+use gridspan_model::{Network, Peer, Site, membership::Membership};
 
 use crate::catalog::Catalog;
 
@@ -14,6 +14,8 @@ pub struct View<'a> {
     pub voters: &'a [Peer],
     /// Every enrolled host, even one that has never been in reach.
     pub members: &'a [Peer],
+    /// `None` until the replica has heard one.
+    pub membership: Option<&'a Membership>,
     /// Sites that finish what they have started, and get no more.
     pub draining: &'a BTreeSet<Site>,
     /// Since the Unix epoch. Only for the times that users are shown.
@@ -21,6 +23,17 @@ pub struct View<'a> {
 }
 
 impl View<'_> {
+    /// Whether the site has left for good. The log and the list of members still name it.
+    pub fn is_dismissed(&self, site: Site) -> bool {
+        self.membership.is_some_and(|it| it.has_dismissed(site))
+    }
+
+    /// The leader of each site that has had one and still belongs.
+    pub fn site_leaders(&self) -> impl Iterator<Item = Peer> {
+        let leaders = self.catalog.leaderships().map(|leadership| leadership.gateway);
+        leaders.filter(|leader| !self.is_dismissed(leader.site))
+    }
+
     /// Whether the replica is in reach, and is healthy or else needed for a majority.
     pub fn can_reduce(&self, replica: Peer) -> bool {
         let Network { reachable, sick, .. } = self.network;

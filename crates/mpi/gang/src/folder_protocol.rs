@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{
-    Change, Found, Freed, InodeId, Lock, Logged, Operation, Packed, PieceId, Place, Refusal, Store,
-    Stretch,
+    Change, Clock, Found, Freed, InodeId, Lock, Logged, Operation, Packed, PieceId, Place, Refusal,
+    Store, Stretch,
 };
 use gridspan_model::{
     folder::{Kind, Modified, RawPath},
@@ -73,6 +73,9 @@ pub enum Submission {
         file_set: FileSet,
         packed: Packed,
         is_last: bool,
+        /// Its ranks have left files in folders that go with the job.
+        #[serde(default)]
+        has_strays: bool,
     },
 }
 
@@ -106,6 +109,9 @@ pub struct Attributes {
     pub was_linked: bool,
     pub parent: InodeId,
     pub found: Option<Arc<Found>>,
+    /// The rank that made it, if one did.
+    #[serde(default)]
+    pub maker: Option<Rank>,
 }
 
 /// A site proxy's message on a rank launcher's channel for the folder.
@@ -131,6 +137,16 @@ pub enum FolderCall {
     /// Takes [`Ticket`]s, and gives [`FromSequencer`].
     Log,
     Block(PieceId, u64),
+    /// With what the caller's ranks may know of. Answered with `()`.
+    Recall(Recall, Clock),
+}
+
+/// A rank has synced its stores to this range of a mapped file. Other nodes that may have it mapped
+/// are to drop those pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    pub inode: InodeId,
+    pub range: Range<u64>,
 }
 
 /// A submission, with its place among those of its site.

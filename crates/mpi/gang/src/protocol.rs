@@ -18,14 +18,20 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Checkpoints, Contents, Failure, FileSet, Layout, TunnelRequest, Waiting},
+    gang::{Checkpoints, Contents, Failure, FileSet, Layout, Mark, TunnelRequest, Waiting},
 };
+use gridspan_rank::protocol::RecentCall;
 use serde::{Deserialize, Serialize};
 
-use super::folder_protocol::BlockWanted;
+use super::folder_protocol::{BlockWanted, Recall};
 
 /// How often each side of a control channel says that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// Why a checkpoint is skipped if [`Contents::may_be_out_of_step`].
+pub const UNEQUAL_LOOKS: &str = "some ranks have closed a matching file unwritten when others did not, \
+    so they may be at different steps. Have every rank write its file at every step, and open a file \
+    that is only read as read-only";
 
 /// The purpose of a channel that a rank launcher opens to its site proxy.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +53,14 @@ pub enum ChannelToProxy {
     Parent(Reader),
     /// Answered with `()` once the site has been saving nothing for a while.
     Idle,
+    /// Rank 0 is taking this checkpoint for all ranks. Answered with `()` once their output is marked.
+    Mark(u64),
+    /// A rank's latest collective calls within the site, to be compared with other ranks'.
+    Calls(Rank, Vec<RecentCall>),
+    /// Answered with `()` once all the job's other nodes have done it.
+    Recall(Recall),
+    /// Answered with whether the job has been cancelled.
+    IsCancelled,
 }
 
 /// Where a rank launcher passes on the blocks that it reads.
@@ -75,6 +89,10 @@ pub enum ChannelToLauncher {
     Input,
     /// A block of what a rank here has written. It comes back as a sent file.
     Block(PieceId, u64),
+    /// As [`ChannelToProxy::Mark`], for the ranks here.
+    Mark(u64),
+    /// Answered with `()` once it is done.
+    Recall(Recall),
 }
 
 /// All that a rank launcher needs to know to start its ranks.
@@ -91,6 +109,12 @@ pub struct LaunchSpec {
     /// Goes with the restart files in `ranks`.
     #[serde(default)]
     pub layouts: BTreeMap<Rank, Layout>,
+    /// Those of the job's first incarnation. Empty if the scheduler is of an earlier build.
+    #[serde(default)]
+    pub first_parts: Vec<Part>,
+    /// The gateway knows [`FromRankLauncher::Skipped`]. An earlier one takes it for the node's death.
+    #[serde(default)]
+    pub hears_skips: bool,
 }
 
 /// A message from a site proxy on the control channel.
@@ -112,6 +136,9 @@ pub enum FromRankLauncher {
     Printed {
         stream: Stream,
         bytes: Bytes,
+        /// For the standard output of a rank that takes no checkpoints itself.
+        #[serde(default)]
+        mark: Option<Mark>,
     },
     /// Every rank here has taken this checkpoint.
     Taken(u64),
@@ -128,6 +155,7 @@ pub enum FromRankLauncher {
 /// Where a rank has printed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Stream {
+    /// With the checkpoints that the rank itself had taken.
     Output(Checkpoints),
     Error,
 }
@@ -149,6 +177,15 @@ pub struct Contribution {
     /// Between sites: what the sender's ranks may know of the shared folder.
     #[serde(default)]
     pub clock: Clock,
+    /// How many ranks know where the job's ranks first were. Those of an earlier build do not.
+    #[serde(default)]
+    pub informed_ranks: usize,
+    /// A rank has loaded the library of such a build after all, as when a node is being rolled back.
+    #[serde(default)]
+    pub has_earlier_library: bool,
+    /// How many ranks' nodes and gateways tell a look at a file from a checkpoint. Earlier builds do not.
+    #[serde(default)]
+    pub discerning_ranks: usize,
 }
 
 impl FromIterator<Contribution> for Contribution {
@@ -158,6 +195,10 @@ impl FromIterator<Contribution> for Contribution {
             all.builds.extend(contribution.builds);
             all.listeners.extend(contribution.listeners);
             all.data.extend(contribution.data);
+            all.informed_ranks = all.informed_ranks.saturating_add(contribution.informed_ranks);
+            all.discerning_ranks =
+                all.discerning_ranks.saturating_add(contribution.discerning_ranks);
+            all.has_earlier_library |= contribution.has_earlier_library;
             all.absent = all.absent.or(contribution.absent);
             all
         })

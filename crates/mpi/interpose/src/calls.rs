@@ -44,7 +44,15 @@ forward! { waiting;
     Neighbor_allgather(a b c d e f g) Neighbor_allgatherv(a b c d e f g h)
     Neighbor_alltoall(a b c d e f g) Neighbor_alltoallv(a b c d e f g h i)
     Neighbor_alltoallw(a b c d e f g h i)
-    Comm_dup(a b) Comm_dup_with_info(a b c) Intercomm_create(a b c d e f)
+    Comm_dup(a b) Comm_dup_with_info(a b c) Intercomm_create(a b c d e f) Comm_disconnect(a)
+    File_set_view(a b c d e f) File_set_size(a b) File_preallocate(a b) File_sync(a)
+    File_set_info(a b) File_set_atomicity(a b) File_seek_shared(a b c)
+    File_read_all(a b c d e) File_read_at_all(a b c d e f) File_read_ordered(a b c d e)
+    File_write_all(a b c d e) File_write_at_all(a b c d e f) File_write_ordered(a b c d e)
+    File_read_all_begin(a b c d) File_read_at_all_begin(a b c d e) File_read_ordered_begin(a b c d)
+    File_write_all_begin(a b c d) File_write_at_all_begin(a b c d e) File_write_ordered_begin(a b c d)
+    File_read_all_end(a b c) File_read_at_all_end(a b c) File_read_ordered_end(a b c)
+    File_write_all_end(a b c) File_write_at_all_end(a b c) File_write_ordered_end(a b c)
 }
 
 forward! { on_window;
@@ -61,8 +69,11 @@ forward! { yielding;
 fn starting(call: impl FnOnce() -> c_int) -> c_int {
     abi::confirm();
     windows::choose_components();
+    crate::checkpoint::prepare_to_follow();
     if let Some(node) = NODE.get() {
         answer(node.die_with_job());
+        // In an upgrade, the node may still be of a build that does not know this.
+        let _ = node.ask::<()>(&Request::Process(std::process::id()));
         if let Some(build) = abi::build() {
             answer::<()>(node.ask(&Request::Loaded(build.clone())));
         }
@@ -75,10 +86,21 @@ fn starting(call: impl FnOnce() -> c_int) -> c_int {
         }
     }
     let code = ucx::initializing(|| waiting(call));
+    if code == 0 && !abi::is(Abi::OpenMpi, "") && has_locks() {
+        crate::errands::avoid_polls();
+    }
     if let (0, Some(hooks)) = (code, HOOKS.get()) {
         (hooks.started)();
     }
     code
+}
+
+/// Whether the program has asked for `MPI_THREAD_MULTIPLE`.
+fn has_locks() -> bool {
+    let mut level: c_int = 0;
+    // SAFETY: the signature is the C function's, and MPI is initialized.
+    unsafe { next!("PMPI_Query_thread", unsafe extern "C" fn(*mut c_int) -> c_int)(&mut level) };
+    level >= 3
 }
 
 fn finishing(call: impl FnOnce() -> c_int) -> c_int {
@@ -90,6 +112,7 @@ fn finishing(call: impl FnOnce() -> c_int) -> c_int {
 
 /// A program that tests in a loop may be waiting for a rank that needs this core.
 pub fn yielding(call: impl FnOnce() -> c_int) -> c_int {
+    crate::errands::serve();
     let code = without_sleeping(call);
     crate::waiting::offer_the_core();
     code

@@ -3,7 +3,8 @@
 //! A file is finished when the last descriptor through which this process could write it is closed,
 //! or when it is renamed into place. HDF5 and Fortran open a file for reading and writing only to
 //! look at it. That finishes nothing, if the file is as it was. But so does a rank that has nothing
-//! new to write at one step, so such looks are counted: ranks that differ in them may be out of step.
+//! new to write at one step, so such looks are reported, as are the collective calls between closes:
+//! by both the node tells whether ranks are in step.
 
 use std::{
     cell::Cell,
@@ -13,19 +14,27 @@ use std::{
     fs,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{
+        Mutex, MutexGuard, OnceLock, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use gridspan_rank::protocol::{
-    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request,
+use gridspan_rank::{
+    buffers,
+    protocol::{CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, ON_VARIABLE, Request},
 };
 
 use crate::{
     NODE, answer,
+    first_steps::{self, Reads},
+    parts,
     stamp::{Stamp, digest_if_times_miss_writes},
 };
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
+
+static COLLECTIVE_CALLS: AtomicU64 = AtomicU64::new(0);
 
 thread_local!(static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) });
 
@@ -50,6 +59,7 @@ struct Watch {
 struct Found {
     stamp: Stamp,
     digest: Option<u64>,
+    reads: Option<Reads>,
 }
 
 pub fn initialize() {
@@ -74,6 +84,13 @@ pub fn initialize() {
     });
 }
 
+/// Called in `MPI_Init`, by which time the program's streams exist.
+pub fn prepare_to_follow() {
+    if WATCH.get().is_some_and(|watch| !watch.takes) {
+        buffers::stop_buffering();
+    }
+}
+
 /// `None` if what this thread now opens, closes or renames takes no checkpoint.
 fn watch() -> Option<&'static Watch> {
     WATCH.get().filter(|it| it.takes && it.process == std::process::id() && !IS_UNCOUNTED.get())
@@ -92,11 +109,67 @@ pub fn matches(path: &Path) -> Option<bool> {
     WATCH.get().filter(|_| !IS_UNCOUNTED.get()).map(|watch| watch.matches(path))
 }
 
+/// The program is making a blocking collective call on a communicator of all ranks.
+pub fn count_collective_call() {
+    if !IS_UNCOUNTED.get() {
+        COLLECTIVE_CALLS.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn collective_calls() -> u64 {
+    COLLECTIVE_CALLS.load(Relaxed)
+}
+
+/// Tells the node which collective call the next close follows.
+pub fn report_collective_calls() {
+    static REPORTED: AtomicU64 = AtomicU64::new(0);
+    let calls = collective_calls();
+    if let Some(node) = NODE.get().filter(|_| watch().is_some_and(|it| !it.alone))
+        && REPORTED.swap(calls, Relaxed) != calls
+    {
+        // In an upgrade, the node may still be of a build that does not know this.
+        let _ = node.ask::<()>(&Request::CollectiveCalls(calls));
+    }
+}
+
+/// A collective call has returned that no rank leaves before all have entered it.
+pub fn have_all_met(ranks: usize) {
+    if parts::is_awaited()
+        && watch().is_some()
+        && let Some(path) = parts::completed(ranks)
+        && !is_open(&path, None)
+    {
+        finished(path);
+    }
+}
+
+/// The last descriptor through which a matching file was written has been closed.
+fn closed(watch: &Watch, path: PathBuf) {
+    if parts::is_whole(&path, watch.alone) {
+        finished(path);
+    } else if !watch.alone {
+        report_collective_calls();
+        leave_out_number(|looks| looks);
+    }
+}
+
+/// Keeps a rank that takes no checkpoint at this step in step with those that do.
+fn leave_out_number(change_looks: impl FnOnce(u64) -> u64) {
+    let Some(node) = NODE.get() else { return };
+    let (taken, looks): (u64, u64) = answer(node.ask(&Request::CheckpointsTaken));
+    answer::<()>(
+        node.ask(&Request::SkipCheckpoints { last: taken + 1, looks: change_looks(looks) }),
+    );
+}
+
 /// Takes the checkpoint for a matching file.
 pub fn finished(path: PathBuf) {
     if let (Some(node), Some(watch)) = (NODE.get(), watch())
         && path.is_file()
     {
+        report_collective_calls();
+        first_steps::note_write();
+        buffers::flush();
         answer::<()>(node.ask(&Request::Checkpoint(watch.alone.then_some(path))));
     }
 }
@@ -104,7 +177,29 @@ pub fn finished(path: PathBuf) {
 /// Reports that a matching file, which could have been written, was closed as it was found.
 pub fn looked() {
     if let Some(node) = NODE.get().filter(|_| watch().is_some_and(|it| !it.alone)) {
+        report_collective_calls();
         answer::<()>(node.ask(&Request::Looked));
+    }
+}
+
+/// As [`looked`], for a descriptor. An idle step is a guess, so it marks the rank's looks: its
+/// checkpoints then pair only with those of ranks that were idle alike, or at the same collective call.
+fn looked_through_descriptor(watch: &Watch, has_read_nothing: bool) {
+    looked();
+    if !watch.alone && first_steps::was_idle(has_read_nothing) {
+        if first_steps::has_met_since_read() {
+            leave_out_number(|looks| !looks);
+        } else {
+            // It may only test that it can write, and a number would keep it ahead for good.
+            looked();
+            looked();
+        }
+    } else if !has_read_nothing {
+        // It may still be an idle step, so it must not pass for another rank's first reading.
+        if first_steps::reads_again() {
+            looked();
+        }
+        first_steps::note_read();
     }
 }
 
@@ -119,6 +214,16 @@ impl Watch {
         })
     }
 
+    /// # Safety
+    /// `name` is a C string.
+    unsafe fn existing_file(&self, name: *const c_char) -> Option<PathBuf> {
+        // SAFETY: promised by the caller.
+        let name = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes()));
+        // Most files do not match, and are spared a look at the disk.
+        let is_likely = std::path::absolute(name).is_ok_and(|it| self.matches(&it));
+        is_likely.then(|| fs::canonicalize(name).ok()).flatten()
+    }
+
     fn looked_at(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Found>> {
         self.looked_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -126,7 +231,7 @@ impl Watch {
     /// Called while the descriptor is still open: to open and close another would drop the file's locks.
     fn notice_unstamped_write(&self, path: &Path, descriptor: c_int) {
         let found = self.looked_at().get(path).copied();
-        if let Some(Found { stamp, digest: digest @ Some(_) }) = found
+        if let Some(Found { stamp, digest: digest @ Some(_), .. }) = found
             && Stamp::of(path) == Some(stamp)
             && digest_if_times_miss_writes(descriptor) != digest
         {
@@ -149,6 +254,28 @@ impl Watch {
     }
 }
 
+/// Comes before a file is opened.
+///
+/// # Safety
+/// `name` is null or a C string.
+pub unsafe fn opening(name: *const c_char, flags: c_int) {
+    let truncates = flags & libc::O_TRUNC != 0;
+    let reads = flags & libc::O_ACCMODE == libc::O_RDONLY && first_steps::awaits_read();
+    let Some(watch) = ((truncates || reads) && !name.is_null()).then(watch).flatten() else {
+        return;
+    };
+    if !truncates && watch.alone {
+        return;
+    }
+    // SAFETY: promised by the caller.
+    let Some(path) = (unsafe { watch.existing_file(name) }) else { return };
+    if !truncates {
+        first_steps::note_read_only();
+    } else if Stamp::of(&path).is_some_and(|it| it.bytes > 0) {
+        parts::note_truncation(path);
+    }
+}
+
 /// Notes how a file was opened, and returns the descriptor. To empty a file, to make one, or to open
 /// one only for writing is to write it.
 pub fn opened(descriptor: c_int, flags: c_int) -> c_int {
@@ -157,13 +284,15 @@ pub fn opened(descriptor: c_int, flags: c_int) -> c_int {
     let Some(path) = written_through(descriptor).filter(|path| watch.matches(path)) else {
         return descriptor;
     };
+    parts::note_opening(&path);
     if flags & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDWR {
         watch.looked_at().remove(&path);
     } else if !is_open(&path, Some(descriptor)) {
         match Stamp::settled(&path).filter(|it| it.bytes > 0 || flags & libc::O_CREAT == 0) {
             Some(stamp) => {
                 let digest = digest_if_times_miss_writes(descriptor);
-                watch.looked_at().insert(path, Found { stamp, digest })
+                let reads = Reads::now();
+                watch.looked_at().insert(path, Found { stamp, digest, reads })
             }
             None => watch.looked_at().remove(&path),
         };
@@ -199,6 +328,8 @@ fn is_open(path: &Path, besides: Option<c_int>) -> bool {
 fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     let Some(watch) = watch() else { return close() };
     let path = written_through(descriptor).filter(|path| watch.matches(path));
+    let reads = path.as_ref().and_then(|path| watch.looked_at().get(path)?.reads);
+    let has_read_nothing = reads.is_some_and(Reads::are_all);
     path.iter().for_each(|path| watch.notice_unstamped_write(path, descriptor));
     let code = close();
     let Some(path) = path else { return code };
@@ -207,8 +338,10 @@ fn closing(descriptor: c_int, close: impl FnOnce() -> c_int) -> c_int {
     match (is_open(&path, None), code) {
         // SAFETY: as above.
         (true, _) => unsafe { *libc::__errno_location() = errno },
-        (false, 0..) if watch.was_only_looked_at(&path) => looked(),
-        (false, 0..) => finished(path),
+        (false, 0..) if watch.was_only_looked_at(&path) => {
+            looked_through_descriptor(watch, has_read_nothing)
+        }
+        (false, 0..) => closed(watch, path),
         (false, _) => report_failed_close(path, errno),
     }
     code
@@ -241,6 +374,10 @@ macro_rules! note_streams {
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
             type Open = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut libc::FILE;
+            if WATCH.get().is_some() && !mode.is_null() {
+                // SAFETY: the caller of `fopen` passes C strings.
+                unsafe { opening(path, flags_of(CStr::from_ptr(mode).to_bytes())) };
+            }
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
             let file = unsafe { next!(stringify!($name), Open)(path, mode) };
             if !file.is_null() && WATCH.get().is_some() {
@@ -255,12 +392,34 @@ macro_rules! note_streams {
 
 note_streams! { fopen fopen64 }
 
+macro_rules! note_removals {
+    ($($name:ident)*) => {$(
+        /// # Safety
+        /// As for the C function of this name.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(name: *const c_char) -> c_int {
+            type Remove = unsafe extern "C" fn(*const c_char) -> c_int;
+            let watch = watch().filter(|_| !name.is_null());
+            // SAFETY: the caller passes a C string.
+            let path = watch.and_then(|it| unsafe { it.existing_file(name) });
+            if let Some(path) = path.filter(|it| Stamp::of(it).is_some_and(|it| it.bytes > 0)) {
+                parts::note_bytes(path);
+            }
+            // SAFETY: the signature is the C function's, and the argument is the caller's.
+            unsafe { next!(stringify!($name), Remove)(name) }
+        }
+    )*};
+}
+
+note_removals! { unlink remove }
+
 /// As much of what the mode of `fopen` stands for as [`opened`] needs.
 fn flags_of(mode: &[u8]) -> c_int {
     match (mode.first(), mode.contains(&b'+')) {
         (Some(b'r'), false) => libc::O_RDONLY,
         (Some(b'r'), true) => libc::O_RDWR,
         (Some(b'a'), true) => libc::O_RDWR | libc::O_CREAT,
+        (Some(b'w'), _) => libc::O_WRONLY | libc::O_TRUNC,
         _ => libc::O_WRONLY,
     }
 }
@@ -328,6 +487,7 @@ unsafe fn renamed(code: c_int, within: c_int, name: *const c_char) -> c_int {
         _ => format!("/proc/self/fd/{within}").into(),
     };
     if let Some(path) = fs::canonicalize(directory.join(name)).ok().filter(|it| watch.matches(it)) {
+        parts::note_replacement(&path);
         finished(path);
     }
     code
@@ -337,6 +497,7 @@ unsafe fn renamed(code: c_int, within: c_int, name: *const c_char) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn gridspan_checkpoint() -> c_int {
     if let Some(node) = NODE.get() {
+        report_collective_calls();
         answer(node.checkpoint());
     }
     0

@@ -62,7 +62,7 @@ unsafe extern "C" fn PMPI_File_open(
     }
     // The ranks of one node share Linux's cache, and so see each other's writes at once.
     let is_one_node = env::var_os("OMPI_COMM_WORLD_LOCAL_SIZE") == env::var_os("GRIDSPAN_RANKS");
-    ADDED_FLAGS.set(if is_shared && !only_reads && !is_one_node { libc::O_DSYNC } else { 0 });
+    ADDED_FLAGS.set(if is_shared && !is_one_node { libc::O_DSYNC } else { 0 });
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
     let open = || unsafe { next!("PMPI_File_open", Open)(communicator, name, mode, info, file) };
     let code = checkpoint::uncounted(|| waiting(open));
@@ -97,6 +97,8 @@ macro_rules! add_flags {
         unsafe extern "C" fn $name(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
             type Call = unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int;
             let flags = flags | ADDED_FLAGS.get();
+            // SAFETY: the caller of `open` passes a C string.
+            unsafe { checkpoint::opening(path, flags) };
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
             let descriptor = unsafe { next!(stringify!($name), Call)(path, flags, mode) };
             checkpoint::opened(descriptor, flags)
@@ -105,6 +107,39 @@ macro_rules! add_flags {
 }
 
 add_flags! { open open64 }
+
+macro_rules! note_opens {
+    ($($create:ident $open_at:ident)*) => {$(
+        /// # Safety
+        /// As for the C function of this name.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $create(path: *const c_char, mode: c_uint) -> c_int {
+            // SAFETY: the arguments are the caller's, for the call that this one is defined as.
+            unsafe { open64(path, libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC, mode) }
+        }
+
+        /// # Safety
+        /// As for the C function of this name. Its optional argument comes in a register.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $open_at(
+            within: c_int,
+            path: *const c_char,
+            flags: c_int,
+            mode: c_uint,
+        ) -> c_int {
+            type Call = unsafe extern "C" fn(c_int, *const c_char, c_int, ...) -> c_int;
+            if within == libc::AT_FDCWD {
+                // SAFETY: the caller of `openat` passes a C string.
+                unsafe { checkpoint::opening(path, flags) };
+            }
+            // SAFETY: the signature is the C function's, and the arguments are the caller's.
+            let descriptor = unsafe { next!(stringify!($open_at), Call)(within, path, flags, mode) };
+            checkpoint::opened(descriptor, flags)
+        }
+    )*};
+}
+
+note_opens! { creat openat creat64 openat64 }
 
 /// # Safety
 /// The communicator is valid.

@@ -17,8 +17,13 @@ macro_rules! next {
 mod abi;
 mod calls;
 mod checkpoint;
+pub mod errands;
 mod files;
+mod first_steps;
+mod locks;
 mod mpi_io;
+mod new_names;
+mod parts;
 mod pmi;
 mod sockets;
 mod spinning;
@@ -41,6 +46,7 @@ use gridspan_rank::{Node, World};
 pub use {
     abi::is,
     calls::yielding,
+    checkpoint::{count_collective_call, have_all_met},
     waiting::{waiting, without_sleeping},
 };
 

@@ -17,7 +17,7 @@ use gridspan_rank::protocol::Request;
 use crate::{
     NODE, Word, abi, answer,
     checkpoint::{self, uncounted},
-    fail,
+    fail, parts,
     stamp::Stamp,
     waiting,
 };
@@ -82,6 +82,7 @@ impl OpenFile {
         let Some(node) = NODE.get() else { return };
         let now = Stamp::of(&self.path);
         let is_written = now.is_some() && now != self.at_opening;
+        checkpoint::report_collective_calls();
         let (taken, looks): (u64, u64) = answer(node.ask(&Request::CheckpointsTaken));
         let own = [is_written.into(), taken as c_long, looks as c_long];
         // SAFETY: the communicator is this file's own.
@@ -90,6 +91,7 @@ impl OpenFile {
         if is_written != 0 {
             // Some ranks may have finished matching files of their own. This one pairs up all the same.
             answer::<()>(node.ask(&Request::SkipCheckpoints { last, looks }));
+            parts::note_filling(&self.path);
             checkpoint::finished(self.path.clone());
             // Under `--checkpoint-on`, what the others do next would be in rank 0's checkpoint.
             // SAFETY: as above.

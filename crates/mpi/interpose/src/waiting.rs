@@ -17,7 +17,7 @@ use std::{
 use gridspan_rank::protocol::SPIN_VARIABLE;
 
 use crate::{
-    Word,
+    Word, errands,
     spinning::{may_spin, should_give_way},
 };
 
@@ -66,7 +66,7 @@ pub fn initialize() {
 
 /// Runs a blocking call of the vendor's MPI, letting its polls sleep.
 pub fn waiting<T>(call: impl FnOnce() -> T) -> T {
-    crate::timing::timed(|| with_empty_polls(Some(0), call))
+    crate::timing::timed(|| errands::blocked_in(|| with_empty_polls(Some(0), call)))
 }
 
 /// Runs a call that must return at once, even from within [`waiting`].
@@ -108,12 +108,20 @@ fn with_backoff(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
 
 /// Runs a poll of the MPI's sockets.
 fn polling(poll: impl FnOnce(c_int) -> c_int, timeout_ms: c_int) -> c_int {
+    serve_errands();
     match SPINS.load(Relaxed) {
         true if timeout_ms == 0 => poll(THREAD.with(|thread| {
             // A poll within UCX's loop leaves the pausing to that.
             if thread.idle_turns.get() > 0 { 0 } else { thread.pause_in_spin_ms() }
         })),
         _ => with_backoff(poll, timeout_ms),
+    }
+}
+
+/// Within a blocking call, does what the vendor's own progress would.
+fn serve_errands() {
+    if errands::suit_polls() && THREAD.with(|it| it.empty_polls.get().is_some()) {
+        errands::serve();
     }
 }
 
@@ -152,7 +160,11 @@ pub fn is_threaded() -> bool {
 }
 
 fn longest_sleep_ms() -> c_int {
-    if is_threaded() { LONGEST_THREADED_SLEEP_MS } else { LONGEST_SLEEP_MS }
+    if is_threaded() || errands::are_expected() {
+        LONGEST_THREADED_SLEEP_MS
+    } else {
+        LONGEST_SLEEP_MS
+    }
 }
 
 /// UCX also spins without an empty poll: while it has no connection at all, and while a peer has yet
@@ -164,6 +176,7 @@ fn longest_sleep_ms() -> c_int {
 pub unsafe extern "C" fn ucp_worker_progress(worker: Word) -> u32 {
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
     let done = unsafe { next!("ucp_worker_progress", unsafe extern "C" fn(Word) -> u32)(worker) };
+    serve_errands();
     let pause = THREAD.with(|thread| thread.pause_after_turn(done != 0));
     if !pause.is_zero() {
         std::thread::sleep(pause);

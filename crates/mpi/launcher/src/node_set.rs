@@ -84,11 +84,16 @@ impl Member<'_> {
     }
 
     /// Runs every rank on this machine, each as if on a node of its own, since their sandboxes
-    /// share no memory.
-    pub async fn run_alone(self, input: &File, output: &File) -> Result<String, Error> {
+    /// share no memory. The ranks after rank 0 write to `other_outputs`, which are then appended.
+    pub async fn run_alone(
+        self,
+        input: &File,
+        output: &File,
+        other_outputs: impl Iterator<Item = &File>,
+    ) -> Result<String, Error> {
         let (nothing, mut links, mut others) = (&File::open("/dev/null")?, Vec::new(), Vec::new());
-        for rank in 1..self.size {
-            let ((mut ours, theirs), output) = (tokio::io::duplex(1 << 16), tempfile::tempfile()?);
+        for (rank, output) in (1..self.size).zip(other_outputs) {
+            let ((mut ours, theirs), output) = (tokio::io::duplex(1 << 16), output.try_clone()?);
             links.push(Box::new(theirs) as Box<dyn Link>);
             others.push(async move {
                 let ran = self.run(rank, nothing, &output, &mut ours).await;

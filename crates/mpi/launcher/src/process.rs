@@ -14,7 +14,10 @@ use nix::{
     pty,
     sys::{stat::Mode, termios},
 };
-use procfs::{FromRead, process::Stat};
+use procfs::{
+    FromRead,
+    process::{Stat, Status},
+};
 use tokio::net::unix::pipe;
 
 /// Scripts take the low numbers for their own files.
@@ -54,10 +57,33 @@ impl Process {
         ProcessTree(self.child.id())
     }
 
-    /// Whether a signal has stopped it.
-    pub fn is_paused(&self) -> bool {
-        stat_of(self.child.id()).is_some_and(|stat| stat.state == 'T')
+    /// Whether a signal has stopped it, or that `descendant`, which is named by the id that it sees.
+    /// A program may stop any other process of its own.
+    pub fn is_paused(&self, descendant: Option<u32>) -> bool {
+        let is_stopped = |id| stat_of(id).is_some_and(|stat| stat.state == 'T');
+        let is_named = |id| descendant.is_some() && own_id_of(id) == descendant;
+        let mut unvisited = descendant.map_or(Vec::new(), |_| children_of(self.child.id()));
+        while let Some(id) = unvisited.pop() {
+            match is_named(id) {
+                true if is_stopped(id) => return true,
+                true => {}
+                false => unvisited.extend(children_of(id)),
+            }
+        }
+        is_stopped(self.child.id())
     }
+}
+
+fn children_of(process: libc::pid_t) -> Vec<libc::pid_t> {
+    let threads = procfs::process::Process::new(process).and_then(|it| it.tasks());
+    let children = threads.into_iter().flatten().flatten().flat_map(|thread| thread.children());
+    children.flatten().map(|id| id as libc::pid_t).collect()
+}
+
+/// Its id in its own namespace.
+fn own_id_of(process: libc::pid_t) -> Option<u32> {
+    let status = Status::from_file(format!("/proc/{process}/status")).ok()?;
+    Some(status.nspid.and_then(|ids| ids.last().copied()).unwrap_or(process) as u32)
 }
 
 /// A rank's process and its descendants.

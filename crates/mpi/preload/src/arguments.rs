@@ -15,8 +15,8 @@ use crate::{
     call::{Kind, Signature},
     collectives::{Allgather, Exchange, Recipients, Reduction, Task},
     communicator::Communicator,
-    operator::Operator,
-    vendor::{Handle, MPI, gridspan_is_built_in, gridspan_is_exact},
+    operator::{Operator, order_matters},
+    vendor::{Handle, MPI},
 };
 
 /// An array with one entry for each rank.
@@ -72,7 +72,40 @@ pub enum Arguments {
 impl Arguments {
     pub fn order_matters(&self) -> bool {
         matches!(*self, Self::Reduce { datatype, operator, .. }
-            if !gridspan_is_built_in(operator) || !gridspan_is_exact(datatype))
+            if order_matters(operator, datatype))
+    }
+
+    /// As much of the signature as costs next to nothing, for a call that the vendor may run.
+    pub fn summary(&self, kind: Kind, on: &Communicator) -> Signature {
+        let sized = |Even(_, count, datatype)| match count {
+            0 => Some(0),
+            _ => u64::try_from(count).ok()?.checked_mul(Datatype::bytes_of(datatype)? as u64),
+        };
+        let (root, block) = match *self {
+            Self::Broadcast(block, root) => (Some(root), Some(block)),
+            Self::Scatter(Blocks::Even(all), mine, root)
+            | Self::Gather(mine, Blocks::Even(all), root) => {
+                (Some(root), Some(if root == on.me as c_int { all } else { mine }))
+            }
+            Self::Scatter(.., root) | Self::Gather(.., root) => (Some(root), None),
+            Self::Allgather(_, Blocks::Even(block)) | Self::Alltoall(_, Blocks::Even(block)) => {
+                (None, Some(block))
+            }
+            Self::Reduce { to, datatype, result_counts, .. } => match result_counts {
+                ResultCounts::Root(count, root) => (Some(root), Some(Even(to, count, datatype))),
+                ResultCounts::All(count)
+                | ResultCounts::Even(count)
+                | ResultCounts::Prefixes { count, .. } => (None, Some(Even(to, count, datatype))),
+                ResultCounts::Uneven(_) => (None, None),
+            },
+            Self::Barrier | Self::Allgather(..) | Self::Alltoall(..) => (None, None),
+        };
+        Signature {
+            kind,
+            root: root.map(|root| root as Rank),
+            bytes: block.and_then(sized),
+            counts: 0,
+        }
     }
 
     /// `None` if they are invalid.

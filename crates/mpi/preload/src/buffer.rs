@@ -30,15 +30,25 @@ impl Datatype {
         if handle == MPI.double {
             return Some(Self { handle, bytes: 8, extent: 8, dense: true });
         }
-        (handle != MPI.no_datatype && handle != Handle::default()).then_some(())?;
-        let (mut bytes, mut lower, mut extent) = (0, 0, 0);
-        // SAFETY: the handle is not null, and MPI requires the program to pass a valid one.
+        let (bytes, mut lower, mut extent) = (Self::bytes_of(handle)?, 0, 0);
+        // SAFETY: the handle has just been used.
         unsafe {
-            (PMPI_Type_size_x(handle, &mut bytes) == SUCCESS).then_some(())?;
             must(PMPI_Type_get_extent_x(handle, &mut lower, &mut extent));
             let dense = gridspan_is_dense(handle);
-            Some(Self { handle, bytes: bytes.try_into().ok()?, extent: extent as isize, dense })
+            Some(Self { handle, bytes, extent: extent as isize, dense })
         }
+    }
+
+    /// The size of one element, packed. `None` if the handle is invalid.
+    pub fn bytes_of(handle: Handle) -> Option<usize> {
+        if handle == MPI.double {
+            return Some(8);
+        }
+        (handle != MPI.no_datatype && handle != Handle::default()).then_some(())?;
+        let mut bytes = 0;
+        // SAFETY: the handle is not null, and MPI requires the program to pass a valid one.
+        (unsafe { PMPI_Type_size_x(handle, &mut bytes) } == SUCCESS).then_some(())?;
+        bytes.try_into().ok()
     }
 
     /// The offsets that an operator may touch in so many elements. They begin aligned.

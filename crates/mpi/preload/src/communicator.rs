@@ -2,6 +2,7 @@
 //! freeing the communicator does the same to them.
 
 use std::{
+    cell::Cell,
     ffi::{c_int, c_void},
     fmt,
     ptr::null_mut,
@@ -72,6 +73,7 @@ pub struct Communicator {
     handle: OnceLock<Handle>,
     calls: AtomicU64,
     own_calls: AtomicU64,
+    noted_calls: AtomicU64,
     children: AtomicU64,
 }
 
@@ -81,6 +83,9 @@ impl Communicator {
     /// # Safety
     /// The program must not free the communicator while the result is in use.
     pub unsafe fn of<'a>(process: &'static Process, handle: Handle) -> Option<&'a Arc<Self>> {
+        if let Some(world) = process.world_communicator.get().filter(|_| handle == MPI.world) {
+            return Some(world);
+        }
         (handle != MPI.no_communicator).then_some(())?;
         let (mut kept, mut found) = (null_mut(), 0);
         // SAFETY: nothing but a boxed `Option<Arc<Self>>` is ever kept under this key.
@@ -129,6 +134,11 @@ impl Communicator {
         self.calls.fetch_add(1, Ordering::Relaxed)
     }
 
+    /// Numbers a call within one site, among Gridspan's and the vendor's alike.
+    pub fn next_noted_call(&self) -> u64 {
+        self.noted_calls.fetch_add(1, Ordering::Relaxed)
+    }
+
     /// A name for what this communicator's ranks make next, in a collective call: a communicator
     /// that begins with this rank of the world, or a persistent request.
     pub fn name_child(&self, first_rank: Rank) -> CommunicatorId {
@@ -149,6 +159,7 @@ impl Communicator {
             handle: OnceLock::new(),
             calls: AtomicU64::new(0),
             own_calls: AtomicU64::new(0),
+            noted_calls: AtomicU64::new(0),
             children: AtomicU64::new(0),
         }
     }
@@ -194,6 +205,7 @@ impl Communicator {
             children: AtomicU64::new(0),
             calls: AtomicU64::new(0),
             own_calls: AtomicU64::new(0),
+            noted_calls: AtomicU64::new(0),
         })
     }
 }
@@ -217,6 +229,17 @@ fn ranks_in_world(handle: Handle) -> Option<Vec<Rank>> {
     }
 }
 
+thread_local!(static IS_CONSTRUCTING: Cell<bool> = const { Cell::new(false) });
+
+/// Makes a communicator that is no duplicate. Open MPI 4 copies the parent's attributes in
+/// `MPI_Comm_create_group` too, and the result would be taken to have all its parent's ranks.
+pub fn without_inheriting<T>(construct: impl FnOnce() -> T) -> T {
+    let before = IS_CONSTRUCTING.replace(true);
+    let outcome = construct();
+    IS_CONSTRUCTING.set(before);
+    outcome
+}
+
 /// Called by MPI when the program duplicates a communicator, whether or not the call blocks.
 ///
 /// # Safety
@@ -232,7 +255,7 @@ pub unsafe extern "C" fn inherit(
     // SAFETY: promised by the caller.
     unsafe {
         let parent = (*kept.cast::<Option<Arc<Communicator>>>()).as_ref();
-        let parent = parent.filter(|it| it.name.get().is_some());
+        let parent = parent.filter(|it| it.name.get().is_some() && !IS_CONSTRUCTING.get());
         *is_copied = parent.is_some().into();
         if let Some(parent) = parent {
             *copy = Box::into_raw(Box::new(Some(Arc::new(parent.duplicate())))).cast();

@@ -8,7 +8,7 @@ use gridspan_interpose::waiting;
 use crate::{
     arguments::{Arguments, Blocks, Even},
     call::{Call, Kind},
-    communicator::Communicator,
+    communicator::{Communicator, without_inheriting},
     process::Process,
     vendor::*,
 };
@@ -38,7 +38,7 @@ fn gather<const N: usize>(on: &Communicator, mut mine: [i64; N]) -> Vec<[i64; N]
 /// # Safety
 /// `made` is where `construct` puts a communicator.
 unsafe fn child_of(parent: Handle, made: *mut Handle, construct: impl FnOnce() -> c_int) -> c_int {
-    let code = waiting(construct);
+    let code = without_inheriting(|| waiting(construct));
     // SAFETY: promised by the caller.
     unsafe {
         match (code == SUCCESS).then(|| (ours(parent), ours(*made))) {

@@ -1,12 +1,12 @@
 //! Whether a call is Gridspan's or the vendor's.
 
-use std::ffi::c_int;
+use std::{ffi::c_int, sync::Arc};
 
-use gridspan_interpose::timing::timed;
+use gridspan_interpose::{count_collective_call, have_all_met, timing::timed};
 
 use crate::{
     arguments::Arguments,
-    call::{Call, Kind},
+    call::{Call, Kind, within_site},
     collectives::Task,
     communicator::Communicator,
     process::Process,
@@ -28,13 +28,32 @@ pub unsafe fn dispatch(
     let Some(process) = Process::get() else {
         return vendor();
     };
-    if process.world.sites.len() == 1 && process.log.is_none() && !arguments.order_matters() {
-        return vendor();
-    }
     // SAFETY: no program frees a communicator during a call on it.
     let Some(communicator) = (unsafe { Communicator::of(process, handle) }) else {
         return vendor();
     };
+    within_site::note(communicator, || arguments.summary(kind, communicator));
+    let has_all_ranks = communicator.size() == process.world.site_of.len();
+    if has_all_ranks {
+        count_collective_call();
+    }
+    // SAFETY: promised by the caller.
+    let code = unsafe { run(process, communicator, kind, arguments, vendor) };
+    if has_all_ranks && matches!(kind, Kind::Barrier | Kind::Allreduce) {
+        have_all_met(communicator.size());
+    }
+    code
+}
+
+/// # Safety
+/// As for [`dispatch`].
+unsafe fn run(
+    process: &Process,
+    communicator: &Arc<Communicator>,
+    kind: Kind,
+    arguments: Arguments,
+    vendor: impl FnOnce() -> c_int,
+) -> c_int {
     let ours = is_ours(communicator, &arguments);
     if !ours && process.log.is_none() {
         return vendor();
@@ -49,7 +68,7 @@ pub unsafe fn dispatch(
             return vendor();
         }
         match &task {
-            Task::Reduce(reduction) if !communicator.spans_sites() => {
+            Task::Reduce(reduction) if reduction.suits_one_site(communicator) => {
                 reduction.run_at_one_site(communicator)
             }
             _ => timed(|| task.run(&Call::open(communicator, number, signature))),
@@ -78,8 +97,9 @@ pub unsafe fn dispatch_request(
     // SAFETY: promised by the caller.
     let ours = || unsafe {
         let process = Process::get().filter(|_| !request.is_null())?;
-        let communicator = Communicator::of(process, handle)
-            .filter(|it| it.name.get().is_some() && is_ours(it, &arguments))?;
+        let communicator = Communicator::of(process, handle)?;
+        within_site::note(communicator, || arguments.summary(kind, communicator));
+        (communicator.name.get().is_some() && is_ours(communicator, &arguments)).then_some(())?;
         let (signature, task) = arguments.describe(kind, communicator)?;
         request.write(requests::make((handle, communicator), signature, task, form));
         Some(SUCCESS)

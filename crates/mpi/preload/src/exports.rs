@@ -113,6 +113,21 @@ replace_counted!("", c_int, Numbers::Narrow);
 #[cfg(large_counts)]
 replace_counted!("_c", i64, Numbers::Wide);
 
+/// Blocking calls with wide counts go to the vendor, and meanwhile run the user's operators, as
+/// those with narrow ones do. A word stands for each argument.
+#[cfg(large_counts)]
+macro_rules! forward {
+    ($($name:literal($($argument:ident)*))*) => {$(
+        export!($name, ($($argument: usize),*), |vendor| waiting(vendor));
+    )*};
+}
+
+#[cfg(large_counts)]
+forward! {
+    "Send_c"(a b c d e f) "Ssend_c"(a b c d e f) "Rsend_c"(a b c d e f) "Recv_c"(a b c d e f g)
+    "Mrecv_c"(a b c d e) "Sendrecv_c"(a b c d e f g h i j k l) "Sendrecv_replace_c"(a b c d e f g h i)
+}
+
 fn one(address: Address, count: impl Into<i64>, datatype: Handle) -> Even {
     Even(address, count.into(), datatype)
 }

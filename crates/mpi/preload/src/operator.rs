@@ -5,8 +5,11 @@ use std::{
     sync::{LazyLock, Mutex},
 };
 
+use gridspan_interpose::{errands, without_sleeping};
+
 use crate::{
     buffer::{Buffer, Datatype},
+    requests::{self, background},
     vendor::*,
 };
 
@@ -20,6 +23,11 @@ static REDUCE: LazyLock<Reduce> = LazyLock::new(|| {
     // SAFETY: both functions begin with these parameters.
     unsafe { std::mem::transmute(inner.unwrap_or_else(|| next("Reduce_local"))) }
 });
+
+/// Whether the order in which values are combined can change the result.
+pub fn order_matters(operator: Handle, datatype: Handle) -> bool {
+    !gridspan_is_built_in(operator) || !gridspan_is_exact(datatype)
+}
 
 /// An MPI operator, with the datatype to which it is applied.
 #[derive(Clone, Copy)]
@@ -92,11 +100,29 @@ impl Operator {
 
     fn apply_at(self, left: *const u8, right: *mut u8, count: usize) {
         let count = c_int::try_from(count).expect("stripes are short");
+        let (reduce, datatype, handle) = (*REDUCE, self.datatype.handle, self.handle);
+        let [left, right] = [left, right.cast_const()].map(|it| it.expose_provenance());
+        // SAFETY: both hold `count` elements until this returns, and `malloc` aligns them for any
+        // basic type.
+        let apply =
+            move || must(unsafe { reduce(left as _, right as _, count, datatype, handle, 0) });
         /// A program that has one thread does not expect its operator to run twice at once.
         static TURN: Mutex<()> = Mutex::new(());
-        let _turn = (!gridspan_is_built_in(self.handle)).then(|| TURN.lock());
-        let reduce = *REDUCE;
-        // SAFETY: both hold `count` elements, and `malloc` aligns them for any basic type.
-        must(unsafe { reduce(left, right, count, self.datatype.handle, self.handle, 0) });
+        let apply_in_turn = move || {
+            let _turn = TURN.lock();
+            apply()
+        };
+        if self.is_built_in() {
+            apply()
+        } else if background::is_this_thread() {
+            errands::ask(apply_in_turn, requests::wake)
+        } else {
+            // An errand in one of the operator's own polls would wait for the turn for ever.
+            without_sleeping(apply_in_turn)
+        }
+    }
+
+    pub fn is_built_in(self) -> bool {
+        gridspan_is_built_in(self.handle)
     }
 }

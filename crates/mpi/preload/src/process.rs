@@ -4,7 +4,7 @@ use std::{
     ffi::{c_int, c_void},
     ptr::null_mut,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -15,7 +15,7 @@ use gridspan_rank::protocol::Request;
 use gridspan_rank::{Node, Rank, World};
 
 use crate::{
-    call::{Call, Kind, Signature},
+    call::{Call, Kind, Signature, within_site},
     collectives,
     communicator::{self, Communicator, CommunicatorId},
     inter_site::Transport,
@@ -48,6 +48,8 @@ pub struct Process {
     pub key: c_int,
     pub log: Option<Log>,
     communicators_named: AtomicU64,
+    /// Outlives the world's attributes, since the callback of one may still make a collective call.
+    pub world_communicator: OnceLock<Arc<Communicator>>,
     transport: OnceLock<Transport>,
 }
 
@@ -104,6 +106,7 @@ impl Process {
             tag_bound,
             key,
             communicators_named: AtomicU64::new(0),
+            world_communicator: OnceLock::new(),
             transport: OnceLock::new(),
         }
     }
@@ -132,23 +135,55 @@ fn started() {
     if size as usize != world.site_of.len() {
         return;
     }
-    if PROCESS.get_or_init(|| Process::new(node, world)).world.sites.len() > 1 {
+    let process = PROCESS.get_or_init(|| Process::new(node, world));
+    // A duplicate takes its name from its parent's attribute, so that must be there before any is made.
+    // SAFETY: the world lives until MPI is finalized.
+    if let Some(world) = unsafe { Communicator::of(process, MPI.world) } {
+        process.world_communicator.get_or_init(|| world.clone());
+    }
+    // `MPI_Finalize` first deletes the attributes of `MPI_COMM_SELF`, latest first. So the ending
+    // follows the program's own callbacks, which may still send messages or make collective calls.
+    // SAFETY: MPI is initialized, and neither callback looks at the attribute's value.
+    unsafe {
+        let key = output(|key| PMPI_Comm_create_keyval(copy_nothing, end, key, null_mut()));
+        must(PMPI_Comm_set_attr(MPI.alone, key, null_mut()));
+    }
+    if process.world.sites.len() > 1 {
         timing::start();
     }
 }
 
-/// Ending counts as a collective, so a rank that has skipped the last one is caught.
 fn finishing() {
     if let Some((process, (waited, elapsed))) = Process::get().zip(timing::so_far()) {
         // Only advice depends on it.
         let _ = process.node.ask::<()>(&Request::Finalizing { waited, elapsed });
     }
-    // SAFETY: the world lives until MPI is finalized.
-    let world = Process::get().and_then(|process| unsafe { Communicator::of(process, MPI.world) });
+}
+
+/// # Safety
+/// `is_copied` is a place to write.
+unsafe extern "C" fn copy_nothing(
+    _: Handle,
+    _: c_int,
+    _: usize,
+    _: *mut c_void,
+    _: *mut *mut c_void,
+    is_copied: *mut c_int,
+) -> c_int {
+    // SAFETY: promised by the caller.
+    unsafe { *is_copied = 0 };
+    SUCCESS
+}
+
+/// Ending counts as a collective, so a rank that has skipped the last one is caught.
+extern "C" fn end(_: Handle, _: c_int, _: *mut c_void, _: *mut c_void) -> c_int {
+    let world = Process::get().and_then(|process| process.world_communicator.get());
     if let Some(world) = world.filter(|world| world.spans_sites()) {
         let signature = Signature { kind: Kind::Finalize, root: None, bytes: None, counts: 0 };
         collectives::barrier(&Call::open(world, world.next_own_call(), signature));
     }
+    world.inspect(|world| within_site::finish(world));
+    SUCCESS
 }
 
 /// Fails the job, as the program's own fault.

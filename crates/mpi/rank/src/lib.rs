@@ -1,8 +1,11 @@
-//! What an MPI rank may ask of the node that started it. Every call blocks, and none starts a
-//! thread.
+//! What an MPI rank may ask of the node that started it. Every call blocks, and none leaves a
+//! thread running.
 
+pub mod buffers;
+mod fortran;
 pub mod libraries;
 pub mod protocol;
+mod python;
 pub mod values;
 
 use std::{
@@ -37,6 +40,10 @@ pub struct World {
     pub site_of: Vec<u16>,
     /// For each rank, its address within its own site.
     pub addresses: Vec<Ipv4Addr>,
+    /// As `site_of`, in the job's first incarnation. `None` if any part of the job is of an earlier
+    /// build, which neither keeps that order of reductions nor compares calls within a site.
+    #[serde(default)]
+    pub first_site_of: Option<Vec<u16>>,
 }
 
 /// The node that started this rank.
@@ -89,6 +96,7 @@ impl Node {
 
     /// Returns once the rank's `$GRIDSPAN_CHECKPOINT` folder is snapshotted.
     pub fn checkpoint(&self) -> io::Result<()> {
+        buffers::flush();
         self.ask(&Request::Checkpoint(None))
     }
 
@@ -100,7 +108,7 @@ impl Node {
     /// Has the kernel kill this process when its job is over or its node dies, even if a wrapper
     /// has moved it out of the rank's process group.
     pub fn die_with_job(&self) -> io::Result<()> {
-        let lifeline = UnixStream::connect_addr(&self.0)?.into_raw_fd();
+        let lifeline = self.connect()?.into_raw_fd();
         kill_on_close(lifeline, std::process::id() as libc::pid_t);
         Ok(())
     }
@@ -109,8 +117,19 @@ impl Node {
         protocol::read(self.send(request)?)
     }
 
+    /// The program may have a signal handler without `SA_RESTART`. Reads and writes try again by
+    /// themselves.
+    fn connect(&self) -> io::Result<UnixStream> {
+        loop {
+            match UnixStream::connect_addr(&self.0) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn send(&self, request: &Request) -> io::Result<UnixStream> {
-        let stream = UnixStream::connect_addr(&self.0)?;
+        let stream = self.connect()?;
         protocol::write(&stream, request)?;
         Ok(stream)
     }
@@ -141,5 +160,41 @@ impl Listener {
         let arrival = protocol::read(&self.next)?;
         let next = self.node.send(&Request::Accept)?;
         Ok((arrival, std::mem::replace(&mut self.next, next)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        os::unix::{net::UnixListener, thread::JoinHandleExt},
+        thread,
+        time::Duration,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_signal_does_not_fail_a_rank_that_waits_for_its_node() {
+        extern "C" fn ignore(_: libc::c_int) {}
+        let address =
+            SocketAddr::from_abstract_name(format!("gridspan-test-{}", std::process::id()))
+                .unwrap();
+        let (listener, node) = (UnixListener::bind_addr(&address).unwrap(), Node(address));
+        // SAFETY: zeros are an action with no flags, and the handler does nothing.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = ignore as *const () as usize;
+            libc::sigaction(libc::SIGUSR1, &action, std::ptr::null_mut());
+            libc::listen(std::os::fd::AsRawFd::as_raw_fd(&listener), 0);
+        }
+        let _fills_the_backlog = node.connect().unwrap();
+        let rank = thread::spawn(move || node.connect().map(drop));
+        for _ in 0..100 {
+            // SAFETY: the thread has not been joined.
+            unsafe { libc::pthread_kill(rank.as_pthread_t(), libc::SIGUSR1) };
+            thread::sleep(Duration::from_millis(1));
+        }
+        listener.accept().unwrap();
+        rank.join().unwrap().unwrap();
     }
 }

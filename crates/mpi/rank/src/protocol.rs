@@ -19,10 +19,15 @@ pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
 pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 /// The folder that all the job's ranks share.
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
+/// The site whose disks that folder shows.
+pub const FOLDER_SITE_VARIABLE: &str = "GRIDSPAN_FOLDER_SITE";
 /// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose
 /// bytes it has, as 8 bytes in the machine's order. It fails if the job has made or changed the file.
 /// This is `_IOR('G', 0xe1, u64)`.
 pub const ORIGINAL_STAMP_IOCTL: u32 = 0x8008_47e1;
+/// The `ioctl` that does `flock` across the job on a folder there, given `LOCK_SH`, `LOCK_EX` or
+/// `LOCK_UN`. It fails with EAGAIN if another's lock stays for a second. This is `_IOW('G', 0xe2, int)`.
+pub const LOCK_FOLDER_IOCTL: u32 = 0x4004_47e2;
 /// The folder in which the rank was started, within which a pattern may match a file's path.
 pub const DIRECTORY_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_DIRECTORY";
 /// The pattern of `--checkpoint-each`.
@@ -66,13 +71,33 @@ pub enum Request {
     Loaded(Build),
     /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
     Finalizing { waited: Duration, elapsed: Duration },
-    /// Answered with the number of the rank's latest checkpoint and that of its looks, as two `u64`.
+    /// Answered with the number of the rank's latest checkpoint and the digest of its looks, as two `u64`.
     CheckpointsTaken,
-    /// The rank will never take the checkpoints up to the `last`, and is in step with ranks that have
-    /// had so many `looks`. Answered with `()`.
+    /// The rank will never take the checkpoints up to the `last`, and is in step with ranks whose
+    /// `looks` have this digest. Answered with `()`.
     SkipCheckpoints { last: u64, looks: u64 },
     /// The rank has closed a matching file that it could have written, and did not. Answered with `()`.
     Looked,
+    /// The rank's latest collective calls within its site, oldest first. Answered with `()`. If
+    /// another rank's differ, the job fails.
+    Calls(Vec<RecentCall>),
+    /// The process that is entering `MPI_Init`, by the id that it sees. A script may have started
+    /// it. Answered with `()`.
+    Process(u32),
+    /// The rank is closing a matching file after so many blocking collective calls of all ranks.
+    /// Answered with `()`.
+    CollectiveCalls(u64),
+}
+
+/// How many calls a rank reports at once.
+pub const RECENT_CALLS: usize = 64;
+
+/// A collective call, in words that are the same at all ranks that agree on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecentCall {
+    pub communicator: String,
+    pub number: u64,
+    pub what: String,
 }
 
 /// The origin of a stream that another rank has opened.

@@ -1,8 +1,10 @@
 //! Bytes that arrive block by block, in any order, and can be read while others are still to come.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     sync::{Arc, Mutex},
 };
@@ -12,7 +14,7 @@ use gridspan_model::blocks::{Block, Blocks};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::sync::watch;
 
-use crate::{Reservation, Store};
+use crate::{Allotment, Reservation, Store};
 
 /// Some or all of the blocks of one chunk or file.
 ///
@@ -37,8 +39,37 @@ pub(crate) enum Place {
         /// Where the blob begins in the file.
         offset: u64,
         /// `None` for a file that has a name.
-        charge: Option<Mutex<Reservation>>,
+        charge: Option<Mutex<Charge>>,
     },
+}
+
+/// What a blob has paid for. A block is paid for once, however often its write is begun.
+pub(crate) struct Charge {
+    allotment: Allotment,
+    /// For each block.
+    paid_bytes: Vec<u64>,
+}
+
+impl Charge {
+    pub(crate) fn new(allotment: Allotment, blocks: Blocks) -> Self {
+        Self { allotment, paid_bytes: vec![0; blocks.count()] }
+    }
+
+    fn pay(&mut self, block: Block, bytes: u64) -> io::Result<()> {
+        self.allotment.charge(bytes - self.paid_bytes[block])?;
+        self.paid_bytes[block] = bytes;
+        Ok(())
+    }
+
+    fn refund(&mut self, block: Block) {
+        self.allotment.refund(std::mem::take(&mut self.paid_bytes[block]));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.allotment.refund(self.paid_bytes.iter().sum());
+    }
 }
 
 struct Contents {
@@ -56,8 +87,8 @@ enum Slot {
     InFile {
         checksum: u32,
     },
-    /// It has failed its checksum. Only the same bytes may take its place.
-    Damaged {
+    /// It has failed its checksum, or was evicted. Only the same bytes may take its place.
+    Lost {
         checksum: u32,
     },
 }
@@ -65,6 +96,16 @@ enum Slot {
 impl Slot {
     fn is_held(&self) -> bool {
         matches!(self, Self::InMemory(_) | Self::InFile { .. })
+    }
+}
+
+impl Contents {
+    /// Returns whether the block was in the file.
+    fn lose(&mut self, block: Block) -> bool {
+        let Slot::InFile { checksum } = self.slots[block] else { return false };
+        self.slots[block] = Slot::Lost { checksum };
+        self.held_count -= 1;
+        true
     }
 }
 
@@ -103,14 +144,11 @@ impl Blob {
             (Place::Memory { .. }, _) => Slot::InMemory(bytes),
             (Place::File { writer, offset, charge, .. }, before) => {
                 let checksum = crc32fast::hash(&bytes);
-                match (before, charge) {
-                    (Slot::Damaged { checksum: old }, _) if old != checksum => {
-                        return Err(invalid("a block differs from its earlier copy"));
-                    }
-                    (Slot::Absent, Some(charge)) => {
-                        charge.lock().unwrap().grow(bytes.len() as u64)?
-                    }
-                    _ => {}
+                if matches!(before, Slot::Lost { checksum: old } if old != checksum) {
+                    return Err(invalid("a block differs from its earlier copy"));
+                }
+                if let Some(charge) = charge {
+                    charge.lock().unwrap().pay(block, bytes.len() as u64)?;
                 }
                 let writer = writer.lock().unwrap().clone();
                 let writer = writer.ok_or_else(|| io::Error::other("the file is closed"))?;
@@ -150,22 +188,45 @@ impl Blob {
             is_sound.then_some(bytes).ok_or_else(|| invalid("a block fails its checksum"))
         });
         read.await.map(Bytes::from).map_err(|error| {
-            tracing::error!(%error, "a block is damaged on the disk");
             self.contents.send_modify(|contents| {
-                let slot =
-                    std::mem::replace(&mut contents.slots[block], Slot::Damaged { checksum });
-                contents.held_count -= usize::from(slot.is_held());
-                contents.was_damaged = true;
+                // It may have been evicted during the read.
+                if contents.lose(block) {
+                    tracing::error!(%error, "a block is damaged on the disk");
+                    contents.was_damaged = true;
+                }
             });
             invalid(error)
         })
+    }
+
+    /// Gives the budget back the older half of the blocks that are on the disk, and returns whether
+    /// there were any. They can be written again.
+    pub async fn evict_older_half(&self) -> bool {
+        let Place::File { reader, offset, charge: Some(charge), .. } = self.place() else {
+            return false;
+        };
+        let mut holes = Vec::new();
+        self.contents.send_modify(|contents| {
+            let (mut seen, mut held) = (HashSet::new(), contents.arrivals.clone());
+            held.reverse();
+            held.retain(|&block| contents.slots[block].is_held() && seen.insert(block));
+            for &block in &held[held.len() / 2..] {
+                contents.lose(block);
+                charge.lock().unwrap().refund(block);
+                holes.push(self.blocks.range(block));
+            }
+        });
+        let (file, offset, has_evicted) = (reader.clone(), *offset, !holes.is_empty());
+        let free = move |hole: Range<u64>| punch(&file, offset + hole.start, hole.end - hole.start);
+        self.store.io(move || holes.into_iter().for_each(free)).await;
+        has_evicted
     }
 
     /// The length and the checksum of a file that has been whole, as its blocks arrived.
     pub fn checksum(&self) -> (u64, u32) {
         let mut whole = crc32fast::Hasher::new();
         for (block, slot) in self.contents.borrow().slots.iter().enumerate() {
-            let (Slot::InFile { checksum } | Slot::Damaged { checksum }) = *slot else {
+            let (Slot::InFile { checksum } | Slot::Lost { checksum }) = *slot else {
                 panic!("block {block} has never been in a file");
             };
             let range = self.blocks.range(block);
@@ -190,6 +251,11 @@ impl Blob {
     /// Waits until the block is held.
     pub async fn arrival(&self, block: Block) {
         self.wait_for(|contents| contents.slots[block].is_held()).await;
+    }
+
+    /// Waits until the block has been held, although it may since have been lost.
+    pub async fn first_arrival(&self, block: Block) {
+        self.wait_for(|contents| !matches!(contents.slots[block], Slot::Absent)).await;
     }
 
     /// Waits until every block is held.
@@ -224,14 +290,18 @@ impl Drop for Blob {
         let Some(Place::File { reader, offset, charge, .. }) = self.place.take() else { return };
         let bytes = self.blocks.bytes();
         drop(self.store.threads.run(move || {
-            // Where a file system cannot do this, the room comes back with the file's last blob.
-            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            if charge.is_some()
-                && let Err(error) = fallocate(&reader, punch, offset, bytes)
-            {
-                tracing::debug!(%error, "cannot free a part of a file");
+            if charge.is_some() {
+                punch(&reader, offset, bytes);
             }
         }));
+    }
+}
+
+/// Where a file system cannot do this, the room comes back with the file's last blob.
+fn punch(file: &File, offset: u64, bytes: u64) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    if let Err(error) = fallocate(file, flags, offset, bytes) {
+        tracing::debug!(%error, "cannot free a part of a file");
     }
 }
 
@@ -282,6 +352,21 @@ mod tests {
             tokio::task::yield_now().await;
         }
         assert_eq!([store.memory.free_bytes(), store.disk.free_bytes()], [4, 4]);
+    }
+
+    #[tokio::test]
+    async fn an_evicted_block_is_paid_back_and_only_the_same_bytes_replace_it() {
+        let store = store(0, 8);
+        let blob = store.create(Blocks::new(12, 4), Medium::Disk).await.unwrap();
+        blob.write(1, "old.".into()).await.unwrap();
+        blob.write(0, "new.".into()).await.unwrap();
+        assert!(blob.write(2, "more".into()).await.is_err());
+        assert!(blob.evict_older_half().await);
+        assert_eq!((blob.has(1), store.disk.free_bytes()), (false, 4));
+        assert_eq!(blob.read(0).await.unwrap(), "new.");
+        assert!(blob.write(1, "evil".into()).await.is_err());
+        blob.write(1, "old.".into()).await.unwrap();
+        assert_eq!((blob.read(1).await.unwrap(), store.disk.free_bytes()), ("old.".into(), 0));
     }
 
     #[tokio::test]

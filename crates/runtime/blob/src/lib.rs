@@ -21,9 +21,12 @@ use gridspan_model::blocks::Blocks;
 
 pub use self::{
     blob::Blob,
-    budget::{Budget, Reservation},
+    budget::{Allotment, Budget, Reservation},
 };
-use self::{blob::Place, disk::DiskThreads};
+use self::{
+    blob::{Charge, Place},
+    disk::DiskThreads,
+};
 
 /// Blobs that overflow the memory share files of about this size, so that tens of thousands of
 /// chunks do not take as many descriptors.
@@ -65,6 +68,16 @@ impl Store {
 
     /// An empty blob. On the disk, each block is charged to the budget as it is written.
     pub async fn create(&self, blocks: Blocks, medium: Medium) -> io::Result<Arc<Blob>> {
+        self.create_within(self.disk.allot(0), blocks, medium).await
+    }
+
+    /// The same, but the blocks are charged to a part of the disk's budget.
+    pub async fn create_within(
+        &self,
+        allotment: Allotment,
+        blocks: Blocks,
+        medium: Medium,
+    ) -> io::Result<Arc<Blob>> {
         if medium == Medium::Any
             && let Ok(reservation) = self.memory.reserve(blocks.bytes())
         {
@@ -74,7 +87,7 @@ impl Store {
             Medium::Any | Medium::SharedFile => self.share_file(blocks.bytes()).await?,
             Medium::Disk => (self.new_file().await?, 0),
         };
-        let charge = Some(Mutex::new(self.disk.reserve(0)?));
+        let charge = Some(Mutex::new(Charge::new(allotment, blocks)));
         let writer = Mutex::new(Some(file.clone()));
         Ok(Blob::new(self, blocks, Place::File { reader: file, writer, offset, charge }))
     }

@@ -77,8 +77,10 @@ impl Download {
 
     /// Changes what the fetcher knows.
     pub fn tell<T>(&self, change: impl FnOnce(&mut Fetcher, Time) -> T) -> T {
+        let outcome = change(&mut self.fetcher.lock().unwrap(), self.now());
+        // Woken any earlier, `run` could find nothing to do and sleep for good.
         self.news.notify_one();
-        change(&mut self.fetcher.lock().unwrap(), self.now())
+        outcome
     }
 
     fn now(&self) -> Time {
@@ -276,5 +278,25 @@ impl Download {
     async fn until_closed(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         let outcome = self.closed.run_until_cancelled(work).await;
         outcome.unwrap_or_else(|| Err(io::Error::other("the copy has been given up")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use gridspan_blob::Store;
+    use gridspan_model::blocks::Blocks;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_fetching_task_is_woken_only_once_it_can_see_the_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::new(folder.path(), 1 << 20, 1 << 20).unwrap();
+        let blob = store.create_at(folder.path().join("model"), Blocks::of(1)).await.unwrap();
+        let download = Download::new(JobId(1), FileId(0), blob);
+        let is_woken = || download.news.notified().now_or_never().is_some();
+        download.tell(|_, _| assert!(!is_woken()));
+        assert!(is_woken());
     }
 }

@@ -41,8 +41,11 @@ pub struct FileLister {
 
 impl FileLister {
     pub fn new(home: &Home, fabric: &Fabric) -> Self {
-        let file_source =
-            FileSource { site: fabric.peer().site, exports: home.config.exports.clone() };
+        let file_source = FileSource {
+            site: fabric.peer().site,
+            exports: home.config.exports.clone(),
+            hidden: Some(home.config.node.hidden.clone()),
+        };
         let listening = fabric.local_address();
         let address = listening.rsplit_once(':').map_or("", |(address, _port)| address).into();
         let exports = home.config.exports.clone();
@@ -128,8 +131,9 @@ impl FileLister {
         let search = move || {
             let (mut files, mut rules, mut done) = (Vec::new(), Rules::default(), Searched::new());
             let mut dead_links = Vec::new();
+            let mut linked = Vec::new();
             if !file_source.covers(&pattern) {
-                return Ok((None, rules, done, dead_links));
+                return Ok((None, rules, done, dead_links, linked));
             }
             for root in file_source.roots(&pattern) {
                 let absolute = root.join(&pattern);
@@ -140,15 +144,16 @@ impl FileLister {
                     files.push((root.to_owned(), found.listing));
                     rules = rules.and(found.rules);
                     dead_links.extend(found.dead_links);
+                    linked.extend(found.linked);
                     done.extend(volumes.into_iter().filter(|_| found.spares_others));
                 }
             }
-            Ok((Some(files), rules, done, dead_links))
+            Ok((Some(files), rules, done, dead_links, linked))
         };
-        let (files, rules, searched, dead_links) =
+        let (files, rules, searched, dead_links, linked) =
             blocking(search).await.map_err(ApiError::Invalid)?;
         // A disk may have been lost during the search.
-        Ok(HostListing { dead_links, files, rules, exports: exports().await?, searched })
+        Ok(HostListing { dead_links, files, rules, exports: exports().await?, searched, linked })
     }
 
     /// A directory with another inode than the user's only has the same path, and is not served.

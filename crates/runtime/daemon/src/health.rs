@@ -15,6 +15,7 @@ pub(crate) async fn of(fabric: &Fabric, data: &Path) -> Health {
         udp_buffer_bytes: gridspan_transport::udp_buffer_bytes().unwrap_or(u64::MAX),
         cores: std::thread::available_parallelism().map_or(u32::MAX, |cores| cores.get() as u32),
         has_aes: has_aes(),
+        nodes: None,
     });
     Health { gateway, ..examine(fabric.credentials(), &fabric.config(), data).await }
 }
@@ -49,6 +50,7 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
         cgroup: None,
         gateway: None,
         mount_failure: None,
+        is_site_busy: None,
         dial_failures: join_all(dialled.collect::<Vec<_>>()).await.into_iter().flatten().collect(),
     }
 }

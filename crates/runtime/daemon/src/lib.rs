@@ -14,6 +14,7 @@ mod metrics;
 pub mod node;
 mod packing;
 mod partial_files;
+mod private;
 mod reading;
 pub mod replica;
 #[cfg(test)]
@@ -21,5 +22,6 @@ mod schemas;
 mod scratch;
 mod session;
 mod vitals;
+mod write_marks;
 
 use gridspan_io::{tasks, transfer};

@@ -24,6 +24,7 @@ use gridspan_scheduler::{
 gridspan_schema::keep!(messages, Free: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
 
 gridspan_schema::keep!(answers, Free:
+    gridspan_protocol::reads::Present,
     Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, Carriage, SourceFault, UploadFault,
     Health, Overview, Printed, Network, ChunkSet, Piece, Room, SiteUsage, DiskUsage, Offer, Staging,
     Staged, Assignment, Answer, Refusal,

@@ -4,13 +4,18 @@ use std::{
     fs, io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Context;
-use gridspan_blob::Store;
+use gridspan_blob::{Budget, Store};
 use gridspan_model::config::Config;
 
-use crate::health;
+use crate::{
+    health, private,
+    tasks::{blocking, ticks},
+};
 
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
@@ -22,17 +27,38 @@ pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
         // Programs choose the modes of their own files, which no other account may read or run.
         .and_then(|()| fs::set_permissions(&scratch, fs::Permissions::from_mode(0o700)))
         .and_then(|()| scratch.canonicalize())
+        .inspect(|_| private::keep_from_jobs(data))
         .with_context(|| format!("cannot prepare {}", scratch.display()))
 }
 
 /// Unless its operator says otherwise, a store leaves half of the free disk to everything else.
 const PARTS_OF_FREE_DISK: u64 = 2;
 
+const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The daemon's store, in the folder that [`wipe`] has prepared.
 pub fn open_store(config: &Config, scratch: &Path, memory_bytes: u64) -> io::Result<Store> {
-    let default = || health::free_bytes(scratch).unwrap_or(0) / PARTS_OF_FREE_DISK;
-    let disk_bytes = config.disk_mib.map_or_else(default, |mib| mib.saturating_mul(1 << 20));
-    Store::new(scratch, memory_bytes, disk_bytes)
+    if let Some(mib) = config.disk_mib {
+        return Store::new(scratch, memory_bytes, mib.saturating_mul(1 << 20));
+    }
+    let store = Store::new(scratch, memory_bytes, default_budget(scratch))?;
+    tokio::spawn(follow_free_disk(store.disk.clone(), scratch.into()));
+    Ok(store)
+}
+
+fn default_budget(scratch: &Path) -> u64 {
+    health::free_bytes(scratch).unwrap_or(0) / PARTS_OF_FREE_DISK
+}
+
+/// Something else may have filled the disk when the daemon started. The budget never falls, since
+/// what the store holds is not free either.
+async fn follow_free_disk(budget: Budget, scratch: Arc<Path>) {
+    let mut ticks = ticks(MEASURING_INTERVAL);
+    loop {
+        ticks.tick().await;
+        let scratch = scratch.clone();
+        budget.raise_to(blocking(move || default_budget(&scratch)).await);
+    }
 }
 
 /// Raises the limit on open files from the usual 1,024 as far as this user may.

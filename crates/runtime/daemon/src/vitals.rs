@@ -19,7 +19,10 @@ use std::{
 use gridspan_model::{HostPart, Rate, Role, SickHost, SickPart, config::Config};
 use gridspan_protocol::health::{Examination, Pong};
 use gridspan_transport::{Fabric, Stream, wire};
-use rustix::fs::{Advice, fadvise, major, minor};
+use rustix::{
+    fs::{Advice, fadvise, major, minor},
+    io::Errno,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::{Semaphore, oneshot},
@@ -46,6 +49,8 @@ const LATE_WAKE: Duration = Duration::from_millis(100);
 const TRIAL: Duration = Duration::from_secs(3);
 /// The trial is counted in steps, so that a pause of the whole process counts as one.
 const TRIAL_STEPS: u32 = 6;
+/// A probe that has waited this long is behind no queue, however much its device does for others.
+const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 /// From one examination of a gateway or a replica to the next.
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -88,6 +93,8 @@ struct Probe {
     turn: Arc<Semaphore>,
     /// How many probes have ended. On a very slow part one may outlast the trial that began it.
     ended: Arc<AtomicU64>,
+    /// When the first of the trials began in which no probe has ended.
+    silent_since: Mutex<Option<Instant>>,
 }
 
 impl Vitals {
@@ -98,7 +105,13 @@ impl Vitals {
             Probe::new(HostPart::Mount, move || probe_mount(&exports), export_bytes_read),
             Probe::new(HostPart::Processor, || Ok(probe_processor()), || 0),
         ];
-        Arc::new(Self(caches.chain([data.into()]).map(Probe::of_disk).chain(others).collect()))
+        Arc::new(Self(
+            caches
+                .map(Probe::of_cache)
+                .chain([Probe::of_disk(data.into())])
+                .chain(others)
+                .collect(),
+        ))
     }
 
     /// The sick parts, and whether each is hung. It takes a [`TRIAL`] only if there is one.
@@ -119,8 +132,12 @@ impl Vitals {
             loop {
                 let host = SickHost::Member(fabric.peer());
                 let found = self.examine().await.into_iter();
-                let found =
-                    found.map(|(part, is_hung)| SickPart { host: host.clone(), part, is_hung });
+                let found = found.map(|(part, is_hung)| SickPart {
+                    host: host.clone(),
+                    part,
+                    is_hung,
+                    is_faulty: false,
+                });
                 *own.lock().unwrap() = found.collect();
                 sleep(INTERVAL).await;
             }
@@ -157,10 +174,21 @@ impl Probe {
             delivered: Box::new(delivered),
             turn,
             ended: Arc::default(),
+            silent_since: Mutex::default(),
         }
     }
 
     /// Its file is made by the first probe that can, since the folder may be missing or full.
+    fn of_cache(folder: PathBuf) -> Self {
+        Self::of_disk(folder).dispensable()
+    }
+
+    /// Work goes on without a cache that has failed, though not beside one that hangs.
+    fn dispensable(self) -> Self {
+        let run = self.run.clone();
+        Self { run: Arc::new(move || run().or(Ok(true))), ..self }
+    }
+
     fn of_disk(folder: PathBuf) -> Self {
         let file_and_device = Arc::new(OnceLock::new());
         let opened = file_and_device.clone();
@@ -182,7 +210,18 @@ impl Probe {
     async fn trial(&self) -> Option<(HostPart, bool)> {
         let (began, delivered_before) = (Instant::now(), (self.delivered)());
         let ended_before = self.ended.load(Ordering::Relaxed);
-        let until_quick = async { while !self.is_quick().await {} };
+        let mut has_failed = false;
+        let until_quick = async {
+            loop {
+                let outcome = self.is_quick().await;
+                has_failed = outcome.as_ref().is_err_and(|error| self.is_broken_by(error));
+                if has_failed {
+                    sleep(TRIAL / TRIAL_STEPS).await;
+                } else if outcome.unwrap_or(true) {
+                    return *self.silent_since.lock().unwrap() = None;
+                }
+            }
+        };
         let until_over = async {
             for _ in 0..TRIAL_STEPS {
                 sleep(TRIAL / TRIAL_STEPS).await;
@@ -194,12 +233,24 @@ impl Probe {
             () = until_over => {}
         }
         let is_hung = self.ended.load(Ordering::Relaxed) == ended_before;
+        let mut silent_since = self.silent_since.lock().unwrap();
+        *silent_since = silent_since.or(Some(began)).filter(|_| is_hung);
+        if has_failed || silent_since.is_some_and(|it| it.elapsed() > LONGEST_QUEUE) {
+            return Some((self.part, true));
+        }
         let delivered = (self.delivered)().saturating_sub(delivered_before);
         (Rate::of(delivered, began.elapsed()) < SLOW_STORAGE).then_some((self.part, is_hung))
     }
 
-    /// A probe that fails counts as quick: the work that meets the same error reports it.
-    async fn is_quick(&self) -> bool {
+    /// A disk that has failed is as useless as a hung one. After any other error, such as that of a full
+    /// disk, a probe counts as quick: the work that meets the same error reports it.
+    fn is_broken_by(&self, error: &io::Error) -> bool {
+        let failures = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO, Errno::NODEV];
+        self.part == HostPart::Disk
+            && Errno::from_io_error(error).is_some_and(|it| failures.contains(&it))
+    }
+
+    async fn is_quick(&self) -> io::Result<bool> {
         let turn = self.turn.clone().acquire_owned().await;
         let (run, ended) = (self.run.clone(), self.ended.clone());
         let (sender, outcome) = oneshot::channel();
@@ -213,9 +264,7 @@ impl Probe {
             Err(error) => Err(error),
         };
         let part = self.part;
-        outcome
-            .inspect_err(|error| tracing::debug!(?part, %error, "a probe failed"))
-            .unwrap_or(true)
+        outcome.inspect_err(|error| tracing::debug!(?part, %error, "a probe failed"))
     }
 }
 
@@ -289,4 +338,28 @@ pub async fn answer(stream: &mut Stream, mut examination: Examination) -> io::Re
         within(INTRA_SITE_STALL, wire::write(stream, &pong)).await?;
     }
     within(INTRA_SITE_STALL, stream.shutdown()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_disk_that_has_failed_is_sick_and_a_full_one_is_not() {
+        let failing = |error: Errno| Probe::new(HostPart::Disk, move || Err(error.into()), || 0);
+        assert_eq!(failing(Errno::IO).trial().await, Some((HostPart::Disk, true)));
+        assert_eq!(failing(Errno::NOSPC).trial().await, None);
+        assert_eq!(failing(Errno::ROFS).dispensable().trial().await, None);
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_stays_silent_is_hung_however_busy_its_device_is() {
+        let bytes = AtomicU64::new(0);
+        let delivered = move || bytes.fetch_add(1 << 40, Ordering::Relaxed);
+        let probe = Probe::new(HostPart::Disk, || Ok(true), delivered);
+        let _hung = probe.turn.acquire().await;
+        assert_eq!(probe.trial().await, None);
+        probe.silent_since.lock().unwrap().iter_mut().for_each(|it| *it -= LONGEST_QUEUE);
+        assert_eq!(probe.trial().await, Some((HostPart::Disk, true)));
+    }
 }

@@ -1,5 +1,6 @@
 //! Runs a job's kernel. Nodes and the single-machine reference share this, so they cannot differ.
 
+mod activity;
 mod command;
 mod compiled;
 mod disk;
@@ -26,6 +27,12 @@ use gridspan_model::{Capacity, Site, job::Kernel, software::Software};
 use gridspan_software::Installed;
 use tokio::net::unix::pipe;
 
+use self::{
+    activity::Activity,
+    compiled::Lease,
+    process::Process,
+    sandbox::{Command, Excess, Policy, Sandbox, Sightings, SpawnError},
+};
 pub use self::{
     compiled::CompiledCode,
     disk::is_disk_full,
@@ -34,11 +41,6 @@ pub use self::{
     removal::{ScratchFolder, remove_tree},
     slots::{Slot, Slots},
     task::Task,
-};
-use self::{
-    compiled::Lease,
-    process::Process,
-    sandbox::{Command, Excess, Policy, Sandbox, SpawnError},
 };
 
 /// All that a [`Runner`] needs to know of its job and its host.
@@ -79,6 +81,7 @@ pub struct Runner {
     clean: Mutex<Vec<(Sandbox, Lease)>>,
     compiled: Arc<CompiledCode>,
     idle: Arc<IdleKernels>,
+    activity: Activity,
     /// Tells its kernels from those of other runners.
     id: u64,
 }
@@ -89,6 +92,7 @@ pub struct Prepared {
     pub sandbox: Sandbox,
     compiled: Lease,
     printed: Printed,
+    sightings: Arc<Mutex<Sightings>>,
     _slot: Slot,
 }
 
@@ -103,6 +107,10 @@ impl Runner {
         static RUNNERS: AtomicU64 = AtomicU64::new(0);
         setup.slots.register(&idle);
         let policy = &mut setup.policy;
+        policy.has_wrapper = setup
+            .software
+            .as_ref()
+            .is_some_and(|it| it.kind == Software::Image && !it.wrapper.is_empty());
         match &setup.software {
             Some(root) if root.kind == Software::Root => {
                 // The host's own programs would hide the root's.
@@ -113,7 +121,13 @@ impl Runner {
         }
         policy.readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
         policy.readable.extend(setup.box_folder.clone());
-        Self { setup, clean: Mutex::default(), compiled, idle, id: RUNNERS.fetch_add(1, Relaxed) }
+        let id = RUNNERS.fetch_add(1, Relaxed);
+        Self { setup, clean: Mutex::default(), compiled, idle, activity: Activity::default(), id }
+    }
+
+    /// Whether a chunk that has run for some seconds is using the processor.
+    pub fn is_computing(&self) -> bool {
+        self.activity.is_recent()
     }
 
     /// Returns the end of the kernel's standard error. Dropping the future kills the kernel.
@@ -125,6 +139,11 @@ impl Runner {
         self.run_prepared(self.prepare(task).await?, input, output, None).await
     }
 
+    /// Whether its tasks' [`sightings`](Task::sightings) are filled in.
+    pub fn is_traced(&self) -> bool {
+        self.setup.policy.is_traced()
+    }
+
     pub fn may_bring_mpi(&self) -> bool {
         self.setup.software.as_ref().is_some_and(Installed::may_hold_mpi)
     }
@@ -132,7 +151,8 @@ impl Runner {
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
     pub async fn prepare(&self, task: &Task) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(self.setup.demand).await;
-        let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| it.is_alive());
+        let is_fit = |it: &Sandbox| it.is_alive() && !it.trace.iter().any(|it| it.is_outdated());
+        let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| is_fit(it));
         let (mut sandbox, mut compiled) = match clean {
             Some(both) => both,
             None => {
@@ -143,6 +163,7 @@ impl Runner {
         };
         compiled.open().await?;
         sandbox.firewall().reset();
+        sandbox.trace.iter().for_each(|trace| trace.restart(task.writes.clone()));
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
         let mut command = self.setup.command(&sandbox, &slot, &files, None)?;
@@ -152,13 +173,14 @@ impl Runner {
         if self.setup.kernel.software != Some(Software::Image) {
             compiled.announce(&mut command);
         }
-        Ok(Prepared { command, sandbox, compiled, printed: task.printed.clone(), _slot: slot })
+        let (printed, sightings) = (task.printed.clone(), task.sightings.clone());
+        Ok(Prepared { command, sandbox, compiled, printed, sightings, _slot: slot })
     }
 
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, mut sandbox, mut compiled, printed, _slot }: Prepared,
+        Prepared { command, mut sandbox, mut compiled, printed, sightings, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -168,12 +190,18 @@ impl Runner {
         let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = printed;
-        let stderr = process.run_to_end(self.setup.kernel.timeout).await;
+        let stderr = process.run_to_end(self.setup.kernel.timeout);
+        let stderr = self.activity.during(&sandbox, stderr).await;
+        if let Some(seen) = sandbox.sightings().await {
+            *sightings.lock().unwrap() = seen;
+        }
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         sandbox.gpu_memory.clear();
         let left_shared_memory = process.child.wait().await?.left_shared_memory;
-        if compiled.close().await && !left_shared_memory && sandbox.clear().is_ok() {
+        // The next kernel must find fresh copies.
+        let is_spent = left_shared_memory || !self.setup.policy.copied.is_empty();
+        if compiled.close().await && !is_spent && sandbox.clear().is_ok() {
             self.clean.lock().unwrap().push((sandbox, compiled));
         }
         Ok(stderr)

@@ -3,6 +3,8 @@
 use std::{
     fs::{self, File},
     io,
+    net::Shutdown,
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Duration,
@@ -23,6 +25,9 @@ const NEXT_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// a speculative attempt, and killing its loser would make the next job wait for a new kernel.
 const GRACE: Duration = Duration::from_secs(5);
 
+/// How often a new kernel is looked at, to see whether it is an ordinary one.
+const ORDINARY_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The kernels that wait for a chunk. Runners may share them only if each could have started them.
 #[derive(Default)]
 pub struct IdleKernels {
@@ -35,6 +40,10 @@ pub struct IdleKernels {
 struct LongLived {
     process: Process,
     channel: UnixStream,
+    /// A copy of the channel, until the kernel has shown that it takes chunks from it.
+    unproved: Option<std::os::unix::net::UnixStream>,
+    /// It seemed to be an ordinary kernel, and can be given no further chunk.
+    is_closed: bool,
     devices: Devices,
     /// The runner whose files it has.
     serves: u64,
@@ -95,9 +104,19 @@ impl Runner {
         kernel.process.printed = task.printed.clone();
         // If it has died, the wait below says how.
         let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
-        let done =
-            kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout).await;
+        let unproved = kernel.unproved.as_ref();
+        let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
+        let done = tokio::select! {
+            done = self.activity.during(&kernel.sandbox, done) => done,
+            () = close_if_ordinary(unproved, &kernel.sandbox, files[1], &mut kernel.is_closed) => {
+                unreachable!("it never ends")
+            }
+        };
+        kernel.unproved = None;
         let (_slot, kernel) = busy.running.take().expect("it was just set");
+        if let Some(seen) = kernel.sandbox.sightings().await {
+            *task.sightings.lock().unwrap() = seen;
+        }
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         self.idle.kernels.lock().unwrap().push(kernel);
@@ -113,7 +132,7 @@ impl Runner {
             let Some((slot, mut kernel)) = self.wake_idle() else {
                 return self.start_long_lived(task).await;
             };
-            if kernel.serves == self.id || self.take_over(&mut kernel).await.is_ok() {
+            if kernel.serves == self.id || self.take_over(&mut kernel, task).await.is_ok() {
                 return Ok((slot, kernel));
             }
         }
@@ -122,7 +141,7 @@ impl Runner {
     /// One that has this job's files already, if there is one.
     fn wake_idle(&self) -> Option<(Slot, LongLived)> {
         let mut idle = self.idle.kernels.lock().unwrap();
-        idle.retain(|kernel| !kernel.process.child.has_ended());
+        idle.retain(|kernel| !kernel.is_closed && !kernel.process.child.has_ended());
         idle.sort_by_key(|kernel| kernel.serves == self.id);
         let retake = |place: usize| Some((self.setup.slots.retake(&idle[place].devices)?, place));
         let (slot, place) = (0..idle.len()).rev().find_map(retake)?;
@@ -130,8 +149,14 @@ impl Runner {
     }
 
     /// Gives another job's kernel this job's files. It must answer that it knows of the change, so
-    /// one that would carry on with the old model is never used.
-    async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
+    /// one that would carry on with the old model is never used. Nor is one that has read
+    /// anything outside its jobs that has changed since, or of which that cannot be told.
+    async fn take_over(&self, kernel: &mut LongLived, task: &Task) -> Result<(), Error> {
+        let outdated = || io::Error::other("it may have read what has changed since");
+        let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
+        let writes = task.writes.clone();
+        let pass_on = move || trace.is_current().then(|| trace.pass_on(writes));
+        tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
         self.setup
             .link_files(kernel.links.as_ref().expect("only warm kernels are shared").path())?;
         channel::send_next_job(&kernel.channel, self.setup.chunks.unwrap_or(0))?;
@@ -159,6 +184,7 @@ impl Runner {
             files.extend(link_boxes(task, links.path())?);
         }
         let mut sandbox = Sandbox::start(&policy).await?;
+        sandbox.trace.iter().for_each(|trace| trace.restart(task.writes.clone()));
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
@@ -167,10 +193,55 @@ impl Runner {
         command.env(channel::VARIABLE, "1");
         let process = start(&sandbox, &command, theirs.into(), None, None).await;
         let process = process.map_err(|error| self.explain(error, &sandbox))?;
+        let unproved = Some(ours.try_clone()?);
         let (channel, devices) = (UnixStream::from_std(ours)?, slot.devices().clone());
         let serves = self.id;
-        Ok((slot, LongLived { process, channel, devices, serves, sandbox, links }))
+        Ok((
+            slot,
+            LongLived {
+                process,
+                channel,
+                unproved,
+                is_closed: false,
+                devices,
+                serves,
+                sandbox,
+                links,
+            },
+        ))
     }
+}
+
+/// An ordinary kernel reads the channel as its input, which drops the chunk's files, and waits for
+/// more. This gives it the input's end, so that it exits and is told what is wrong. A long-lived
+/// kernel that has only closed its output early still finishes its chunk. Never returns.
+async fn close_if_ordinary(
+    channel: Option<&std::os::unix::net::UnixStream>,
+    sandbox: &Sandbox,
+    output: &File,
+    is_closed: &mut bool,
+) {
+    // Twice in a row, since the message is gone a moment before its files are the kernel's.
+    let mut signs = 0;
+    while let (Some(channel), Ok(output), false) = (channel, output.metadata(), *is_closed) {
+        tokio::time::sleep(ORDINARY_INTERVAL).await;
+        if has_unread_bytes(channel) {
+            continue;
+        }
+        let has_output = tokio::task::spawn_blocking(sandbox.may_have_open(output)).await;
+        if has_output.unwrap_or(true) {
+            break;
+        }
+        signs += 1;
+        *is_closed = signs > 1 && channel.shutdown(Shutdown::Write).is_ok();
+    }
+    std::future::pending().await
+}
+
+fn has_unread_bytes(channel: &impl AsRawFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the request writes one integer.
+    unsafe { libc::ioctl(channel.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) != 0 || bytes > 0 }
 }
 
 /// Links the chunk's boxes into `folder`, in place of the last chunk's, and returns their paths.

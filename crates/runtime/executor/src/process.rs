@@ -75,8 +75,14 @@ impl Process {
                 return Ok(());
             }
             let ending = self.child.wait().await?;
-            let when =
-                if ending.excess.is_none() { " before it asked for its next chunk" } else { "" };
+            let when = match (&ending.excess, ending.status().success()) {
+                (Some(_), _) => "",
+                (None, false) => " before it asked for its next chunk",
+                (None, true) => {
+                    " before it asked for its next chunk. --long-lived and --warm need a kernel that \
+                     takes its chunks through Gridspan's library: leave them out for any other"
+                }
+            };
             Err(Error::Kernel(describe(ending) + when))
         };
         watch(done, &mut self.stderr, &self.printed, timeout).await

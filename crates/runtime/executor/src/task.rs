@@ -5,13 +5,16 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::Printed;
+use crate::{
+    Printed,
+    sandbox::{Sightings, Writes},
+};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -20,6 +23,10 @@ pub struct Task {
     pub number: u64,
     pub variables: Vec<(String, String)>,
     pub printed: Printed,
+    /// Where its kernel's writes outside the job are noted as they happen, if it is traced.
+    pub writes: Arc<Writes>,
+    /// Filled in when its kernel has finished it, or has failed, if it is traced.
+    pub sightings: Arc<Mutex<Sightings>>,
     boxes: Vec<Arc<BoxFile>>,
 }
 

@@ -11,12 +11,14 @@ use std::{
 use gridspan_executor::{
     CompiledCode, Error, IdleKernels, Runner, Setup, Slots,
     host::Hardware,
-    sandbox::{Cgroups, Isolation, Limits, Policy, TEMPORARY_FOLDERS},
+    sandbox::{Cgroups, Isolation, Limits, Pinned, Policy, Sight, Sightings, TEMPORARY_FOLDERS},
 };
 use gridspan_model::{
     Capacity,
     job::{Kernel, Program},
+    software::Software,
 };
+use gridspan_software::Installed;
 use tempfile::TempDir;
 
 /// Not in `/tmp`, which a sandbox would hide whatever its policy.
@@ -149,6 +151,31 @@ async fn a_daemon_does_not_outlive_the_kernel_that_started_it() {
         output(&runner(folder.path(), &script, |it| it.isolation = isolation), 0).await.unwrap();
         assert!(!is_running(&mark), "{isolation:?}");
     }
+}
+
+#[tokio::test]
+async fn a_filter_of_a_kernels_output_finishes() {
+    let script =
+        "exec bash -c 'sleep 1000 & exec > >(sort -rn | tac | tac | sed -n 1,2p); seq 300000'";
+    for isolation in isolations() {
+        let folder = folder();
+        let runner = runner(folder.path(), script, |it| it.isolation = isolation);
+        assert_eq!(output(&runner, 0).await.unwrap(), "300000\n299999\n", "{isolation:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_a_leftover_feeds_is_not_waited_for() {
+    let script = "timeout 1000 sh -c 'touch up; exec yes' | grep -c y & \
+                  until [ -e up ]; do sleep 0.01; done; echo done";
+    assert_eq!(run(script).await.unwrap(), "done\n");
+}
+
+#[tokio::test]
+async fn a_watchdog_that_has_inherited_a_pipe_is_no_filter() {
+    let script =
+        "exec bash -c 'echo done | while read it; do (sleep 8; echo late) & echo $it; done'";
+    assert_eq!(run(script).await.unwrap(), "done\n");
 }
 
 #[tokio::test]
@@ -334,6 +361,37 @@ async fn a_rank_cannot_disguise_a_socket_of_the_hosts_as_its_own() {
     }
 }
 
+/// Listens with `SO_REUSEPORT` beside a socket of its own, and beside `OTHER`'s. Prints where it can.
+const SHARED_PORTS: &str = r#"/usr/bin/python3 - <<'END'
+import os
+from socket import *
+other = int(os.environ["OTHER"])
+reserved = socket(); reserved.setsockopt(SOL_SOCKET, SO_REUSEPORT, 1); reserved.bind(("127.0.0.1", 0))
+workers = [create_server(reserved.getsockname(), reuse_port=True) for _ in range(3)]
+workers[0].listen(7); create_connection(reserved.getsockname()); print("own")
+for host in "127.0.0.1", "0.0.0.0", "::":
+    dual = {"family": AF_INET6, "dualstack_ipv6": True} if host == "::" else {}
+    try: create_server((host, other), reuse_port=True, **dual).close(); print(host)
+    except (OSError, ValueError): pass
+END"#;
+
+#[tokio::test]
+async fn a_program_shares_a_port_only_within_its_sandbox() {
+    use rustix::net::{self, AddressFamily, SocketType, sockopt};
+    let other = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    sockopt::set_socket_reuseport(&other, true).unwrap();
+    net::bind(&other, &std::net::SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    net::listen(&other, 1).unwrap();
+    let other = std::net::TcpListener::from(other);
+    let script = format!("export OTHER={}; {SHARED_PORTS}", other.local_addr().unwrap().port());
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        let folder = folder();
+        let runner =
+            runner(folder.path(), &script, |it| (it.isolation, it.has_ranks) = (isolation, true));
+        assert_eq!(output(&runner, 0).await.unwrap(), "own\n", "{isolation:?}");
+    }
+}
+
 const SET_ID: &str = r#"cd $FOLDER/open; /usr/bin/python3 - <<'END'
 import os
 for name in "path", "relative", "open", "unfollowed": open(name, "w")
@@ -359,11 +417,175 @@ async fn a_program_leaves_no_file_that_runs_with_the_rights_of_the_nodes_account
         for has_ranks in [false, true] {
             let folder = folder();
             let runner = runner(folder.path(), SET_ID, |it| {
-                (it.isolation, it.has_ranks, it.writes_to_host) = (isolation, has_ranks, !has_ranks)
+                (it.isolation, it.has_ranks) = (isolation, has_ranks);
+                it.common.extend((!has_ranks).then(|| folder.path().join("open")));
             });
             let modes = "2750 folder\n750 open\n750 path\n750 relative\n750 unfollowed\n";
             assert_eq!(output(&runner, 0).await.unwrap(), modes, "{isolation:?}");
         }
+    }
+}
+
+/// With the device it could serve itself a setuid file, which an overlay copies without `chmod`.
+#[tokio::test]
+async fn a_program_that_writes_to_the_host_has_fuse_only_if_the_sites_wrapper_starts_it() {
+    if isolations()[0] != Isolation::Namespaces || !Path::new("/dev/fuse").exists() {
+        return;
+    }
+    let folder = folder();
+    let open = folder.path().join("open");
+    let has_device = async |adjust: &dyn Fn(&mut Setup)| {
+        let mut setup = setup(folder.path(), "ls /dev");
+        adjust(&mut setup);
+        output(&Runner::new(setup), 0).await.unwrap().contains("fuse")
+    };
+    assert!(has_device(&|_| {}).await);
+    assert!(!has_device(&|it| it.policy.common.push(open.clone())).await);
+    let in_place = Pinned::new(open.clone(), &fs::File::open(&open).unwrap()).unwrap();
+    assert!(!has_device(&|it| it.policy.pinned.push(in_place.clone())).await);
+    let with_image = |it: &mut Setup| {
+        let (path, wrapper) = (folder.path().join("survey"), vec!["env".into()]);
+        it.software = Some(Installed { kind: Software::Image, path, wrapper });
+        it.policy.common.push(open.clone());
+    };
+    assert!(has_device(&with_image).await);
+}
+
+/// Prints the name of each attempt that succeeds.
+const MOVES: &str = r#"cd $FOLDER/open; /usr/bin/python3 - <<'END'
+import ctypes, os
+def attempt(name, action):
+    try: action(); print(name, flush=True)
+    except OSError: pass
+for name in "closed", "shown", "link": attempt(name, lambda: os.rename(name, name + ".moved"))
+attempt("own", lambda: (open("own", "w"), os.link("own", "closed/a"), os.rename("own", "shown/b")))
+# Namespaces of its own, in which the sandbox's mounts no longer are.
+libc, top, user = ctypes.CDLL(None), os.open(".", os.O_PATH), os.getuid()
+libc.unshare(0x10020000)
+if libc.mount(b"/usr", b"/tmp", None, 0x5000, None) == 0:
+    os.chdir("/tmp"); libc.syscall({"x86_64": 155, "aarch64": 41}[os.uname().machine], b".", b".")
+    libc.umount2(b".", 2)
+attempt("nested", lambda: os.rename("closed", "away", src_dir_fd=top, dst_dir_fd=top))
+END"#;
+
+#[tokio::test]
+async fn a_program_moves_nothing_that_leads_to_what_other_sandboxes_hide_or_show() {
+    if isolations()[0] != Isolation::Namespaces {
+        return;
+    }
+    let folder = folder();
+    let at = |name: &str| folder.path().join("open").join(name);
+    ["closed/north", "shown/south"].iter().try_for_each(|it| fs::create_dir_all(at(it))).unwrap();
+    std::os::unix::fs::symlink("closed", at("link")).unwrap();
+    let runner = runner(folder.path(), MOVES, |it| {
+        it.common = it.writable.clone();
+        it.hidden.push(at("link/north"));
+        it.anchored.push(at("shown/south"));
+    });
+    assert_eq!(output(&runner, 0).await.unwrap(), "own\n");
+}
+
+#[tokio::test]
+async fn a_program_changes_nothing_that_the_site_lists_within_a_writable_folder() {
+    let script = "cd $FOLDER/open; echo spoilt >surveys/north/shot; mv surveys away; rm link; \
+                  echo own >results/a; mv results/a results/b; cat link/shot results/b; :";
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        let folder = folder();
+        let at = |name: &str| folder.path().join("open").join(name);
+        ["surveys/north", "results"].iter().try_for_each(|it| fs::create_dir_all(at(it))).unwrap();
+        fs::write(at("surveys/north/shot"), "traces ").unwrap();
+        std::os::unix::fs::symlink("surveys/north", at("link")).unwrap();
+        let runner = runner(folder.path(), script, |it| {
+            (it.isolation, it.common) = (isolation, it.writable.clone());
+            it.readable.push(at("link"));
+            it.anchored.push(at("link"));
+        });
+        assert_eq!(output(&runner, 0).await.unwrap(), "traces own\n", "{isolation:?}");
+    }
+}
+
+#[test]
+fn an_export_within_a_writable_folder_is_read_only_under_a_users_own_root_too() {
+    let folder = folder();
+    let at = |name: &str| folder.path().canonicalize().unwrap().join(name);
+    let mut policy = setup(folder.path(), "").policy;
+    fs::create_dir(at("open/north")).unwrap();
+    (policy.root, policy.readable) = (Some(at("root")), Vec::new());
+    (policy.common, policy.anchored) = (vec![at("open")], vec![at("open"), at("open/north")]);
+    let view = policy.view();
+    assert!(view.may_write(&at("open/own")) && !view.may_write(&at("open/north/shot")));
+}
+
+#[tokio::test]
+async fn a_link_that_a_program_could_have_made_shows_nothing_more() {
+    let script = "cd $FOLDER; cat survey data/other/model open/closed/inner/shot; echo tried";
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        let folder = folder();
+        let at = |name: &str| folder.path().join("open").join(name);
+        fs::create_dir_all(at("closed/inner")).unwrap();
+        fs::write(at("closed/inner/shot"), "secret").unwrap();
+        for (link, target) in
+            [("lib", "../survey"), ("etc", "closed/inner"), ("out", "../data/other")]
+        {
+            std::os::unix::fs::symlink(target, at(link)).unwrap();
+        }
+        let runner = runner(folder.path(), script, |it| {
+            it.writable.push(at("out"));
+            (it.isolation, it.common) = (isolation, it.writable.clone());
+            it.readable = vec![at("lib"), at("etc")];
+            it.hidden.push(at("closed"));
+        });
+        assert_eq!(output(&runner, 0).await.unwrap(), "tried\n", "{isolation:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_is_exchanged_for_a_link_neither_hides_nor_shows_what_the_link_leads_to() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    static IS_OVER: AtomicBool = AtomicBool::new(false);
+    let folder = folder();
+    let at = |name: &str| folder.path().canonicalize().unwrap().join(name);
+    let pairs = [("eve/.ssh", "eve/to-tables", "../ada"), ("eve/own", "eve/to-key", "../home")];
+    for (name, link, target) in pairs {
+        fs::create_dir_all(at(name)).unwrap();
+        std::os::unix::fs::symlink(target, at(link)).unwrap();
+    }
+    fs::create_dir(at("ada")).and_then(|()| fs::write(at("ada/table"), "rows")).unwrap();
+    let pairs = pairs.map(|(name, link, _)| (at(name), at(link)));
+    let exchanging = std::thread::spawn(move || {
+        for (name, link) in pairs.iter().cycle().take_while(|_| !IS_OVER.load(Relaxed)) {
+            renameat_with(CWD, name, CWD, link, RenameFlags::EXCHANGE).unwrap();
+        }
+    });
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        for _ in 0..40 {
+            let runner =
+                runner(folder.path(), "cat $FOLDER/ada/table $FOLDER/home/key.pem; :", |it| {
+                    (it.isolation, it.keys) = (isolation, vec![at("eve/.ssh")]);
+                });
+            assert_eq!(output(&runner, 0).await.unwrap(), "rows", "{isolation:?}");
+        }
+    }
+    IS_OVER.store(true, Relaxed);
+    exchanging.join().unwrap();
+}
+
+/// Every sandbox has the node's account, whose keyrings no namespace keeps apart.
+#[tokio::test]
+async fn a_program_has_no_keyrings() {
+    let calls = [libc::SYS_add_key, libc::SYS_request_key, libc::SYS_keyctl];
+    let script = format!(
+        "/usr/bin/python3 -c 'import ctypes, errno
+for call in {calls:?}:
+    ctypes.CDLL(None, use_errno=True).syscall(call, 0, 0, 0, 0, 0)
+    print(errno.errorcode[ctypes.get_errno()])'"
+    );
+    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
+        let folder = folder();
+        let errors =
+            output(&runner(folder.path(), &script, |it| it.isolation = isolation), 0).await;
+        assert_eq!(errors.unwrap(), "ENOSYS\n".repeat(3), "{isolation:?}");
     }
 }
 
@@ -614,6 +836,15 @@ async fn a_long_lived_kernel_lives_until_it_fails() {
 }
 
 #[tokio::test]
+async fn an_ordinary_kernel_that_is_run_as_long_lived_fails_and_is_told_why() {
+    let folder = folder();
+    let mut setup = setup(folder.path(), "cat");
+    (setup.kernel.long_lived, setup.kernel.timeout) = (true, Some(Duration::from_secs(120)));
+    let why = output(&Runner::new(setup), 0).await.unwrap_err().to_string();
+    assert!(why.contains("--long-lived and --warm need a kernel"), "{why}");
+}
+
+#[tokio::test]
 async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_for_the_next() {
     let folder = folder();
     // It speaks the channel's protocol by hand, and its output stays empty.
@@ -676,4 +907,115 @@ async fn compiled_code_is_kept_for_the_next_chunk_unless_its_kernel_failed_or_it
         fs::write(kept.next().unwrap(), "rot\n").unwrap();
         assert_eq!(output(&runner, 6).await.unwrap(), "6 6\n");
     }
+}
+
+async fn traced(runner: &Runner) -> (String, Sightings) {
+    let (text, seen) = traced_or_failed(runner).await;
+    (text.unwrap(), seen)
+}
+
+/// A run that tracing has disturbed counts for nothing, whether it printed an answer or failed.
+async fn expect_true_unless_disturbed(runner: &Runner) {
+    let (text, seen) = traced_or_failed(runner).await;
+    assert!(text.as_deref() == Ok("True\n") || seen.is_disturbed, "{text:?}");
+}
+
+async fn traced_or_failed(runner: &Runner) -> (Result<String, String>, Sightings) {
+    let (input, mut output) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
+    let (task, mut text) = (gridspan_executor::Task::from(0), String::new());
+    let ran = runner.run(&task, &input, &output).await.map_err(|error| format!("{error:?}"));
+    output.rewind().and_then(|()| output.read_to_string(&mut text)).unwrap();
+    (ran.map(|_| text), std::mem::take(&mut *task.sightings.lock().unwrap()))
+}
+
+fn tracing_runner(folder: &Path, isolation: Isolation, script: &str) -> Runner {
+    runner(folder, script, |it| {
+        (it.isolation, it.traced_outside) = (isolation, Some(vec![folder.join("data")]));
+    })
+}
+
+#[tokio::test]
+async fn the_owner_learns_what_a_kernel_reads_or_looks_for_outside_its_job() {
+    let script = "cat {model} $FOLDER/home/key.pem; echo 1 >$TMPDIR/own; cat $TMPDIR/own
+                  cd $FOLDER; cat survey; [ -e statics ]; echo 1 >open/log; cat open/log";
+    for isolation in isolations().into_iter().filter(|it| *it != Isolation::None) {
+        let folder = folder();
+        let (_, seen) = traced(&tracing_runner(folder.path(), isolation, script)).await;
+        assert!(seen.is_complete && !seen.is_disturbed);
+        let mut inside = Vec::from_iter(seen.paths.iter().filter_map(|(it, _)| {
+            Some((it.path.strip_prefix(folder.path()).ok()?.to_str()?, it.sight == Sight::Opened))
+        }));
+        inside.sort();
+        assert_eq!(inside, [("", false), ("statics", false), ("survey", true)], "{isolation:?}");
+        assert!(
+            seen.paths.iter().any(|(it, _)| it.path.ends_with("sh") && it.sight == Sight::Opened)
+        );
+    }
+}
+
+#[tokio::test]
+async fn no_signal_makes_a_traced_kernel_miss_a_file_unnoticed() {
+    let (folder, isolation) = (folder(), isolations()[0]);
+    let children = "for i in $(seq 300); do : & for j in 1 2 3 4 5 6 7 8 9; do
+                    [ -e $FOLDER/survey ] || echo missed; done; done";
+    let (missed, seen) = traced(&tracing_runner(folder.path(), isolation, children)).await;
+    assert_eq!((&*missed, seen.is_disturbed), ("", false));
+
+    let timer = "/usr/bin/python3 -Sc 'import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(0, 1e-3, 2e-4)
+print(all([os.path.exists(\"/usr\") for _ in range(5000)])); signal.setitimer(0, 0)'";
+    expect_true_unless_disturbed(&tracing_runner(folder.path(), isolation, timer)).await;
+
+    let from_a_child = "/usr/bin/python3 -Sc 'import os, signal, time
+signal.signal(signal.SIGUSR1, lambda *_: None); child = os.fork()
+while not child: os.kill(os.getppid(), signal.SIGUSR1); time.sleep(1e-4)
+print(all([os.path.exists(\"/usr\") for _ in range(5000)])); os.kill(child, 9); os.wait()'";
+    expect_true_unless_disturbed(&tracing_runner(folder.path(), isolation, from_a_child)).await;
+}
+
+#[tokio::test]
+async fn the_timer_of_one_process_does_not_disturb_the_tracing_of_others() {
+    let script = "bash -c 'timeout 600 cat $FOLDER/survey | sort >/dev/null
+                  for i in $(seq 3000); do true & [ -e $FOLDER/survey ] || echo missed; done'";
+    let folder = folder();
+    let (missed, seen) = traced(&tracing_runner(folder.path(), isolations()[0], script)).await;
+    assert_eq!((&*missed, seen.is_disturbed), ("", false));
+}
+
+#[tokio::test]
+async fn a_traced_kernels_read_is_still_interrupted_when_its_child_ends() {
+    let script = "timeout 60 /usr/bin/python3 -Sc 'import os, signal, time
+signal.signal(signal.SIGCHLD, lambda *_: (print(1, flush=True), os._exit(0)))
+os.fork() or (time.sleep(0.3), os._exit(0))
+os.read(os.pipe()[0], 1)'";
+    let folder = folder();
+    assert_eq!(traced(&tracing_runner(folder.path(), isolations()[0], script)).await.0, "1\n");
+}
+
+#[tokio::test]
+async fn a_kernel_that_computes_is_told_from_one_that_waits() {
+    let folders = [folder(), folder()];
+    let busy = Runner::new(setup(folders[0].path(), "(while :; do :; done); true"));
+    let idle = Runner::new(setup(folders[1].path(), "sleep 1000"));
+    tokio::select! {
+        outcome = output(&busy, 0) => panic!("{outcome:?}"),
+        outcome = output(&idle, 0) => panic!("{outcome:?}"),
+        () = until(|| busy.is_computing()) => assert!(!idle.is_computing()),
+    }
+}
+
+#[tokio::test]
+async fn a_kernel_that_stays_stopped_gives_up_its_slot_without_blame() {
+    let folder = folder();
+    let runner = Runner::new(setup(folder.path(), "sh -c 'kill -STOP $$'; true"));
+    let outcome = tokio::time::timeout(Duration::from_secs(300), output(&runner, 0)).await;
+    let error = outcome.expect("the kernel keeps its slot").unwrap_err();
+    assert!(matches!(error, Error::System(_)) && error.to_string().contains("stopped"), "{error}");
+}
+
+#[tokio::test]
+async fn a_kernel_may_keep_a_helper_stopped_while_it_waits_for_another() {
+    let folder = folder();
+    let script = "sleep 600 & helper=$!; kill -STOP $helper; sleep 36; kill -KILL $helper";
+    output(&Runner::new(setup(folder.path(), script)), 0).await.unwrap();
 }

@@ -173,6 +173,19 @@ impl SiteSecret {
     pub fn configure(&self, role: Role, own: &Config) -> Result<Config> {
         overlay(own, settings_for(role, self.settings.clone()))
     }
+
+    /// The names of those settings, one a line.
+    pub fn names_of_settings(&self, role: Role) -> String {
+        settings_for(role, self.settings.clone()).keys().map(|name| format!("{name}\n")).collect()
+    }
+
+    /// As [`configure`](Self::configure), in place of an earlier secret that had these `names`. A
+    /// line that has been deleted from the consortium's file since goes back to its default.
+    pub fn reconfigure(&self, role: Role, own: &Config, names: &str) -> Result<Config> {
+        let mut table = toml::Table::try_from(own)?;
+        table.retain(|name, _| !names.lines().any(|earlier| earlier == name));
+        self.configure(role, &table.try_into()?)
+    }
 }
 
 pub(crate) fn settings_for(role: Role, mut all: toml::Table) -> toml::Table {
@@ -182,10 +195,17 @@ pub(crate) fn settings_for(role: Role, mut all: toml::Table) -> toml::Table {
     all
 }
 
+/// The site's settings replace the host's own, except that whatever the host hides stays hidden.
 pub(crate) fn overlay(own: &Config, settings: toml::Table) -> Result<Config> {
     let mut table = toml::Table::try_from(own)?;
     table.extend(settings);
-    Ok(table.try_into()?)
+    let mut config: Config = table.try_into()?;
+    for path in &own.node.hidden {
+        if !config.node.hidden.contains(path) {
+            config.node.hidden.push(path.clone());
+        }
+    }
+    Ok(config)
 }
 
 impl ListedMember {
@@ -208,5 +228,19 @@ impl fmt::Display for SiteSecret {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let text = toml::to_string(self).map_err(|_| fmt::Error)?;
         write!(f, "# Keep this secret. On each of the site's hosts: gridspan up THIS-FILE\n{text}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sites_settings_leave_hidden_what_a_host_hides() {
+        let own = toml::from_str("node = { cores = 1, hidden = ['/both', '/own'] }").unwrap();
+        let of_site = "node = { readable = ['/'], hidden = ['/both', '/site'] }";
+        let expected = "node = { readable = ['/'], hidden = ['/both', '/site', '/own'] }";
+        let config = overlay(&own, of_site.parse().unwrap()).unwrap();
+        assert_eq!(config, toml::from_str(expected).unwrap());
     }
 }

@@ -3,14 +3,15 @@
 use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
-use gridspan_model::{Peer, Priority, Role, Route};
+use futures::future::join_all;
+use gridspan_model::{Peer, Priority, Role, Route, Site};
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Chain, Fabric, Stream, charter_in, wire};
+use gridspan_transport::{Chain, Fabric, SignedMembership, Stream, charter_in, wire};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::{Mutex, OwnedMutexGuard, Semaphore, mpsc, watch},
     task::spawn_blocking,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -34,6 +35,8 @@ const MAX_APPLICANTS: usize = 64;
 
 /// How long a gateway that has just started waits to hear from the others.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// A gateway's service for enrolment requests and for followers of the membership.
 pub struct EnrolmentService {
@@ -66,6 +69,7 @@ impl EnrolmentService {
         let issuer = Arc::new(Mutex::new(issuer));
         let heard = follow::start(&fabric, Some(issuer.clone()));
         tokio::spawn(catch_up(issuer.clone().try_lock_owned()?, heard));
+        tokio::spawn(keep_witnessing(issuer.clone()));
         let enrolment = Arc::new(Self { fabric, issuer, networks });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
         Ok(enrolment)
@@ -107,10 +111,14 @@ impl EnrolmentService {
             EnrolmentRequest::Publish(text) if caller.role == Role::Gateway => {
                 self.decide(move |issuer| {
                     issuer.credentials.adopt_membership(&text)?;
+                    issuer.recover(&text)?;
                     let known = issuer.credentials.membership().expect("it has just adopted one");
                     Ok(EnrolmentResponse::Amended { membership: known.text().into() })
                 })
                 .await
+            }
+            EnrolmentRequest::CatchUp(site) if is_operator => {
+                Ok(EnrolmentResponse::CaughtUp(self.catch_up_with(site).await))
             }
             _ => Err(EnrolmentError::Refused(format!(
                 "{caller} may not change the membership through {}",
@@ -118,6 +126,32 @@ impl EnrolmentService {
             ))),
         };
         reply(stream, answer).await
+    }
+
+    /// Returns those of the site's gateways that have not answered in time.
+    async fn catch_up_with(&self, site: Site) -> Vec<Peer> {
+        let (config, me) = (self.fabric.config(), self.fabric.peer());
+        let gateways = config.gateways().map(|(peer, _)| peer);
+        let ask = async |gateway| {
+            let asking = async {
+                while self.hear_from(gateway).await.is_err() {
+                    sleep(ASK_AGAIN_AFTER).await;
+                }
+            };
+            timeout(REQUEST_TIMEOUT, asking).await.err().map(|_| gateway)
+        };
+        let gateways = Vec::from_iter(gateways.filter(|&it| it.site == site && it != me));
+        join_all(gateways.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    async fn hear_from(&self, gateway: Peer) -> anyhow::Result<()> {
+        anyhow::ensure!(self.fabric.network().reachable.contains(&gateway), "it is out of reach");
+        let mut stream = self.fabric.open(gateway, Priority::Interactive, Route::Any)?;
+        wire::write(&mut stream, &Call::Membership).await?;
+        let text: Option<String> = wire::read(&mut stream).await?;
+        let credentials = self.fabric.credentials().clone();
+        Ok(spawn_blocking(move || credentials.adopt_membership(&text.unwrap_or_default()))
+            .await??)
     }
 
     async fn receive_applicants(self: Arc<Self>, mut applicants: mpsc::Receiver<Stream>) {
@@ -157,15 +191,19 @@ impl EnrolmentService {
         answer
     }
 
-    /// A stranger may bring only the charter. A record could be that of a revoked gateway.
+    /// A stranger may bring the charter, and the record of a gateway whose certificate is welcome.
+    /// Any other record could be that of a revoked gateway.
     async fn hear(&self, charter: String, certificate: Option<String>) -> EnrolmentResult {
         let credentials = self.fabric.credentials().clone();
         in_background(move || {
             credentials.adopt_membership(charter_in(&charter))?;
+            credentials.membership().map_or(Ok(()), |known| known.check_succession(&charter))?;
             if let Some(certificate) = certificate {
-                credentials
-                    .check_chain(&Chain::from_pem(&certificate)?)
-                    .map_err(|why| anyhow!(why))?;
+                let chain = Chain::from_pem(&certificate)?;
+                credentials.check_chain(&chain).map_err(|why| anyhow!(why))?;
+                if let Some(record) = SignedMembership::introduction_in(&charter, &chain) {
+                    credentials.adopt_membership(&record)?;
+                }
             }
             Ok(EnrolmentResponse::Noted)
         })
@@ -179,7 +217,7 @@ impl EnrolmentService {
         let chain = Chain::from_pem(&certificate);
         let holder = chain.map_err(|error| EnrolmentError::Refused(error.to_string()))?.holder;
         let site = holder.peer.site;
-        let signer = holder.sponsors.first().map(|gateway| gateway.peer);
+        let signer = holder.signer.map(|gateway| gateway.peer);
         let network = self.fabric.network();
         let issuers = network.reachable.iter().copied().chain([me]);
         let issuers = issuers.filter(|peer| peer.role == Role::Gateway && peer.site == site);
@@ -244,6 +282,16 @@ async fn catch_up(issuer: OwnedMutexGuard<Issuer>, mut heard: watch::Receiver<BT
             .all(|peer| heard.contains(peer) || (peer.site != me.site && !heard.is_empty()))
     };
     let _ = timeout(CATCH_UP_TIMEOUT, heard.wait_for(is_enough)).await;
+}
+
+async fn keep_witnessing(issuer: Arc<Mutex<Issuer>>) {
+    loop {
+        sleep(HEARTBEAT).await;
+        let mut issuer = issuer.clone().lock_owned().await;
+        if let Ok(Err(error)) = spawn_blocking(move || issuer.witness()).await {
+            tracing::debug!("cannot vouch for other gateways: {error:#}");
+        }
+    }
 }
 
 async fn read<T: serde::de::DeserializeOwned>(stream: &mut Stream, limit: u64) -> io::Result<T> {

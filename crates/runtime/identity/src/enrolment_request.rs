@@ -17,6 +17,8 @@ pub enum EnrolmentRequest {
     Amend(Amendment),
     /// A membership with something that the gateway lacks.
     Publish(String),
+    /// Has the gateway ask that site's gateways for all that they have decided so far.
+    CatchUp(Site),
 }
 
 /// What a caller without a certificate may ask.
@@ -24,7 +26,7 @@ pub enum EnrolmentRequest {
 pub enum Application {
     Join(Box<JoinRequest>),
     /// A charter that may be new, and the certificate of a gateway that is about to start, which is
-    /// told whether it would be welcome.
+    /// told whether it would be welcome. That gateway's record may follow the charter.
     Announce {
         charter: String,
         certificate: Option<String>,
@@ -85,6 +87,8 @@ pub enum EnrolmentResponse {
         membership: String,
     },
     Noted,
+    /// With those of the site's gateways that did not answer.
+    CaughtUp(Vec<Peer>),
 }
 
 /// Why an enrolment request failed.

@@ -53,6 +53,9 @@ pub(crate) fn start(
     tokio::spawn(renew_when_due(fabric.credentials().clone()));
     if fabric.credentials().membership().is_some() {
         tokio::spawn(follower.follow_all_gateways());
+        if fabric.peer().role == Role::Replica {
+            tokio::spawn(seek_gateways(fabric.clone()));
+        }
     }
     receiver
 }
@@ -139,6 +142,21 @@ impl Follower {
 
     fn known(&self) -> Option<Arc<SignedMembership>> {
         self.fabric.credentials().membership()
+    }
+}
+
+/// A replica hears everything through its site's gateways. If it has missed a new address, `up` may
+/// have left that in its home, and if it has missed a new key, dialling finds out.
+async fn seek_gateways(fabric: Fabric) {
+    loop {
+        sleep(NODE_PAUSE).await;
+        let (config, network, here) = (fabric.config(), fabric.network(), fabric.peer().site);
+        let is_lost = |peer: &Peer| peer.site == here && !network.reachable.contains(peer);
+        for (_, entry) in config.gateways().filter(|(peer, _)| is_lost(peer)) {
+            let credentials = fabric.credentials().clone();
+            let _ = spawn_blocking(move || credentials.reload_membership()).await;
+            let _ = member::dial_gateway(fabric.credentials(), &entry.inside).await;
+        }
     }
 }
 

@@ -5,12 +5,14 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_model::{
     Peer, Role, Site,
-    membership::{Member, MemberPattern, Membership, Order, Revocation, SiteRecord},
+    membership::{
+        Member, MemberPattern, Membership, Order, Revocation, RootAdmission, SiteRecord, Version,
+    },
 };
 use gridspan_transport::{Chain, Credentials, PublicKey, SignedMembership, Subject};
 
 use crate::{
-    Amendment, Invitation, Invitee, NO_MEMBERSHIP,
+    Amendment, Invitation, Invitee, NO_MEMBERSHIP, admission,
     enrolment_request::EnrolmentResponse,
     invitation::{InvitationTerms, JoinRequest},
     wall_clock,
@@ -37,17 +39,47 @@ pub fn is_own_affair(amendment: &Amendment, site: Site, charter: &Membership) ->
     }
 }
 
-/// Makes a stopped gateway trust another root, and tells its site's members to do the same.
-pub fn choose_root(credentials: &Credentials, charter: &str) -> Result<()> {
+/// Refuses a new root that would undo what has been done with the old one since it was made. A thief
+/// of the old one could keep doing things, so the operator may `abandon_changes`.
+pub fn check_root(credentials: &Credentials, charter: &str, abandon_changes: bool) -> Result<()> {
     let successor = SignedMembership::open_own(charter, "")?;
     let chain = Chain::from_pem(&credentials.certificate_pem())?;
     successor.trust().verify(&chain).map_err(|_| {
         anyhow!("the new root does not know {}: this is another consortium", credentials.peer())
     })?;
-    credentials.replace_root(&successor)?;
+    let known = credentials.membership().context(NO_MEMBERSHIP)?;
+    let added =
+        successor.dropped_from(known.charter()).filter(|_| known.version > successor.version);
+    let mut serving = successor.gateways().filter_map(|(peer, _)| known.member(peer));
+    let joined = serving.find(|&it| !successor.has_heard_of(it) && !successor.revokes(it));
+    let change = match added.or(joined.map(|it| it.peer)) {
+        _ if abandon_changes => return Ok(()),
+        _ if !successor.has_dismissals_of(known.charter()) => {
+            "a member has been dismissed since this root key was made, and would come back".into()
+        }
+        Some(peer) => {
+            format!("{peer} has come since this root key was made, and would be shut out")
+        }
+        None => return Ok(()),
+    };
+    Err(anyhow!(
+        "{change}: make another on this host, and give every gateway that one. If a thief of the old key did that, give --abandon-changes"
+    ))
+}
+
+/// Makes a gateway trust another root, after [`check_root`], and tells its site's members to do the
+/// same. Whom the old root has revoked since the new one was made stays revoked, by the gateway's own
+/// record.
+pub fn choose_root(credentials: &Credentials, charter: &str) -> Result<()> {
+    let successor = SignedMembership::open_own(charter, "")?;
+    let known = credentials.membership().context(NO_MEMBERSHIP)?;
+    let missed = successor.lacks_of(known.charter());
+    // The order comes first, since the gateway follows it even if this is interrupted.
     amend_record(credentials, |record| {
+        Revocation::take_over(&mut record.revocations, &missed);
         record.root = Some(Order { version: record.version, value: successor.root_pem().into() });
-    })
+    })?;
+    Ok(credentials.replace_root(&successor)?)
 }
 
 impl Issuer {
@@ -72,6 +104,22 @@ impl Issuer {
         amend_record(&self.credentials, |record| {
             record.version = record.version.max(earlier.version.next(wall_clock()));
             record.include(&earlier);
+        })?;
+        // One of them may be the choice of this text's root.
+        Ok(self.credentials.adopt_membership(membership)?)
+    }
+
+    /// Vouches for the gateways that it has heard from, once their invitations have expired.
+    pub fn witness(&mut self) -> Result<()> {
+        let (known, me) = (self.known()?, self.credentials.holder().member());
+        let witnessed = known.in_need_of_witness().collect();
+        if known.record(me).is_none_or(|own| own.witnessed.is_superset(&witnessed)) {
+            return Ok(());
+        }
+        amend_record(&self.credentials, |record| {
+            // Nobody has ordered this, so a wrong clock must leave no trace.
+            record.version = Version(known.latest(Some(me.peer.site)).0 + 1);
+            record.witnessed = witnessed;
         })
     }
 
@@ -116,6 +164,12 @@ impl Issuer {
         ensure!(request.is_genuine(&known), forged);
         ensure!(peer.site == me.site && peer.role != Role::Gateway, "{me} cannot admit {peer}");
         ensure!(SystemTime::now() < terms.expires, "the invitation has expired: ask for a new one");
+        let is_noted = |&it: &Member| admission::is_noted(&self.credentials, it, key);
+        if let Some(member) =
+            known.member(peer).filter(|it| terms.under < it.joined).filter(is_noted)
+        {
+            return self.certify(member, key, Vec::from_iter(terms.maker));
+        }
         terms.check(&known, peer)?;
         let mut member = Member { peer, joined: terms.under };
         // Nodes are too many to list.
@@ -123,22 +177,52 @@ impl Issuer {
             amend_record(&self.credentials, |record| {
                 record.version = record.version.max(terms.under.next(wall_clock()));
                 member.joined = record.version;
+                if peer.role == Role::Replica
+                    && let Err(error) = admission::note(&self.credentials, member, key)
+                {
+                    tracing::warn!(%peer, %error, "cannot note the admission");
+                }
                 record.members.push(member);
+                if peer.role == Role::User && terms.maker.is_none() {
+                    note_root_admission(record, member, key);
+                }
+            })?;
+        } else if terms.under > known.latest(Some(me.site)) {
+            // A later revocation must exceed this version, although the root's clock may be fast.
+            amend_record(&self.credentials, |record| {
+                record.version = record.version.max(terms.under);
             })?;
         }
         self.certify(member, key, Vec::from_iter(terms.maker))
     }
 
     /// The new certificate names the old one's sponsors. Otherwise a thief could have a certificate
-    /// from a stolen gateway renewed by another, and so outlast the revocation.
+    /// from a stolen gateway renewed by another, and so outlast the revocation. Only a node that was
+    /// here before its sponsor retired is freed of it, since no later thief can have made that.
     pub fn renew(&mut self, certificate: &str) -> Result<EnrolmentResponse> {
         let chain = Chain::from_pem(certificate)?;
         let peer = self.credentials.check_chain(&chain).map_err(|why| anyhow!(why))?;
         let me = self.credentials.peer();
         ensure!(peer.site == me.site && peer.role != Role::Gateway, "{me} cannot certify {peer}");
         let (known, mut sponsors) = (self.known()?, chain.holder.sponsors.clone());
-        sponsors.retain(|&gateway| known.retired_at(gateway).is_none());
-        self.certify(chain.holder.member(), chain.key(), sponsors)
+        let (member, key) = (chain.holder.member(), chain.key());
+        if self.credentials.has_long_known(key) {
+            sponsors.retain(|&gateway| known.retired_at(gateway).is_none());
+        }
+        let is_sponsored =
+            chain.holder.signer.is_some_and(|it| known.has_heard_of(it) && known.has_listed(it));
+        // No revocation could void a version from the future.
+        let is_past = member.joined <= known.latest(Some(me.site));
+        ensure!(is_sponsored || is_past, "{me} has not heard that {peer} has joined");
+        let noted = Vec::from_iter(known.root_admissions().filter(|it| it.member.peer == peer));
+        let is_from_0_3 = known.charter().joinings(peer).next().is_some();
+        if peer.role != Role::Node
+            && (!is_sponsored || is_from_0_3 && noted.is_empty())
+            && noted.iter().all(|it| it.fingerprint != key.fingerprint())
+        {
+            amend_record(&self.credentials, |record| note_root_admission(record, member, key))?;
+        }
+        self.certify(member, key, sponsors)
     }
 
     fn certify(
@@ -180,6 +264,11 @@ fn amend_record(credentials: &Credentials, change: impl FnOnce(&mut SiteRecord))
     record.version = known.latest(Some(me.peer.site)).next(wall_clock());
     change(&mut record);
     Ok(credentials.publish(record)?)
+}
+
+fn note_root_admission(record: &mut SiteRecord, member: Member, key: &PublicKey) {
+    let (fingerprint, at) = (key.fingerprint(), record.version);
+    record.root_admissions.push(RootAdmission { member, fingerprint, at });
 }
 
 pub(crate) fn revoke(revocations: &mut Vec<Revocation>, new: Revocation) {

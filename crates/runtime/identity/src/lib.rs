@@ -13,8 +13,10 @@
 //! | `root`, `issuer` | what the root and a gateway decide and sign; no network |
 //! | `enrolment`, `networks` | a gateway's service, and where its callers may be |
 //! | `member`, `follow` | every member's side: joining, renewing and following changes |
+//! | `admission` | what lets a replica's joining be interrupted, and given again |
 //! | `locate` | at which site a user is working |
 
+mod admission;
 mod consortium;
 mod enrolment;
 mod enrolment_request;
@@ -33,12 +35,13 @@ pub use enrolment_request::{Amendment, Invitee};
 pub use enrolment_request::{EnrolmentRequest, EnrolmentResult};
 pub use follow::follow_membership;
 pub use invitation::{Invitation, PREFIX as INVITATION_PREFIX};
-pub use issuer::{choose_root, is_own_affair};
+pub use issuer::{check_root, choose_root, is_own_affair};
 pub use locate::local_site;
 pub use member::{
-    announce, call_gateway, join, publish, refresh_membership, renew, request_amendment,
+    announce, call_gateway, catch_up, dial_gateway, introduce, join, publish, refresh_membership,
+    renew, request_amendment,
 };
-pub use root::{Root, first_charter};
+pub use root::{Root, first_charter, on_first_roots_word};
 
 const NO_MEMBERSHIP: &str = "this home has no membership.toml: `gridspan up` or `join` makes one";
 

@@ -9,19 +9,19 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use gridspan_model::{
-    Name, Role,
+    Name, Peer, Role, Site,
     config::{Config, SiteConfig},
     membership::Member,
 };
 use gridspan_protocol::call::Call;
 use gridspan_transport::{
-    Credentials, Home, Key, PublicKey, SignedMembership, Stream, Subject, Trust, dial_as_applicant,
-    wire,
+    Chain, Credentials, Home, Key, PublicKey, SignedMembership, Stream, Subject, Trust, dial,
+    dial_as_applicant, inquire, wire,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Amendment, Invitation, NO_MEMBERSHIP,
+    Amendment, Invitation, NO_MEMBERSHIP, admission,
     consortium::overlay,
     enrolment::REQUEST_TIMEOUT,
     enrolment_request::{
@@ -52,9 +52,13 @@ pub async fn join(
         Some((ticket, charter)) => {
             Home { config, credentials: become_gateway(invitation, ticket, charter).await? }
         }
-        None => apply(invitation, host, &config, retry_for).await?,
+        None => {
+            let key = admission::key_for(folder, invitation)?;
+            apply(invitation, host, key, &config, retry_for).await?
+        }
     };
     home.save(folder)?;
+    admission::forget_key(folder, invitation)?;
     Ok(home)
 }
 
@@ -66,15 +70,37 @@ async fn become_gateway(
 ) -> Result<Credentials> {
     let Invitation { terms, trust, gateway_addresses, .. } = invitation;
     ensure!(SystemTime::now() < terms.expires, "the invitation has expired: ask for a new one");
-    let (key, peer) = (Key::generate()?, terms.peer(terms.site.0));
-    let member = Member { peer, joined: terms.under };
-    let subject = Subject { member, key: &key.public(), lifetime: Duration::MAX, sponsors: &[] };
-    let certificate = Key::from_der(&invitation.key)?.certify(Some(peer), subject)? + ticket;
+    let key = Key::generate()?;
+    let certificate = certify_gateway(invitation, ticket, &key)?;
     let root = SignedMembership::open_own(charter, "")?.root_pem().into();
     let credentials = Credentials::new(root, certificate.clone(), key)?;
     credentials.adopt_membership(charter)?;
     announce(trust, gateway_addresses, charter, Some(certificate)).await?;
     Ok(credentials)
+}
+
+fn certify_gateway(invitation: &Invitation, ticket: &str, key: &Key) -> Result<String> {
+    let peer = invitation.terms.peer(invitation.terms.site.0);
+    let member = Member { peer, joined: invitation.terms.under };
+    let subject = Subject { member, key: &key.public(), lifetime: Duration::MAX, sponsors: &[] };
+    Ok(Key::from_der(&invitation.key)?.certify(Some(peer), subject)? + ticket)
+}
+
+/// For a gateway that has joined, and has a fresh invitation for its own place. Others that had not
+/// heard from it before its first one expired believe it on the strength of this one.
+pub async fn introduce(gateway: &Credentials, invitation: &Invitation) -> Result<()> {
+    let (known, me) = (gateway.membership().context(NO_MEMBERSHIP)?, gateway.holder().member());
+    let Some((ticket, text)) = invitation.ticket.as_ref().zip(known.introduction_of(me)) else {
+        return Ok(());
+    };
+    let others = known.gateways().filter(|&(peer, _)| peer != me.peer);
+    let addresses = Vec::from_iter(others.filter_map(|(peer, entry)| {
+        if peer.site == me.peer.site { Some(entry.inside.clone()) } else { entry.outside.clone() }
+    }));
+    let certificate = certify_gateway(invitation, ticket, gateway.key())?;
+    // Those that know it already object to a second certificate.
+    let _ = announce(known.trust(), &addresses, &text, Some(certificate)).await;
+    Ok(())
 }
 
 /// Tells those of the gateways that answer of a charter. Fails if one objects to the certificate.
@@ -99,16 +125,17 @@ pub async fn announce(
 async fn apply(
     invitation: &Invitation,
     host: Name,
+    key: Key,
     config: &Config,
     retry_for: Duration,
 ) -> Result<Home> {
     let Invitation { trust, gateway_addresses, .. } = invitation;
     ensure!(!gateway_addresses.is_empty(), "the invitation names no gateway that could be asked");
-    let key = Key::generate()?;
     let application = Application::Join(invitation.apply(host, key.public())?.into());
     let response = retry(retry_for, || async {
         if let Some(charter) = &invitation.charter {
-            announce(trust, gateway_addresses, charter, None).await.map_err(io::Error::other)?;
+            let announced = announce(trust, gateway_addresses, charter, None).await;
+            announced.map_err(|why| io::Error::new(io::ErrorKind::PermissionDenied, why))?;
         }
         let gateway = race(gateway_addresses, |address| dial_as_applicant(trust, address)).await?;
         exchange(gateway, &application).await
@@ -138,6 +165,9 @@ pub async fn renew(credentials: &Credentials, retry_for: Duration) -> Result<()>
     let EnrolmentResponse::Certified { certificate, membership, .. } = response.await? else {
         bail!("the gateway sent no certificate");
     };
+    if Chain::from_pem(&certificate)?.holder.expires < SystemTime::now() {
+        bail!("the new certificate has expired already: the gateway's clock or this one is wrong");
+    }
     credentials.adopt_certificate(certificate)?;
     Ok(credentials.adopt_membership(&membership)?)
 }
@@ -164,11 +194,20 @@ pub async fn publish(home: &Home, signed: &SignedMembership, retry_for: Duration
     Ok(())
 }
 
-async fn instruct(
+/// Has the running gateway whose home this is hear all that a site has decided so far. Returns those
+/// of that site's gateways that did not answer.
+pub async fn catch_up(home: &Home, site: Site, retry_for: Duration) -> Result<Vec<Peer>> {
+    match ask_own_gateway(home, EnrolmentRequest::CatchUp(site), retry_for).await? {
+        EnrolmentResponse::CaughtUp(silent) => Ok(silent),
+        other => bail!("the gateway answered with {other:?}"),
+    }
+}
+
+async fn ask_own_gateway(
     home: &Home,
     request: EnrolmentRequest,
     retry_for: Duration,
-) -> Result<Option<Invitation>> {
+) -> Result<EnrolmentResponse> {
     let (credentials, me) = (&home.credentials, home.credentials.peer());
     let Some(address) = home.config.address(me.site, me) else {
         bail!("this is the home of {me}, and orders are given from a gateway's");
@@ -176,10 +215,18 @@ async fn instruct(
     let response = retry(retry_for, || async {
         exchange(call(credentials, address, &Call::Enrolment).await?, &request).await
     });
-    match response.await? {
+    response.await
+}
+
+async fn instruct(
+    home: &Home,
+    request: EnrolmentRequest,
+    retry_for: Duration,
+) -> Result<Option<Invitation>> {
+    match ask_own_gateway(home, request, retry_for).await? {
         EnrolmentResponse::Invited(invitation) => Ok(Some(*invitation)),
         EnrolmentResponse::Amended { membership } => {
-            Ok(credentials.adopt_membership(&membership).map(|()| None)?)
+            Ok(home.credentials.adopt_membership(&membership).map(|()| None)?)
         }
         other => bail!("the gateway answered with {other:?}"),
     }
@@ -204,12 +251,25 @@ pub async fn call_gateway(credentials: &Credentials, what: &Call) -> io::Result<
     race(&addresses, |address| call(credentials, address, what)).await
 }
 
+/// Dials a gateway, also if it or the root has been replaced while this member was out of touch.
+pub async fn dial_gateway(credentials: &Credentials, address: &str) -> io::Result<(Peer, Stream)> {
+    let dialled = dial(credentials, address).await;
+    let is_refused = dialled.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::PermissionDenied);
+    if is_refused
+        && credentials.peer().role != Role::Gateway
+        && Box::pin(inquire(credentials, address, &Call::Membership)).await.unwrap_or(false)
+    {
+        return dial(credentials, address).await;
+    }
+    dialled
+}
+
 pub(crate) async fn call(
     credentials: &Credentials,
     address: &str,
     what: &Call,
 ) -> io::Result<Stream> {
-    let (peer, mut stream) = gridspan_transport::dial(credentials, address).await?;
+    let (peer, mut stream) = dial_gateway(credentials, address).await?;
     if peer.role != Role::Gateway {
         return Err(io::Error::other(format!("{peer} answered at {address}, not a gateway")));
     }

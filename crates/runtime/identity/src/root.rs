@@ -2,6 +2,7 @@
 //! network, so the key can stay on a machine that has none.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -60,14 +61,42 @@ impl Root {
         let saved = Authority::load_membership(folder)?;
         let text = saved.as_ref().map(SignedMembership::text).or(heard).context(NO_MEMBERSHIP)?;
         let known = SignedMembership::open(text, authority.certificate_pem())?;
-        Ok(Self { authority, folder: folder.into(), known: known.merge(heard.unwrap_or_default()) })
+        let known = known.merge(heard.unwrap_or_default());
+        let mut root = Self { authority, folder: folder.into(), known };
+        let heard = heard.map(|text| SignedMembership::open(text, root.known.root_pem()));
+        if let Some(Ok(heard)) = heard {
+            root.reconcile(&heard)?;
+        }
+        Ok(root)
+    }
+
+    /// Two copies of the root's folder may each have signed what the other lacks. Then nobody who
+    /// has one charter takes the other, so this signs one that all will take.
+    fn reconcile(&mut self, heard: &SignedMembership) -> Result<()> {
+        let own = draft(&self.known);
+        let has_all =
+            own.has_revocations_of(heard.charter()) && own.dropped_from(heard.charter()).is_none();
+        if self.known.version >= heard.version && has_all {
+            return Ok(());
+        }
+        let mut charter = draft(heard);
+        charter.version = charter.version.max(own.version);
+        Revocation::take_over(&mut charter.revocations, &own.revocations);
+        Revocation::take_over(&mut charter.retirements, &own.retirements);
+        charter.dismissed.extend(own.dismissed);
+        charter.founder_joinings.extend(own.founder_joinings);
+        charter.pins.extend(own.pins.into_iter().filter(|pin| !heard.has_heard_of(pin.gateway)));
+        self.sign(charter)
     }
 
     /// Makes a new root for the consortium of a member's home. The old key is not needed.
     pub fn replace(folder: &Path, member: &Credentials) -> Result<Self> {
         ensure!(!Authority::is_in(folder), "move the old key out of {} first", folder.display());
         let known = member.membership().context(NO_MEMBERSHIP)?;
-        Self::create(folder, draft(&known), known.text())
+        let mut charter = draft(&known);
+        // Only a thief of the old key can have made a gateway that was never listed.
+        charter.pins.retain(|pin| known.has_listed(pin.gateway));
+        Self::create(folder, charter, known.text())
     }
 
     fn create(folder: &Path, charter: Membership, records: &str) -> Result<Self> {
@@ -98,9 +127,10 @@ impl Root {
                     }
                     Invitee::Nodes | Invitee::User { .. } => {}
                 }
-                // A new gateway may have nothing but the charter to tell it which replicas have joined.
+                // A new gateway may have nothing but the charter to tell it who has joined.
                 let is_gateway = matches!(invitee, Invitee::Gateway { .. });
-                let has_news = charter.founder_joinings != self.known.founder_joinings;
+                let has_news = charter.founder_joinings != self.known.founder_joinings
+                    || charter.pins != self.known.pins;
                 if charter.sites != self.known.sites || is_gateway && has_news {
                     self.sign(charter)?;
                 }
@@ -181,6 +211,18 @@ impl Root {
         self.known = self.authority.sign(charter)?.merge(self.known.text());
         Ok(Authority::save_membership(&self.folder, &self.known)?)
     }
+}
+
+/// The users and replicas from release 0.3 that are not known to have renewed since. The root itself
+/// signed their certificates, so under another root nobody can tell those from a thief's.
+pub fn on_first_roots_word(known: &SignedMembership) -> BTreeSet<Peer> {
+    let is_waiting = |member: &&Member| {
+        member.peer.role != Role::Gateway
+            && known.site(member.peer.site).is_some()
+            && known.member(member.peer) == Some(**member)
+            && known.root_admissions().all(|admission| admission.member.peer != member.peer)
+    };
+    known.charter().members.iter().filter(is_waiting).map(|member| member.peer).collect()
 }
 
 /// The charter with its next version, the keys of the gateways that have joined, and the first

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
+    path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -80,20 +80,44 @@ pub fn fits_in(archive: &Path, mut room_bytes: u64) -> io::Result<bool> {
 }
 
 /// Unpacks into a new folder. The archive is a user's: nothing is written outside the folder, and
-/// no owner, device or special permission is made.
-pub fn unpack(archive: &Path, folder: &Path) -> io::Result<()> {
+/// no owner, device or special permission is made. Returns the paths that it has made.
+pub fn unpack(archive: &Path, folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::create_dir(folder)?;
+    let mut made = Vec::new();
     let mut archive = tar::Archive::new(zstd::Decoder::new(File::open(archive)?)?);
     for entry in archive.entries()? {
         let mut entry = entry?;
         match entry.header().entry_type() {
-            EntryType::Regular | EntryType::Symlink => _ = entry.unpack_in(folder)?,
-            EntryType::Directory if entry.header().mode()? == 0o755 => {
-                _ = entry.unpack_in(folder)?
-            }
+            EntryType::Regular | EntryType::Symlink => {}
+            EntryType::Directory if entry.header().mode()? == 0o755 => {}
             _ => return Err(refusal("the archive was not packed by Gridspan")),
+        }
+        let is_made = entry.unpack_in(folder).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidFilename => refusal("one of its paths is too long"),
+            _ => error,
+        })?;
+        if is_made {
+            let name = entry.path()?;
+            let parts = name.components().filter(|part| matches!(part, Component::Normal(_)));
+            made.push(folder.components().chain(parts).collect());
         }
     }
     // The checksum follows the last member.
-    io::copy(&mut archive.into_inner(), &mut io::sink()).map(drop)
+    io::copy(&mut archive.into_inner(), &mut io::sink())?;
+    Ok(made)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_that_is_too_long_for_the_node_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = folder.path().join("archive");
+        let tree = Tree::from([("n".repeat(300).into(), Entry::Bytes(Vec::new()))]);
+        write(&tree, File::create(&archive).unwrap()).unwrap();
+        let error = unpack(&archive, &folder.path().join("tree")).unwrap_err();
+        assert!(crate::is_refusal(&error), "{error}");
+    }
 }

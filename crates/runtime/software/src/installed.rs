@@ -26,6 +26,12 @@ pub struct Installed {
     pub wrapper: Vec<String>,
 }
 
+/// Vendors name theirs as in `libmpi.so`, `libmpi_cray.so` and `libmpich.so`.
+fn may_be_mpi(library: &str) -> bool {
+    let rest = library.strip_prefix("libmpi");
+    rest.is_some_and(|rest| rest.starts_with("ch") || !rest.starts_with(char::is_alphabetic))
+}
+
 impl Installed {
     /// Its path as the kernel sees it.
     pub fn seen_at(&self) -> &Path {
@@ -40,7 +46,7 @@ impl Installed {
             .flatten()
             .flatten();
         self.kind != Software::Folder
-            || libraries.any(|it| it.file_name().to_string_lossy().starts_with("libmpi"))
+            || libraries.any(|it| may_be_mpi(&it.file_name().to_string_lossy()))
     }
 
     pub fn amend(&self, environment: &mut BTreeMap<OsString, OsString>) {
@@ -93,5 +99,16 @@ impl Installed {
             }
             Software::Folder | Software::Root => Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_be_mpi;
+
+    #[test]
+    fn a_library_whose_name_only_begins_like_an_mpis_is_none() {
+        assert!(["libmpi.so.40", "libmpich.so.12", "libmpi_cray.so"].into_iter().all(may_be_mpi));
+        assert!(!["libmpiutils.so", "libmpir.so"].into_iter().any(may_be_mpi));
     }
 }

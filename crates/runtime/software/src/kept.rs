@@ -7,34 +7,29 @@ use std::{
     env,
     fs::{self, File},
     io,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
-    thread,
     time::SystemTime,
 };
 
 use gridspan_model::{codec, software::Platform};
 use tempfile::{Builder, TempPath};
 
-use crate::tree::{Entry, Tree};
+use crate::fingerprint::{Fingerprint, hash};
 
 /// Smaller software is packed in no time.
 const LEAST_BYTES: u64 = 8 << 20;
 
 const MOST_KEPT: usize = 4;
-const MOST_THREADS: usize = 8;
 
 /// The place in the user's cache for one state of one folder.
-#[derive(PartialEq)]
 pub struct Kept(PathBuf);
 
 impl Kept {
-    /// `None` if the tree is small or unreadable, or the user has no cache.
-    pub fn of(tree: &Tree, root: &Path) -> Option<Self> {
+    /// `None` if the tree is small, or the user has no cache.
+    pub fn of(tree: &Fingerprint) -> Option<Self> {
         let home = || Some(env::home_dir()?.join(".cache"));
         let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home)?;
-        let (name, bytes) = fingerprint(tree, root).ok()?;
-        (bytes >= LEAST_BYTES).then(|| Self(cache.join("gridspan/software").join(name)))
+        (tree.bytes >= LEAST_BYTES).then(|| Self(cache.join("gridspan/software").join(&tree.exact)))
     }
 
     /// The archive, which another program may evict without harm, and what it needs of a node.
@@ -59,39 +54,4 @@ impl Kept {
         all.sort_by_cached_key(|path| path.metadata().and_then(|it| it.modified()).ok());
         all.iter().rev().skip(MOST_KEPT).try_for_each(fs::remove_dir_all)
     }
-}
-
-/// A name for all that the archive depends on, and the length of the files.
-fn fingerprint(tree: &Tree, root: &Path) -> io::Result<(String, u64)> {
-    let entries = Vec::from_iter(tree);
-    let describe = |&(name, entry): &(&PathBuf, &Entry)| {
-        let (what, bytes) = match entry {
-            Entry::Folder => ("folder".into(), 0),
-            Entry::Link(target) => (format!("link {target:?}"), 0),
-            Entry::Bytes(bytes) => (format!("bytes {bytes:?}"), 0),
-            Entry::File(path) => {
-                let it = path.metadata()?;
-                (format!("file {} {} {}", it.mode(), it.mtime(), hash(path)?), it.len())
-            }
-        };
-        Ok((format!("{name:?} {what}\n"), bytes))
-    };
-    let share =
-        |turn| Vec::from_iter(entries.iter().skip(turn).step_by(MOST_THREADS).map(describe));
-    let lines: io::Result<Vec<_>> = thread::scope(|scope| {
-        let threads =
-            Vec::from_iter((0..MOST_THREADS).map(|turn| scope.spawn(move || share(turn))));
-        threads.into_iter().flat_map(|it| it.join().expect("hashing does not panic")).collect()
-    });
-    let (mut all, mut total) = (blake3::Hasher::new_derive_key(env!("CARGO_PKG_VERSION")), 0);
-    all.update(root.as_os_str().as_bytes());
-    for (line, bytes) in lines? {
-        all.update(line.as_bytes());
-        total += bytes;
-    }
-    Ok((all.finalize().to_string(), total))
-}
-
-fn hash(path: &Path) -> io::Result<blake3::Hash> {
-    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize())
 }

@@ -6,6 +6,7 @@
 
 mod archive;
 mod contents;
+mod fingerprint;
 mod installed;
 mod kept;
 mod pack;
@@ -22,7 +23,7 @@ mod watch;
 
 pub use contents::Contents;
 pub use installed::Installed;
-pub use pack::{Packed, is_root, pack, pack_folder};
+pub use pack::{Packed, PackedFolder, is_root, pack, pack_folder};
 pub use platform::of_this_machine;
 pub use refusal::is_refusal;
 pub use seal::Seal;

@@ -9,11 +9,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use gridspan_model::software::{Feature, Platform, Software};
+use gridspan_model::{
+    Digest,
+    software::{Feature, Platform, Software},
+};
 use tempfile::{NamedTempFile, TempDir, TempPath};
 
 use crate::{
     archive,
+    fingerprint::{Fingerprint, without_bytecode},
     kept::Kept,
     platform, python, relocation,
     tree::{self, Entry, Links, Tree},
@@ -35,6 +39,8 @@ pub struct Packed {
     pub needs: Platform,
     /// `None` for an image file, which travels as it is.
     pub archive: Option<TempPath>,
+    /// Of a folder: the same for as long as it computes the same, although its archive may differ.
+    pub essence: Option<Digest>,
     tree: Tree,
     root: PathBuf,
 }
@@ -46,8 +52,8 @@ pub fn pack(path: &Path) -> Result<Packed> {
     }
     if is_image(&File::open(path)?)? {
         let needs = Platform { features: [Feature::Wrapper].into(), ..Platform::default() };
-        let (archive, tree, root) = Default::default();
-        return Ok(Packed { kind: Software::Image, needs, archive, tree, root });
+        let (archive, essence, tree, root) = Default::default();
+        return Ok(Packed { kind: Software::Image, needs, archive, essence, tree, root });
     }
     // Only root can make the devices of a root file system, which are no part of its software.
     pack_archive(path, &[]).or_else(|error| {
@@ -92,14 +98,26 @@ fn in_one_state<T>(
     Ok(outcome)
 }
 
-/// Packs a folder of data. Also returns the names of the keys that it has left out.
-pub fn pack_folder(folder: &Path) -> Result<(TempPath, Vec<PathBuf>)> {
+/// A folder of data as one file.
+pub struct PackedFolder {
+    pub archive: TempPath,
+    /// The names of the keys that were left out.
+    pub keys: Vec<PathBuf>,
+    /// Of a folder with Python's modules: the same after an import has written their bytecode.
+    pub essence: Option<Digest>,
+}
+
+/// Packs a folder of data.
+pub fn pack_folder(folder: &Path) -> Result<PackedFolder> {
     let (mut tree, listed) = (Tree::new(), (folder, folder.metadata()?));
     let keys = tree::add(&mut tree, folder, Path::new(""), Links::Follow, &|_| false)?;
     for name in tree.iter().filter(|(_, it)| matches!(it, Entry::Link(_))).map(|(name, _)| name) {
         ensure!(folder.join(name).exists(), "the link {} leads nowhere", name.display());
     }
-    Ok((in_one_state(listed, &tree, || write(&tree))?, keys))
+    let archive = in_one_state(listed, &tree, || write(&tree))?;
+    let has_modules = tree.keys().any(|name| name.extension().is_some_and(|it| it == "py"));
+    let essence = has_modules.then(|| without_bytecode(&tree, &archive)).transpose()?;
+    Ok(PackedFolder { archive, keys, essence })
 }
 
 impl Packed {
@@ -143,18 +161,22 @@ fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
         (Software::Folder, python::complete_environment(&mut tree, &root)?)
     };
     ensure!(!tree.is_empty(), "it is empty");
-    let place = || lasts.then(|| Kept::of(&tree, &root)).flatten();
-    let (archive, needs) = in_one_state(listed, &tree, || {
-        let kept = place();
+    let fingerprint = || lasts.then(|| Fingerprint::of(&tree, &root).ok()).flatten();
+    let ((archive, needs), state) = in_one_state(listed, &tree, || {
+        let state = fingerprint();
+        let kept = state.as_ref().and_then(Kept::of);
         if let Some(found) = kept.as_ref().and_then(|kept| kept.take().ok()) {
-            return Ok(found);
+            return Ok((found, state));
         }
         let (archive, needs) = write_software(kind, tree.clone(), &root, interpreter)?;
-        // Unless a file changed meanwhile. A full cache only costs the next job time.
-        let _ = kept.filter(|it| place().as_ref() == Some(it)).map(|it| it.keep(&archive, &needs));
-        Ok((archive, needs))
+        // If a file changed meanwhile, the archive is of neither state.
+        let state = state.filter(|it| fingerprint().as_ref() == Some(it));
+        // A full cache only costs the next job time.
+        let _ = kept.filter(|_| state.is_some()).map(|it| it.keep(&archive, &needs));
+        Ok(((archive, needs), state))
     })?;
-    Ok(Packed { kind, needs, archive: Some(archive), tree, root })
+    let essence = state.map(|it| it.essence);
+    Ok(Packed { kind, needs, archive: Some(archive), essence, tree, root })
 }
 
 fn write_software(
@@ -260,6 +282,55 @@ mod tests {
             assert!(tar.status().unwrap().success());
             let names = |packed: Result<Packed>| Vec::from_iter(packed.unwrap().tree.into_keys());
             assert_eq!(names(pack(archive.path())), names(pack_software(folder.path(), false)));
+        }
+    }
+
+    #[test]
+    fn an_environment_keeps_its_essence_with_new_bytecode_and_on_a_node_but_not_if_it_is_edited() {
+        let top = folder_with(&["env/bin/activate", "env/lib/grid.py"]);
+        let (own, nodes) = (top.path().join("env"), top.path().join("unpacked"));
+        fs::write(own.join("bin/activate"), format!("VIRTUAL_ENV={}\n", own.display())).unwrap();
+        let first = pack(&own).unwrap();
+        assert!(first.essence.is_some());
+        archive::unpack(first.archive.as_ref().unwrap(), &nodes).unwrap();
+        relocation::apply(&nodes).unwrap();
+        assert_eq!(pack(&nodes).unwrap().essence, first.essence);
+        fs::create_dir(own.join("lib/__pycache__")).unwrap();
+        fs::write(own.join("lib/__pycache__/grid.pyc"), "x").unwrap();
+        assert_eq!(pack(&own).unwrap().essence, first.essence);
+        let unchecked = b"\xa7\r\r\n\x01\0\0\0";
+        fs::write(own.join("lib/__pycache__/grid.pyc"), unchecked).unwrap();
+        assert_ne!(pack(&own).unwrap().essence, first.essence);
+        for name in ["lib/grid.py", "lib/other.pyc", "bin/activate"] {
+            let before = pack(&own).unwrap().essence;
+            let text = fs::read_to_string(own.join(name)).unwrap_or_default();
+            fs::write(own.join(name), text + "y").unwrap();
+            assert_ne!(pack(&own).unwrap().essence, before, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_folder_keeps_its_essence_only_with_the_bytecode_that_an_import_writes() {
+        let folder = folder_with(&["solver.py", "vp"]);
+        let essence = || pack_folder(folder.path()).unwrap().essence.unwrap();
+        let first = essence();
+        fs::create_dir(folder.path().join("__pycache__")).unwrap();
+        for bytecode in ["old", "new"] {
+            fs::write(folder.path().join("__pycache__/solver.cpython-311.pyc"), bytecode).unwrap();
+            assert_eq!(essence(), first);
+        }
+        for (name, bytes) in [
+            ("__pycache__/solver.cpython-311.pyc", &b"\xa7\r\r\n\x01\0\0\0one"[..]),
+            ("__pycache__/solver.cpython-311.pyc", b"\xa7\r\r\n\x01\0\0\0two"),
+            ("__pycache__/sourceless.cpython-311.pyc", b"y"),
+            ("__pycache__/solver.step-1.nbi", b"y"),
+            ("solver.pyc", b"y"),
+            ("solver.py", b"y"),
+            ("vp", b"y"),
+        ] {
+            let before = essence();
+            fs::write(folder.path().join(name), bytes).unwrap();
+            assert_ne!(essence(), before, "{name}");
         }
     }
 

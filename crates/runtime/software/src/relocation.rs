@@ -2,7 +2,7 @@
 //! writes the new path in its place.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs, io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The list's name in an archive.
-const LIST: &str = ".gridspan-relocations";
+pub const LIST: &str = ".gridspan-relocations";
 
 /// No script is longer, and a large program need not be read to learn that it is none.
 const MAX_SCRIPT_BYTES: u64 = 1 << 20;
@@ -55,6 +55,19 @@ pub fn record(tree: &mut Tree, root: &Path) -> Result<()> {
         tree.insert(LIST.into(), Entry::Bytes(postcard::to_stdvec(&list)?));
     }
     Ok(())
+}
+
+/// The scripts that name the software's own path, each with a zero byte in place of that.
+pub fn placeless(tree: &Tree, root: &Path) -> io::Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let rewrite = |script: Relocation| {
+        let bytes = match &tree[&script.file] {
+            Entry::File(path) => fs::read(path)?,
+            Entry::Bytes(bytes) => bytes.clone(),
+            Entry::Folder | Entry::Link(_) => Vec::new(),
+        };
+        Ok((script.file.clone(), script.replace(&bytes, &[0])))
+    };
+    of_scripts(tree, &prefix(root).to_string_lossy()).into_iter().map(rewrite).collect()
 }
 
 /// conda-pack writes a line such as `('bin/tool', '/old/prefix', 'text'),` for each file.
@@ -145,7 +158,7 @@ impl Relocation {
             }
             if all.len() > end {
                 let why = format!("{} has no room for the node's longer path", self.file.display());
-                return Err(io::Error::other(why));
+                return Err(refusal(why));
             }
             all.resize(end, 0);
         }
@@ -180,6 +193,13 @@ mod tests {
         assert!(is_carried_out("/", 2));
         assert!(!is_carried_out("/", 60));
         assert!(!is_carried_out(&"/".repeat(MAX_GROWTH_BYTES / 8 + 1), 1));
+    }
+
+    #[test]
+    fn a_binary_without_room_for_the_nodes_path_is_refused() {
+        let library = Relocation { file: "lib.so".into(), prefix: "/env".into(), is_binary: true };
+        let error = library.rewrite(b"/env/lib\0", b"/a/longer/path").unwrap_err();
+        assert!(crate::is_refusal(&error), "{error}");
     }
 }
 

@@ -58,14 +58,22 @@ struct Entry {
 
 impl Seal {
     /// Reads all that is in the folder, and records it beside the folder for the host's other nodes.
-    /// `is_right` is asked about the CRC-32 of each file.
-    pub fn create(root: &Path, is_right: impl Fn(&Path, u32) -> bool) -> io::Result<Self> {
+    /// Every `expected` path must be there, since a cleaner may have come before the folder was
+    /// watched. `is_right` is asked about the CRC-32 of each file.
+    pub fn create(
+        root: &Path,
+        expected: &[PathBuf],
+        is_right: impl Fn(&Path, u32) -> bool,
+    ) -> io::Result<Self> {
         let watch = Watch::over(root).ok();
         let mut entries = Vec::new();
         for found in walkdir::WalkDir::new(root) {
             let found = found?;
             let name = found.path().strip_prefix(root).map_err(io::Error::other)?;
             entries.push(Entry::new(name, &found.metadata()?));
+        }
+        if expected.iter().any(|path| path.symlink_metadata().is_err()) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "some have been removed"));
         }
         let pages = map(root, &entries);
         for (place, entry) in entries.iter_mut().enumerate() {
@@ -262,7 +270,7 @@ mod tests {
         let right = crc32fast::hash(&bytes);
         let create = |bytes: &[u8]| {
             fs::write(root.join("model"), bytes).unwrap();
-            Seal::create(&root, |_, checksum| checksum == right)
+            Seal::create(&root, &[], |_, checksum| checksum == right)
         };
         for offset in [0, BLOCK_BYTES as usize, bytes.len() - 1] {
             let mut damaged = bytes.clone();
@@ -271,6 +279,19 @@ mod tests {
         }
         let seal = create(&bytes).unwrap();
         (folder, root.join("model"), seal)
+    }
+
+    #[test]
+    fn a_folder_that_has_lost_a_file_is_not_sealed() {
+        use crate::{archive, tree};
+        let folder = tempfile::tempdir().unwrap();
+        let [packed, root] = ["archive", "tree"].map(|name| folder.path().join(name));
+        let files = ["a", "b"].map(|name| (name.into(), tree::Entry::Bytes(Vec::new())));
+        archive::write(&files.into(), File::create(&packed).unwrap()).unwrap();
+        let made = archive::unpack(&packed, &root).unwrap();
+        assert!(Seal::create(&root, &made, |_, _| true).is_ok());
+        fs::remove_file(root.join("a")).unwrap();
+        assert!(Seal::create(&root, &made, |_, _| true).is_err());
     }
 
     #[test]

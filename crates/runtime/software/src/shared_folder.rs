@@ -32,6 +32,6 @@ pub fn is_in_memory(folder: &Path) -> bool {
     rustix::fs::statfs(folder).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
 }
 
-fn is_still_at(lock: &File, folder: &Path) -> bool {
+pub fn is_still_at(lock: &File, folder: &Path) -> bool {
     matches!((lock.metadata(), folder.metadata()), (Ok(ours), Ok(there)) if ours.ino() == there.ino())
 }

@@ -101,8 +101,11 @@ impl Store {
         let tree = claim.entry.join(TREE);
         let unpack = |_| {
             Seal::remove(&tree);
-            let outcome = archive::unpack(archive, &tree).and_then(|()| relocation::apply(&tree));
-            outcome.and_then(|()| Seal::create(&tree, |_, _| true)).inspect_err(|error| {
+            let outcome = archive::unpack(archive, &tree).and_then(|made| {
+                relocation::apply(&tree)?;
+                Seal::create(&tree, &made, |_, _| true)
+            });
+            outcome.inspect_err(|error| {
                 Seal::remove(&tree);
                 // The next attempt then has room.
                 if matches!(error.kind(), StorageFull | QuotaExceeded) {

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, Metadata},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     os::{
         fd::AsRawFd,
         unix::fs::{MetadataExt, OpenOptionsExt},
@@ -15,7 +15,10 @@ use gridspan_model::{
     job::SiteFile,
 };
 
-use crate::base::is_secret;
+use crate::{base::is_secret, hidden::Hidden};
+
+/// Room for tens of thousands of users' names.
+const MAX_SETTINGS_BYTES: u64 = 1 << 20;
 
 /// Opens a regular file that really lies under an export, and is no key.
 ///
@@ -24,6 +27,20 @@ use crate::base::is_secret;
 pub fn open(exports: &[PathBuf], path: &Path) -> io::Result<File> {
     open_under(&Vec::from_iter(exports.iter().flat_map(fs::canonicalize)), path)
         .map(|(file, _)| file)
+}
+
+/// As [`open`], for a job's input. It also refuses what is `hidden`, and the daemons' own files.
+pub fn open_input(exports: &[PathBuf], hidden: &[PathBuf], path: &Path) -> io::Result<File> {
+    let real_exports = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    let (file, real) = open_under(&real_exports, path)?;
+    Hidden::new(exports, hidden).check(&real).map(|()| file)
+}
+
+/// Whether the path, or a folder on its way, is in an export, wherever it leads from there.
+pub fn names(exports: &[PathBuf], path: &Path) -> bool {
+    let real = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    let mut way = path.ancestors().flat_map(fs::canonicalize);
+    way.any(|step| real.iter().any(|export| step.starts_with(export)))
 }
 
 /// As [`open`], given the exports' real paths. Also returns the file's.
@@ -37,10 +54,25 @@ pub fn open_under(real_exports: &[PathBuf], path: &Path) -> io::Result<(File, Pa
     if is_secret(&real) {
         return Err(io::Error::new(ErrorKind::PermissionDenied, "keys are never given to a job"));
     }
+    Ok((open_regular(&handle)?, real))
+}
+
+fn open_regular(handle: &File) -> io::Result<File> {
     if !handle.metadata()?.is_file() {
         return Err(io::Error::new(ErrorKind::InvalidInput, "it is not a regular file"));
     }
-    Ok((File::open(by_handle(&handle))?, real))
+    File::open(by_handle(handle))
+}
+
+/// Reads a file of settings in whose place a user may have put a pipe, or something endless.
+pub fn read_settings(path: &Path) -> io::Result<String> {
+    let handle = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+    let mut text = String::new();
+    open_regular(&handle)?.take(MAX_SETTINGS_BYTES + 1).read_to_string(&mut text)?;
+    if text.len() as u64 > MAX_SETTINGS_BYTES {
+        return Err(ErrorKind::FileTooLarge.into());
+    }
+    Ok(text)
 }
 
 /// A link to where the open file really lies, through which it can also be opened again.
@@ -56,10 +88,28 @@ pub fn rules_for(exports: &[PathBuf], file: &File) -> io::Result<Rules> {
 
 /// The rules of all the exports above this real path. `None` if there is no such export.
 pub fn rules_at(exports: &[PathBuf], real: &Path) -> io::Result<Option<Rules>> {
-    let above = exports.iter().flat_map(fs::canonicalize).filter(|it| real.starts_with(it));
-    let each: Vec<_> = above.map(|export| rules_of(&export)).collect::<Result<_, _>>()?;
-    let is_exported = !each.is_empty();
-    Ok(is_exported.then(|| each.into_iter().flatten().reduce(Rules::and).unwrap_or_default()))
+    let exports = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    let above = exports.iter().filter(|it| real.starts_with(it));
+    let each: Vec<_> = above.map(|export| rules_of(export)).collect::<Result<_, _>>()?;
+    if each.is_empty() {
+        return Ok(None);
+    }
+    let mut rules = each.into_iter().flatten().reduce(Rules::and).unwrap_or_default();
+    let is_folder = real.symlink_metadata().is_ok_and(|it| it.is_dir());
+    for folder in folders_within(&exports, real).skip(usize::from(!is_folder)) {
+        rules = limits_in(folder)?.into_iter().fold(rules, limited_by);
+    }
+    Ok(Some(rules))
+}
+
+/// A real path and the folders above it, as far as they lie within one of the exports. Any of those
+/// folders may be an export that only another host lists, and that host may be down.
+pub(crate) fn folders_within<'a>(
+    real_exports: &[PathBuf],
+    real: &'a Path,
+) -> impl Iterator<Item = &'a Path> {
+    let is_within = |path: &&Path| real_exports.iter().any(|it| path.starts_with(it) && path != it);
+    real.ancestors().take_while(is_within)
 }
 
 /// The innermost export under which this open file really lies, by its real name.
@@ -69,12 +119,46 @@ pub fn export_of(exports: &[PathBuf], file: &File) -> io::Result<PathBuf> {
     above.max().ok_or(ErrorKind::PermissionDenied.into())
 }
 
-/// Rules that cannot be read are an error, and so allow nothing.
+/// An export's own rules, and the limits of the folders above it on its file system, which only other
+/// hosts may export. `export` is its real path.
 pub fn rules_of(export: &Path) -> io::Result<Option<Rules>> {
-    let path = export.join(export::FILE_NAME);
+    let mut rules = rules_in(export)?;
+    let device = export.metadata().ok().map(|it| it.dev());
+    for folder in export.ancestors().skip(1) {
+        if !folder.metadata().is_ok_and(|it| Some(it.dev()) == device) {
+            break;
+        }
+        if let Some(outer) = limits_in(folder)? {
+            rules = Some(limited_by(rules.unwrap_or_default(), outer));
+        }
+    }
+    Ok(rules)
+}
+
+/// The rules in a folder that this host does not list, if they limit anything.
+pub(crate) fn limits_in(folder: &Path) -> io::Result<Option<Rules>> {
+    // Anybody can put a file in one such as `/tmp`.
+    let open_to_all = libc::S_ISVTX | libc::S_IWOTH;
+    if let Some(about) = folder.metadata().ok().filter(|it| it.mode() & open_to_all == open_to_all)
+    {
+        let is_owners = |file: Metadata| [0, about.uid()].contains(&file.uid());
+        if !folder.join(export::FILE_NAME).symlink_metadata().is_ok_and(is_owners) {
+            return Ok(None);
+        }
+    }
+    Ok(rules_in(folder)?.filter(|it| it.users.is_some() || it.confines()))
+}
+
+pub(crate) fn limited_by(own: Rules, limits: Rules) -> Rules {
+    Rules { immutable: own.immutable, ..own.and(limits) }
+}
+
+/// Rules that cannot be read are an error, and so allow nothing.
+fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
+    let path = folder.join(export::FILE_NAME);
     let refusal =
         |why| io::Error::new(ErrorKind::PermissionDenied, format!("{}: {why}", path.display()));
-    match fs::read_to_string(&path) {
+    match read_settings(&path) {
         Ok(text) => {
             toml::from_str(&text).map_err(|error| refusal(error.message().to_owned())).map(Some)
         }
@@ -209,9 +293,42 @@ mod tests {
         let rules = || rules_for(&exports, &open(&exports, &at("link")).unwrap());
         let users = Some(["bob".parse().unwrap()].into());
         assert_eq!(rules().unwrap(), Rules { users, keep: false, ..Rules::default() });
+        // Another host exports the outer folder.
+        let of_inner_alone = rules_at(&exports[1..], &at("inner/file").canonicalize().unwrap());
+        assert_eq!(of_inner_alone.unwrap(), rules().ok());
         fs::write(&inner_rules, "user = ['bob']").unwrap();
         assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
         fs::remove_file(&inner_rules).and_then(|()| symlink("missing", &inner_rules)).unwrap();
         assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
+    }
+
+    #[test]
+    fn the_owners_rules_in_a_sticky_folder_hold_for_an_export_below_it() {
+        use std::os::unix::fs::PermissionsExt;
+        let folder = tempfile::tempdir().unwrap();
+        let export = folder.path().join("north");
+        fs::create_dir(&export).unwrap();
+        fs::write(folder.path().join(export::FILE_NAME), "keep = false").unwrap();
+        for mode in [0o3775, 0o1777] {
+            fs::set_permissions(&folder, fs::Permissions::from_mode(mode)).unwrap();
+            assert!(rules_of(&export).unwrap().is_some_and(|it| !it.keep), "{mode:o}");
+        }
+    }
+
+    #[test]
+    fn rules_that_are_a_device_a_pipe_or_huge_are_refused_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(export::FILE_NAME);
+        let refusal = || {
+            let error = rules_of(folder.path()).unwrap_err();
+            fs::remove_file(&path).unwrap();
+            error.to_string()
+        };
+        symlink("/dev/null", &path).unwrap();
+        assert!(refusal().contains("not a regular file"));
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        assert!(refusal().contains("not a regular file"));
+        File::create(&path).unwrap().set_len(1 << 30).unwrap();
+        assert!(refusal().contains("too large"));
     }
 }

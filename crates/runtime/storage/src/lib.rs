@@ -3,8 +3,10 @@
 pub mod base;
 pub mod blob_store;
 pub mod exports;
+pub mod hidden;
 pub mod input;
 pub mod partial;
+pub mod room;
 pub mod volumes;
 
 use std::{fs::File, io, path::Path};

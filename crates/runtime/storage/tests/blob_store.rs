@@ -77,7 +77,20 @@ fn a_blob_larger_than_the_disk_is_refused_beforehand() {
     let folder = tempfile::tempdir().unwrap();
     let blob_store = BlobStore::open(folder.path()).unwrap();
     assert_eq!(
-        blob_store.require_room(1 << 60).unwrap_err().kind(),
+        blob_store.room().require(1 << 60).unwrap_err().kind(),
         std::io::ErrorKind::StorageFull
     );
+}
+
+/// The margins are wide, since others use the disk meanwhile.
+#[test]
+fn room_that_is_promised_to_one_writer_is_refused_to_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let blob_store = BlobStore::open(folder.path()).unwrap();
+    let tenth = blob_store.room().free_bytes().unwrap() / 10;
+    let begin = || blob_store.writer().unwrap().reserve(tenth).ok();
+    let writers = Vec::from_iter(std::iter::from_fn(begin).take(200));
+    assert!(writers.len() < 200, "twenty times the disk has been promised");
+    drop(writers);
+    assert!(begin().is_some());
 }

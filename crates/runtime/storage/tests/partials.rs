@@ -12,6 +12,7 @@ use gridspan_model::{
 use gridspan_storage::{
     blob_store::BlobStore,
     partial::{Draft, Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials},
+    room::Room,
 };
 use proptest::{collection::vec, prelude::*};
 use tempfile::TempDir;
@@ -381,12 +382,25 @@ fn a_stopped_job_keeps_the_partials_that_the_next_of_its_series_inherits() {
     let kept = [(leaf(&old, 0, b"x").unwrap(), InputDigest::of(0, Digest([1; 32])))];
     let new = Partials::new(old_folder.path().join("new"), JobId(2), Tree::new(2), Output::Concat);
     let new = new.unwrap();
-    new.inherit_copies(old_folder.path(), JobId(1), &kept, |_| false);
+    let no_room = Room::of("/proc".as_ref());
+    new.clone().within(&no_room).inherit_copies(old_folder.path(), JobId(1), &kept);
     assert_eq!(new.inventory().unwrap(), []);
-    new.inherit_copies(old_folder.path(), JobId(1), &kept, |_| true);
+    new.inherit_copies(old_folder.path(), JobId(1), &kept);
     for partials in [old, new] {
         assert_eq!(partials.inventory().unwrap(), kept);
         partials.check(kept[0].0).unwrap();
+    }
+}
+
+#[test]
+fn neither_a_combine_nor_a_preview_takes_the_logs_reserve() {
+    let (_folder, partials) = store(2, Output::Concat);
+    let parts = [0, 1].map(|chunk| leaf(&partials, chunk, b"x").unwrap());
+    let partials = partials.within(&Room::of("/proc".as_ref()));
+    let combined = partials.combine(Tree::new(2).root(), &parts).map(drop);
+    for outcome in [combined, partials.preview(&tempfile::tempfile().unwrap()).map(drop)] {
+        let is_full = matches!(&outcome, Err(Error::Disk(it)) if it.kind() == std::io::ErrorKind::StorageFull);
+        assert!(is_full, "{outcome:?}");
     }
 }
 
@@ -409,6 +423,97 @@ fn an_output_on_the_disk_is_believed_only_if_it_kept_to_room_that_was_reserved()
         assert_eq!(write(bytes, truncates).is_none(), is_on_disk);
         assert_eq!(write(bytes, truncates), Some(bytes as u64));
     }
+}
+
+#[test]
+fn nor_is_it_believed_if_its_kernel_has_sought_beyond_the_room() {
+    use std::io::{Seek, SeekFrom};
+
+    let (_folder, node) = node(1, Output::Concat, 0);
+    let output = node.kernel_output().unwrap();
+    let is_on_disk = matches!(output, KernelOutput::OnDisk { .. });
+    output.file().write_all(b"header").unwrap();
+    // A write there that a full disk has refused leaves no other trace.
+    output.file().seek(SeekFrom::Start(1 << 40)).unwrap();
+    assert_eq!(node.measure(&output).unwrap().is_none(), is_on_disk);
+    assert!(matches!(node.kernel_output().unwrap(), KernelOutput::InMemory(..)));
+}
+
+#[test]
+fn nor_if_it_has_changed_behind_its_kernel_unless_every_output_does() {
+    use std::os::unix::fs::FileExt;
+
+    let (_folder, node) = node(1, Output::Concat, 0);
+    let is_believed = |changed_at: u64| {
+        let output = node.kernel_output().unwrap();
+        output.file().write_all(&[7; 100_000]).unwrap();
+        let KernelOutput::OnDisk { guard, .. } = &output else { return None };
+        guard.catch_up().unwrap();
+        output.file().write_all_at(b"x", changed_at).unwrap();
+        Some(node.measure(&output).unwrap().is_some())
+    };
+    // A file system that cannot reserve room has outputs in memory from the second on.
+    is_believed(0);
+    for (changed_at, expected) in
+        [(0, true), (50_000, false), (50_000, true), (0, true), (9000, false)]
+    {
+        assert_ne!(is_believed(changed_at), Some(!expected), "{changed_at}");
+    }
+}
+
+#[test]
+fn nor_if_a_part_has_changed_that_was_written_out_of_order() {
+    use std::os::unix::fs::FileExt;
+
+    let (_folder, node) = node(1, Output::Concat, 0);
+    let is_believed = |rots_at: Option<u64>| {
+        let output = node.kernel_output().unwrap();
+        let KernelOutput::OnDisk { guard, .. } = &output else { return None };
+        for start in [200_000, 0, 100_000] {
+            output.file().write_all_at(&[7; 100_000], start).unwrap();
+            (0..4).for_each(|_| guard.catch_up().unwrap());
+        }
+        rots_at.iter().for_each(|&start| output.file().write_all_at(b"x", start).unwrap());
+        Some(node.measure(&output).unwrap().is_some())
+    };
+    // A file system that cannot reserve room has outputs in memory from the second on.
+    is_believed(None);
+    for rots_at in [None, Some(50_000), None, Some(150_000), None, Some(250_000)] {
+        assert_ne!(is_believed(rots_at), Some(rots_at.is_some()), "{rots_at:?}");
+    }
+}
+
+#[test]
+fn nor_if_its_disk_was_full_for_a_while() {
+    // The test starts itself again, with a small disk of its own.
+    let disk = tempfile::tempdir().unwrap();
+    if std::env::var_os("HAS_SMALL_DISK").is_none() {
+        let script = "mount -t tmpfs -o size=80m small $TMPDIR && exec $0 nor_if_its_disk_was_full";
+        let mut again = std::process::Command::new("unshare");
+        again.args(["-rm", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+        let ran = again.env("HAS_SMALL_DISK", "1").env("TMPDIR", disk.path()).output().unwrap();
+        return assert!(ran.status.success(), "{ran:?}");
+    }
+    let (_folder, node) = node(1, Output::Concat, 0);
+    for fills in [true, false, true, true] {
+        let (output, other) = (node.kernel_output().unwrap(), disk.path().join("other"));
+        let KernelOutput::OnDisk { guard, .. } = &output else { panic!("it is in memory") };
+        if fills {
+            std::fs::write(&other, vec![1; 80 << 20]).unwrap_err();
+            guard.catch_up().unwrap();
+            std::fs::remove_file(other).unwrap();
+        }
+        assert_eq!(node.measure(&output).unwrap().is_none(), fills);
+    }
+    assert!(matches!(node.kernel_output().unwrap(), KernelOutput::InMemory(..)));
+
+    // The little room that is left at every look may be taken between two.
+    let (_folder, node) = self::node(1, Output::Concat, 0);
+    let output = node.kernel_output().unwrap();
+    let room = nix::sys::statvfs::statvfs(disk.path()).unwrap();
+    let most = vec![1; (room.blocks_available() * room.fragment_size()) as usize - (2 << 20)];
+    std::fs::write(disk.path().join("other"), most).unwrap();
+    assert_eq!(node.measure(&output).unwrap(), None);
 }
 
 #[test]

@@ -24,8 +24,11 @@ fn export_with(names: &[&[u8]]) -> TempDir {
 }
 
 fn find(export: &TempDir, pattern: &str) -> Result<String, String> {
-    let file_source =
-        FileSource { site: "north".parse().unwrap(), exports: vec![export.path().into()] };
+    let file_source = FileSource {
+        site: "north".parse().unwrap(),
+        exports: vec![export.path().into()],
+        hidden: Some(Vec::new()),
+    };
     let name = |path: &Path| path.strip_prefix(export).unwrap().display().to_string();
     let names: Vec<_> =
         file_source.find(Path::new(pattern))?.iter().map(|it| name(&it.path)).collect();
@@ -77,7 +80,11 @@ fn a_link_back_to_a_folder_above_doubles_no_file() {
 fn a_long_search_spares_other_hosts_unless_it_met_a_link_that_may_lead_elsewhere_for_them() {
     let export = export_with(&[b"in/shot"]);
     let root = export.path().canonicalize().unwrap();
-    let file_source = FileSource { site: "north".parse().unwrap(), exports: vec![root.clone()] };
+    let file_source = FileSource {
+        site: "north".parse().unwrap(),
+        exports: vec![root.clone()],
+        hidden: Some(Vec::new()),
+    };
     let spares_others = || file_source.list(&root, Path::new("*/*")).unwrap().spares_others;
     assert!(!spares_others());
     (0..10_000)
@@ -123,7 +130,11 @@ fn a_glob_that_leads_through_the_same_folders_in_countless_ways_is_refused() {
         std::fs::create_dir(export.path().join(line.to_string())).unwrap();
     }
     std::fs::write(export.path().join("shots"), "").unwrap();
-    let source = FileSource { site: "a".parse().unwrap(), exports: vec![export.path().into()] };
+    let source = FileSource {
+        site: "a".parse().unwrap(),
+        exports: vec![export.path().into()],
+        hidden: Some(Vec::new()),
+    };
     let find = |levels| source.find(&export.path().join("*/../".repeat(levels) + "shots"));
     assert_eq!(find(1).unwrap().len(), 100);
     assert!(find(3).is_err_and(|why| why.contains("the same folders too often")));

@@ -59,6 +59,24 @@ pub async fn dial_as_applicant(trust: &crate::Trust, address: &str) -> io::Resul
     }
 }
 
+/// Makes the call for the membership on a gateway whose certificate this member does not believe.
+/// The membership is signed, and may show that it should. Says whether there was any news.
+pub async fn inquire(
+    credentials: &Credentials,
+    address: &str,
+    call: &(impl serde::Serialize + Sync),
+) -> io::Result<bool> {
+    let mut tls = tls::connect_to_stranger(credentials, address).await?;
+    let asking = async {
+        wire::read::<Admission>(&mut tls).await?.map_err(tls::refusal)?;
+        wire::write(&mut tls, call).await?;
+        wire::read::<Option<String>>(&mut tls).await
+    };
+    let text = timeout(HANDSHAKE_TIMEOUT, asking).await??.unwrap_or_default();
+    let credentials = credentials.clone();
+    Ok(tokio::task::spawn_blocking(move || credentials.adopt_from_stranger(&text)).await?)
+}
+
 pub async fn accept(credentials: &Credentials, mut tls: Tls) -> io::Result<(Peer, Stream)> {
     let caller = tls::authenticate(credentials, &mut tls)?;
     let caller = caller.and_then(|caller| admit(credentials.peer(), caller).map(|()| caller));

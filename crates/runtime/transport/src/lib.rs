@@ -35,7 +35,7 @@ mod streams;
 mod tls;
 pub mod wire;
 
-pub use dialled::{dial, dial_as_applicant};
+pub use dialled::{dial, dial_as_applicant, inquire};
 pub use fabric::{Fabric, Inbox};
 pub use identity::{
     Authority, Chain, Credentials, Holder, Home, IdentityError, Key, PublicKey, SignedMembership,

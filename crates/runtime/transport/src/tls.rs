@@ -91,6 +91,11 @@ pub async fn connect_as_applicant(trust: &Trust, address: &str) -> io::Result<(P
     Ok((chain(&tls)?.holder.peer, tls))
 }
 
+/// Connects to whoever answers. Nothing that they say may be believed.
+pub async fn connect_to_stranger(credentials: &Credentials, address: &str) -> io::Result<Tls> {
+    handshake(credentials.inquirer().map_err(io::Error::other)?.into(), address).await
+}
+
 async fn handshake(connector: TlsConnector, address: &str) -> io::Result<Tls> {
     let handshake = connector.connect(server_name(address), buffered(reach(address).await?)?);
     Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())

@@ -8,18 +8,23 @@
 //!
 //! A log of another release is not damage. It is an error, and is left as it is.
 
+mod mark;
+
 use std::{
     fmt::Display,
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use gridspan_consensus::{Durable, Write};
 use gridspan_model::codec;
 use gridspan_storage::{create_synced_folder, sync_folder};
+
+use self::mark::{Mark, Seal};
 
 /// The digit is that of the file's layout. Each record has its own version.
 const MAGIC: [u8; 8] = *b"gridlog2";
@@ -41,6 +46,9 @@ pub struct LogFile {
     file: Option<File>,
     bytes: u64,
     checksum: crc32fast::Hasher,
+    mark: Option<Mark>,
+    /// What the file holds, if the mark shows that too.
+    marked: Option<Seal>,
     /// Keeps a second process out of the folder.
     _lock: File,
 }
@@ -55,40 +63,76 @@ pub enum Found {
 }
 
 impl LogFile {
+    pub fn is_in(folder: &Path) -> io::Result<bool> {
+        folder.join(FILE_NAME).try_exists()
+    }
+
     pub fn open(folder: &Path) -> io::Result<(Self, Found)> {
         create_synced_folder(folder)?;
         let lock = File::open(folder)?;
         lock.try_lock().map_err(|_| io::Error::other("another replica is using the folder"))?;
         let path = folder.join(FILE_NAME);
-        let found = match fs::read(&path) {
-            Ok(bytes) => read(&bytes)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Found::Empty,
+        let (found, seal) = match fs::read(&path) {
+            Ok(bytes) => (read(&bytes)?, sealed_records(&bytes).map(seal_of)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (Found::Empty, None),
             Err(error) => return Err(error),
         };
         if found == Found::Damaged {
             fs::rename(&path, path.with_extension("damaged"))?;
         }
         let checksum = crc32fast::Hasher::new();
-        Ok((Self { folder: folder.into(), file: None, bytes: 0, checksum, _lock: lock }, found))
+        let mark = Mark::open(folder);
+        let now = SystemTime::now();
+        let marked = seal.filter(|&seal| mark.as_ref().is_some_and(|mark| mark.shows(seal, now)));
+        let folder = folder.into();
+        Ok((Self { folder, file: None, bytes: 0, checksum, mark, marked, _lock: lock }, found))
+    }
+
+    /// Whether the file is just as a process on this machine last left it, and vouched for it.
+    pub fn is_current(&self) -> bool {
+        self.marked.is_some()
+    }
+
+    /// A file stays current only for a minute after the last write, or the last call of this.
+    pub fn renew_mark(&self) {
+        self.mark.iter().for_each(|mark| mark.set([self.marked, None]));
     }
 
     /// Makes the writes durable. After an error the disk's state is unknown: stop the process.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        self.write_and_mark(writes, false)
+    }
+
+    /// As [`write`](Self::write). If the replica `vouches` for the last of the writes, the next process
+    /// finds that the file [is current](Self::is_current).
+    pub fn write_and_mark(&mut self, writes: &[Write], vouches: bool) -> io::Result<()> {
         let replacement = writes.iter().rposition(|write| matches!(write, Write::Replace(_)));
         let mut records = Vec::new();
         for write in &writes[replacement.unwrap_or(0)..] {
             records = codec::append(write, records);
         }
+        let (bytes, mut checksum) = match replacement {
+            Some(_) => Default::default(),
+            None => (self.bytes, self.checksum.clone()),
+        };
+        checksum.update(&records);
+        let next = vouches.then(|| (bytes + records.len() as u64, checksum.finalize()));
+        self.mark.iter().for_each(|mark| mark.set([self.marked, next]));
         match replacement {
-            Some(_) => self.replace(&records),
-            None => self.append(&records),
+            Some(_) => self.replace(&records)?,
+            None => self.append(&records)?,
         }
+        self.marked = next;
+        self.renew_mark();
+        Ok(())
     }
 
     fn replace(&mut self, records: &[u8]) -> io::Result<()> {
         let path = self.folder.join(FILE_NAME);
         let draft = path.with_extension("new");
-        let file = File::create(&draft)?;
+        // It holds all users' commands and variables.
+        let file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         (self.bytes, self.checksum) = (0, crc32fast::Hasher::new());
         let seal = self.extend(&file, records)?;
         file.write_all_at(&seal, 0)?;
@@ -117,6 +161,10 @@ impl LogFile {
 
 fn seal(bytes: u64, checksum: u32) -> Vec<u8> {
     [&MAGIC[..], &bytes.to_le_bytes(), &checksum.to_le_bytes()].concat()
+}
+
+fn seal_of(records: &[u8]) -> Seal {
+    (records.len() as u64, crc32fast::hash(records))
 }
 
 fn read(file: &[u8]) -> io::Result<Found> {

@@ -19,8 +19,14 @@ impl Machine for Sum {
 /// What a lone replica writes as it commits a few commands.
 fn writes() -> Vec<Write> {
     let me = Peer { site: "a".parse().unwrap(), role: Role::Replica, name: "r".parse().unwrap() };
-    let start =
-        Start { me, listed: vec![me], disk: Durable::found(me, [me]), trust_disk: false, seed: 0 };
+    let start = Start {
+        me,
+        listed: vec![me],
+        disk: Durable::found(me, [me]),
+        trust_disk: false,
+        disk_current_at: None,
+        seed: 0,
+    };
     let mut log = Consensus::<Sum>::new(Time::default(), start);
     let mut writes = Vec::new();
     for second in 1..6 {
@@ -107,7 +113,14 @@ fn the_log_of_release_0_2_0_is_read() {
     let folder = tempfile::tempdir().unwrap();
     let Found::Sound(disk) = read(folder.path(), include_bytes!("0.2.0/log")) else { panic!() };
     let me = Peer { site: "a".parse().unwrap(), role: Role::Replica, name: "r".parse().unwrap() };
-    let start = Start { me, listed: vec![me], disk: Some(*disk), trust_disk: true, seed: 0 };
+    let start = Start {
+        me,
+        listed: vec![me],
+        disk: Some(*disk),
+        trust_disk: true,
+        disk_current_at: None,
+        seed: 0,
+    };
     let mut log = Consensus::<Sum>::new(Time::default(), start);
     for second in 1..6 {
         let now = Time(std::time::Duration::from_secs(second));
@@ -147,4 +160,24 @@ fn two_processes_cannot_share_a_folder() {
     let folder = tempfile::tempdir().unwrap();
     let _first = LogFile::open(folder.path()).unwrap();
     assert!(LogFile::open(folder.path()).is_err());
+}
+
+#[test]
+fn only_the_file_that_was_last_vouched_for_is_current() {
+    let (folder, writes) = (tempfile::tempdir().unwrap(), writes());
+    let path = folder.path().join("log");
+    let is_current = || LogFile::open(folder.path()).unwrap().0.is_current();
+    let (mut log, _) = LogFile::open(folder.path()).unwrap();
+    let [older, latest] = [&writes[..2], &writes[2..]].map(|writes| {
+        log.write_and_mark(writes, true).unwrap();
+        fs::read(&path).unwrap()
+    });
+    drop(log);
+    assert!(is_current());
+    fs::write(&path, older).unwrap();
+    assert!(!is_current());
+    fs::write(&path, latest).unwrap();
+    assert!(is_current());
+    LogFile::open(folder.path()).unwrap().0.write_and_mark(&writes, false).unwrap();
+    assert!(!is_current());
 }

@@ -96,6 +96,9 @@ pub fn arrive_as(
         inherited: Default::default(),
         in_place: None,
         counts_restarts_anew: Default::default(),
+        umask: Default::default(),
+        stack_bytes: Default::default(),
+        software_essence: Default::default(),
     };
     let spec = Arc::new(JobSpec {
         name: name.clone(),
@@ -104,6 +107,7 @@ pub fn arrive_as(
         parent: None,
         uploaded_from: Vec::new(),
         submission: Default::default(),
+        globs: Default::default(),
         submitted_at: world.wall_clock(world.processes[0].incarnation),
         work: Work::Mpi(Arc::new(work)),
     });

@@ -120,6 +120,7 @@ impl World {
                     parent: None,
                     uploaded_from: Vec::new(),
                     submission: Default::default(),
+                    globs: Default::default(),
                     submitted_at,
                     work,
                 };

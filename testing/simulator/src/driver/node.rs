@@ -8,7 +8,9 @@ use std::{
 
 use gridspan_model::{Chunk, Fingerprint, JobId, NodeId, PartialId, Peer, Resources};
 use gridspan_nemesis::{Fault, Phase};
-use gridspan_protocol::message::{ChunkFault, CombineFault, Computed, Hello, Part};
+use gridspan_protocol::message::{
+    ChunkFault, CombineFault, Computed, FromNode, Hello, Part, Usage,
+};
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
 use rand::Rng;
 
@@ -26,6 +28,12 @@ use crate::{
 
 /// How long a kernel that hangs takes, if nothing stops it.
 const HANG: Duration = Duration::from_secs(15);
+
+/// A machine that is so much slower uses no processor: its kernels hang.
+const HUNG: f64 = 1e6;
+
+/// A kernel that has run for so long is reported to be computing. Nothing depends on earlier reports.
+const USAGE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A node's state machine, and its sessions and jobs.
 pub struct NodeDriver {
@@ -268,13 +276,16 @@ impl World {
     }
 
     fn run_kernel(&mut self, task: Task) {
-        let (took, outcome) = self.play_kernel(task);
-        let machine = self.processes[task.node.pid].machine;
+        let machine = self.machine_for(task);
+        let (took, outcome) = self.play_kernel(task, machine);
         let Task { node, job, chunk, .. } = task;
         self.totals.sites[self.processes[node.pid].site].first_start.get_or_insert(self.now);
         let name = self.node(node).open_job(job).job.name.clone();
         let run = KernelRun { job: name, chunk, node: node.pid, began: self.now, ended: None };
         self.totals.kernels.as_mut().map(|kernels| kernels.insert(task.number, run));
+        if took > USAGE_INTERVAL && machine.slowness.is_none_or(|it| it < HUNG) {
+            self.report_usage(task);
+        }
         let bytes = self.node(node).open_job(job).job.work.mean_chunk_bytes();
         self.after_disk(node, took, bytes, move |world| {
             if world.end(task) {
@@ -286,9 +297,24 @@ impl World {
         });
     }
 
+    fn report_usage(&mut self, task: Task) {
+        let Task { node, job, chunk, number } = task;
+        self.later(node, USAGE_INTERVAL, move |world| {
+            let driver = world.node(node);
+            if driver.jobs.get(&job).is_some_and(|it| it.tasks.get(&chunk) == Some(&number)) {
+                if let Some(leader) = driver.worker.leader() {
+                    let usage = Usage { computing: vec![job], ..Usage::default() };
+                    world.say(node, leader, FromNode::Usage(usage));
+                }
+                world.report_usage(task);
+            }
+        });
+    }
+
     /// A helper says nothing unless its rank fails.
     fn run_helper(&mut self, task: Task) {
-        let (took, Err(fault)) = self.play_kernel(task) else { return };
+        let machine = self.machine_for(task);
+        let (took, Err(fault)) = self.play_kernel(task, machine) else { return };
         let Task { node, job, chunk, .. } = task;
         self.later(node, took, move |world| {
             if world.end(task) {
@@ -297,12 +323,28 @@ impl World {
         });
     }
 
+    /// The node's machine, as this one run finds it.
+    fn machine_for(&mut self, Task { node, job, chunk, .. }: Task) -> Machine {
+        let mut machine = self.processes[node.pid].machine;
+        if machine.skipping_chance.is_some_and(|chance| !self.chance(chance)) {
+            machine.kernels_skip_work = None;
+        }
+        if self.totals.computed.get(&job).is_some_and(|(done, _)| done.contains(chunk)) {
+            machine.kernels_fail |= machine.kernels_refuse_repeats;
+            if machine.kernels_skip_repeats {
+                machine.kernels_skip_work = Some(0);
+            }
+        }
+        machine
+    }
+
     fn play_kernel(
         &mut self,
         Task { node, job: id, chunk, .. }: Task,
+        machine: Machine,
     ) -> (Duration, Result<(), ChunkFault>) {
         let job = self.node(node).open_job(id).job.clone();
-        let (site, machine) = (self.processes[node.pid].site, self.processes[node.pid].machine);
+        let site = self.processes[node.pid].site;
         let seconds =
             job.seconds(chunk) / self.topology.sites[site].speed * machine.slowness.unwrap_or(1.0);
         let took = Duration::from_secs_f64(seconds);

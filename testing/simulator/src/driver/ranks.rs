@@ -109,6 +109,8 @@ impl World {
             }
             GangEffect::End => return drop(self.gateway(gateway).proxies.remove(&gang)),
             GangEffect::Run(command) => command,
+            // Simulated ranks read none of the user's files.
+            GangEffect::Cancel => return,
         };
         let proxy = self.proxy(gateway, gang).expect("`Begin` comes first");
         match command {

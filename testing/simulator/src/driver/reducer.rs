@@ -12,7 +12,7 @@ use gridspan_protocol::message::CombineFault;
 use gridspan_scheduler::{
     gateway::UploadFault,
     reducer::{Effect, Event},
-    replica::{self, Collection},
+    replica::{self, Collection, Restock, Restocked, Stock},
 };
 
 use super::{COMBINE_RATE, WRITE_RATE};
@@ -59,6 +59,28 @@ impl World {
                 }
             });
         }
+    }
+
+    /// The copies take no time here.
+    pub(super) fn restock(&mut self, incarnation: Incarnation, order: Restock) {
+        let (job, tree) = (order.job, order.work.tree());
+        let mut held = ChunkSet::default();
+        let sources = order.sources.iter().map(|source| self.members[source]);
+        for pid in Vec::from_iter([incarnation.pid].into_iter().chain(sources)) {
+            let kept = self.disks[&pid].partials.iter().filter(|(it, _)| it.0 == job);
+            for (key, copy) in Vec::from_iter(kept.map(|(&key, copy)| (key, copy.clone()))) {
+                if copy.1.sound && !held.covers(&tree.span(key.1)) {
+                    held.insert(tree.span(key.1));
+                    self.disk(incarnation).partials.insert(key, copy);
+                }
+            }
+        }
+        let is_whole = held.with(&order.skipped).count() >= order.chunks;
+        let stock = if is_whole { Stock::Whole } else { Stock::Exhausted };
+        self.later(incarnation, Duration::ZERO, move |world| {
+            let restocked = Restocked { job, held: None, stock };
+            world.tell_replica(incarnation, replica::Event::Restocked(restocked));
+        });
     }
 
     fn read_partial(

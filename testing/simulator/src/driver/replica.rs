@@ -94,8 +94,10 @@ impl World {
         let (disk, seed) = (self.disk(incarnation).log.clone(), self.random.random());
         self.assert_readable(incarnation.pid, &disk);
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
-        let replica =
-            Replica::new(self.clock(incarnation), Start { me, listed, disk, trust_disk, seed });
+        let replica = Replica::new(
+            self.clock(incarnation),
+            Start { me, listed, disk, trust_disk, disk_current_at: None, seed },
+        );
         let (jobs, pulls, drafts, writes) = Default::default();
         self.processes[incarnation.pid].program =
             Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, drafts, writes }));
@@ -153,6 +155,7 @@ impl World {
                 }
                 Effect::Collect(jobs) => self.collect(incarnation, jobs),
                 Effect::Reducer(effect) => self.serve_reducer(incarnation, effect),
+                Effect::Restock(order) => self.restock(incarnation, order),
                 Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }

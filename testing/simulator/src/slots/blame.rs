@@ -160,6 +160,16 @@ fn a_bad_chunk_is_condemned_although_the_last_site_to_try_it_hangs() {
 }
 
 #[test]
+fn status_tells_of_the_failures_of_a_chunk_that_hangs_at_the_last_site() {
+    let mut world = consortium(&[2, 2, 2], 1);
+    world.alter(2, |machine| machine.slowness = Some(1e6));
+    Submission { doomed: [0].into(), ..job("job", 1, 0.1) }.follow(&mut world);
+    world.run_for(seconds(50.0));
+    let why = world.job_record_of("job").progress.waiting_for.unwrap();
+    assert!(why.contains("still running at c") && why.contains("exit code 1"), "{why}");
+}
+
+#[test]
 fn bad_nodes_do_not_condemn_a_chunk_while_good_ones_are_still_at_their_first() {
     let mut world = consortium(&[8, 0, 0], 1);
     for node in &world.at(0, Role::Node)[..6] {

@@ -93,6 +93,7 @@ fn a_job_that_fits_nowhere_is_refused_with_the_reason() {
             parent: None,
             uploaded_from: Vec::new(),
             submission: Default::default(),
+            globs: Default::default(),
             work,
         };
         let answer = world.answer(Request::Submit(spec.into()));

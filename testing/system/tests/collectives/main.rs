@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-use gridspan_lab::testing::{TestLab, site};
+use gridspan_lab::testing::{TestLab, site, wait_until};
 
 /// Sites of different sizes, and two sites with no link between them.
 const TOPOLOGY: &str = r#"
@@ -84,6 +84,80 @@ fn a_sum_s_bits_depend_on_neither_links_nor_root_and_if_reproducible_not_on_site
     assert_eq!(hashes(""), plain);
     lab.event(r#"{ do = "link", between = ["east", "west"], mbit = 0 }"#);
     assert_eq!(hashes(""), plain);
+}
+
+#[test]
+fn a_restart_at_other_sites_changes_no_bit_of_a_sum_or_a_scan_in_any_form() {
+    let lab = lab();
+    let (gate, said) = (lab.shared().join("gate"), lab.shared().join("said"));
+    // Each job loses a site. The first then has three, and the second only one.
+    for (mpi, options, lost) in
+        [("openmpi", "--map-by round-robin", "south"), ("mpich", "", "west")]
+    {
+        compile(&lab, &format!("mpicc.{mpi}"), "restarted.c");
+        let ranks = if lost == "south" { "-n 9" } else { "-n 5 --sites north,west" };
+        let job = format!(
+            "timeout 300 gridspan mpirun {ranks} {options} ./program {} >{mpi} 2>{}",
+            gate.display(),
+            said.display()
+        );
+        let sorted = || lab.run("north", &format!("sort {mpi}"));
+        fs::write(&gate, "").unwrap();
+        lab.run("north", &job);
+        let undisturbed = sorted();
+        [&gate, &said].into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        let mut job = lab.shell("north", &job).spawn().unwrap();
+        let starts = || fs::read_to_string(&said).unwrap_or_default().matches("waiting\n").count();
+        wait_until("the ranks have started", || starts() == 1);
+        lab.event(&format!(
+            r#"{{ do = "kill", what = "nodes", site = "{lost}", fraction = 1.0 }}"#
+        ));
+        wait_until("they have started again", || starts() == 2);
+        fs::write(&gate, "").unwrap();
+        assert!(job.wait().unwrap().success(), "{}", fs::read_to_string(&said).unwrap());
+        assert_eq!(sorted(), undisturbed, "{mpi}");
+    }
+}
+
+#[test]
+fn a_users_operator_runs_on_the_programs_thread_in_a_non_blocking_call() {
+    let lab = lab();
+    for mpi in MPIS {
+        compile(&lab, &format!("mpicc.{mpi}"), "operator.c");
+        lab.run("north", &mpirun("./program"));
+        lab.run("north", &mpirun("./program threads"));
+    }
+}
+
+#[test]
+fn ranks_that_disagree_within_one_site_stop_the_job_and_are_named() {
+    let lab = lab();
+    for mpi in MPIS {
+        compile(&lab, &format!("mpicc.{mpi}"), "disagree.c");
+        // The first would end well, and the second never.
+        for (how, complaint) in [
+            ("root 2", "rank 2 called MPI_Bcast of 4 bytes with root 2"),
+            ("skip 1", "rank 1 called MPI_Finalize"),
+        ] {
+            let job = format!("timeout 120 gridspan mpirun -n 3 --sites north ./program {how}");
+            let output = lab.attempt("north", &job);
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert_eq!(output.status.code(), Some(1), "{mpi}, {how}: {said}");
+            assert!(
+                said.contains("call 1 on MPI_COMM_WORLD") && said.contains(complaint),
+                "{said}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_habits_of_programs_under_the_stock_launcher_do_no_harm() {
+    let lab = lab();
+    for mpi in MPIS {
+        compile(&lab, &format!("mpicc.{mpi}"), "habits.c");
+        assert_eq!(lab.run("north", &mpirun("./program")), "36\n");
+    }
 }
 
 #[test]

@@ -187,16 +187,37 @@ fn a_job_that_is_done_is_not_resumed_once_its_input_has_changed() {
 }
 
 #[test]
-fn a_glob_that_has_lost_files_since_the_last_job_gets_a_warning_that_names_them() {
+fn a_glob_that_has_lost_files_since_the_last_job_is_refused_from_any_home() {
     let workstation = Workstation::new();
-    let run = |change: &str| {
-        let job = "gridspan run -i 'shot*' --split file --reduce concat -- cat 2>&1";
-        workstation.run(&format!("{change}; {job}"))
+    let run = |change: &str, options: &str| {
+        let job = format!("gridspan run -i 'shot*' --split file --reduce concat {options} -- cat");
+        workstation.run(&format!("{change}; {job} 2>&1 && echo exit 0 || echo exit $?"))
     };
-    assert!(!run("echo 1 | tee shot1 shot2 shot3").contains("warning"));
-    assert!(!run("echo 4 >shot4").contains("warning"));
-    let said = run("rm shot2 shot4; echo 5 >shot5");
-    let warning = said.lines().find(|line| line.starts_with("warning")).expect(&said);
-    assert!(["lost 2", "/shot2", "/shot4"].iter().all(|it| warning.contains(it)), "{said}");
-    assert!(!run("true").contains("warning"));
+    let other_home = "export GRIDSPAN_HOME=$PWD/laptop";
+    workstation.run("cp -r $GRIDSPAN_HOME laptop");
+    assert!(run("echo 1 | tee shot1 shot2 shot3", "").contains("exit 0"));
+    assert!(run("echo 4 >shot4", "").contains("exit 0"));
+    let said = run("rm shot2 shot4; echo 5 | tee shot5 shot6", "");
+    assert!(["exit 2", "/shot2", "/shot4"].iter().all(|it| said.contains(it)), "{said}");
+    let said = run(other_home, "");
+    assert!(["exit 2", "at least 2", "--accept-lost-files"].iter().all(|it| said.contains(it)));
+    assert!(run("true", "--accept-lost-files").contains("exit 0"));
+    assert!(run("true", "").contains("exit 0"));
+    assert!(run(other_home, "").contains("exit 0"));
+}
+
+#[test]
+fn a_large_glob_cannot_hide_a_lost_file_among_new_ones() {
+    let workstation = Workstation::new();
+    let shots = |last| {
+        (1..=last).for_each(|shot| workstation.write(&format!("shot{shot}"), "1"));
+    };
+    let job = "gridspan submit -i 'shot*' --split file --reduce concat -- cat";
+    workstation.run("cp -r $GRIDSPAN_HOME laptop");
+    shots(100);
+    workstation.run(job);
+    shots(10_000);
+    let from_laptop = format!("GRIDSPAN_HOME=$PWD/laptop {job}");
+    workstation.fails(&format!("rm shot7; {from_laptop}"), 2, &["lost files", "at least 1"]);
+    workstation.run(&format!("echo 1 >shot7; {from_laptop}"));
 }

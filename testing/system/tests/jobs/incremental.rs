@@ -69,7 +69,7 @@ fn only_shots_that_were_appended_or_replaced_are_computed() {
     series.write("line2", 2, 3);
     assert_eq!(series.run("", "cat").len(), 0);
     series.workstation.run("mv line2 line3");
-    assert_eq!(series.run("", "cat"), (13..16).collect());
+    assert_eq!(series.run("--accept-lost-files", "cat"), (13..16).collect());
 }
 
 #[test]
@@ -103,6 +103,20 @@ fn an_edit_of_a_cropped_model_costs_its_own_chunks_and_any_other_change_costs_al
     assert_eq!(series.run("-x GAIN=1", "cat").len(), 20);
     assert_eq!(series.run("-x GAIN=2", "cat").len(), 20);
     assert_eq!(series.run("-x GAIN=2", "exec cat").len(), 20);
+}
+
+/// A model that has been touched is read again, and only this digest shows if it has changed too.
+#[test]
+fn the_log_has_the_digest_of_a_cropped_model_before_any_site_has_read_it() {
+    let series = Series::new();
+    series.write("line", 1, 2);
+    series.workstation.write("boxes", format!("0:1,0:{CELLS}\n1:2,0:{CELLS}\n"));
+    let options = format!("-b m=model --crop m=f32:40x{CELLS}:boxes");
+    let job = format!(
+        "-i 'line*' --split bytes:16 --reduce sum:f32 --cells {CELLS} --incremental north {options}"
+    );
+    let status = series.workstation.json(&format!("gridspan submit --json {job} -- cat {{m}}"));
+    assert!(status["made_from"]["files"]["m"].is_string(), "{status}");
 }
 
 #[test]

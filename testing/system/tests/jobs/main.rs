@@ -15,6 +15,7 @@ mod node_sets;
 mod odd_sites;
 mod one_chunk;
 mod own_files;
+mod reads;
 mod results;
 mod sharing;
 mod software;

@@ -27,7 +27,6 @@ fn an_empty_output_never_outvotes_a_full_one_and_rightly_empty_ones_are_kept() {
 }
 
 #[test]
-#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_quick_and_wrong_site_is_outvoted_or_else_fails_the_job_for_good() {
     let workstation = Workstation::new();
     let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0; sleep 2";
@@ -37,4 +36,42 @@ fn a_quick_and_wrong_site_is_outvoted_or_else_fails_the_job_for_good() {
     let at_two_sites = job("tied", stub).replace("--tasks", "--sites north,west --tasks");
     workstation.fails(&at_two_sites, 1, &["north and west give different outputs"]);
     workstation.fails("gridspan resume tied", 2, &["may have kept wrong work"]);
+}
+
+/// Only north has nodes at first, and it writes nothing. Returns once some of that is saved.
+fn begin_at_a_lone_wrong_site() -> Workstation {
+    let workstation = Workstation::new();
+    for site in ["east", "west"] {
+        let event =
+            format!(r#"{{ do = "kill", what = "nodes", site = "{site}", fraction = 1.0 }}"#);
+        workstation.lab.event(&event);
+    }
+    workstation.run(
+        "gridspan submit --id night --tasks 400 --reduce concat \
+             -- sh -c 'sleep 1; [ $GRIDSPAN_SITE = north ] || echo $GRIDSPAN_CHUNK'",
+    );
+    wait_until("empty outputs are saved", || {
+        workstation.json("gridspan status night --json")["saved"].as_u64() >= Some(4)
+    });
+    workstation
+}
+
+#[test]
+fn a_resumed_job_fails_if_it_finds_the_site_wrong_whose_work_it_has_taken_over() {
+    let workstation = begin_at_a_lone_wrong_site();
+    workstation.run("gridspan cancel night");
+    workstation.lab.event(r#"{ do = "heal" }"#);
+    workstation.lab.wait_until_whole().unwrap();
+    workstation.run("gridspan resume night");
+    workstation.fails("gridspan wait night", 1, &["north computes wrongly"]);
+}
+
+#[test]
+fn so_does_one_whose_wrong_site_has_another_leader_by_then() {
+    let workstation = begin_at_a_lone_wrong_site();
+    workstation.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
+    for site in ["east", "west"] {
+        workstation.lab.event(&format!(r#"{{ do = "add", site = "{site}", nodes = 2 }}"#));
+    }
+    workstation.fails("gridspan wait night", 1, &["north computes wrongly"]);
 }

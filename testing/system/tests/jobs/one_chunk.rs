@@ -96,3 +96,13 @@ fn a_result_says_what_it_was_made_from() {
     workstation.write("eight", "abcdefgX");
     assert_ne!(run("other", "fast")["input"], first["input"]);
 }
+
+#[test]
+fn a_chunk_can_be_debugged_after_a_chmod_of_its_file() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "echo shot >shot.txt
+         ! gridspan run --id monday -i shot.txt --split file --reduce concat -- false
+         chmod a-w shot.txt; gridspan debug monday 0 --output shot; cmp shot.txt shot/input",
+    );
+}

@@ -24,6 +24,8 @@ fn fetch_and_report_spare_every_file_of_their_job_under_any_name() {
     }
     workstation.fails("gridspan debug done 0 -o tables", 2, &["exists"]);
     workstation.fails("gridspan debug done 0 -o east:shot", 2, &["cannot be sent to east"]);
+    workstation.run("mv line0 moved");
+    workstation.fails("gridspan fetch done -o moved", 2, &["would replace it"]);
     // What an earlier `fetch` wrote is no file of the job's.
     for name in ["line9", "tables/result"] {
         let fetch = format!("gridspan fetch done -o {name}");
@@ -120,6 +122,17 @@ fn local_kernels_that_run_at_once_have_temporary_folders_of_their_own() {
     }
 }
 
+#[test]
+fn a_full_disk_cuts_no_output_of_a_local_chunks_ranks() {
+    let kernel = "[ $GRIDSPAN_RANK = 1 ] || exit 0; cat /dev/zero >$HOME/all; \
+                  head -c 1000000 /dev/zero; rm $HOME/all";
+    let script = format!(
+        "mkdir /mnt/small; mount -t tmpfs -o size=8m tmpfs /mnt/small
+         TMPDIR=/mnt/small run --tasks 1 --nodes 2 -o out -- sh -c '{kernel}'; wc -c <out"
+    );
+    assert_eq!(alone(&script), "1000000\n");
+}
+
 /// Runs a script as a user without a cluster, in `/tmp/project`. It has a `/tmp` and a `/mnt` of its
 /// own, since its kernels may delete all that they find there.
 #[track_caller]
@@ -147,6 +160,21 @@ fn a_local_kernel_may_empty_its_temporary_folders() {
 }
 
 #[test]
+fn a_local_kernel_that_empties_its_temporary_folders_spares_a_folder_that_it_may_write_to() {
+    let printed = alone(
+        "mount -t tmpfs tmpfs /dev/shm; mkdir /dev/shm/project
+         for top in /tmp /dev/shm; do
+             cd $top/project; mkdir results; echo old >results/monday
+             run -j 1 --tasks 2 -o out -- sh -ec 'test ! -e /tmp/part; rm -rf $1/* || :
+                 find $1 -mindepth 1 -delete || :; : >/tmp/part; cd $0
+                 echo $GRIDSPAN_CHUNK >part; mv part shot$GRIDSPAN_CHUNK; pwd -P' $PWD/results $top
+             cat results/*; uniq out
+         done",
+    );
+    assert_eq!(printed, "old\n0\n1\n/tmp/project/results\nold\n0\n1\n/dev/shm/project/results\n");
+}
+
+#[test]
 fn a_local_kernel_cannot_change_an_input_or_a_broadcast_folder_by_its_path() {
     let printed = alone(
         "for folder in /mnt /tmp/project; do
@@ -160,6 +188,18 @@ fn a_local_kernel_cannot_change_an_input_or_a_broadcast_folder_by_its_path() {
 }
 
 #[test]
+fn a_local_kernel_cannot_write_through_a_link_in_a_broadcast_folder() {
+    let printed = alone(
+        "cd /mnt; mkdir tables far; echo a >near; echo b >farthest
+         ln -s ../near ../far tables; ln -s ../farthest far/times
+         run --tasks 1 -b t=tables -o out \
+             -- sh -c 'echo c | tee /mnt/tables/near /mnt/tables/far/times /mnt/log; true'
+         cat near farthest log",
+    );
+    assert_eq!(printed, "a\nb\nc\n");
+}
+
+#[test]
 fn a_local_kernel_finds_its_interpreter_its_neighbours_and_named_files_in_tmp() {
     let printed = alone(
         "mkdir -p /tmp/venv/bin /tmp/code /tmp/a/b; cp /bin/sh /tmp/venv/bin
@@ -168,6 +208,22 @@ fn a_local_kernel_finds_its_interpreter_its_neighbours_and_named_files_in_tmp() 
          run --tasks 1 -b m=/tmp/a/b/../m -o /dev/stdout -- /tmp/code/k v=/tmp/vel {m}",
     );
     assert_eq!(printed, "1\n2\n3\n");
+}
+
+#[test]
+fn a_local_kernel_can_write_to_a_scratch_file_that_a_trial_by_hand_has_left() {
+    let printed = alone(
+        "echo trial >/tmp/scratch; printf 'a\\nb\\n' >in
+         run -i in --split bytes:2 -o out -- sh -c 'cat >$0; cat $0' /tmp/scratch
+         cat out /tmp/scratch",
+    );
+    assert_eq!(printed, "a\nb\ntrial\n");
+
+    let printed = alone(
+        "echo N >/tmp/par
+         run -j 1 --tasks 3 -o /dev/stdout -- sh -c 'sed -i s/N/$GRIDSPAN_CHUNK/ $0; cat $0' /tmp/par",
+    );
+    assert_eq!(printed, "0\n1\n2\n");
 }
 
 #[test]
@@ -198,4 +254,14 @@ fn a_command_does_its_work_although_its_messages_cannot_be_written() {
     workstation.run("gridspan wait night 2>/dev/full");
     workstation.fails("gridspan status absent 2>/dev/full", 2, &[]);
     workstation.fails("gridspan completions bash >/dev/full", 1, &["cannot be written"]);
+}
+
+#[test]
+fn the_command_line_can_choose_another_kind_of_input_or_result_than_the_job_file() {
+    let printed = alone(
+        "echo \"tasks = 2\nreduce = 'sum:f32'\ncells = 1\nkernel = ['printf', '1234']\" >job.toml
+         echo x >survey; run job.toml -o both; run job.toml -i survey --split file -o one; cat both one
+         /mnt/gridspan run --local job.toml --result a=max:u32 -o named; cat named/a*",
+    );
+    assert_eq!(printed, "1234".repeat(4));
 }

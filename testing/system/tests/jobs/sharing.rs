@@ -181,3 +181,29 @@ fn bytes_under(path: &Path) -> u64 {
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
     }
 }
+
+#[test]
+fn a_wide_chunk_gets_its_turn_although_every_site_is_busy() {
+    let workstation = Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 8"));
+    let night = "submit --id night --tasks 50000 --reduce concat -- sh -c".split(' ');
+    let kernel = "sleep $((GRIDSPAN_CHUNK % 3 + 2)).$((GRIDSPAN_CHUNK % 7 + 3)); echo x";
+    let mut other_user = workstation.lab.gridspan_as(site("north"), "bo");
+    assert!(
+        other_user
+            .args(night)
+            .arg(kernel)
+            .stdout(std::process::Stdio::null())
+            .status()
+            .unwrap()
+            .success()
+    );
+    wait_until("all slots are busy", || {
+        let mut status = workstation.lab.gridspan_as(site("north"), "bo");
+        let status = status.args(["status", "night", "--json"]).output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&status).unwrap()["computed"].as_u64()
+            >= Some(96)
+    });
+    for _ in 0..3 {
+        workstation.run("timeout 150 gridspan run --tasks 1 --cpus all --reduce concat -o out -- sh -c 'sleep .5; echo x'");
+    }
+}

@@ -103,6 +103,48 @@ fn a_virtual_environment_runs_away_from_where_it_was_made() {
     assert!(said.contains("/.python/lib/") && said.contains("matches"), "{said}");
 }
 
+#[test]
+fn a_job_is_resumed_and_attached_to_after_an_import_has_written_bytecode() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "/usr/bin/python3 -m venv --without-pip env; echo bad >shot
+         for it in one two; do echo >$(echo env/lib/*/site-packages)/$it.py; done",
+    );
+    let import = |name| workstation.run(&format!("env/bin/python -E -c 'import {name}'"));
+    let job = "gridspan run --id night -i shot --split file --reduce concat -o out --software env -- grep good";
+    let ranks =
+        "mkdir -p ranks; cd ranks; gridspan mpirun --id ranks -n 1 ../env/bin/python -c pass";
+    workstation.fails(job, 1, &[]);
+    workstation.run(ranks);
+    import("one");
+    workstation.run("echo good >shot; gridspan resume night; gridspan wait night");
+    import("two");
+    workstation.run(&format!("{job}; {ranks}"));
+    workstation.run("echo pass >$(echo env/lib/*/site-packages)/two.py");
+    workstation.fails(job, 2, &["different job"]);
+}
+
+#[test]
+fn a_job_is_resumed_and_attached_to_after_an_import_in_its_broadcast_folder() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir code; echo >code/one.py; echo >code/two.py; echo bad >shot");
+    let import = |name| {
+        workstation.run(&format!(
+            "cd code; /usr/bin/python3 -E -c 'import {name}'; ls __pycache__/{name}.*"
+        ))
+    };
+    let job = "gridspan run --id night -i shot --split file --reduce concat -o out -b code=code -- grep good";
+    workstation.fails(job, 1, &[]);
+    import("one");
+    workstation.run("echo good >shot; gridspan resume night; gridspan wait night");
+    import("two");
+    workstation.run(job);
+    workstation.fails(&format!("{job} -"), 2, &["different job"]);
+    workstation.run("echo pass >code/two.py");
+    workstation.fails(job, 2, &["different job"]);
+    workstation.fails("gridspan resume night", 2, &["has changed"]);
+}
+
 /// The archive is laid out as conda-pack 0.9 does it.
 #[test]
 fn a_packed_conda_environment_is_given_its_new_prefix_and_activated() {

@@ -1,5 +1,7 @@
 //! What becomes of the ranks' changes to their folder when disks fill and jobs end badly.
 
+use std::fs;
+
 use gridspan_lab::testing::{site, wait_until};
 
 use crate::User;
@@ -11,11 +13,25 @@ fn changes_outlast_a_cancelled_job_a_last_restart_and_a_full_disk() {
     scratch_files_stay_in_their_site_and_go_back_to_the_disk(user);
     a_cancelled_job_keeps_even_what_it_has_not_closed(user);
     a_job_that_cannot_restart_leaves_its_checkpoint(user);
+    ranks_have_the_users_umask(user);
     a_folder_may_hold_the_nodes_own_data(user);
     user.run("echo a >first; ln first second");
     user.fails("-n 1 sh -c 'echo more >>first'", 2, "several hard links");
     a_full_disk_costs_a_restart(user);
     so_it_does_without_a_shared_folder(user);
+}
+
+fn ranks_have_the_users_umask(user: &User) {
+    for (mask, options, modes) in [("077", "", "700 600"), ("002", "--no-shared-folder", "775 664")]
+    {
+        let job = format!(
+            "timeout 300 gridspan mpirun {options} -n 1 sh -c 'mkdir made; echo >made/file'"
+        );
+        let script = format!(
+            "mkdir {mask}; cd {mask}; umask {mask}; {job} && stat -c %a made made/file | xargs"
+        );
+        assert_eq!(user.run(&script).trim(), modes);
+    }
 }
 
 fn so_it_does_without_a_shared_folder(user: &User) {
@@ -60,17 +76,52 @@ fn a_job_that_an_operator_cancels_keeps_its_files_and_says_who_did_it() {
     let host = user.lab.options().host(site("north"), "gateway0".parse().ok()).unwrap();
     let operate = |words: &[&str]| {
         let mut command = user.lab.exec_on(host.site, host.name, crate::BINARY);
-        command.arg("queue").args(words).arg("--home").arg(user.lab.folder().home(&host));
+        command.args(words).arg("--home").arg(user.lab.folder().home(&host));
         let output = command.output().unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
     };
-    let queue: serde_json::Value = serde_json::from_str(&operate(&["list", "--json"])).unwrap();
+    let queue: serde_json::Value =
+        serde_json::from_str(&operate(&["queue", "list", "--json"])).unwrap();
     let owner = queue["jobs"][0]["user"].as_str().unwrap();
-    assert!(operate(&["cancel", owner, "stopped"]).starts_with("Cancelled 1 "));
+    assert!(operate(&["queue", "cancel", owner, "stopped"]).starts_with("Cancelled 1 "));
     job.expect_exit(1);
     assert_eq!(user.run("cat open0 open1 open2"), "\0\0\0");
     assert!(user.run("gridspan logs stopped").contains("by the operator of north/gateway"));
+
+    // So does one whose owner is revoked.
+    let script = r#"echo more >>log; printf "\0" >result; echo up; exec sleep 600"#;
+    user.run("echo first >log");
+    let mut job = user.start("revoked", &format!("-n 1 --sites east sh -c '{script}'"));
+    job.wait_for_lines(1);
+    let member = format!("north/user/{}", owner.rsplit('/').next().unwrap());
+    operate(&["revoke", &member]);
+    wait_until("the job has ended", || !operate(&["queue", "list"]).contains("revoked"));
+    let _ = (job.command.kill(), job.command.wait());
+    let invitation = operate(&["invite", "--existing", &member]);
+    let fetch =
+        "gridspan fetch revoked --output fetched; cat fetched/result; cat fetched/log* | tail -1";
+    let join = format!("export GRIDSPAN_HOME=$PWD/anew; gridspan join {} >&2", invitation.trim());
+    assert_eq!(user.run(&format!("{join}; {fetch}")), "\0more\n");
+}
+
+/// The user's folder is in no export, so only their command could give the start of `log`.
+#[test]
+fn a_cancelled_job_saves_what_it_can_without_the_users_machine() {
+    let user = User::at("north");
+    let (hidden, up) = (user.lab.shared().display().to_string(), user.path("up"));
+    let rank = r#"echo more >>log; printf "\0" >result; echo up; exec sleep 600"#;
+    fs::write(user.path("rank"), rank).unwrap();
+    let script = format!(
+        "mount -t tmpfs mine {hidden} && cp rank {hidden} && cd {hidden} && echo first >log
+         gridspan mpirun --id alone -n 1 --sites east sh rank >{up} &
+         until [ -s {up} ]; do sleep .05; done; kill -9 $!",
+        up = up.display()
+    );
+    user.run(&format!("timeout 300 unshare -rm sh -c '{script}'"));
+    user.run("timeout 300 gridspan cancel alone");
+    let fetch = "gridspan fetch alone --output fetched; cat fetched/result fetched/log.from-alone";
+    assert_eq!(user.run(fetch), "\0more\n");
 }
 
 fn a_job_that_cannot_restart_leaves_its_checkpoint(user: &User) {
@@ -84,6 +135,16 @@ fn a_job_that_cannot_restart_leaves_its_checkpoint(user: &User) {
     job.expect_exit(1);
     assert_eq!(user.read("state"), "early\0");
     assert!(user.read("lost.err").contains("those of checkpoint 1"));
+
+    // A checkpoint has none of the bytes that these two files began with.
+    user.run(&format!("rm {} done; echo earlier | tee run.log input", user.gate()));
+    let script =
+        format!("echo later >>run.log; mv input used; echo 1 >frame; : >done; {wait}; kill -9 $$");
+    let mut job = user.start("appended", &format!("{options} bash -c '{script}'"));
+    wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    user.open_gate();
+    job.expect_exit(1);
+    assert_eq!(user.run("cat frame input; cat run.log* | sort -u"), "1\nearlier\nearlier\nlater\n");
 }
 
 /// As a home folder does, on a cluster whose nodes are started from it.

@@ -13,6 +13,9 @@ fn the_users_variables_programs_and_environments_reach_the_nodes() {
     a_program_on_the_path_runs_or_is_refused(run);
     a_library_in_the_rpath_is_not_replaced_by_the_systems(run);
     a_virtual_environment_is_used_wherever_it_is(run);
+    only_folders_that_ranks_may_search_need_a_mount(run);
+    let job = "gridspan mpirun -n 1 --sites east sh -c 'ulimit -s'";
+    assert_eq!(run(&format!("ulimit -S -s $(ulimit -H -s); {job}")), run("ulimit -H -s"));
     run("rm -r $HOME");
 }
 
@@ -69,4 +72,12 @@ fn a_virtual_environment_is_used_wherever_it_is(run: &dyn Fn(&str) -> String) {
             assert_eq!(run(&line), format!("{env}\n"), "{line}");
         }
     }
+}
+
+fn only_folders_that_ranks_may_search_need_a_mount(run: &dyn Fn(&str) -> String) {
+    let job = "gridspan mpirun --no-shared-folder -n 1 --sites east echo ran";
+    let enter = "mkdir -p ~/tool ~/empty; cd ~/empty";
+    assert_eq!(run(&format!("{enter}; PYENV_HOOK_PATH=~/tool MANPATH=~/tool {job}")), "ran\n");
+    let said = run(&format!("{enter}; ! HDF5_PLUGIN_PATH=~/tool {job} 2>&1"));
+    assert!(said.contains("cannot see without a shared folder"), "{said}");
 }

@@ -2,9 +2,9 @@
 
 use std::{fs, thread, time::Duration};
 
-use gridspan_lab::testing::{site, wait_until};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
-use crate::{User, signal};
+use crate::{BINARY, User, signal};
 
 /// The start of a script whose first incarnation does `action` and is then killed.
 pub fn at_first(action: &str) -> String {
@@ -84,6 +84,60 @@ fn a_rank_never_finds_other_bytes_in_the_place_of_a_named_file_outside_the_folde
         );
         user.run(&format!("echo {table} > where"));
         user.fails(&job, 1, "table is another file at east");
+    }
+}
+
+#[test]
+fn a_file_that_a_parameter_file_names_is_the_users_own_at_every_site() {
+    let folder = tempfile::tempdir().unwrap();
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |it| it.readable.push(folder.path().into()));
+    let user = User { lab, at: "north" };
+    fs::create_dir(folder.path().join("bin")).unwrap();
+    for name in ["model", "bin/model.f32"] {
+        let model = folder.path().join(name);
+        fs::write(&model, "mine").unwrap();
+        user.run(&format!("echo model={} > run.par", model.display()));
+        let job = "-n 1 --sites east sh -c '. ./run.par; cat $model' run.par";
+        assert_eq!(user.mpirun(job), ["mine"]);
+        fs::write(folder.path().join("other"), "else").unwrap();
+        user.lab.mount_on_nodes("east", &folder.path().join("other"), &model);
+        user.fails(job, 1, &format!("{name} is another file at east"));
+    }
+}
+
+#[test]
+fn so_is_a_file_whose_path_ranks_put_together_from_their_words() {
+    let folder = tempfile::tempdir().unwrap();
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |it| it.readable.push(folder.path().into()));
+    let (user, path) = (User { lab, at: "north" }, |name| folder.path().join(name));
+    fs::create_dir(path("models")).unwrap();
+    for (name, text) in [("models/velocity", "mine"), ("models/notes", "mine"), ("other", "else")] {
+        fs::write(path(name), text).unwrap();
+    }
+    let job = "-n 1 --sites east sh -c 'cd $0; cd models; cat velocity'";
+    let job = format!("{job} {}", folder.path().display());
+    user.lab.mount_on_nodes("east", &path("other"), &path("models/notes"));
+    assert_eq!(user.mpirun(&job), ["mine"]);
+    user.lab.mount_on_nodes("east", &path("other"), &path("models/velocity"));
+    user.fails(&job, 1, "velocity is another file at east");
+}
+
+#[test]
+fn an_id_does_not_attach_once_the_users_program_or_a_file_within_a_word_has_changed() {
+    let user = User::at("north");
+    user.run(
+        "mkdir bin; printf '#!/bin/sh\\ndd status=none $@\\n' >bin/solver; chmod +x bin/solver
+         echo old >in; echo earlier >out",
+    );
+    let job = "PATH=$PWD/bin:$PATH gridspan mpirun --id one -n 1 solver if=in of=out";
+    // Its own output makes it no other job.
+    user.run(&format!("{job} && {job}"));
+    for (change, named) in
+        [("echo new >in", "in has"), ("echo old >in; echo >>bin/solver", "solver has")]
+    {
+        let output = user.lab.attempt("north", &format!("{change}; {job}"));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains(named), "{said}");
     }
 }
 

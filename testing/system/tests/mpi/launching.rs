@@ -84,6 +84,15 @@ fn ranks_get_input_variables_and_the_working_directory() {
 }
 
 #[test]
+fn a_path_through_a_link_to_the_working_directory_leads_into_the_shared_folder() {
+    let user = User::at("east");
+    user.run("mkdir job; echo coarse >job/mesh");
+    let script = "link=$(mktemp -u); ln -s $PWD/job $link; cd $link; MESH_PATH=$PWD/mesh gridspan mpirun -n 1 \
+                  sh -c 'echo fine >mesh; cat $0 $MESH_PATH' $PWD/mesh";
+    assert_eq!(user.run(script), "fine\nfine\n");
+}
+
+#[test]
 fn ctrl_c_ends_every_rank_at_every_site() {
     let user = User::at("north");
     user.compile("mpicc", "mpich", "steps.c", "steps");
@@ -223,7 +232,8 @@ fn a_job_that_a_rank_submits_has_the_files_that_the_rank_sees_and_obeys_their_ex
     let rank = r#"
         job() { gridspan run --input "$1" --split file --reduce concat -o out -- cat >/dev/null 2>&1; }
         try() { job "$1" && echo "$1 $(cat out)" || echo "$1 exit $?"; }
-        printf new >changed; printf new >added2; rm removed2; printf old >rewritten; mv other moved
+        # Text would be copied to the site's disks after a while, as a log is.
+        printf 'ne\0' >changed; printf 'new\0' >added2; rm removed2; printf old >rewritten; mv other moved
         for input in same changed 'added*' 'removed*' rewritten moved; do try "$input"; done
         gridspan run --tasks 24 -b model=../model --reduce concat -o out -- \
             sh -c 'sleep .2; echo $GRIDSPAN_SITE' >/dev/null && sort -u out
@@ -238,4 +248,30 @@ fn a_job_that_a_rank_submits_has_the_files_that_the_rank_sees_and_obeys_their_ex
     let refused =
         ["changed", "added*", "removed*"].map(|input| format!("{input} exit 2\n")).concat();
     assert_eq!(said, format!("same old\n{refused}rewritten old\nmoved exit 2\nnorth\n"));
+    user.run("echo 'sites = [\"north\", \"east\"]' >gridspan-export.toml");
+    let job = "gridspan run --tasks 1 -b model=../model --reduce concat -o out --sites";
+    let rank = format!("for site in west east; do {job} $site -- cat {{model}} >&2; echo $?; done");
+    let said =
+        user.run(&format!("cd work; timeout 300 gridspan mpirun -n 1 --sites east sh -c '{rank}'"));
+    assert_eq!(said, "3\n0\n");
+    user.run("echo 'sites = [\"north\"]' >gridspan-export.toml");
+
+    let rank = r#"
+        job="--split file --reduce concat"
+        try() { name=$1; shift; gridspan "$@" >/dev/null 2>&1; echo "$name $?"; }
+        for id in same shot; do
+            gridspan submit --id $id --input $id $job -- sleep 600 >&2 && gridspan cancel $id >&2
+        done
+        printf 'ne\0' >shot; mv model earlier; rm $1/bad
+        try unchanged resume same; gridspan cancel same >&2
+        try corrected resume shot
+        try model run --tasks 1 -b model=model --reduce concat -o out -- cat {model}
+        try pattern run --tasks 1 -b 'model=sam*' --reduce concat -o out -- cat {model}
+        try share run --input "$1/*" $job -o out -- cat
+    "#;
+    fs::write(user.path("work/rank"), rank).unwrap();
+    user.run("mkdir survey; for name in survey/good survey/bad work/shot work/model; do printf old >$name; done");
+    let job = "timeout 300 gridspan mpirun -n 1 --sites north --share $survey sh rank $survey";
+    let said = user.run(&format!("survey=$PWD/survey; cd work; {job}"));
+    assert_eq!(said, "unchanged 0\ncorrected 2\nmodel 2\npattern 0\nshare 2\n");
 }

@@ -1,8 +1,8 @@
 //! A job that has lost a file, or some of what it printed, never exits with 0.
 
-use std::fs;
+use std::{fs, process::Stdio, thread, time::Duration};
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{site, wait_until};
 
 use crate::{User, signal};
 
@@ -15,10 +15,180 @@ fn files_beside_the_working_directory_or_at_home_fail_the_job_but_caches_and_scr
     // Where the user's folder lies in /tmp, `..` is in the ranks' own /tmp, and else read-only.
     user.fails("-n 1 touch ../above", 1, "/above");
     user.mpirun("-n 4 sh -c 'mkdir -p ~/.cache; touch ~/.cache/font ~/.log /tmp/x $TMPDIR/x'");
+    let hidden =
+        "mkdir ~/.solver ~/.cache; echo 1 | tee ~/.solver/result ~/.cache/font ~/.python_history";
+    user.fails(&format!("-n 1 sh -c '{hidden}'"), 5, "with --share: ~/.solver/result\n");
+    // The rank that moves it is not at the site of rank 0.
+    user.run("echo shots | tee survey unread");
+    let put_away = "[ $GRIDSPAN_RANK = 0 ] || { mv survey ~; rm unread; }";
+    user.fails(&format!("-n 2 --map-by round-robin sh -c '{put_away}'"), 1, ": ~/survey\n");
+    assert_eq!(user.run("cat survey; [ ! -e unread ]"), "shots\n");
+    let replace = "mv survey ~; echo new >survey";
+    user.fails(&format!("--id failed -n 1 sh -c '{replace}; exit 3'"), 3, "survey.before-failed");
+    assert_eq!(user.run("cat survey.before-failed survey"), "shots\nnew\n");
     let odd = "sh -c 'mkdir 7; ln -s 7 latest; ln -s step9 dangling; echo after >>log'";
     user.run("echo before >log");
     user.mpirun(&format!("-n 1 --sites east {odd}"));
     assert_eq!(user.run("readlink latest dangling; cat log"), "7\nstep9\nbefore\nafter\n");
+}
+
+#[test]
+fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
+    let user = User::at("north");
+    for place in ["$TMPDIR", "~/.solver-cache", "$GRIDSPAN_CHECKPOINT", "/dev/shm"] {
+        user.run("echo shots >survey");
+        user.fails(&format!("-n 1 sh -c 'mv survey {place}; exit 3'"), 3, "survey");
+        assert_eq!(user.read("survey"), "shots\n", "{place}");
+    }
+    let filter = "cp survey /tmp; false </tmp/survey >survey";
+    user.fails(&format!("--id filter -n 1 sh -c '{filter}'"), 1, "survey.before-filter");
+    assert_eq!(user.read("survey.before-filter"), "shots\n");
+    // A job that succeeds has meant what it did.
+    user.run("echo shots >survey");
+    user.mpirun("-n 1 sh -c 'mv survey $TMPDIR'");
+    assert!(!user.path("survey").exists());
+}
+
+#[test]
+fn so_is_one_that_was_changed_there_or_lies_among_many_others() {
+    let user = User::at("north");
+    let moved = "mv survey $TMPDIR/work; cd $TMPDIR";
+    let crowded =
+        "(cd $TMPDIR; seq 20000 | xargs touch); mv survey $TMPDIR; cd $TMPDIR; echo >>survey";
+    for script in [&format!("{moved}; echo more >>work"), &format!("{moved}; gzip work"), crowded] {
+        user.run("echo shots >survey");
+        user.fails(&format!("-n 1 sh -c '{script}; exit 3'"), 3, "survey");
+        assert_eq!(user.read("survey"), "shots\n", "{script}");
+    }
+    for (id, take) in [("moved", "mv"), ("copied", "cp")] {
+        let filter = format!("{take} survey $TMPDIR; (head -c 2; false) <$TMPDIR/survey >survey");
+        user.fails(&format!("--id {id} -n 1 sh -c '{filter}'"), 1, "survey.before-");
+        assert_eq!(user.read(&format!("survey.before-{id}")), "shots\n");
+        user.run("echo shots >survey");
+    }
+    // Scratch files that are no copies keep nothing.
+    user.fails("-n 1 sh -c 'wc -l <survey >$TMPDIR/count; rm survey; exit 3'", 3, "");
+    assert!(!user.path("survey").exists());
+}
+
+#[test]
+fn so_is_one_that_was_there_at_a_checkpoint_however_often_the_job_restarts() {
+    let user = User::at("north");
+    user.run("echo shots >survey");
+    let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 1) echo 2 >state;; \
+                  0) mv survey /tmp; echo 1 >state; mv /tmp/survey .; esac; echo up; exec sleep 600";
+    let mut job = user.start("job", &format!("-n 1 --checkpoint-on state sh -c '{script}'"));
+    for checkpoint in [1, 2] {
+        job.wait_for_lines(1);
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
+        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    }
+    job.expect_exit(5);
+    assert_eq!(user.read("survey"), "shots\n");
+}
+
+#[test]
+fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
+    let user = User::at("north");
+    user.run("echo shots >survey");
+    let script = "[ $GRIDSPAN_RESTARTS = 0 ] || exit 0; \
+                  if [ $GRIDSPAN_RANK = 1 ]; then mv survey $TMPDIR; : >moved; \
+                  else until [ -e moved ]; do sleep 0.05; done; echo 1 >state; fi; exec sleep 600";
+    let options = "-n 2 --sites north,east --map-by round-robin --checkpoint-on state";
+    let mut job = user.start("job", &format!("{options} sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.expect_exit(5);
+    assert_eq!(user.read("survey"), "shots\n");
+}
+
+#[test]
+fn a_restart_file_is_not_taken_for_the_one_before_it_that_was_moved_to_scratch() {
+    let user = User::at("north");
+    user.run("echo 1 >restart.1");
+    let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 0) echo 2 >restart.2;; \
+                  1) cat restart.1 >&2; rm restart.1; echo 3 >restart.3; esac; exec sleep 600";
+    let mut job = user.start("job", &format!("-n 1 --checkpoint-on 'restart.*' sh -c '{script}'"));
+    for checkpoint in [1, 2] {
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
+        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    }
+    job.expect_exit(0);
+    assert!(!user.path("restart.1").exists());
+}
+
+/// The folder is in no export and its command is dead, so the image's other bytes cannot be had.
+#[test]
+fn a_cancel_that_cannot_apply_an_update_keeps_what_it_was_made_of() {
+    let user = User::at("north");
+    let fold = "dd if=shot of=image bs=1M seek=4 conv=notrunc; rm shot; echo up; exec sleep 600";
+    fs::write(user.path("fold"), fold).unwrap();
+    let (hidden, top) = (user.lab.shared().display().to_string(), user.path(""));
+    let script = format!(
+        "mount -t tmpfs mine {hidden} && cp fold {hidden} && cd {hidden} || exit
+         head -c 8M /dev/urandom >image; echo shot >shot
+         gridspan mpirun --id job -n 1 --sites east sh fold >{top}/up &
+         until [ -s {top}/up ]; do sleep .05; done; kill -9 $!; : >{top}/killed
+         until [ -e {top}/cancelled ]; do sleep .05; done; gridspan wait job >&2; cat shot",
+        top = top.display()
+    );
+    let mut command = user.lab.shell("north", &format!("timeout 300 unshare -rm sh -c '{script}'"));
+    let command = command.stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("the command is dead", || user.path("killed").exists());
+    user.run("gridspan cancel job");
+    user.run(": >cancelled");
+    assert_eq!(command.wait_with_output().unwrap().stdout, b"shot\n");
+}
+
+#[test]
+fn a_leader_whose_disk_stays_full_gives_way_to_its_standby_for_a_job_that_has_no_other_site() {
+    let user = User::with_small_disks("north");
+    let script = format!(
+        "echo up; until [ -e {} ]; do sleep .05; done; head -c 20M /dev/urandom >result",
+        user.gate()
+    );
+    let mut job =
+        user.start("job", &format!("-n 1 --sites east --outage-limit 3 sh -c '{script}'"));
+    job.wait_for_lines(1);
+    let leader = job.status()["mpi"]["incarnations"][0]["parts"][0]["gateway"]["name"].take();
+    let leader = leader.as_str().unwrap().parse().unwrap();
+    let host = user.lab.options().host(site("east"), Some(leader)).unwrap();
+    let fill =
+        r#"until cat /dev/zero >>"$0" 2>/dev/null; [ -e "$1" ]; do touch "$2"; sleep .1; done"#;
+    let [stop, full] = ["stop", "full"].map(|name| user.lab.shared().join(name));
+    let mut filler = user.lab.exec_on(host.site, host.name, "sh");
+    filler.args(["-c", fill]).arg(user.lab.folder().small_disk(&host).join("ballast"));
+    let mut filler = filler.args([&stop, &full]).spawn().unwrap();
+    wait_until("the disk is full", || full.exists());
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(std::fs::metadata(user.path("result")).unwrap().len(), 20 << 20);
+    std::fs::write(stop, "").unwrap();
+    filler.wait().unwrap();
+}
+
+#[test]
+fn a_cancel_waits_for_room_on_its_sites_disks() {
+    let user = User::with_small_disks("north");
+    let script = "echo image >result; echo up; exec sleep 600";
+    let mut job = user.start("job", &format!("-n 1 --sites east sh -c '{script}'"));
+    job.wait_for_lines(1);
+    let on_hosts = |script: &str| {
+        let hosts = user.lab.options().all_hosts();
+        for host in hosts.filter(|it| it.hostname().starts_with("east-")) {
+            let mut shell = user.lab.exec_on(host.site, host.name, "sh");
+            shell.args(["-c", script]).arg(user.lab.folder().small_disk(&host).join("ballast"));
+            assert!(shell.status().unwrap().success(), "{script}");
+        }
+    };
+    on_hosts(r#"cat /dev/zero 2>&1 >>"$0" | grep -q 'No space left'"#);
+    let mut cancel = user.lab.shell("north", "gridspan cancel job").spawn().unwrap();
+    wait_until("the rank has stopped", || job.processes("GRIDSPAN_RANK=0").is_empty());
+    thread::sleep(Duration::from_secs(3));
+    on_hosts(r#"rm "$0""#);
+    cancel.wait().unwrap();
+    job.expect_exit(1);
+    assert_eq!(user.read("result"), "image\n");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod changes;
 mod checkpoints;
 mod conflicts;
+mod deliveries;
 mod environment;
 mod errors;
 mod files;
@@ -14,8 +15,10 @@ mod origin;
 mod placing;
 mod programs;
 mod restarts;
+mod rows;
 mod slots;
 mod unshared;
+mod unsynced;
 mod versions;
 
 use std::{

@@ -65,6 +65,25 @@ fn a_killed_rank_node_or_gateway_costs_a_restart_each() {
     finish(job, 3);
 }
 
+#[test]
+fn a_rank_behind_a_script_that_is_killed_or_paused_costs_a_restart() {
+    let user = User::at("north");
+    user.run(r#"printf '#!/bin/bash\n"$@"\nexit $?\n' >script; chmod +x script"#);
+    let job = half_way(&user, "mpich", "call", "--outage-limit 3 ./script");
+    let program = || {
+        let name = |id: &i32| fs::read_to_string(format!("/proc/{id}/comm")).unwrap_or_default();
+        let mut processes = job.processes("GRIDSPAN_RANK=3");
+        processes.retain(|id| name(id) == "steps\n");
+        processes[0]
+    };
+    signal(program(), libc::SIGKILL);
+    expect_restart(&job, 1, "rank 3 at east was killed");
+    signal(program(), libc::SIGSTOP);
+    expect_restart(&job, 2, "rank 3 at east was paused");
+    finish(job, 2);
+    user.fails("-n 1 ./script sh -c 'exit 137'", 137, "exited with code 137");
+}
+
 /// Rank 3's copies of checkpoints now lie on a disk with no room for a file. Returns its host's name.
 fn fail_next_checkpoint(job: &Running) -> String {
     let rank = job.processes("GRIDSPAN_RANK=3")[0];
@@ -86,6 +105,39 @@ fn a_node_whose_disk_is_full_costs_one_restart() {
     let job = half_way(&user, "mpich", "call", "--outage-limit 600");
     fail_next_checkpoint(&job);
     finish(job, 1);
+}
+
+#[test]
+fn an_error_of_a_nodes_disk_costs_one_restart() {
+    let user = User::at("north");
+    let wait = format!("echo waiting; until [ -e {} ]; do sleep 0.05; done", user.gate());
+    let script = format!("{wait}; echo 1 >$GRIDSPAN_CHECKPOINT/state");
+    let mut job = user.start("bad", &format!("-n 1 --checkpoint-each state sh -c '{script}'"));
+    wait_until("it runs", || job.output().contains("waiting"));
+    let process = |id| procfs::process::Process::new(id).ok();
+    let node = job.processes("GRIDSPAN_RANK=0").into_iter().find_map(|rank| {
+        let ancestors = std::iter::successors(process(rank), |it| process(it.stat().ok()?.ppid));
+        // The sandbox's first process is a fork of the node.
+        ancestors
+            .filter(|it| it.cmdline().is_ok_and(|it| it.get(1).is_some_and(|it| it == "node")))
+            .last()
+    });
+    let log = user.lab.shared().join("strace");
+    let mut strace = Command::new("strace")
+        .args(
+            "-f -o /dev/null -e trace=copy_file_range -e inject=copy_file_range:error=EIO"
+                .split(' '),
+        )
+        .args(["-p", &node.unwrap().pid.to_string()])
+        .stderr(fs::File::create(&log).unwrap())
+        .spawn()
+        .unwrap();
+    wait_until("it is attached", || fs::read_to_string(&log).unwrap().contains("attached"));
+    user.open_gate();
+    job.expect_exit(0);
+    strace.kill().unwrap();
+    strace.wait().unwrap();
+    assert_eq!(job.status()["mpi"]["restarts"], 1);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Ranks take slots, and leave the rest of their nodes to chunks.
 
-use gridspan_lab::testing::{THREE_SITES, wait_until};
+use gridspan_lab::testing::{THREE_SITES, site, wait_until};
+use gridspan_model::Role;
 
 use crate::{MPIS, SOURCES, User, versions::environment};
 
@@ -43,6 +44,73 @@ fn chunks_run_beside_ranks_on_the_slots_that_they_leave_and_never_preempt_them()
     assert!(ranks.command.wait().unwrap().success());
     assert_eq!(ranks.status()["mpi"]["restarts"], 0);
     assert_eq!(user.run("gridspan wait wide >&2; gridspan fetch wide -o out; cat out"), "abcdefgh");
+}
+
+/// Ranks that hold every slot. Once the gate is open, one of them runs a job that needs a file.
+fn ranks_that_run_a_job(user: &User) -> String {
+    let shared = user.lab.shared().display().to_string();
+    let job = "gridspan run --id inner --tasks 8 --reduce concat -o $TMPDIR/out";
+    let script = format!(
+        "echo up
+         until [ -e {shared}/gate ]; do sleep .05; done
+         if [ $GRIDSPAN_RANK = 0 ]; then
+             {job} -- sh -c 'touch {shared}/begun; until [ -e {shared}/go ]; do sleep .05; done' >&2 || exit
+             touch {shared}/done
+         fi
+         until [ -e {shared}/done ]; do sleep .05; done"
+    );
+    std::fs::write(user.path("rank"), script).unwrap();
+    "-n 6 sh rank".into()
+}
+
+#[test]
+fn a_ranks_job_does_not_queue_behind_jobs_that_wait_for_the_ranks() {
+    let user = User::at("north");
+    let mut ranks = user.start("ranks", &ranks_that_run_a_job(&user));
+    ranks.wait_for_lines(6);
+    user.run("for n in 1 2 3; do gridspan submit --id $n --tasks 20 --reduce concat -- true; done");
+    std::fs::write(user.lab.shared().join("go"), "").unwrap();
+    user.open_gate();
+    ranks.expect_exit(0);
+}
+
+#[test]
+fn ranks_lend_their_nodes_to_the_job_of_earlier_ranks_to_which_they_attach() {
+    let user = User::at("north");
+    let arguments = ranks_that_run_a_job(&user);
+    user.open_gate();
+    let mut first = user.start("first", &arguments);
+    wait_until("the job has begun", || user.lab.shared().join("begun").exists());
+    // Later ranks wait for running chunks, but for no others of a job of lower priority.
+    let mut second = user.start("second", &format!("--priority 1 {arguments}"));
+    wait_until("they are queued", || second.status()["waiting_for"].is_string());
+    user.run("gridspan cancel first");
+    first.command.wait().unwrap();
+    second.wait_for_lines(6);
+    std::fs::write(user.lab.shared().join("go"), "").unwrap();
+    second.expect_exit(0);
+}
+
+#[test]
+fn a_drained_site_computes_the_job_for_which_its_ranks_wait() {
+    let user = User::on(&THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 3"), "north");
+    let arguments = ranks_that_run_a_job(&user);
+    user.run("sed -i 's/--id inner/& --sites north/' rank");
+    let mut ranks = user.start("ranks", &format!("--sites north {arguments}"));
+    ranks.wait_for_lines(6);
+    let hosts = user.lab.options().hosts_at(site("north"));
+    let gateway = hosts.iter().find(|host| host.role == Role::Gateway).unwrap();
+    let home = user.lab.folder().home(gateway);
+    let mut drain = user.lab.exec_on(gateway.site, gateway.name, "gridspan");
+    drain.args(["drain", "north", "--no-wait", "--home"]).arg(home);
+    assert!(drain.status().unwrap().success());
+    wait_until("it is known", || {
+        let said = user.lab.attempt("west", "gridspan doctor").stdout;
+        String::from_utf8_lossy(&said).contains("north is drained")
+    });
+    std::fs::write(user.lab.shared().join("go"), "").unwrap();
+    user.open_gate();
+    ranks.expect_exit(0);
 }
 
 fn two_nodes_of_three_cores_a_site() -> User {

@@ -20,6 +20,7 @@ fn every_file_is_copied_and_every_change_comes_back() {
     nothing_of_the_hosts_comes_back(user);
     a_folder_that_another_rank_has_removed_costs_no_file(user);
     a_private_folder_stays_private_when_it_is_moved(user);
+    a_folder_of_python_modules_can_be_moved(user);
     stores_through_a_mapping_come_back_also_after_a_checkpoint(user);
     links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user);
     a_checkpoint_holds_all_of_an_ended_ranks_changes_or_none(user);
@@ -75,6 +76,12 @@ fn a_folder_that_another_rank_has_removed_costs_no_file(user: &User) {
     job.expect_exit(1);
     assert_eq!(user.run("cat tables/* spare/file"), "precious\nmore\n".repeat(40) + "new\n");
     user.run("rm -r spare* tables state*");
+}
+
+fn a_folder_of_python_modules_can_be_moved(user: &User) {
+    user.run("mkdir -p modules/__pycache__; echo 1 | tee modules/a.py modules/__pycache__/a.pyc");
+    user.mpirun(&format!("{COPIED} -n 1 mv modules old-modules"));
+    assert_eq!(user.run("find *modules"), "old-modules\nold-modules/a.py\n");
 }
 
 fn a_private_folder_stays_private_when_it_is_moved(user: &User) {
@@ -172,6 +179,18 @@ fn a_restart_keeps_a_ranks_changes_up_to_its_checkpoint_or_fails_the_job_by_name
         job.expect_exit(0);
         assert_eq!(user.run("cat early log again; rm early log again"), "1\n1\n2\n1\n2\n");
     }
+    // A restart does not make one rank's file another's.
+    let first =
+        "[ $GRIDSPAN_RANK = 1 ] || echo 0 >both; echo >$GRIDSPAN_CHECKPOINT/state; exec sleep 600";
+    let script = format!(
+        "[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; [ $GRIDSPAN_RANK = 0 ] || echo 1 >both"
+    );
+    let mut job =
+        user.start("two", &format!("{COPIED} -n 2 --checkpoint-each state sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.expect_exit(1);
+    assert_eq!(user.run("cat both both.from-rank-1"), "0\n1\n");
     let first = format!(
         "if [ $GRIDSPAN_RANK = 1 ]; then echo 1 >early; echo up; else until [ -e {} ]; do sleep .05; done; :>state; fi; exec sleep 600",
         user.gate()
@@ -194,4 +213,28 @@ fn hosts_whose_disks_are_alike_each_deliver_their_outputs() {
         user.mpirun(&format!("{COPIED} -n 6 sh -c 'mkdir {out}; echo >{out}/$GRIDSPAN_RANK'"));
         assert_eq!(user.run(&format!("ls -A {out} | xargs")), "0 1 2 3 4 5\n");
     }
+}
+
+#[test]
+fn a_cancel_returns_a_copys_files_from_a_full_disk() {
+    let user = User::with_small_disks("north");
+    let make = "seq 500000 >whole; ln whole same; echo end | dd of=sparse bs=1M seek=5 status=none";
+    let script = format!("{make}; cat /dev/zero >$TMPDIR/all; echo filled; exec sleep 600");
+    let mut job = user.start("full", &format!("{COPIED} -n 1 --sites east sh -c '{script}'"));
+    wait_until("the disk is full", || job.output().contains("filled"));
+    user.run("gridspan cancel full");
+    job.expect_exit(1);
+    user.run(&format!("mkdir own; cd own; {make}; for it in *; do cmp $it ../$it || exit; done"));
+    assert!(user.read("full.err").contains("may be cut short"));
+}
+
+#[test]
+fn a_log_that_grows_while_it_is_copied_is_not_taken_for_a_failed_disk() {
+    let user = User::at("north");
+    user.run(
+        "mkdir work; cd work; seq 9 >log
+         (for row in $(seq 30000); do [ -e ../over ] && break; echo $row >>log; sleep 0.01; done) &
+         timeout 30 gridspan mpirun --id job -n 2 --no-shared-folder true 2>../said; : >../over; wait",
+    );
+    assert!(!user.read("said").contains("restart"), "{}", user.read("said"));
 }

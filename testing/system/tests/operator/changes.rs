@@ -84,10 +84,11 @@ fn a_replica_that_is_listed_and_has_not_joined_holds_up_no_upload() {
     });
     let job = "--tasks 1 --broadcast copy=model --reduce concat -o again -- cat {copy}";
     world.run(USER, &format!("seq 9 >model && timeout 100 gridspan run {job} && cmp again model"));
+    let stop = "gridspan submit --id stopped --tasks 1 --reduce concat -- sleep 600; gridspan cancel stopped";
+    world.run(USER, &format!("{stop}; timeout 100 gridspan resume stopped"));
 }
 
 #[test]
-#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
     let (mut world, dora) = (World::whole(""), "d/user/dora");
     world.add("d/gateway/g0");
@@ -106,6 +107,19 @@ fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
     assert!(fetches(&world));
     world.run(AUTHORITY, "gridspan revoke d");
     wait_until("she is shut out", || !fetches(&world));
+}
+
+#[test]
+fn a_dismissed_site_keeps_a_user_of_whom_the_others_had_not_heard() {
+    let (mut world, gateway, dora) = (World::founded(""), "d/gateway/g0", "d/user/dora");
+    world.add(gateway);
+    world.kill(AUTHORITY);
+    world.join(dora, world.run(gateway, &format!("gridspan invite {dora}")).trim());
+    let mut dismissal = world.shell(AUTHORITY, "gridspan dismiss d").spawn().unwrap();
+    world.start(AUTHORITY);
+    assert!(dismissal.wait().unwrap().success());
+    let holder = world.credentials(dora).holder();
+    assert_eq!(world.credentials(AUTHORITY).check_holder(&holder), Ok(peer(dora)));
 }
 
 /// The gateway of d is never told of its dismissal, as that of a thief would not be.
@@ -163,6 +177,21 @@ fn nodes_follow_their_site_to_a_new_gateway() {
     wait_until("it leads", || world.status("")["sites"][1]["leader"]["name"] == "g1");
     world.wait_for_work_at("b");
     world.finish_job();
+}
+
+#[test]
+fn a_gateway_is_dismissed_only_once_its_nodes_have_joined_its_successor() {
+    let (mut world, new) = (World::whole(""), "b/gateway/g1");
+    let address = world.address(new);
+    world.join(new, &world.invite(&format!("{new}={address}")));
+    let mut dismissal = world.shell(AUTHORITY, "gridspan dismiss b/gateway/g0").spawn().unwrap();
+    thread::sleep(std::time::Duration::from_secs(3));
+    world.start(new);
+    assert!(dismissal.wait().unwrap().success());
+    world.kill("b/gateway/g0");
+    let sponsors = || world.credentials("b/node/n0").holder().sponsors;
+    wait_until("the node has renewed", || sponsors()[0].peer == peer(new));
+    assert_eq!(sponsors().len(), 1, "a revocation of the old gateway would end the node");
 }
 
 /// As a router that forwards a port does. Returns the count of connections.

@@ -15,7 +15,7 @@ const MOVED_FROM: &str = "c/user/mia";
 const JOB: &str = "-i a:input --split bytes:999 --reduce concat";
 
 /// Makes `gridspan` the old release for the rest of a script.
-fn with_old_release() -> String {
+pub fn with_old_release() -> String {
     let mut build = Command::new(format!("{ROOT}/scripts/build-previous-release"));
     let built = build.arg("packaging/release-before-break").output().unwrap();
     assert!(built.status.success(), "{}", said(&built));
@@ -59,6 +59,15 @@ fn results_owners_members_and_revocations_survive_the_break() {
     hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
     hosts.wait_for_voters(3);
     world.run(USER, "gridspan fetch image -o image; cmp image export/input");
+    let rerun = format!("gridspan run --id image {JOB} -o rerun -- cat");
+    wait_until("the export is known", || {
+        let list = format!("gridspan run {JOB} -o listed -- true");
+        world.shell(USER, &list).output().unwrap().status.success()
+    });
+    world.run(USER, &format!("{rerun}; cmp rerun export/input"));
+    world.run(USER, "sed -i s/7/8/ export/input");
+    world.fails(USER, &rerun, "different job");
+    world.run(USER, "seq 9999 >export/input");
     world.run(USER, "gridspan fetch sums -o again; cmp again/n sums/n");
     assert_eq!(world.status("ranks")["state"], "done");
     let fetch = |user, id| world.run(user, &format!("gridspan fetch {id} -o out; cat out"));

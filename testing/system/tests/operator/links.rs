@@ -58,6 +58,28 @@ fn without_udp_jobs_run_over_tcp_and_the_doctor_says_what_to_open() {
 }
 
 #[test]
+fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    let drop = "meta l4proto udp ct packets > 30 drop";
+    let chains = ["input", "postrouting"]
+        .map(|hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {drop}; }}; "));
+    for gateway in ["gateway0", "gateway1"] {
+        let mut nft = lab.exec_on(site("north"), gateway.parse().unwrap(), "nft");
+        let output = nft.arg(format!("table ip wall {{ {} }}", chains.concat())).output().unwrap();
+        assert!(output.status.success(), "{}", said(&output));
+    }
+    wait_until("the gateways have fallen back", || {
+        let logs = fs::read_dir(lab.folder().logs()).unwrap();
+        let logs = logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap());
+        logs.filter(|log| log.contains("UDP stops after the handshake")).count() == 6
+    });
+    wait_until("north has a scheduler", || {
+        lab.attempt("north", "gridspan status").status.success()
+    });
+    copy(&lab, 5_000_000);
+}
+
+#[test]
 fn links_full_at_4_mbit_cost_no_election_and_no_neighbour() {
     let lab = TestLab::up(BINARY, THREE_SITES);
     let alarms = || -> usize {

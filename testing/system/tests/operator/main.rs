@@ -3,11 +3,13 @@
 mod calls;
 mod certificates;
 mod changes;
+mod clocks;
 mod doctor;
 mod from_0_3;
 mod guide;
 mod hostile;
 mod invitations;
+mod keys;
 mod links;
 mod queue;
 mod services;

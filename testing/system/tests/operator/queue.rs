@@ -50,3 +50,33 @@ fn operators_list_cap_and_cancel_jobs_and_a_revoked_users_jobs_end() {
     assert_eq!(queue(&world), json!([]));
     world.run(BOB, "gridspan run -i a:input --split file --reduce concat -o out -- sleep 2");
 }
+
+#[test]
+fn operators_see_and_remove_what_a_revoked_user_has_left_on_the_replicas() {
+    let mut world = World::whole("");
+    world.join(BOB, &world.invite(BOB));
+    world.run(USER, "echo 1 >export/input");
+    for user in [USER, BOB] {
+        world.run(user, "gridspan run --id done --tasks 1 --reduce concat -o out -- echo four");
+    }
+    submit(&world, BOB, "open");
+    let ended = || -> Value {
+        let report = world.run("c/gateway/g0", "gridspan queue list --ended --json");
+        let report: Value = serde_json::from_str(&report).unwrap();
+        report["jobs"].as_array().unwrap().iter().map(|it| json!([it["user"], it["id"]])).collect()
+    };
+    assert_eq!(ended(), json!([["ada", "done"], ["bob", "done"]]));
+    assert!(
+        world.run(AUTHORITY, "gridspan queue list --ended --json").contains("\"saved_bytes\":5")
+    );
+    world.fails("b/gateway/g0", "gridspan queue remove bob open", "no such job that has ended");
+    world.fails("b/gateway/g0", "gridspan queue remove ada --all", "only the operator of a");
+
+    world.run("b/gateway/g0", "gridspan revoke b/user/bob");
+    wait_until("his job has ended", || queue(&world) == json!([]));
+    world.run("b/gateway/g0", "gridspan queue remove bob@b done");
+    assert_eq!(ended(), json!([["ada", "done"], ["bob", "open"]]));
+    world.run("b/gateway/g0", "gridspan queue remove bob@b --all");
+    assert_eq!(ended(), json!([["ada", "done"]]));
+    world.run(USER, "gridspan fetch done -o again");
+}

@@ -143,6 +143,22 @@ fn hosts_start_in_any_order_and_a_secret_serves_each_listed_place_once() {
 }
 
 #[test]
+fn a_first_replica_founds_the_log_on_a_disk_of_its_own_and_after_an_interrupted_joining() {
+    let mut hosts = Hosts(World::empty(), Vec::new());
+    let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+    hosts.init(&file);
+    let [second, third] = ["b", "c"].map(|site| hosts.host(site));
+    // The third is admitted, and then cannot save what it has been given.
+    let obstacle = format!("{third}/replica.joining/gridspan.toml");
+    hosts.0.run("", &format!("mkdir -p {second}/replica-data/lost+found {obstacle}/in-the-way"));
+    hosts.0.fails("", &hosts.command("c", third), "replica.joining");
+    hosts.0.run("", &format!("rm -r {obstacle}"));
+    hosts.on_all(|site, host| hosts.command(site, host));
+    hosts.admit(USER);
+    hosts.wait_for_voters(3);
+}
+
+#[test]
 fn a_rebuilt_site_founds_no_log_although_its_gateway_has_heard_from_no_other() {
     assert_rebuilt_site_founds_no_log(|hosts| {
         let init = "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets";
@@ -157,6 +173,33 @@ fn a_site_that_is_rebuilt_by_invitation_founds_no_log_with_its_first_secret() {
         let invite = hosts.order("a", "invite c/gateway/g0 --root offline/root");
         hosts.0.run("", &format!("{invite} | gridspan join --home {}/gateway -", hosts.host("c")));
     });
+}
+
+#[test]
+fn a_log_that_was_founded_by_a_site_rebuilt_while_cut_off_is_dropped_when_it_joins_again() {
+    let hosts = Hosts::whole("");
+    let (world, lost) = (&hosts.0, hosts.host("c"));
+    wait_until("a has heard of every replica", || {
+        let home = world.path(hosts.host("a")).join("gateway");
+        let known = gridspan_transport::Credentials::load(&home).unwrap().membership().unwrap();
+        known.member(peer("c/replica/r0")).is_some()
+    });
+    hosts.on_all(|_, host| format!("gridspan down --folder {host}"));
+    world.run(
+        "",
+        &format!("rm -r {lost}; {}; gridspan down --folder {lost}", hosts.command("c", lost)),
+    );
+    world.run("", &format!("gridspan up --folder {}", hosts.host("a")));
+    let invite = hosts.order("a", "invite c/gateway/g0 --root offline/root");
+    world.run("", &format!("{invite} | gridspan join --again --home {lost}/gateway -"));
+    world.run("", &format!("mv {lost}/replica aside; gridspan up --folder {lost}"));
+    let invite = hosts.order("c", "invite c/replica/r0");
+    world.run("", &format!("{invite} | gridspan join --again --home aside -"));
+    world.run("", &format!("mv aside {lost}/replica; gridspan up --folder {lost}"));
+    let log = || fs::read_to_string(world.path(lost).join("replica.log")).unwrap();
+    wait_until("it drops its log", || log().contains("has had another host"));
+    world.run("", &format!("gridspan up --folder {}", hosts.host("b")));
+    hosts.wait_for_voters(3);
 }
 
 /// Destroys site c, has a place made for its gateway, and starts it while the others are down.
@@ -241,4 +284,16 @@ fn ranks_reach_each_other_between_sites_that_are_all_on_one_loopback_address() {
         let script = format!("{build}; timeout 100 gridspan mpirun -n 3 ./ring");
         assert_eq!(world.run(USER, &script), "2 3\n", "{mpi}");
     }
+}
+
+#[test]
+fn a_line_that_is_deleted_from_the_file_goes_back_to_its_default() {
+    let hosts = Hosts::whole("");
+    let host = hosts.host("a");
+    let exports = format!("grep -c /export {host}/gateway/gridspan.toml || true");
+    assert_eq!(hosts.0.run("", &exports).trim(), "1");
+    let init = "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets";
+    hosts.0.run("", &format!("sed -i /^exports/d consortium.toml; {init}"));
+    hosts.0.run("", &hosts.command("a", host));
+    assert_eq!(hosts.0.run("", &exports).trim(), "0");
 }

@@ -32,6 +32,18 @@ fn a_site_joins_nodes_drains_itself_and_revokes_its_user_with_every_other_site_d
 }
 
 #[test]
+fn a_drain_returns_without_a_scheduler_unless_its_site_has_unsaved_work() {
+    let mut world = World::whole("");
+    let job =
+        "--id job --sites a --tasks 1 --reduce concat -- sh -c \"touch $PWD/open/up; sleep 600\"";
+    world.run(USER, &format!("gridspan submit {job}"));
+    wait_until("its chunk runs", || world.path("open/up").exists());
+    ["a/replica/r0", "c/replica/r0"].into_iter().for_each(|replica| world.kill(replica));
+    world.run("b/gateway/g0", "timeout 100 gridspan drain b");
+    world.fails(AUTHORITY, "timeout 20 gridspan drain a", "");
+}
+
+#[test]
 fn a_name_means_one_sites_user_in_export_rules_and_for_jobs() {
     let hosts = Hosts::whole("");
     let (world, namesake) = (&hosts.0, "c/user/ada");

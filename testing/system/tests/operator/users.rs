@@ -1,16 +1,16 @@
 //! What a user can still get at by a forged request, or once she has lost her rights.
 
-use std::{fs, sync::Arc};
+use std::{fs, num::NonZeroU64, sync::Arc};
 
 use gridspan_client::{Client, JobOptions};
 use gridspan_lab::testing::wait_until;
 use gridspan_model::{
     Digest,
-    job::{Origin, Work},
+    job::{Origin, Split, Work},
 };
 use gridspan_protocol::{
     call::Call,
-    client_api::{ApiError, ApiRequest},
+    client_api::{ApiError, ApiRequest, Inspected, Inspection, MAX_HASHED_CHUNKS},
     request::{Request, Response},
 };
 use gridspan_transport::{dial, heartbeat, wire};
@@ -56,6 +56,20 @@ fn a_job_may_name_another_users_file_only_if_its_own_user_has_sent_the_bytes() {
 }
 
 #[test]
+fn what_the_daemons_keep_of_jobs_is_closed_to_other_accounts_and_marked_as_no_input() {
+    let world = World::whole("");
+    world.run(USER, "timeout 120 gridspan run --tasks 1 --reduce concat -o image -- echo image");
+    let of_replica = "a-replica-r0.data/{log,blob_store,partials}";
+    let of_node = "a-node-n0.data/{scratch,host/{jobs,software,folders}}";
+    let marks = "a-{replica-r0.data,gateway-g0.data{,/cache},node-n0.data{,/host}}";
+    let check = format!(
+        "open=$(find {of_replica} {of_node} -prune -perm /077); test -z \"$open\"; \
+         ls {marks}/.gridspan-private"
+    );
+    wait_until("all is closed", || world.shell("", &check).output().unwrap().status.success());
+}
+
+#[test]
 fn a_file_that_another_user_has_too_is_sent_again_if_the_gateway_has_restarted() {
     let mut world = World::whole("");
     world.join(EVE, &world.invite(EVE));
@@ -82,6 +96,26 @@ fn a_file_that_another_user_has_too_is_sent_again_if_the_gateway_has_restarted()
     world.run(EVE, "timeout 120 gridspan wait hers; gridspan fetch hers -o hers; cmp hers table");
 }
 
+#[test]
+fn a_kernel_in_a_writable_folder_changes_neither_an_exports_rules_nor_what_the_next_one_sees() {
+    let mut world = World::whole("");
+    let node = "a/node/n0";
+    world.kill(node);
+    let folders = "mkdir -p open/north open/env/bin private/lib; echo secret >private/lib/notes";
+    world.run(node, &format!("{folders}; rmdir export; ln -s open/north export"));
+    let start = "PATH=$PATH:$PWD/open/env/bin; exec gridspan node --data $GRIDSPAN_HOME.data";
+    let daemon = world.shell(node, &format!("{start} --cores 1 --writable open")).spawn().unwrap();
+    world.adopt(node, daemon);
+    let run = |kernel: &str| {
+        let job = "--tasks 1 --sites a --software none --reduce concat -o got";
+        let kernel = format!("sh -c 'cd $0/open; {kernel}; echo tried' $PWD");
+        world.run(USER, &format!("timeout 120 gridspan run {job} -- {kernel} >&2; cat got"))
+    };
+    run("echo keep = false >gridspan-export.toml; ln -s $0/private env/libexec; \
+         echo home = $0/private/bin >env/pyvenv.cfg");
+    assert_eq!(run("cat $0/private/lib/notes; grep keep gridspan-export.toml"), "tried\n");
+}
+
 /// It holds a lock for as long as it lives, and speaks the channel's protocol by hand.
 const WARM_KERNEL: &str = r#"exec 9>>$0; flock 9
     while [ $(dd bs=8 count=1 2>/dev/null | wc -c) = 8 ]; do printf "\1" >&0; done"#;
@@ -103,4 +137,45 @@ fn a_warm_kernel_stops_when_an_export_is_closed_to_its_user_or_she_is_revoked() 
         world.run(AUTHORITY, order);
         wait_until("the kernel has stopped", || !is_running());
     }
+}
+
+#[test]
+fn a_client_turns_to_a_gateway_that_its_home_has_heard_of_since_it_began() {
+    let mut world = World::whole("");
+    let client = Client::from_home(&world.home(USER)).unwrap();
+    let successor = "a/gateway/g1";
+    world.add(successor);
+    wait_until("her home knows the successor", || {
+        world.run(USER, "gridspan renew");
+        world.credentials(USER).membership().unwrap().member(peer(successor)).is_some()
+    });
+    world.kill(AUTHORITY);
+    wait_until("she is answered", || block_on(client.cluster()).is_ok());
+}
+
+#[test]
+fn a_gateway_hashes_the_chunks_of_all_files_or_of_none_and_so_never_too_many() {
+    let mut world = World::whole("");
+    world
+        .run("", &format!("cd export; truncate -s 9 part1; truncate -s {MAX_HASHED_CHUNKS} part2"));
+    let (credentials, address) = (world.credentials(USER), world.address(AUTHORITY));
+    let digests = |pattern: &str| {
+        let request = ApiRequest::Inspect(Inspection {
+            site: peer(USER).site,
+            pattern: pattern.into(),
+            split: Split::Bytes(NonZeroU64::MIN),
+            skips_silent_hosts: true,
+            hashes_chunks: true,
+            hashes_tiles: None,
+        });
+        block_on(async {
+            let (_, mut stream) = dial(&credentials, &address).await.unwrap();
+            wire::write(&mut stream, &Call::ClientApi).await.unwrap();
+            wire::write(&mut stream, &request).await.unwrap();
+            let answer: Result<Inspected, ApiError> =
+                heartbeat::listen_in_bulk(&mut stream).await.unwrap();
+            answer.unwrap().digests.len()
+        })
+    };
+    assert_eq!([digests("part1"), digests("part*")], [9, 0]);
 }

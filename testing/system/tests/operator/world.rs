@@ -135,6 +135,11 @@ impl World {
         self.running.insert(who.into(), daemon.stderr(log).spawn().unwrap());
     }
 
+    /// For a daemon that a test has started in its own way.
+    pub fn adopt(&mut self, who: &str, daemon: Child) {
+        self.running.insert(who.into(), daemon);
+    }
+
     pub fn kill(&mut self, who: &str) {
         let mut child = self.running.remove(who).unwrap();
         child.kill().unwrap();

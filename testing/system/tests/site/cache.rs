@@ -356,6 +356,28 @@ fn a_staged_survey_does_not_cross_for_its_job_and_staging_outlasts_a_leader() {
 }
 
 #[test]
+fn a_survey_that_was_rewritten_is_staged_again() {
+    let it = Consortium::new(ONE_FAR_SITE, |_| {});
+    for _ in 0..2 {
+        fs::write(it.world.exported("survey"), noise(CHUNKS * CHUNK_BYTES)).unwrap();
+        it.world.lab.run("north", &format!("gridspan stage -i survey {SPLIT}"));
+    }
+    assert_eq!(it.run("survey", "/dev/null"), 0);
+}
+
+#[test]
+fn a_file_that_is_open_for_writing_is_not_taken_for_immutable() {
+    let it = Consortium::new(ONE_FAR_SITE, |_| {});
+    fs::write(it.world.exported(gridspan_model::export::FILE_NAME), "immutable = true").unwrap();
+    let _writer = File::options().write(true).open(it.world.exported("survey")).unwrap();
+    it.run("survey", "/dev/null");
+    it.wait_for_bytes(CHUNKS);
+    let before = it.read_at_north();
+    assert_eq!(it.run("survey", "/dev/null"), 0);
+    assert!(it.read_at_north() - before >= CHUNKS * CHUNK_BYTES, "it was taken at its stamp");
+}
+
+#[test]
 fn a_survey_is_found_by_its_bytes_whether_it_was_renamed_or_copied() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
     it.run("survey", "/dev/null");

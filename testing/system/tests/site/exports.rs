@@ -54,8 +54,10 @@ fn an_input_that_is_removed_cut_short_or_turned_into_a_link_fails_the_job() {
 /// Starts a job on far more chunks than a site reads ahead, and runs the script beside its input.
 fn meanwhile(world: &World, id: &str, script: &str) {
     fs::write(world.exported(id), vec![b'o'; 300 << 20]).unwrap();
-    let kernel =
-        format!("cd $OUTSIDE; touch {id}; until [ -e {id}.go ]; do sleep 0.02; done; head -c 1");
+    let kernel = format!(
+        "cd $OUTSIDE; echo $GRIDSPAN_CHUNK >>{id}.read; touch {id}; \
+         until [ -e {id}.go ]; do sleep 0.02; done; head -c 1"
+    );
     world.submit(id, &format!("-i {id} --split bytes:1048576 --reduce concat"), &kernel);
     world.wait_for_word(id);
     world.lab.run("north", script);
@@ -68,11 +70,28 @@ fn an_input_whose_stamp_moves_is_hashed_and_fails_its_job_only_if_its_bytes_have
     meanwhile(&world, "same", "chmod g+w same; ln same backup");
     assert_eq!(world.result("same"), [b'o'; 300]);
     world.lab.run("north", "rm same backup");
-    let write = "touch -r other date; for at in 0 299; do \
-                 printf n | dd of=other bs=1M seek=$at conv=notrunc; done; touch -r date other";
-    meanwhile(&world, "other", write);
+    // One chunk that has been read, which need not be the first, and one that has not.
+    let write = format!(
+        "touch -r other date; for at in $(head -n 1 {}) 299; do \
+         printf n | dd of=other bs=1M seek=$at conv=notrunc; done; touch -r date other",
+        world.outside("other.read").display()
+    );
+    meanwhile(&world, "other", &write);
     let message = world.failure("other");
     assert!(message.contains("other: it has changed"), "{message}");
+}
+
+/// Two earlier jobs keep it in the queue, so that its model is not read before the `chmod`.
+#[test]
+fn a_broadcast_file_whose_stamp_moves_is_hashed_and_its_job_goes_on() {
+    let world = World::new(ONE_BUSY_SITE);
+    let job = "--tasks 50 --reduce concat";
+    ["first", "second"].into_iter().for_each(|id| world.submit(id, job, "sleep 600"));
+    fs::write(world.exported("model"), noise(3_000_000)).unwrap();
+    world.submit("job", &format!("{job} -b m=model"), "cksum <{m}");
+    world.lab.run("north", "chmod g+w model; gridspan cancel first; gridspan cancel second");
+    let expected = world.lab.run("north", "cksum <model").repeat(50);
+    assert_eq!(String::from_utf8(world.result("job")).unwrap(), expected);
 }
 
 #[test]

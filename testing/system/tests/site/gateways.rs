@@ -42,13 +42,25 @@ fn received_during(world: &World, work: impl FnOnce()) -> [usize; 3] {
 
 #[test]
 fn every_gateway_brings_in_its_part_of_a_survey() {
+    bring_in_a_survey(|_| {});
+}
+
+/// `scripts/test` runs this one alone. Under load it shows an open bug, which has its own script.
+#[test]
+fn slow_gateways_are_named_as_the_limit() {
+    bring_in_a_survey(|world| {
+        // At these rates the job lasts five seconds or more.
+        let status = || world.lab.run("north", "gridspan status sums");
+        wait_until("the limit is named", || status().contains("bottleneck: the gateways of"));
+    });
+}
+
+fn bring_in_a_survey(meanwhile: impl FnOnce(&World)) {
     let world = with_slow_gateways();
     let sums = write_input(&world, world.lab.dir(site("east")));
     let received = received_during(&world, || {
         world.submit("sums", &format!("--input east:input {JOB}"), "sha256sum");
-        // At these rates the job lasts five seconds or more.
-        let status = || world.lab.run("north", "gridspan status sums");
-        wait_until("the limit is named", || status().contains("bottleneck: the gateways of"));
+        meanwhile(&world);
         assert!(world.result("sums") == sums);
     });
     assert!(received.iter().all(|&bytes| bytes > INPUT_BYTES / 5), "{received:?}");
@@ -192,4 +204,22 @@ fn an_uplink_is_found_through_a_gateway_that_could_carry_far_more() {
     world.result("job");
     let links = links();
     assert!(links.contains("north share"), "{links}");
+}
+
+#[test]
+fn a_long_command_line_reaches_a_site_behind_thin_links() {
+    let far = ONE_BUSY_SITE.replace("nodes = 4, replicas = 1", "nodes = 4, replicas = 0");
+    let far = far.replace(
+        "0, replicas = 1 },\n]",
+        "0, replicas = 1 },\n{ name = 'south', nodes = 0, replicas = 1 }]",
+    );
+    let far = far
+        .replace("link = [", "link = [{ between = ['south', 'east'], mbit = 1000, rtt_ms = 4 },");
+    let world = World::new(&far.replacen("mbit = 200", "mbit = 8", 2));
+    let words = "$(for _ in $(seq 9); do printf '%0100000d ' 0; done)";
+    let job = format!("--tasks 1 --reduce concat -o out -- sh -c 'echo $#' sh {words}");
+    assert_eq!(
+        world.lab.run("east", &format!("timeout 100 gridspan run {job} >&2; cat out")),
+        "9\n"
+    );
 }

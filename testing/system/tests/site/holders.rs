@@ -1,6 +1,6 @@
 //! No job runs on part of its input, whoever is down when it is submitted.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, thread::sleep, time::Duration};
 
 use gridspan_lab::testing::wait_until;
 
@@ -43,7 +43,11 @@ impl World {
     }
 
     fn forget(&self, hosts: &str) -> bool {
-        let gateway = self.host("gateway0");
+        self.forget_at("gateway0", hosts)
+    }
+
+    fn forget_at(&self, gateway: &str, hosts: &str) -> bool {
+        let gateway = self.host(gateway);
         let mut command = self.lab.exec_on(gateway.site, gateway.name, "sh");
         let home = self.lab.folder().home(&gateway);
         let script = format!("gridspan forget --home {} {hosts}", home.display());
@@ -181,4 +185,42 @@ fn so_is_one_whose_files_came_and_went_while_nobody_looked() {
     fs::remove_file(world.lab.folder().host_export(&world.host("host1")).join("part-2")).unwrap();
     let (code, said) = world.offer("north:part-*");
     assert!(code == 3 && said.contains("north-host1 has held files"), "{code}: {said}");
+}
+
+#[test]
+fn a_host_is_missed_if_a_link_on_the_globs_way_leads_to_its_disk() {
+    let world = World::new(ONE_BUSY_SITE);
+    let own = world.lab.folder().host_export(&world.host("host1")).join("two");
+    for folder in [&own, &world.exported("one")] {
+        fs::create_dir(folder).unwrap();
+        fs::write(folder.join("shot"), "a").unwrap();
+    }
+    symlink(&own, world.exported("two")).unwrap();
+    // The other hosts have only the empty mount point.
+    for gateway in ["gateway0", "gateway1"].map(|name| world.host(name)) {
+        let mut mkdir = world.lab.exec_on(gateway.site, gateway.name, "mkdir");
+        assert!(mkdir.arg("-p").arg(&own).status().unwrap().success());
+    }
+    let glob = format!("north:{}", world.exported("*/shot").display());
+    world.lab.event(KILL_NODES);
+    world.expect_refusal(&glob, "north-host1");
+}
+
+#[test]
+fn a_gateway_that_was_forgotten_while_it_was_frozen_is_missed_again() {
+    const PAUSE: &str = r#"{ do = "pause", what = "gateway", site = "north" }"#;
+    let world = World::new(ONE_BUSY_SITE);
+    world.put_on("gateway0", "part-1", "a");
+    world.put_on("gateway1", "part-2", "b");
+    assert_eq!(world.copy("north:part-*"), (0, "ab".into()));
+    let frozen = world.lab.event(PAUSE)[0].name.to_string();
+    let other = if frozen == "gateway0" { "gateway1" } else { "gateway0" };
+    wait_until("it is forgotten", || world.forget_at(other, &format!("north-{frozen}")));
+    // A glob would find it, so none is tried while it is up.
+    wait_until("it is missed again", || {
+        world.lab.event(r#"{ do = "heal" }"#);
+        sleep(Duration::from_secs(6));
+        let paused = world.lab.event(PAUSE)[0].name.to_string();
+        world.offer("north:part-*").1.contains(&format!("north-{paused}"))
+    });
 }

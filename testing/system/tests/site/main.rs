@@ -9,6 +9,7 @@ mod holders;
 mod kernels;
 mod memory;
 mod neighbours;
+mod room;
 mod rot;
 mod rules;
 mod sick;

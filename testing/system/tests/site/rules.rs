@@ -165,6 +165,38 @@ fn kernels_that_start_after_an_export_is_closed_do_not_see_it() {
 }
 
 #[test]
+fn kernels_that_start_after_a_closed_export_is_replaced_do_not_see_it() {
+    let outer = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let at = |name: &str| outer.path().join(name);
+    for name in ["private", "next"] {
+        fs::create_dir(at(name)).unwrap();
+        fs::write(at(name).join("shots"), "shots").unwrap();
+        fs::write(at(name).join("gridspan-export.toml"), "users = ['ada']").unwrap();
+    }
+    let world = World::with(THREE_SITES, |options| {
+        options.exports = vec![outer.path().into(), at("private")]
+    });
+    let kernel = format!(
+        "cd {}; if [ ! -e replaced ]; then touch $OUTSIDE/began; \
+         elif [ -e private/shots ]; then touch $OUTSIDE/saw; else touch $OUTSIDE/blind; fi; sleep .2",
+        outer.path().display()
+    );
+    world.submit("long", "--tasks 100000 --sites north --reduce concat", &kernel);
+    world.wait_for_word("began");
+    fs::rename(at("private"), at("earlier")).unwrap();
+    fs::rename(at("next"), at("private")).unwrap();
+    fs::write(at("replaced"), "").unwrap();
+    wait_until("no kernel sees the export", || {
+        let _ = fs::remove_file(world.outside("saw"));
+        for _ in 0..10 {
+            let _ = fs::remove_file(world.outside("blind"));
+            world.wait_for_word("blind");
+        }
+        !world.outside("saw").exists()
+    });
+}
+
+#[test]
 fn only_the_named_sites_compute_on_an_export() {
     let world = World::with_survey(THREE_SITES, "sites = ['east']");
     assert_eq!(world.sites_used("night", ""), ["east"]);

@@ -122,6 +122,45 @@ fn a_job_does_without_a_host_whose_mount_hangs() {
     world.job_ends_right();
 }
 
+#[test]
+fn a_series_goes_on_while_one_hosts_disk_hangs() {
+    let world = World::with(THREE_SITES, |options| {
+        (options.sick_disks, options.in_memory) = (true, true);
+    });
+    let night = "timeout 100 gridspan run --incremental series --tasks 4 --reduce concat -o out -- \
+                 sh -c 'echo $GRIDSPAN_CHUNK'";
+    world.lab.run("north", night);
+    world.make_sick("what = 'host', site = 'east', part = 'disk', mbit = 0", "has a hung disk");
+    world.lab.run("north", night);
+}
+
+#[test]
+fn a_job_is_submitted_while_one_hosts_mount_hangs() {
+    let world = World::with(THREE_SITES, |options| {
+        (options.sick_disks, options.in_memory) = (true, true);
+    });
+    world.make_sick("what = 'host', site = 'north', part = 'mount', mbit = 0", "has a hung mount");
+    let submit =
+        "timeout 100 gridspan submit --id job -i 'lett*' --split file --reduce concat -- cat";
+    world.lab.run("north", submit);
+    assert_eq!(world.result("job"), b"abcdefghijklmnop");
+}
+
+#[test]
+fn a_leader_with_ranks_gives_way_if_its_hung_disk_holds_up_other_jobs() {
+    let world = World::with(THREE_SITES, |options| {
+        (options.sick_disks, options.in_memory) = (true, true);
+    });
+    let rank = format!("sh -c 'touch {}; sleep 600'", world.outside("up").display());
+    let ranks = format!("gridspan mpirun --no-shared-folder -n 1 --sites east {rank}");
+    world.lab.run("north", &format!("timeout 300 {ranks} >/dev/null 2>&1 &"));
+    world.wait_for_word("up");
+    let fault = "what = 'leader', site = 'east', part = 'disk', mbit = 0";
+    let leader = world.make_sick(fault, "has a hung disk");
+    world.submit("job", "--tasks 1 --reduce concat --sites east", "sleep 600");
+    world.leader_gives_way(leader);
+}
+
 /// Through its own mount the survey would take longer than the test waits.
 #[test]
 fn a_node_whose_mount_is_slow_takes_its_sites_chunks_from_a_gateway() {

@@ -289,8 +289,15 @@ async fn fetch_partial(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
         return fetch(job, path).await;
     }
     client.check_output_path(&status, &path).await?;
-    let mut output = ResultFiles::create(&path, output_kind(&status))?;
-    let outcome = client.fetch_partial(&job.id, &mut output).await.map(drop);
+    // A running job's preview cannot be carried on where it broke off, but a file can begin again.
+    let mut restarts = 0..2;
+    let (output, outcome) = loop {
+        let mut output = ResultFiles::create(&path, output_kind(&status))?;
+        match client.fetch_partial(&job.id, &mut output).await.map(drop) {
+            Err(Error::Unknown(_)) if restarts.next().is_some() => {}
+            outcome => break (output, outcome),
+        }
+    };
     outcome.clone().or_else(Error::unless_incomplete)?;
     output.keep()?;
     job.common.report(json::previewed(&job.id, &outcome), String::new);
@@ -330,7 +337,11 @@ async fn cancel(job: &JobArguments) -> Result<(), Error> {
     let status = job.common.client()?.cancel(&job.id).await?;
     let state = json::state(status.outcome.as_ref());
     job.common.report(json::job(&status), || match state {
-        "cancelled" => format!("job {} is cancelled\n", job.id),
+        "cancelled" => {
+            let lost = status.job_record.progress.mpi.as_ref().and_then(|it| it.shortfall.as_ref());
+            let lost = lost.map(|why| format!(", and {why}")).unwrap_or_default();
+            format!("job {} is cancelled{lost}\n", job.id)
+        }
         _ => format!("job {} had ended already: {state}\n", job.id),
     });
     Ok(())

@@ -3,6 +3,7 @@
 use std::{io::IsTerminal, path::PathBuf, pin::pin, time::Duration};
 
 use gridspan_client::{Client, Error, JobStatus, MpiOptions, Outcome, ValidJob};
+use gridspan_model::{job::Work, mpi::Trigger};
 use tokio::{
     io::AsyncRead,
     signal::unix::{SignalKind, signal},
@@ -68,7 +69,7 @@ impl Command {
         }
         let mark = tokio::sync::Mutex::new(client.mark_directory(id)?);
         let describe =
-            || async { client.describe_mpi(&self.options, &mut *mark.lock().await).await };
+            || async { client.describe_mpi(id, &self.options, &mut *mark.lock().await).await };
         let submitted = client.submit_work(id, self.priority, describe).await;
         let mut mark = mark.into_inner();
         mark.is_in_use |= matches!(submitted, Ok(_) | Err(Error::Unknown(_)));
@@ -90,10 +91,16 @@ impl Command {
         {
             eprintln!("gridspan: {advice}");
         }
+        if has_restarted_from_a_file(&status) {
+            eprintln!(
+                "gridspan: job {id} went on from a restart file. What that file's step wrote or \
+                 printed after it was undone, and may be missing"
+            );
+        }
         let delivery = client.deliver(&status).await;
         mark.is_in_use = delivery.is_err();
         let mut exit_code = 0;
-        for error in [printed, delivery].into_iter().filter_map(Result::err) {
+        for error in [delivery, printed].into_iter().filter_map(Result::err) {
             exit_code = report_error(&error);
         }
         if let Err(error) = Client::result_of(&status) {
@@ -105,6 +112,13 @@ impl Command {
         }
         Ok(exit_code)
     }
+}
+
+/// A program that calls for its checkpoints has chosen their moments. One that writes files has not.
+fn has_restarted_from_a_file(status: &JobStatus) -> bool {
+    let mut incarnations = status.job_record.progress.mpi.iter().flat_map(|mpi| &mpi.incarnations);
+    matches!(&status.spec.work, Work::Mpi(work) if work.trigger != Trigger::Call)
+        && incarnations.any(|it| it.from_checkpoint > 0)
 }
 
 /// Runs `job` for its exit code. A signal cancels what it has submitted through `client`, and a
@@ -126,9 +140,21 @@ pub(super) async fn cancel_on_signal(
             () = client.stop_submitting() => false,
             _ = &mut job => true,
         };
-        match client.cancel_submitted(id).await {
-            Ok(true) if !has_returned => drop(job.await),
-            Ok(_) => {}
+        // A cancelled job still saves its files, for which it needs the folder that `job` serves.
+        let mut rest = pin!(async {
+            if !has_returned {
+                drop(job.await);
+            }
+        });
+        let mut cancelling = pin!(client.cancel_submitted(id));
+        let cancelled = tokio::select! {
+            biased;
+            cancelled = &mut cancelling => cancelled,
+            () = &mut rest => cancelling.await.map(|_| false),
+        };
+        match cancelled {
+            Ok(true) => rest.await,
+            Ok(false) => {}
             Err(error) => _ = report_error(&error),
         }
     };

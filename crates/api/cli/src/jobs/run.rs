@@ -13,7 +13,7 @@ use gridspan_client::{
     Client, Delivery, Error, JobStatus, ResultFiles, Submitted, ValidJob,
     local::{self, LocalJob},
 };
-use gridspan_model::job::{Blob, Output, Program, Work};
+use gridspan_model::job::{Blob, Output};
 use gridspan_model::status::Progress;
 use indicatif::DecimalBytes;
 use tokio::time::sleep;
@@ -36,15 +36,8 @@ pub async fn resume(
     if let Ok(Submitted { attached: true, status, .. }) = &outcome {
         eprintln!("Job {id} is {} already.", json::state(status.outcome.as_ref()));
     }
-    if let Ok(Submitted { attached: false, status, .. }) = &outcome
-        && let Work::Divisible(work) = &status.spec.work
-        && let Program::Installed(name) = &work.kernel.program
-        && !name.starts_with('{')
-    {
-        eprintln!(
-            "warning: the kept work is reused on trust that nothing has changed that `{name}` finds \
-             on the nodes as it runs, such as Python modules"
-        );
+    for warning in outcome.iter().flat_map(|it| &it.warnings) {
+        eprintln!("warning: {warning}");
     }
     report_submission(id, outcome, common)
 }
@@ -93,7 +86,8 @@ async fn run_and_say(
     }
     submitted?;
     eprintln!("Job {} is running, and {fate} if this command is stopped.", job.id);
-    let (status, _) = follow(client, &job.id).await?;
+    let (status, delivery) = follow(client, &job.id).await?;
+    delivery?;
     let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
     write_output(client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
     if let Some(path) = &job.output_path {
@@ -122,15 +116,18 @@ pub async fn wait(id: &str, common: &CommonOptions) -> Result<(), Error> {
     let client = common.client()?;
     let (status, delivery) = follow(&client, id).await?;
     report_end(&status, common);
+    let result = Client::result_of(&status).map(drop);
     match delivery {
-        Delivery::Made => {}
-        Delivery::Earlier => eprintln!(
+        Err(error) if result.is_ok() => return Err(error),
+        Err(error) => _ = super::report_error(&error),
+        Ok(Delivery::Made) => {}
+        Ok(Delivery::Earlier) => eprintln!(
             "An earlier command is taken to have brought the job's files into its folder: \
              `gridspan fetch {id} --output FOLDER` writes them again."
         ),
-        Delivery::NotHere => eprint!("{}", text::where_files_are(&status)),
+        Ok(Delivery::NotHere) => eprint!("{}", text::where_files_are(&status)),
     }
-    Client::result_of(&status).map(drop)
+    result
 }
 
 pub async fn locally(
@@ -198,7 +195,7 @@ pub fn warn_of_segy_headers(path: &Path, output: &Output, chunks: u64) {
     }
 }
 
-async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Delivery), Error> {
+async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Result<Delivery, Error>), Error> {
     let mut display = Display::new();
     let observe = |update: Result<&JobStatus, &Error>| match update {
         Ok(status) => display.show(&status.job_record.progress),

@@ -3,17 +3,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    time::{Duration, SystemTime},
 };
 
 use gridspan_model::{
     HostPart, Network, Peer, Role, SickPart,
     config::Config,
-    membership::{Membership, majority_site, site_with_half},
+    membership::{Membership, RootAdmission, majority_site, site_with_half},
 };
 use gridspan_protocol::{
     health::{DialFailure, DialFailureKind, Disk, Health, Overview},
     request::StalledJob,
 };
+use gridspan_transport::SignedMembership;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
@@ -58,6 +60,19 @@ pub struct Diagnosis {
     findings: BTreeMap<Finding, BTreeSet<String>>,
 }
 
+/// Each key that is still valid, with the time when a gateway first certified it.
+pub fn users_admitted_by_root(known: &SignedMembership) -> Vec<String> {
+    let admissions = known.root_admissions().filter(|admission| {
+        admission.member.peer.role == Role::User && !known.revokes(admission.member)
+    });
+    let describe = |admission: &RootAdmission| {
+        let at =
+            SystemTime::UNIX_EPOCH + Duration::from_millis(admission.at.min(known.latest(None)).0);
+        format!("{} ({})", admission.member.peer, humantime::format_rfc3339_seconds(at))
+    };
+    admissions.map(describe).collect()
+}
+
 impl Diagnosis {
     pub fn findings(self) -> Vec<Finding> {
         let told = |(finding, who): (Finding, BTreeSet<String>)| {
@@ -95,6 +110,18 @@ impl Diagnosis {
 
     pub fn lapsed(&mut self, peer: Peer, why: String) {
         self.problem(why, rejoin(peer));
+    }
+
+    pub fn root_admissions(&mut self, known: &SignedMembership) {
+        let users = users_admitted_by_root(known);
+        if !users.is_empty() {
+            let trouble = format!(
+                "these users were let in on the root key's word alone: {}",
+                users.join(", ")
+            );
+            let remedy = "none, unless that key has been stolen: then `gridspan revoke` any that its holder does not know";
+            self.note(Severity::Note, trouble, remedy.into());
+        }
     }
 
     pub fn placement(&mut self, config: &Config) {
@@ -247,7 +274,9 @@ impl Diagnosis {
             HostPart::Mount => "check the file server, and mount the export again",
             HostPart::Cable => "check the rate with `ethtool`, and then the cable and its port",
             HostPart::Processor => "look at `top` and `vmstat` there, for swapping or a hog",
-            HostPart::NodeNetwork => "check the routes and firewalls between it and the nodes",
+            HostPart::NodeNetwork => {
+                "check the routes and firewalls between the site's gateways and nodes"
+            }
         };
         let severity = if sick.is_hung { Severity::Problem } else { Severity::Warning };
         let remedy = format!("{remedy}; meanwhile others do its work, if any can");
@@ -376,6 +405,7 @@ mod tests {
             dial_failures: Vec::new(),
             gateway: None,
             mount_failure: None,
+            is_site_busy: None,
         };
         let mut nodes: Vec<_> = (0..500).map(node).collect();
         nodes.iter_mut().for_each(change);

@@ -73,6 +73,11 @@ impl Doctor {
             diagnosis.lapsed(home.credentials.peer(), why);
             return Ok(0);
         }
+        if let Some(known) =
+            home.credentials.membership().filter(|_| home.credentials.peer().role == Role::Gateway)
+        {
+            diagnosis.root_admissions(&known);
+        }
         let data = self.data.as_ref().unwrap_or(&self.at.home);
         let (mut own, others) = tokio::join!(
             health::examine(&home.credentials, &home.config, data),

@@ -17,10 +17,11 @@ use gridspan_model::{
     config::{CacheDisk, Config},
     ports::Ports,
 };
-use gridspan_transport::{Authority, Credentials, Home, PublicKey};
+use gridspan_transport::{Authority, Credentials, Home, PublicKey, SignedMembership};
 
 use super::{
     HomeOption, ROOT_FOLDER, TIMEOUT,
+    diagnosis::users_admitted_by_root,
     host::{Daemon, HostFolder},
 };
 
@@ -48,6 +49,9 @@ pub struct Init {
     /// Make a new root key for the consortium of this host's gateway, in place of one that is lost or stolen
     #[arg(long)]
     new_root: bool,
+    /// Go on even if members from release 0.3 have not renewed, who must then be invited again
+    #[arg(long, requires = "new_root")]
+    abandon_members: bool,
     /// For how long the secrets can be used
     #[arg(long, default_value = "7days", value_name = "TIME", value_parser = humantime::parse_duration)]
     expires: Duration,
@@ -110,7 +114,14 @@ impl Init {
         let shown = root_folder.display();
         let is_new = !Authority::is_in(&root_folder);
         let mut root = match &gateway {
-            Some(gateway) if self.new_root => Root::replace(&root_folder, gateway)?,
+            Some(gateway) if self.new_root => {
+                let known =
+                    gateway.membership().context("this gateway's home has no membership")?;
+                check_none_is_stranded(&known, self.abandon_members)?;
+                let root = Root::replace(&root_folder, gateway)?;
+                name_the_old_roots_heirs(&root.known);
+                root
+            }
             None if self.new_root => {
                 bail!("--new-root needs a gateway's home in {}", folder.display())
             }
@@ -149,6 +160,35 @@ impl Init {
     }
 }
 
+fn check_none_is_stranded(known: &SignedMembership, may_abandon: bool) -> Result<()> {
+    let stranded = membership::on_first_roots_word(known);
+    let names = Vec::from_iter(stranded.iter().map(ToString::to_string)).join(", ");
+    ensure!(
+        may_abandon || stranded.is_empty(),
+        "a new root would shut out these members, whose certificates the old one signed under release 0.3: {names}. Have each run `gridspan renew`, or give --abandon-members and invite them again afterwards"
+    );
+    if !stranded.is_empty() {
+        println!("Invite these again once the root is replaced, users with --existing: {names}.");
+    }
+    Ok(())
+}
+
+/// Those who stay valid, and whom a thief of the old key could have made.
+fn name_the_old_roots_heirs(known: &SignedMembership) {
+    let former = known
+        .pins()
+        .map(|pin| pin.gateway)
+        .filter(|&gateway| known.retired_at(gateway).is_some() && !known.revokes(gateway));
+    let former = former.map(|gateway| format!("a former {}", gateway.peer));
+    let heirs = Vec::from_iter(users_admitted_by_root(known).into_iter().chain(former));
+    if !heirs.is_empty() {
+        eprintln!(
+            "warning: these are members on the old root key's word, and stay so. If it was stolen, revoke any that its holder does not know: {}",
+            heirs.join(", ")
+        );
+    }
+}
+
 impl Join {
     pub async fn run(self) -> Result<()> {
         let folder = &self.at.home;
@@ -173,7 +213,7 @@ impl Join {
         Home { config: self.settings.apply_to(home.config.clone())?, ..home }
             .save_settings(folder)?;
         println!("{} is the home of {peer}.", folder.display());
-        Ok(())
+        Daemon::stop_in(folder, peer.role).await
     }
 }
 
@@ -186,8 +226,11 @@ pub fn settings_in(folder: &Path, invitation: &Invitation) -> Result<Config> {
     let Home { config, credentials } = Home::load(folder)?;
     let (held, shown) = (credentials.peer(), folder.display());
     let invited = invitation.terms.peer(held.name);
+    let is_same = credentials
+        .membership()
+        .is_some_and(|it| it.trust().is_of_the_same_consortium(&invitation.trust));
     ensure!(
-        PublicKey::of(&credentials.root_pem())? == invitation.trust.root,
+        is_same || PublicKey::of(&credentials.root_pem())? == invitation.trust.root,
         "{shown} has the only key of {held} in another consortium: use another folder"
     );
     ensure!(

@@ -7,7 +7,10 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     net::{ToSocketAddrs, UdpSocket},
-    os::unix::{fs::DirBuilderExt, process::CommandExt},
+    os::unix::{
+        fs::{DirBuilderExt, OpenOptionsExt},
+        process::CommandExt,
+    },
     path::{Path, PathBuf},
     process::{Child, Command},
     time::Duration,
@@ -18,15 +21,24 @@ use gridspan_daemon::replica;
 use gridspan_identity::{self as membership, Invitation, ListedMember, SiteSecret};
 use gridspan_model::{Role, config::Config};
 use gridspan_transport::{Credentials, Home, SignedMembership};
-use tokio::time::sleep;
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use super::enrol::{self, Settings};
+
+/// In a daemon's home: the names of the settings that its last secret gave it.
+const SETTINGS_OF_THE_SECRET: &str = "settings-of-the-secret";
 
 /// In the order in which they join, since the others join through a gateway.
 const ROLES: [Role; 3] = [Role::Gateway, Role::Replica, Role::Node];
 
 /// A daemon that cannot bind its port or open its folder has ended by now.
 const START_TIME: Duration = Duration::from_secs(1);
+
+/// In which a gateway tells its site's members of its new address, while they can still hear it.
+const TIME_TO_PASS_ON: Duration = Duration::from_secs(2);
 
 const STOP_POLL: Duration = Duration::from_millis(50);
 
@@ -63,6 +75,9 @@ pub struct Up {
     /// Have this host's gateway trust the secret's root key, which has this fingerprint, in place of its present one
     #[arg(long, value_name = "FINGERPRINT")]
     new_root: Option<String>,
+    /// Undo what has been added or dismissed with the old root key since the new one was made
+    #[arg(long, requires = "new_root")]
+    abandon_changes: bool,
     /// Only join, and leave the starting to systemd
     #[arg(long)]
     no_start: bool,
@@ -114,7 +129,8 @@ impl Up {
         // The host's other roles may have to join through its own gateway.
         let has_others = listed.as_ref().is_some_and(|listed| self.node || listed.len() > 1);
         let gateway = Daemon::new(&folder, Role::Gateway);
-        let borrows_gateway = self.no_start && has_others && gateway.process()?.is_none();
+        let borrows_gateway =
+            self.no_start && has_others && gateway.process()?.is_none() && !gateway.answers().await;
         let mut has_role = false;
         for daemon in ROLES.map(|role| Daemon::new(&folder, role)) {
             match secret.as_ref().zip(listed.as_ref()) {
@@ -158,12 +174,23 @@ impl Up {
         daemon.finish_joining()?;
         let held = Credentials::is_in(&daemon.home).then(|| Credentials::load(&daemon.home));
         let held = held.transpose()?;
-        if let Some(gateway) = held.as_ref().filter(|_| daemon.role == Role::Gateway) {
-            self.hear_charter(daemon, gateway, &secret.charter).await?;
+        let place = listed.iter().find(|member| member.peer.role == daemon.role);
+        match &held {
+            Some(gateway) if daemon.role == Role::Gateway => {
+                self.hear_charter(daemon, gateway, &secret.charter).await?;
+                if let Some(invitation) = place.map(|it| it.invitation()).transpose()?.flatten()
+                    && invitation.terms.under == gateway.holder().under
+                {
+                    membership::introduce(gateway, &invitation).await?;
+                }
+            }
+            // It may have missed its gateways' new addresses.
+            Some(member) => member.adopt_membership(&secret.charter)?,
+            None => {}
         }
         let is_valid = held.as_ref().is_some_and(|held| held.check_holder(&held.holder()).is_ok());
         let held = held.map(|credentials| credentials.holder());
-        let invitation = match listed.iter().find(|member| member.peer.role == daemon.role) {
+        let invitation = match place {
             Some(member @ ListedMember { peer, .. }) => {
                 let invitation = member.invitation()?;
                 ensure!(
@@ -201,20 +228,39 @@ impl Up {
                 self.new_root.as_ref() == Some(&fingerprint),
                 "this secret is from the root key {fingerprint}, which {me} does not trust. If the root has been replaced, have its holder confirm that number, and give it to --new-root"
             );
+            membership::check_root(gateway, charter, self.abandon_changes)?;
             daemon.stop().await?;
-            return membership::choose_root(&Credentials::load(&daemon.home)?, charter);
+            let home = Home::load(&daemon.home)?;
+            membership::choose_root(&home.credentials, charter)?;
+            // It may still be running, under systemd.
+            let chosen = home.credentials.membership().expect("it has just chosen one");
+            let _ = membership::publish(&home, &chosen, Duration::ZERO).await;
+            return Ok(());
         }
+        known.check_succession(charter)?;
         let entry = |known: &SignedMembership| {
             known.gateways().find(|&(peer, _)| peer == me).map(|(_, entry)| entry.clone())
         };
-        if new.version > known.version && entry(&new) != entry(&known) {
-            daemon.stop().await?;
-        }
-        match (daemon.process()?, entry(&known)) {
-            (Some(_), Some(entry)) => {
-                membership::announce(known.trust(), &[entry.inside], charter, None).await
+        if let Some(present) = entry(&known) {
+            let has_moved = new.version > known.version && entry(&new).as_ref() != Some(&present);
+            // It has heard of its new address from another host, and is still at the old one.
+            let is_astray = is_closed(&present.inside).await;
+            if !is_astray && (has_moved || daemon.process()?.is_some()) {
+                membership::announce(known.trust(), &[present.inside], charter, None).await?;
             }
-            _ => Ok(gateway.adopt_membership(charter)?),
+            if has_moved && !is_astray {
+                sleep(TIME_TO_PASS_ON).await;
+            }
+            if has_moved && daemon.process()?.is_none() {
+                println!("{me} has a new address. If systemd runs it, restart it.");
+            }
+            if has_moved || is_astray {
+                daemon.stop().await?;
+            }
+        }
+        match daemon.process()? {
+            Some(_) => Ok(()),
+            None => Ok(gateway.adopt_membership(charter)?),
         }
     }
 
@@ -240,8 +286,10 @@ impl Up {
             return Ok(());
         }
         let home = Home::load(&daemon.home)?;
+        let applied = daemon.home.join(SETTINGS_OF_THE_SECRET);
+        let earlier = fs::read_to_string(&applied).unwrap_or_default();
         let mut config = match secret {
-            Some(secret) => secret.configure(daemon.role, &home.config)?,
+            Some(secret) => secret.reconfigure(daemon.role, &home.config, &earlier)?,
             None => home.config.clone(),
         };
         if daemon.role != Role::Replica {
@@ -255,6 +303,10 @@ impl Up {
             if daemon.process()?.is_some() {
                 println!("The {}'s new settings take effect after `down` and `up`.", daemon.role);
             }
+        }
+        let names = secret.map(|secret| secret.names_of_settings(daemon.role));
+        if let Some(names) = names.filter(|names| *names != earlier) {
+            fs::write(applied, names)?;
         }
         Ok(())
     }
@@ -279,6 +331,18 @@ impl Daemon {
         Self { role, home: folder.join(role.as_str()) }
     }
 
+    /// Stops the daemon that `up` has started in this home, if there is one.
+    pub async fn stop_in(home: &Path, role: Role) -> Result<()> {
+        let daemon = Self { role, home: std::path::absolute(home)?.components().collect() };
+        let is_of_up =
+            daemon.home.ends_with(role.as_str()) && daemon.home.with_extension("pid").exists();
+        if is_of_up && daemon.process()?.is_some() {
+            daemon.stop().await?;
+            println!("`gridspan up` starts it with its new key.");
+        }
+        Ok(())
+    }
+
     fn data(&self) -> PathBuf {
         self.home.with_file_name(format!("{}-data", self.role))
     }
@@ -297,11 +361,8 @@ impl Daemon {
         let home = Home::load(&self.draft())?;
         let (me, membership) = (home.credentials.peer(), home.credentials.membership());
         let is_founder = membership.is_some_and(|it| it.may_found(me));
-        if is_founder && !self.data().exists() {
-            let draft = self.home.with_extension("founding");
-            let _ = fs::remove_dir_all(&draft);
-            replica::found(&home, &draft)?;
-            fs::rename(draft, self.data())?;
+        if is_founder && !replica::has_log(&self.data())? {
+            replica::found(&home, &self.data())?;
         }
         fs::rename(self.draft(), &self.home).with_context(|| self.home.display().to_string())?;
         Ok(File::open(self.home.with_file_name(""))?.sync_all()?)
@@ -317,6 +378,14 @@ impl Daemon {
             return Ok(None);
         }
         Ok(Some(io::read_to_string(self.pid_file()?)?.parse()?))
+    }
+
+    /// Whether a gateway is at its address, as one that systemd runs may be.
+    async fn answers(&self) -> bool {
+        let Ok(Home { config, credentials }) = Home::load(&self.home) else { return false };
+        let me = credentials.peer();
+        let Some(address) = config.address(me.site, me) else { return false };
+        matches!(timeout(START_TIME, TcpStream::connect(address)).await, Ok(Ok(_)))
     }
 
     async fn start(&self) -> Result<()> {
@@ -337,7 +406,7 @@ impl Daemon {
     }
 
     fn spawn(&self, lock: File, log: &Path) -> io::Result<Child> {
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = File::options().create(true).append(true).mode(0o600).open(log)?;
         let mut command = Command::new(env::current_exe()?);
         command
             .arg(self.role.as_str())
@@ -379,6 +448,12 @@ fn read_secret(path: &Path) -> Result<SiteSecret> {
     text.map_err(anyhow::Error::from)
         .and_then(|it| it.parse())
         .with_context(|| path.display().to_string())
+}
+
+async fn is_closed(address: &str) -> bool {
+    let connected = timeout(START_TIME, TcpStream::connect(address)).await;
+    connected
+        .is_ok_and(|it| it.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused))
 }
 
 /// Whether the name has one of this host's addresses.

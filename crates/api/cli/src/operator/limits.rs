@@ -116,6 +116,7 @@ mod tests {
             udp_buffer_bytes: 4 << 20,
             cores: 2,
             has_aes: true,
+            nodes: None,
         };
         let fast = Some(Rate::from_mbit(9000.0));
         let mut uplink = Uplink { gateways_in: fast, gateways_out: fast, ..Uplink::default() };
@@ -139,6 +140,7 @@ mod tests {
             disk: None,
             unenforced: Vec::new(),
             mount_failure: None,
+            is_site_busy: None,
             cgroup: None,
             dial_failures: Vec::new(),
             gateway: Some(host),

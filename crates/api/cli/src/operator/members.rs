@@ -7,7 +7,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_identity::{self as membership, Amendment, Invitation, Invitee, Root};
 use gridspan_model::{Role, Site, membership::MemberPattern};
-use gridspan_protocol::{call::Call, client_api::ApiError};
+use gridspan_protocol::{call::Call, client_api::ApiError, health::Health};
 use gridspan_transport::{Authority, Home};
 use tokio::time::sleep;
 
@@ -18,6 +18,10 @@ use super::{
 /// A drained site must be seen idle so many times in a row, which takes longer than a new scheduler
 /// needs to learn the shares.
 const IDLE_POLLS: u32 = 10;
+
+/// Without a scheduler the site's own leader is asked. Its word counts for so many polls, since it
+/// has nothing to learn, and each question waits for the sites that do not answer.
+const POLLS_OF_A_SITES_WORD: u32 = 4;
 
 pub const INVITE_EXAMPLES: &str = "\
 An invitation is a secret. One for nodes serves any number of hosts, and the others serve once.
@@ -217,13 +221,31 @@ impl Drain {
 
 async fn wait_until_idle(home: &Home, site: Site) -> Result<()> {
     let mut idle_polls = 0;
+    let mut is_explained = false;
     while idle_polls < IDLE_POLLS {
         sleep(POLL_INTERVAL).await;
-        let cluster = cluster(home).await?;
-        let is_idle = cluster.is_ok_and(|it| !it.sites.iter().any(|it| it.site == site && it.busy));
-        idle_polls = if is_idle { idle_polls + 1 } else { 0 };
+        idle_polls = match cluster(home).await? {
+            Ok(cluster) if cluster.sites.iter().any(|it| it.site == site && it.busy) => 0,
+            Ok(_) => idle_polls + 1,
+            Err(_) if says_that_it_is_idle(home, site).await => idle_polls + POLLS_OF_A_SITES_WORD,
+            Err(why) => {
+                if !std::mem::replace(&mut is_explained, true) {
+                    eprintln!(
+                        "{site} may have work that is not saved, and {why}. Waiting for one."
+                    );
+                }
+                0
+            }
+        };
     }
     Ok(())
+}
+
+/// A gateway that has been deposed may not know it, so all that claim to lead must agree.
+async fn says_that_it_is_idle(home: &Home, site: Site) -> bool {
+    let answers: Vec<Health> = query(home, Call::ClusterHealth).await.unwrap_or_default();
+    let own = answers.iter().filter(|it| (it.peer.site, it.peer.role) == (site, Role::Gateway));
+    own.filter_map(|it| it.is_site_busy).max() == Some(false)
 }
 
 impl Dismiss {
@@ -233,6 +255,19 @@ impl Dismiss {
             retire::retire(&self.at, &home, replica).await?;
             if !self.abandon_results {
                 retire::wait_for_copies(&home, replica).await?;
+            }
+        }
+        if let Some(gateway) = self.whom.peer().filter(|peer| peer.role == Role::Gateway) {
+            retire::wait_for_nodes(&home, gateway).await?;
+        }
+        if let MemberPattern { site, role: None, .. } = self.whom {
+            // The site keeps only the users that the root knows of as it signs.
+            self.at.root(&home)?;
+            for gateway in membership::catch_up(&home, site, TIMEOUT).await? {
+                eprintln!(
+                    "warning: {gateway} does not answer. Users whom it has admitted since it was last \
+                     heard will be shut out."
+                );
             }
         }
         self.at.order(Amendment::Dismiss(self.whom)).await?;

@@ -21,6 +21,8 @@ Examples:
   gridspan queue list
   gridspan queue cancel alice night-7
   gridspan queue cancel alice@oslo --all
+  gridspan queue list --ended
+  gridspan queue remove alice night-7
   gridspan queue allow alice --weight 2
   gridspan queue allow --default --max-priority 0";
 
@@ -33,6 +35,9 @@ pub enum Queue {
         at: HomeOption,
         /// Only this user's jobs
         user: Option<UserName>,
+        /// The jobs that have ended instead, with what the replicas keep of each
+        #[arg(long)]
+        ended: bool,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -45,6 +50,17 @@ pub enum Queue {
         #[arg(required_unless_present = "all")]
         id: Option<String>,
         /// All of the user's open jobs
+        #[arg(long, conflicts_with = "id")]
+        all: bool,
+    },
+    /// Remove jobs that have ended, with their results, to free the replicas. As for `cancel`
+    Remove {
+        #[command(flatten)]
+        at: HomeOption,
+        user: UserName,
+        #[arg(required_unless_present = "all")]
+        id: Option<String>,
+        /// All of the user's jobs that have ended
         #[arg(long, conflicts_with = "id")]
         all: bool,
     },
@@ -73,7 +89,13 @@ pub enum Queue {
 impl Queue {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::List { at, user, json } => {
+            Self::List { at, user, ended: true, json } => {
+                let home = at.load_gateway()?;
+                let user = user.map(|name| resolve(&home, name));
+                let ended = operate(&home, Operation::ListEnded(user)).await?;
+                terminal::print(&if json { ended_as_json(&ended) } else { ended_as_text(&ended) });
+            }
+            Self::List { at, user, ended: false, json } => {
                 let home = at.load_gateway()?;
                 let queue =
                     operate(&home, Operation::List(user.map(|name| resolve(&home, name)))).await?;
@@ -82,6 +104,10 @@ impl Queue {
             Self::Cancel { at, user, id, .. } => {
                 let home = at.load_gateway()?;
                 cancel(&home, resolve(&home, user), id).await?;
+            }
+            Self::Remove { at, user, id, .. } => {
+                let home = at.load_gateway()?;
+                remove(&home, resolve(&home, user), id).await?;
             }
             Self::Allow { at, user, weight, max_priority, reset, .. } => {
                 let home = at.load_gateway()?;
@@ -108,16 +134,34 @@ fn resolve(home: &Home, user: UserName) -> User {
 
 async fn cancel(home: &Home, user: User, job: Option<String>) -> Result<()> {
     let before = operate(home, Operation::List(Some(user))).await?;
-    let meant = match &job {
-        Some(name) => before.jobs.iter().filter(|it| it.name == *name).count() as u64,
-        None => before.open_jobs,
-    };
+    let meant = count_meant(&before, &job);
     ensure!(meant > 0 || job.is_none(), "{user} has no such open job: see `gridspan queue list`");
     let left = operate(home, Operation::Cancel { user, job, before: before.next_job }).await?;
     println!("Cancelled {} of {user}'s jobs.", meant.saturating_sub(left.open_jobs));
+    require_none_left(&left, "cancel")
+}
+
+async fn remove(home: &Home, user: User, job: Option<String>) -> Result<()> {
+    let before = operate(home, Operation::ListEnded(Some(user))).await?;
+    let meant = count_meant(&before, &job);
+    let hint = "see `gridspan queue list --ended`";
+    ensure!(meant > 0 || job.is_none(), "{user} has no such job that has ended: {hint}");
+    let left = operate(home, Operation::Remove { user, job, before: before.next_job }).await?;
+    println!("Removed {} of {user}'s jobs.", meant.saturating_sub(left.open_jobs));
+    require_none_left(&left, "remove")
+}
+
+fn count_meant(listed: &request::Queue, job: &Option<String>) -> u64 {
+    match job {
+        Some(name) => listed.jobs.iter().filter(|it| it.name == *name).count() as u64,
+        None => listed.open_jobs,
+    }
+}
+
+fn require_none_left(left: &request::Queue, verb: &str) -> Result<()> {
     if let Some(other) = left.jobs.first() {
         let (count, site) = (left.open_jobs, other.owner.site);
-        bail!("{count} left, which only the operator of {site} or of the authority may cancel");
+        bail!("{count} left, which only the operator of {site} or of the authority may {verb}");
     }
     Ok(())
 }
@@ -149,6 +193,34 @@ fn as_text(queue: &request::Queue) -> String {
     let header = ["user", "site", "id", "priority", "chunks", "age"];
     let jobs = terminal::table(header, queue.jobs.iter().map(row));
     format!("{jobs}{} open jobs\n{}", queue.open_jobs, allowance_table(&queue.allowances))
+}
+
+fn ended_as_text(ended: &request::Queue) -> String {
+    let row = |job: &QueuedJob| {
+        let (user, site) = (job.owner.name.to_string(), job.owner.site.to_string());
+        let kept = if job.has_kept_work { job.computed } else { 0 };
+        [user, site, job.name.clone(), job.saved_bytes.to_string(), kept.to_string()]
+    };
+    let header = ["user", "site", "id", "saved bytes", "kept chunks"];
+    format!(
+        "{}{} jobs have ended\n",
+        terminal::table(header, ended.jobs.iter().map(row)),
+        ended.open_jobs
+    )
+}
+
+fn ended_as_json(ended: &request::Queue) -> String {
+    let job = |job: &QueuedJob| {
+        json!({
+            "user": job.owner.name,
+            "site": job.owner.site,
+            "id": job.name,
+            "saved_bytes": job.saved_bytes,
+            "kept_chunks": if job.has_kept_work { job.computed } else { 0 },
+        })
+    };
+    let jobs = Vec::from_iter(ended.jobs.iter().map(job));
+    format!("{}\n", json!({ "jobs": jobs, "ended_jobs": ended.open_jobs }))
 }
 
 fn allowance_table(allowances: &Allowances) -> String {

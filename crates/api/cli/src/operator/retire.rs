@@ -1,5 +1,6 @@
 //! The steps by which a replica leaves without putting a saved result at risk: first it loses its
-//! vote, then the others copy what they lack, and only then is it cut off.
+//! vote, then the others copy what they lack, and only then is it cut off. A gateway leaves once
+//! its nodes have joined the others.
 
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ use super::{POLL_INTERVAL, cluster, members::Operator, query};
 
 /// Time for several elections, since the replica may have led.
 const RETIRE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// For a gateway that has just been started to be found by the nodes.
+const JOINING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A wait for copies is explained once it has lasted this long.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
@@ -43,6 +47,33 @@ pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
         holders().count() == all.len() || is_saved(holders().map(|it| it.peer), &all)
     })
     .await
+}
+
+/// Returns once the site's other gateways have as many nodes as this one. A node that comes to them
+/// only after the dismissal might be a thief's, so it would end with this gateway's revocation.
+pub async fn wait_for_nodes(home: &Home, gateway: Peer) -> Result<()> {
+    let known = home.credentials.membership();
+    let is_other = |peer: Peer| peer.site == gateway.site && peer != gateway;
+    let has_others = known.is_some_and(|it| it.gateways().any(|(peer, _)| is_other(peer)));
+    let deadline = Instant::now() + JOINING_TIMEOUT;
+    while has_others && gateway != home.credentials.peer() {
+        let answers: Vec<Health> = query(home, Call::ClusterHealth).await?;
+        let nodes = |it: &Health| Some(it.gateway.as_ref()?.nodes.unwrap_or(u64::MAX));
+        let own = answers.iter().find(|it| it.peer == gateway).and_then(|it| it.gateway.as_ref());
+        let least = answers.iter().filter(|it| is_other(it.peer)).filter_map(nodes).min();
+        if own.and_then(|it| it.nodes).unwrap_or(0) <= least.unwrap_or(0) {
+            break;
+        }
+        if Instant::now() > deadline {
+            eprintln!(
+                "warning: some nodes of {gateway} have not joined the site's other gateways. They \
+                 will have to be invited again if it is ever revoked."
+            );
+            break;
+        }
+        sleep(4 * POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 async fn wait_until(home: &Home, mut holds: impl FnMut(&[ReplicaStatus]) -> bool) -> Result<()> {

@@ -110,10 +110,13 @@ impl Fleet {
     /// The members are asked first. For a moment after a replica stops, the scheduler still shows
     /// it as voting; by the time that the new process has joined, it knows better.
     async fn look(home: &Home) -> Result<Self> {
+        // One that has lost its disk may start, and leave the list, after the members were asked.
+        let before = cluster(home).await??.replicas;
         let members: Vec<Health> = query(home, Call::ClusterHealth).await?;
         let cluster = cluster(home).await??;
         let gateways = home.config.gateways().map(|(peer, _)| peer);
-        let expected = gateways.chain(cluster.replicas.iter().map(|it| it.peer));
+        let replicas = before.iter().chain(&cluster.replicas).map(|it| it.peer);
+        let expected = gateways.chain(replicas);
         let absent = expected.filter(|&peer| members.iter().all(|it| it.peer != peer)).collect();
         Ok(Self { cluster, members, absent })
     }
@@ -138,6 +141,9 @@ impl Fleet {
             self.members.iter().find_map(|it| Some((it.peer, it.waiting.as_ref()?)))
         {
             bail!("{peer} does not vote: {why}");
+        }
+        if let Some(peer) = self.absent.iter().find(|peer| peer.role == Role::Replica) {
+            bail!("{peer} does not answer");
         }
         Ok(self.cluster.replicas.len())
     }
@@ -229,10 +235,30 @@ mod tests {
             dial_failures: Vec::new(),
             gateway: None,
             mount_failure: None,
+            is_site_busy: None,
         };
         let members = ["a/gateway/g0", "a/node/shared"].map(upgraded);
         let mut older = older_than(&members, ProtocolVersion::NEWEST);
         older.sort();
         assert_eq!(older, ["a/gateway/g1", "a/node/shared"]);
+    }
+
+    #[test]
+    fn a_replica_that_has_just_left_the_list_without_an_answer_is_waited_for() {
+        let site: gridspan_model::Site = "east".parse().unwrap();
+        let peer = Peer { site, role: Role::Replica, name: site.0 };
+        let cluster = ClusterStatus {
+            scheduler: peer,
+            replicas: Vec::new(),
+            sites: Vec::new(),
+            node_counts: BTreeMap::new(),
+            network: Default::default(),
+            jobs: Vec::new(),
+            open_jobs: 0,
+            stalled: Vec::new(),
+            version: ProtocolVersion::NEWEST,
+            lost_files: 0,
+        };
+        assert!(Fleet { cluster, members: Vec::new(), absent: [peer].into() }.voters().is_err());
     }
 }

@@ -377,11 +377,24 @@ impl LocalJob {
                 interconnect: &<_>::default(),
                 ports: <_>::default(),
             };
+            let create = move |job: &Self| {
+                let outputs = (1..size).map(|_| job.outputs.create(&job.partials, &job.memory));
+                outputs.collect::<io::Result<Vec<_>>>().map_err(scratch_failed)
+            };
+            let others = if size > 1 { self.blocking(create).await? } else { Vec::new() };
             let ran = match size {
                 1 => runner.run(&task, &input, output.file()).await,
-                _ => node_set.run_alone(&input, output.file()).await,
+                _ => {
+                    node_set
+                        .run_alone(&input, output.file(), others.iter().map(KernelOutput::file))
+                        .await
+                }
             };
-            let is_whole = self.outputs.measure(&output).map_err(scratch_failed)?.is_some();
+            let mut is_whole = true;
+            for output in others.iter().chain([&output]) {
+                is_whole &= self.outputs.measure(output).map_err(scratch_failed)?.is_some();
+            }
+            drop(others);
             let stderr = match ran {
                 // A write may have failed for want of room, which the next attempt is given.
                 Ok(_) if !is_whole => continue,

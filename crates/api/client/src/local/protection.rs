@@ -5,7 +5,7 @@ use std::{
     env,
     fs::{self, Permissions},
     io,
-    os::unix::fs::{PermissionsExt, symlink},
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Component, Path, PathBuf},
 };
 
@@ -14,6 +14,7 @@ use gridspan_model::{
     job::{Divisible, Kernel},
     software::Software,
 };
+use walkdir::{DirEntry, WalkDir};
 
 use crate::environment::SearchPath;
 
@@ -75,23 +76,52 @@ impl Protection {
                 let project = temporary_project();
                 let is_in_project = |path: &Path| project.iter().any(|it| path.starts_with(it));
                 // Any other file in a temporary folder is out of sight, or shown read-only.
-                let real = originals.iter().flat_map(fs::canonicalize);
-                let protected =
-                    mounts_over(real.filter(|it| !is_temporary(it) || is_in_project(it)).collect());
+                let real = BTreeSet::from_iter(originals.iter().flat_map(fs::canonicalize));
+                let protect = |mut paths: BTreeSet<PathBuf>| {
+                    paths.retain(|it| !is_temporary(it) || is_in_project(it));
+                    mounts_over(paths)
+                };
+                let protected = &protect(real.clone()) | &protect(link_targets(&real));
                 let mut writable = named_places(kernel, program);
                 writable.retain(|path| {
                     is_in_project(path) && !protected.iter().any(|it| path.starts_with(it))
                 });
                 let mut readable = temporary_needs(kernel, program);
                 readable.retain(|path| !is_in_project(path));
+                // It may be the kernel's input, or a scratch file that a trial by hand has left.
+                let is_data = |path: &&PathBuf| {
+                    let is_writable = |it: fs::Metadata| it.is_file() && it.mode() & 0o311 == 0o200;
+                    path.metadata().is_ok_and(is_writable)
+                        && path.canonicalize().is_ok_and(|it| !real.contains(&it))
+                };
+                let copied = readable.iter().filter(is_data).cloned().collect();
                 readable.extend(protected);
                 readable.extend(project.filter(|it| !writable.contains(it)));
                 readable.push(scratch.into());
-                Policy { is_shielded: true, readable, writable, ..plain }
+                Policy { is_shielded: true, copied, readable, writable, ..plain }
             }
             Self::Copies => plain,
         }
     }
+}
+
+/// All that links within these lead to, outside them.
+fn link_targets(originals: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+    let mut targets = BTreeSet::new();
+    let mut unsearched = Vec::from_iter(originals.iter().cloned());
+    while let Some(path) = unsearched.pop() {
+        let links = WalkDir::new(path).into_iter().flatten().filter(DirEntry::path_is_symlink);
+        for target in links.flat_map(|link| link.path().canonicalize()) {
+            let is_data = target.is_file() || target.is_dir();
+            if is_data
+                && !target.ancestors().any(|it| originals.contains(it) || targets.contains(it))
+            {
+                targets.insert(target.clone());
+                unsearched.push(target);
+            }
+        }
+    }
+    targets
 }
 
 /// Where a command may mean to write: what its words, its variables and its scripts name, or the

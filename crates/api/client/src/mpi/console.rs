@@ -1,16 +1,19 @@
 //! Acts as the terminal of an MPI job's ranks, through every restart.
 
-use std::{collections::BTreeMap, sync::Mutex};
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, OnceLock},
+};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, future::join_all};
 use gridspan_model::{
     Peer,
     mpi::{Incarnation, Printer},
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
-    gang::{Checkpoints, Console, GangId, InputBlock, Printed, Receipt, RecordKind},
+    gang::{Console, GangId, InputBlock, Mark, Printed, Receipt, RecordKind},
     request::JobStatus,
 };
 use tokio::{
@@ -41,18 +44,29 @@ struct Terminal<'a, R> {
     /// Every incarnation before this one is over.
     live: watch::Sender<u32>,
     seen: Positions,
-    /// The latest mark in each stream.
-    marks: Mutex<BTreeMap<Printer, Checkpoints>>,
+    /// The latest incarnation.
+    latest: watch::Sender<u32>,
+    streams: Mutex<BTreeMap<Printer, StreamState>>,
     rollback: Option<Mutex<Rollback>>,
-    /// Why some output could not be written. No more is tried.
-    write_error: std::sync::OnceLock<Error>,
+    /// Why standard output could not be written. No more of it is tried.
+    output_failure: OnceLock<Error>,
+    /// The same for standard error.
+    error_failure: OnceLock<Error>,
+}
+
+/// What has been read of one site's stream, and bears on its next record.
+#[derive(Default)]
+struct StreamState {
+    mark: Mark,
+    /// Held back until its last line ends, so that no other site's rows cut into that.
+    unfinished: Option<(RecordKind, Vec<u8>)>,
 }
 
 impl Client {
     /// As [`watch`](Self::watch), while giving rank 0 `input`, and printing what the ranks print.
-    /// It succeeds only if it has printed all that is saved of that, and if rank 0 was given no
-    /// other input, as it may have been by an earlier command with the same id. Beside the job's
-    /// status it returns an error if standard output holds rows that a restart has undone.
+    /// It fails if rank 0 was given other input, as it may have been by an earlier command with the
+    /// same id. Beside the job's status it returns an error unless it has printed all that is saved,
+    /// or if standard output holds rows that a restart has undone.
     pub async fn attach_console(
         &self,
         submitted: &Submitted,
@@ -70,12 +84,14 @@ impl Client {
             input_differs: Notify::new(),
             live: watch::Sender::new(0),
             seen: Positions::default(),
-            marks: Mutex::default(),
+            latest: watch::Sender::new(0),
+            streams: Mutex::default(),
             rollback: Rollback::of_standard_output().map(Mutex::new),
-            write_error: <_>::default(),
+            output_failure: OnceLock::new(),
+            error_failure: OnceLock::new(),
         };
         tokio::select! {
-            ended = self.serve_console(terminal, observe) => Ok((ended?, terminal.roll_back())),
+            ended = self.serve_console(terminal, observe) => ended,
             () = terminal.input_differs.notified() => Err(Error::Invalid(format!(
                 "job {id} was given other standard input by another command: use another id. \
                  `gridspan logs {id}` shows what it has printed"
@@ -96,9 +112,9 @@ impl Client {
         &self,
         terminal: &Terminal<'_, impl AsyncRead + Unpin>,
         mut observe: impl FnMut(Result<&JobStatus, &Error>),
-    ) -> Result<JobStatus, Error> {
+    ) -> Result<(JobStatus, Result<(), Error>), Error> {
         let id = terminal.id;
-        let (found, mut sites) = mpsc::unbounded_channel();
+        let (found, mut incarnations) = mpsc::unbounded_channel();
         let watch = async move {
             let mut known = 0;
             let mut notice = |status: &JobStatus| terminal.notice(status, &mut known, &found);
@@ -109,30 +125,25 @@ impl Client {
             terminal.live.send_replace(u32::MAX);
             ended
         };
+        // One incarnation after another, so that each rank's rows stay in order.
         let serve = async {
-            let mut served = FuturesUnordered::new();
-            loop {
-                tokio::select! {
-                    Some((gang, gateway, has_input)) = sites.recv() => {
-                        served.push(terminal.serve(gang, gateway, has_input));
-                    }
-                    Some(()) = served.next() => {}
-                    else => break,
-                }
+            while let Some((gang, gateways)) = incarnations.recv().await {
+                terminal.serve(gang, gateways).await;
             }
         };
         let status = tokio::join!(watch, serve).0?;
-        let show = async |printer, printed: &Printed| terminal.show(printer, printed).await;
-        while let Err(error) = self.print_unseen(id, &terminal.seen, &show).await {
+        while let Err(error) = terminal.print_saved(None).await {
             // A job that has failed says so even if its output is out of reach.
             if Self::result_of(&status).is_err() {
                 break;
             } else if !error.is_transient() {
-                return Err(error);
+                return Ok((status, Err(error)));
             }
             self.back_off().await;
         }
-        terminal.write_error.get().cloned().map_or(Ok(status), Err)
+        let written = |failure: &OnceLock<Error>| failure.get().cloned().map_or(Ok(()), Err);
+        let output = written(&terminal.output_failure).and_then(|()| terminal.roll_back());
+        Ok((status, output.and(written(&terminal.error_failure))))
     }
 }
 
@@ -141,7 +152,7 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
         &self,
         status: &JobStatus,
         known: &mut u32,
-        found: &mpsc::UnboundedSender<(GangId, Peer, bool)>,
+        found: &mpsc::UnboundedSender<(GangId, Vec<Peer>)>,
     ) {
         if let Some((rollback, progress)) =
             self.rollback.as_ref().zip(status.job_record.progress.mpi.as_ref())
@@ -153,18 +164,21 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
             if period.halted.is_some() {
                 self.live.send_modify(|live| *live = (*live).max(number + 1));
             }
-            let gang = GangId { job: status.job, incarnation: Incarnation(number) };
-            for (index, part) in period.parts.iter().enumerate().filter(|_| number >= *known) {
-                let _ = found.send((gang, part.gateway, index == 0));
+            if number >= *known {
+                let gang = GangId { job: status.job, incarnation: Incarnation(number) };
+                let _ = found.send((gang, period.parts.iter().map(|part| part.gateway).collect()));
+                self.latest.send_replace(number);
+                *known = number + 1;
             }
-            *known = (*known).max(number + 1);
         }
     }
 
-    async fn serve(&self, gang: GangId, gateway: Peer, has_input: bool) {
+    /// Returns early at a restart. The replicas then have all of this incarnation's rows that stand.
+    async fn serve(&self, gang: GangId, gateways: Vec<Peer>) {
+        let mut latest = self.latest.subscribe();
         let mut live = self.live.subscribe();
         let send_input = async {
-            while has_input && self.send_input(gang, gateway).await.is_err() {
+            while self.send_input(gang, gateways[0]).await.is_err() {
                 self.client.back_off().await;
             }
         };
@@ -174,10 +188,32 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
                 _ = live.wait_for(|&live| live > gang.incarnation.0) => {}
             }
         };
+        let print = async {
+            while gang.incarnation.0 > 0 && self.print_saved(Some(gang.incarnation)).await.is_err()
+            {
+                if *self.live.borrow() > gang.incarnation.0 {
+                    return;
+                }
+                self.client.back_off().await;
+            }
+            join_all(gateways.iter().map(|&gateway| self.print_all(gang, gateway))).await;
+        };
         tokio::select! {
-            () = self.print_all(gang, gateway) => {}
+            biased;
+            _ = latest.wait_for(|&latest| latest > gang.incarnation.0) => {}
+            () = print => {}
             () = send_input.then(|()| std::future::pending()) => {}
         }
+    }
+
+    /// Takes from the replicas what has not been shown, of all incarnations or of those `before` one.
+    async fn print_saved(&self, before: Option<Incarnation>) -> Result<(), Error> {
+        let show = async |printer, printed: &Printed| self.show(printer, printed).await;
+        self.client.print_unseen(self.id, before, &self.seen, &show).await?;
+        for (&printer, stream) in self.streams.lock().unwrap().iter_mut() {
+            self.write_unfinished(printer, stream);
+        }
+        Ok(())
     }
 
     async fn print_all(&self, gang: GangId, gateway: Peer) {
@@ -215,29 +251,41 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
         Ok(())
     }
 
-    /// A failed write to the terminal does not stop the job; it is reported at the end.
     async fn show(&self, printer: Printer, printed: &Printed) -> Result<(), Error> {
         self.compare_input(printed).await?;
-        let mut marks = self.marks.lock().unwrap();
-        let mark = marks.entry(printer).or_default();
-        let written = match (printed.kind, &self.rollback) {
-            (RecordKind::Mark, _) => {
-                *mark = printed.bytes.first_chunk().copied().map(u64::from_le_bytes);
-                Ok(())
-            }
-            _ if self.write_error.get().is_some() => Ok(()),
-            (RecordKind::Output, Some(rollback)) => {
-                let write = |rows: &[u8]| {
-                    echo(&Printed { bytes: Bytes::copy_from_slice(rows), ..*printed })
-                };
-                rollback.lock().unwrap().write((printer.0.0, *mark), &printed.bytes, write)
-            }
-            _ => echo(printed),
-        };
-        if let Err(error) = written {
-            let _ = self.write_error.set(error);
+        let mut streams = self.streams.lock().unwrap();
+        let stream = streams.entry(printer).or_default();
+        if stream.unfinished.as_ref().is_some_and(|(kind, _)| *kind != printed.kind) {
+            self.write_unfinished(printer, stream);
+        }
+        if printed.kind == RecordKind::Mark {
+            stream.mark = Mark::decode(&printed.bytes);
+            return Ok(());
+        }
+        stream.unfinished.get_or_insert((printed.kind, Vec::new())).1.extend(&printed.bytes[..]);
+        if !printed.is_continued() {
+            self.write_unfinished(printer, stream);
         }
         Ok(())
+    }
+
+    /// A failed write to the terminal does not stop the job; it is reported at the end.
+    fn write_unfinished(&self, (incarnation, _): Printer, stream: &mut StreamState) {
+        let Some((kind, bytes)) = stream.unfinished.take() else { return };
+        let write =
+            |rows: &[u8]| echo(&Printed { kind, bytes: Bytes::copy_from_slice(rows), next: 0 });
+        let failure =
+            if kind == RecordKind::Error { &self.error_failure } else { &self.output_failure };
+        let written = match (kind, &self.rollback) {
+            _ if failure.get().is_some() => Ok(()),
+            (RecordKind::Output, Some(rollback)) => {
+                rollback.lock().unwrap().write(incarnation.0, stream.mark, &bytes, write)
+            }
+            _ => write(&bytes),
+        };
+        if let Err(error) = written {
+            let _ = failure.set(error);
+        }
     }
 
     fn roll_back(&self) -> Result<(), Error> {
@@ -253,7 +301,7 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
         if is_attached && gang.incarnation.0 > 0 {
             // The checkpoint from which the ranks go on was made from what they were given before.
             let compare = async |_, printed: &Printed| self.compare_input(printed).await;
-            self.client.print_unseen(self.id, &Positions::default(), &compare).await?;
+            self.client.print_unseen(self.id, None, &Positions::default(), &compare).await?;
         }
         let (mut connection, mut offset) =
             (self.client.open_console(gang, gateway, Console::Input { is_attached }).await?, 0);

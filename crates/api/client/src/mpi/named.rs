@@ -2,21 +2,33 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{Digest, job::Blob, mpi::Pin};
+use gridspan_model::{Digest, job::Blob, mpi::Pin, version::Since};
 use gridspan_storage::{
     base::{Followed, Working},
     exports,
 };
 
-use crate::environment::{is_own, parts};
+use crate::environment::{SearchPath, is_own, is_system, parts};
 
 /// A program that names a file here means that of the machine on which it runs.
 const EACH_MACHINES_OWN: [&str; 6] = ["/proc", "/sys", "/etc", "/run", "/dev/fd", "/dev/stdin"];
+
+const SOURCES: [&str; 9] = ["h", "hpp", "hh", "inc", "mod", "bash", "zsh", "fish", "jar"];
+
+/// Scripts and parameter files are smaller, and fewer.
+const MOST_TEXT_BYTES: u64 = 256 << 10;
+const MOST_TEXTS: usize = 64;
+const MOST_WORDS: usize = 20_000;
+
+/// Bound the wait at each submission, and the job's description.
+const MOST_INDIRECT_BYTES: u64 = 8 << 30;
+pub const MOST_PINS: usize = 1000;
+const MOST_ENTRIES: usize = 20_000;
 
 /// Every readable file that one of the words, or a part of one, names and that ranks would look for
 /// on their own node, by its full path. The system's programs are left out, since each site may have
@@ -33,6 +45,108 @@ pub fn pin_files(
     let mut places = BTreeSet::from_iter(named.flat_map(|path| places_on_a_node(path, roots)));
     places.retain(|it| !is_each_machines(it));
     places.into_iter().filter_map(|path| pin(&path).map(|pin| (path, pin))).collect()
+}
+
+/// The words of the scripts and parameter files that these name, and of those that they name in turn.
+pub fn words_behind(words: &[String]) -> BTreeSet<PathBuf> {
+    let mut unread = Vec::from_iter(words.iter().flat_map(|word| parts(word)).map(PathBuf::from));
+    let (mut found, mut texts) = (BTreeSet::new(), 0);
+    while let Some(path) = unread.pop().filter(|_| texts < MOST_TEXTS) {
+        let is_small = path.metadata().is_ok_and(|it| it.is_file() && it.len() <= MOST_TEXT_BYTES);
+        let real = path.canonicalize().ok().filter(|it| is_small && !is_system(it));
+        let Some(text) = real.and_then(|it| fs::read_to_string(it).ok()) else { continue };
+        texts += 1;
+        let code = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+        for word in code
+            .flat_map(parts)
+            .filter(|it| found.len() < MOST_WORDS && it.as_os_str().len() > 1)
+            .collect::<Vec<_>>()
+        {
+            unread.extend(found.insert(word.to_owned()).then(|| word.into()));
+        }
+    }
+    found
+}
+
+/// The files that ranks may reach by joining these words, as in `$MODELS/velocity`: those below a
+/// folder that one word names, by a path whose every part is in some word too.
+pub fn put_together(words: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+    let names = BTreeSet::from_iter(words.iter().flat_map(|word| word.iter()));
+    let is_start = |it: &&PathBuf| it.is_absolute() && it.parent().is_some() && it.is_dir();
+    let mut folders = Vec::from_iter(words.iter().filter(is_start).cloned());
+    let (mut files, mut room) = (BTreeSet::new(), MOST_ENTRIES);
+    while let Some(folder) = folders.pop() {
+        if is_machines_own(&folder) || is_installation(&folder) {
+            continue;
+        }
+        for entry in fs::read_dir(&folder).into_iter().flatten().flatten().take(room) {
+            room -= 1;
+            match names.contains(&*entry.file_name()).then(|| entry.path()) {
+                Some(path) if path.is_dir() => folders.push(path),
+                path => files.extend(path),
+            }
+        }
+    }
+    files
+}
+
+/// Many sites keep data under `/opt`, beside what they have installed there.
+fn is_machines_own(path: &Path) -> bool {
+    is_machines_own_with(Path::new("/opt"), path)
+}
+
+fn is_machines_own_with(optional: &Path, path: &Path) -> bool {
+    match path.starts_with(optional) {
+        true => path.ancestors().take_while(|it| *it != optional).any(is_installation),
+        false => path.starts_with("/dev") || is_system(path),
+    }
+}
+
+fn is_installation(folder: &Path) -> bool {
+    ["bin", "lib", "lib64"].iter().any(|part| folder.join(part).is_dir())
+}
+
+/// The data outside the shared `roots` that ranks may find through such words. Programs and
+/// libraries are left out, since each site may have its own build.
+pub fn pin_indirect(behind: &BTreeSet<PathBuf>, roots: &[PathBuf]) -> BTreeMap<PathBuf, Pin> {
+    let mut room_bytes = MOST_INDIRECT_BYTES;
+    let mut is_data = |path: &PathBuf| {
+        let Ok(about) = path.metadata() else { return false };
+        let is_data = about.is_file()
+            && about.len() <= room_bytes
+            && !(is_machines_own(path) || is_code(path));
+        room_bytes -= if is_data { about.len() } else { 0 };
+        is_data
+    };
+    let files = behind.iter().filter(|path| path.is_file());
+    let places = BTreeSet::from_iter(files.flat_map(|path| places_on_a_node(path, roots)));
+    let pin = |path: PathBuf| pin(&path).map(|it| (path, Pin { is_indirect: Since(true), ..it }));
+    places.into_iter().filter(|it| is_data(it)).take(MOST_PINS).filter_map(pin).collect()
+}
+
+fn is_code(path: &Path) -> bool {
+    let mut start = [0; 4];
+    let _ = File::open(path).and_then(|mut file| std::io::Read::read_exact(&mut file, &mut start));
+    // Such as `bin/activate`, or a header. A project may keep its binary data in a `bin` too.
+    let is_source = |end: &std::ffi::OsStr| SOURCES.iter().any(|it| end == *it);
+    let is_installed =
+        path.parent().is_some_and(|it| it.ends_with("bin") || it.ends_with("include"))
+            && path.extension().is_none_or(is_source);
+    start == *b"\x7fELF"
+        || is_installed
+        || start.starts_with(b"#!")
+        || path.extension().is_some_and(|end| ["sh", "csh", "py"].iter().any(|it| end == *it))
+}
+
+/// Digests of the user's own programs that these words name on the `PATH`. They too tell a retry from
+/// another job. Their names are relative, so that no node holds its own build against them.
+pub fn pin_programs(words: &BTreeSet<PathBuf>, search_path: &SearchPath) -> BTreeMap<PathBuf, Pin> {
+    let names = words.iter().filter(|it| it.is_relative() && it.components().count() == 1);
+    let pinned = names.filter_map(|name| {
+        let found = search_path.find(name).filter(|it| it.parent().is_some_and(is_own))?;
+        Some((Path::new("$PATH").join(name), pin(&found)?))
+    });
+    pinned.take(MOST_PINS).collect()
 }
 
 /// Where a rank that opens this path may find its own node's file. A relative path leads out of a
@@ -57,6 +171,43 @@ fn places_on_a_node(path: &Path, roots: &[PathBuf]) -> Vec<PathBuf> {
 pub fn is_shared(path: &Path, roots: &[PathBuf]) -> bool {
     let is_inside = |path: PathBuf| roots.iter().any(|root| path.starts_with(root));
     std::path::absolute(path).is_ok_and(is_inside) && path.canonicalize().is_ok_and(is_inside)
+}
+
+/// The shell's name for the working folder, if that leads through a link, which ranks do not see.
+pub struct OtherName {
+    spelt: String,
+    real: String,
+}
+
+impl OtherName {
+    pub fn of(directory: &Path) -> Option<Self> {
+        let spelt = std::env::var("PWD").ok().filter(|it| it.starts_with('/'))?;
+        let is_other =
+            Path::new(&spelt) != directory && fs::canonicalize(&spelt).ok()? == directory;
+        is_other.then_some(Self { spelt, real: directory.to_str()?.into() })
+    }
+
+    /// Puts the real name at the start of each path in the word that begins with the other.
+    pub fn replace_in(&self, word: &mut String) {
+        let is_separator = |it: char| it.is_whitespace() || "=:,;'\"<>|()".contains(it);
+        let (mut result, mut done) = (String::new(), 0);
+        for (at, _) in word.match_indices(&self.spelt) {
+            let end = at + self.spelt.len();
+            let is_option = word.starts_with('-') && !word[..at].contains('/');
+            if (is_option || word[..at].chars().next_back().is_none_or(is_separator))
+                && word[end..].chars().next().is_none_or(|it| it == '/' || is_separator(it))
+            {
+                result.extend([&word[done..at], &self.real]);
+                done = end;
+            }
+        }
+        *word = result + &word[done..];
+    }
+}
+
+/// Whether programs, libraries or modules are looked for by this variable. `MESH_PATH` names data.
+pub fn finds_software(variable: &str) -> bool {
+    matches!(variable, "PATH" | "PYTHONPATH") || variable.ends_with("LIBRARY_PATH")
 }
 
 /// Whether ranks can start the program under this name. A link, such as a virtual environment's
@@ -91,5 +242,30 @@ fn pin(path: &Path) -> Option<Pin> {
     let mut hasher = blake3::Hasher::new();
     hasher.update_reader(File::open(path).ok()?).ok()?;
     let blob = Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() };
-    Some(Pin { blob, inode: found.ino(), stamp: exports::stamp(&found) })
+    Some(Pin { blob, inode: found.ino(), stamp: exports::stamp(&found), is_indirect: Since(false) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_paths_that_begin_with_the_other_name_get_the_real_one() {
+        let name = OtherName { spelt: "/home/ada".into(), real: "/nfs/home/ada".into() };
+        let mut word = "-I/home/ada /nfs/home/ada /home/adam x=/home/ada/mesh:/home/ada".into();
+        name.replace_in(&mut word);
+        assert_eq!(
+            word,
+            "-I/nfs/home/ada /nfs/home/ada /home/adam x=/nfs/home/ada/mesh:/nfs/home/ada"
+        );
+    }
+
+    #[test]
+    fn what_lies_under_opt_is_data_unless_it_is_part_of_an_installation() {
+        let optional = tempfile::tempdir().unwrap();
+        let optional = optional.path();
+        fs::create_dir_all(optional.join("vendor/bin")).unwrap();
+        assert!(is_machines_own_with(optional, &optional.join("vendor/etc/licence")));
+        assert!(!is_machines_own_with(optional, &optional.join("models/velocity")));
+    }
 }

@@ -1,7 +1,7 @@
 //! The options of `gridspan mpirun`, and the job that they describe.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env,
     num::NonZeroU32,
     os::unix::fs::PermissionsExt,
@@ -16,12 +16,13 @@ use gridspan_launcher::Linkage;
 use gridspan_model::{
     Site,
     job::Work,
-    mpi::{Abi, File, Inherited, MapBy, Mpi, SOFTWARE_PATH, Trigger},
+    mpi::{Abi, File, Inherited, MapBy, Mpi, Pin, SOFTWARE_PATH, Trigger},
     software::Software,
     version::Since,
 };
 use gridspan_software::Packed;
 use gridspan_storage::{base::Working, input::FileSource};
+use rustix::process::{Resource, getrlimit};
 
 use super::{
     DirectoryMarker, named, own_software,
@@ -97,6 +98,7 @@ impl Client {
     /// Uploads the program and its files.
     pub async fn describe_mpi(
         &self,
+        id: &str,
         options: &MpiOptions,
         mark: &mut DirectoryMarker,
     ) -> Result<Work, Error> {
@@ -106,8 +108,6 @@ impl Client {
         let sharing = &options.sharing;
         *needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
         let mut sites = self.sites_for(&options.needs.sites_in_order()?)?;
-        let mut paths =
-            BTreeSet::from_iter(segments.iter().flat_map(|it| named_files(&it.command)));
         let mut environment = options.exported()?;
         let mut programs = segments.iter().map(Segment::program).collect::<Result<Vec<_>, _>>()?;
         if programs.len() == 1 {
@@ -118,6 +118,17 @@ impl Client {
             inherited.0.insert("PYTHONUSERBASE".into(), base.display().to_string());
         }
         let own = own_software(options, &segments, &environment, &inherited);
+        if let Some(name) = named::OtherName::of(&directory) {
+            // Software is shared under the name by which it is found, which its scripts hold too.
+            let exported = programs.iter_mut().flat_map(|it| &mut it.environment);
+            let variables = exported.chain(&mut environment).map(|(name, value)| (&*name, value));
+            let variables =
+                variables.chain(&mut inherited.0).filter(|it| !named::finds_software(it.0));
+            let arguments = segments.iter_mut().flat_map(|it| &mut it.command[1..]);
+            arguments.chain(variables.map(|it| it.1)).for_each(|it| name.replace_in(it));
+        }
+        let mut paths =
+            BTreeSet::from_iter(segments.iter().flat_map(|it| named_files(&it.command)));
         let mut software = None;
         let may_leave = !sharing.in_place && sites != [self.site];
         let unasked = || {
@@ -128,6 +139,7 @@ impl Client {
             .software
             .clone()
             .or_else(|| unasked().filter(|_| may_leave && segments.len() == 1));
+        let mut software_essence = Since(None);
         if let Some(path) = chosen.filter(|path| path != NO_SOFTWARE) {
             let packed = tokio::task::spawn_blocking(move || pack(&path));
             let packed = packed.await.expect("packing does not panic")?;
@@ -141,6 +153,7 @@ impl Client {
             }
             let archive = packed.archive.as_deref().expect("a folder is packed");
             let file = File { blob: self.upload_path(archive).await?, executable: false };
+            *software_essence = packed.essence;
             (software, needs.platform) = (Some((SOFTWARE_PATH.into(), file)), packed.needs);
         }
         let variables = environment.iter().chain(programs.iter().flat_map(|it| &it.environment));
@@ -176,12 +189,32 @@ impl Client {
                 Some(self.describe_in_place(&folder, &directory, (ranks, &needs), mark).await?);
         }
         let (sent, working) = (paths.clone(), Working::of(&directory, mark.name.as_deref()));
+        let all_words = segments.iter().map(|it| &it.command[0]).chain(&words);
+        let all_words = Vec::from_iter(all_words.cloned());
+        let (search_path, is_in_place) = (SearchPath::of_job(&environment), sharing.in_place);
         let pinning = move || {
             let mut pins = named::pin_files(&words, &sent, &roots);
             pins.extend(named::pin_shared(&shared, &working));
-            pins
+            let mut behind = named::words_behind(&all_words);
+            let mut indirect = behind.clone();
+            behind
+                .extend(all_words.iter().flat_map(|it| environment::parts(it)).map(PathBuf::from));
+            indirect.extend(named::put_together(&behind));
+            let mut further = named::pin_indirect(&indirect, &roots);
+            pins.extend(named::pin_programs(&behind, &search_path));
+            // What a job has written in place is not recorded, so it would pass for the user's edit.
+            let is_small = |it: &PathBuf| {
+                it.metadata().is_ok_and(|it| it.is_file() && it.len() <= SMALL_FILE_BYTES)
+            };
+            behind.retain(|it| !is_in_place && is_small(it) && named::is_shared(it, &roots));
+            let behind = Vec::from_iter(behind.into_iter().take(named::MOST_PINS));
+            further.extend(named::pin_shared(&behind, &working));
+            further.retain(|path, _| !pins.contains_key(path) && !sent.contains(path));
+            (pins, further)
         };
-        let pins = tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
+        let (mut pins, further) =
+            tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
+        pins.extend(self.without_outputs(id, further).await?);
         let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
         let on = options.checkpoint_on.clone().map(Trigger::On);
         Ok(Work::Mpi(Arc::new(Mpi {
@@ -212,7 +245,33 @@ impl Client {
             inherited,
             in_place,
             counts_restarts_anew: Since(options.max_restarts.is_none()),
+            // In place the files belong to the nodes' account, and it could shut the user out.
+            umask: Since(umask().filter(|_| !sharing.in_place)),
+            stack_bytes: Since(Some(getrlimit(Resource::Stack).current.unwrap_or(u64::MAX))),
+            software_essence,
         })))
+    }
+
+    /// A word such as `out=image` may name a file that the job of this id has itself changed since it
+    /// was submitted. That does not make this command another job.
+    async fn without_outputs(
+        &self,
+        id: &str,
+        mut pins: BTreeMap<PathBuf, Pin>,
+    ) -> Result<BTreeMap<PathBuf, Pin>, Error> {
+        let earlier = if pins.is_empty() { None } else { self.find(id).await? };
+        let Some(earlier) = earlier else { return Ok(pins) };
+        let Work::Mpi(work) = &earlier.spec.work else { return Ok(pins) };
+        if earlier.outcome.is_none() {
+            pins.retain(|_, pin| !*pin.is_indirect);
+        } else if pins
+            .iter()
+            .any(|(path, pin)| work.pins.get(path).is_some_and(|it| it.blob != pin.blob))
+        {
+            let changes = self.change_set(id).await?.unwrap_or_default().changes;
+            changes.iter().for_each(|change| _ = pins.remove(&*change.path));
+        }
+        Ok(pins)
     }
 
     fn sites_for(&self, chosen: &[Site]) -> Result<Vec<Site>, Error> {
@@ -230,6 +289,13 @@ impl Client {
         let executable = found.permissions().mode() & 0o111 != 0;
         Ok((path, File { blob: self.upload(file).await?, executable }))
     }
+}
+
+/// The system call would tell it only by changing it for all threads.
+fn umask() -> Option<u32> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let digits = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;
+    u32::from_str_radix(digits.trim(), 8).ok()
 }
 
 fn pack(path: &Path) -> Result<Packed, Error> {
@@ -286,7 +352,11 @@ fn own_software(
         search_path.mentions(segment.command[0].as_ref(), arguments)
     };
     let mentions = Vec::from_iter(segments.iter().map(mentions));
-    let variables = exported.iter().map(|(name, value)| (name, value)).chain(&inherited.0);
+    // Without a mount, any such folder fails the job.
+    let is_needless =
+        |name: &str| options.sharing.no_shared_folder && own_software::is_for_the_shell(name);
+    let inherited = inherited.0.iter().filter(|(name, _)| !is_needless(name));
+    let variables = exported.iter().map(|(name, value)| (name, value)).chain(inherited);
     own_software::folders(&search_path, &mentions, variables)
 }
 

@@ -7,7 +7,7 @@ use std::{
     sync::Mutex,
 };
 
-use gridspan_model::mpi::{Printer, Segment, Transcript};
+use gridspan_model::mpi::{Incarnation, Printer, Segment, Transcript};
 use gridspan_protocol::{
     client_api::ApiRequest,
     gang::{Printed, RecordKind},
@@ -41,12 +41,14 @@ impl Client {
         show: impl Fn(&Printed) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (seen, show) = (Positions::default(), async |_, printed: &Printed| show(printed));
-        self.retry_while_changing(|| self.print_unseen(id, &seen, &show), || seen.all()).await
+        self.retry_while_changing(|| self.print_unseen(id, None, &seen, &show), || seen.all()).await
     }
 
+    /// Leaves out the incarnations from `before` on.
     pub(super) async fn print_unseen(
         &self,
         id: &str,
+        before: Option<Incarnation>,
         seen: &Positions,
         show: &impl AsyncFn(Printer, &Printed) -> Result<(), Error>,
     ) -> Result<(), Error> {
@@ -57,6 +59,9 @@ impl Client {
             self.require_same_job(id).await?;
         }
         for (printer, segments) in transcript {
+            if before.is_some_and(|before| printer.0 >= before) {
+                break;
+            }
             for segment in segments {
                 let copy = receive(&mut connection, segment).await?;
                 let read_at = |bytes: &mut [u8], at| copy.read_exact_at(bytes, at - segment.offset);

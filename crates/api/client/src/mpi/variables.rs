@@ -1,11 +1,11 @@
 //! The user's variables that ranks get without `-x`, as under `srun`.
 
-use std::env;
+use std::{env, ffi::OsStr, path::Path};
 
 use gridspan_model::mpi::Inherited;
 
 /// These describe the user's machine, session or allocation, and would mislead a rank on another.
-const OF_THE_HOST: [&str; 42] = [
+const OF_THE_HOST: [&str; 39] = [
     "_",
     "HOME",
     "PWD",
@@ -20,10 +20,7 @@ const OF_THE_HOST: [&str; 42] = [
     "USER",
     "LOGNAME",
     "MAIL",
-    "TMP",
-    "TEMP",
     "TMPDIR",
-    "TEMPDIR",
     "DISPLAY",
     "WAYLAND_DISPLAY",
     "XAUTHORITY",
@@ -50,7 +47,7 @@ const OF_THE_HOST: [&str; 42] = [
     "MPI_LOCALRANKID",
 ];
 
-const PREFIXES_OF_THE_HOST: [&str; 21] = [
+const PREFIXES_OF_THE_HOST: [&str; 19] = [
     "GRIDSPAN_",
     "SSH_",
     "XDG_",
@@ -63,16 +60,20 @@ const PREFIXES_OF_THE_HOST: [&str; 21] = [
     "PBS_",
     "LSB_",
     "SGE_",
-    "FLUX_",
     "PMI_",
     "PMIX_",
-    "HYDRA_",
     "HWLOC_",
     "OMPI_COMM_",
     "OMPI_APP_",
     "OMPI_MCA_ess",
     "OMPI_MCA_orte_",
 ];
+
+/// These are the host's if they hold a path. A solver may mean a temperature.
+const TEMPORARY_FOLDERS: [&str; 3] = ["TMP", "TEMP", "TEMPDIR"];
+
+/// Solvers use these prefixes too, so they are the host's only beside a variable of that launcher.
+const PREFIXES_OF_LAUNCHERS: [(&str, &str); 2] = [("FLUX_", "FLUX_URI"), ("HYDRA_", "PMI_RANK")];
 
 /// A name with one of these anywhere in it looks like a secret's.
 const SECRET_STEMS: [&str; 7] =
@@ -95,7 +96,10 @@ impl Variables {
         let mut sorted = Self::default();
         for (name, value) in env::vars_os() {
             let name = name.to_string_lossy().into_owned();
-            if is_of_the_host(&name) || exported.iter().any(|(other, _)| *other == name) {
+            let is_set = |name: &str| env::var_os(name).is_some();
+            if is_of_the_host(&name, &value, is_set)
+                || exported.iter().any(|(other, _)| *other == name)
+            {
                 continue;
             }
             match value.into_string().ok().filter(|value| !looks_secret(&name, value)) {
@@ -108,8 +112,11 @@ impl Variables {
     }
 }
 
-fn is_of_the_host(name: &str) -> bool {
-    OF_THE_HOST.iter().any(|known| known.eq_ignore_ascii_case(name))
+fn is_of_the_host(name: &str, value: &OsStr, is_set: impl Fn(&str) -> bool) -> bool {
+    let is_proxy = name.ends_with("_proxy");
+    OF_THE_HOST.iter().any(|&known| known == name || is_proxy && known.eq_ignore_ascii_case(name))
+        || TEMPORARY_FOLDERS.contains(&name) && Path::new(value).is_absolute()
+        || PREFIXES_OF_LAUNCHERS.iter().any(|(prefix, own)| name.starts_with(prefix) && is_set(own))
         || PREFIXES_OF_THE_HOST.iter().any(|prefix| name.starts_with(prefix))
         || name.ends_with("_VISIBLE_DEVICES")
 }
@@ -133,6 +140,16 @@ fn looks_secret(name: &str, value: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_solvers_variables_are_not_taken_for_the_hosts() {
+        let stays = |name, value: &str| is_of_the_host(name, value.as_ref(), |_| false);
+        for name in ["temp", "TEMP", "lines", "FLUX_LIMITER", "HYDRA_CFL"] {
+            assert!(!stays(name, "350"), "{name}");
+        }
+        assert!(stays("TEMP", "/scratch") && stays("LINES", "24") && stays("http_proxy", "gate"));
+        assert!(is_of_the_host("FLUX_JOB_ID", "1".as_ref(), |it| it == "FLUX_URI"));
+    }
 
     #[test]
     fn secrets_are_told_from_settings_by_name_and_by_value() {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_model::{
-    ChunkSet, Needs, Site,
+    ChunkSet, Digest, Needs, Site,
     cost::Costs,
     job::{Divisible, Kernel, NamedFile, NamedResult, Output, Program, Selection, Split, Survey},
     version::{Requires, Since},
@@ -39,12 +39,17 @@ pub struct ValidJob {
     /// folder that the site exports.
     pub temporary_files: Vec<String>,
     pub software: Option<PathBuf>,
+    /// Known once the software is packed.
+    pub software_essence: Option<Digest>,
+    /// Of the folders with Python's modules, by name. Known once they are packed.
+    pub folder_essences: Vec<(String, Digest)>,
     pub crops: Vec<WantedCrop>,
     pub series: Option<String>,
     pub kernel: Kernel,
     pub needs: Needs,
     pub output: Output,
     pub skip_failed: u64,
+    pub accepts_lost_files: bool,
     pub output_path: Option<PathBuf>,
     /// What the user expects each chunk to cost.
     pub costs: Option<Vec<f64>>,
@@ -99,8 +104,11 @@ impl ValidJob {
             series: series.map(|name| one("--incremental", name, values::word)).transpose()?,
             temporary_files: Vec::new(),
             software: options.software,
+            software_essence: None,
+            folder_essences: Vec::new(),
             needs,
             skip_failed: options.skip_failed.unwrap_or(0),
+            accepts_lost_files: options.accept_lost_files,
             costs: options.costs.as_deref().map(costs).transpose()?,
             option_files: options.file.into_iter().chain(options.costs).collect(),
             output_path: options.output,
@@ -164,6 +172,7 @@ impl ValidJob {
             output: self.output.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
+            software_essence: Since(self.software_essence),
         };
         self.check_program()?;
         Ok(work)

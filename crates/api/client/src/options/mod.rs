@@ -82,6 +82,9 @@ pub struct JobOptions {
     /// Leave out up to N chunks that fail everywhere. If any is left out, the exit code is 5
     #[arg(long, value_name = "N")]
     pub skip_failed: Option<u64>,
+    /// Run although a glob has lost files since your last job on it
+    #[arg(long)]
+    pub accept_lost_files: bool,
     /// From -8 to 8; each step up doubles the job's share of the nodes [default: 0]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     pub priority: Option<i8>,
@@ -132,7 +135,30 @@ impl JobOptions {
         }
     }
 
-    fn overridden_by(self, other: Self) -> Self {
+    /// Drops what cannot go with the kind of input or of result that `other` chooses.
+    fn give_way_to(&mut self, other: &Self) {
+        if !other.input.is_empty() {
+            self.tasks = None;
+        }
+        if other.tasks.is_some() {
+            self.input.clear();
+            self.split = None;
+        }
+        if !other.result.is_empty() {
+            self.reduce = None;
+            self.cells = None;
+        }
+        if let Some(reduce) = &other.reduce {
+            self.result.clear();
+            if values::output(reduce, other.cells.or(self.cells), self.windows).is_err() {
+                self.cells = None;
+                self.windows = false;
+            }
+        }
+    }
+
+    fn overridden_by(mut self, other: Self) -> Self {
+        self.give_way_to(&other);
         let either =
             |own: Vec<String>, other: Vec<String>| if other.is_empty() { own } else { other };
         Self {
@@ -154,6 +180,7 @@ impl JobOptions {
             id: other.id.or(self.id),
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
             skip_failed: other.skip_failed.or(self.skip_failed),
+            accept_lost_files: other.accept_lost_files || self.accept_lost_files,
             priority: other.priority.or(self.priority),
             costs: other.costs.or(self.costs),
             env: merged(self.env, other.env),

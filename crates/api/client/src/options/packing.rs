@@ -9,6 +9,7 @@ use gridspan_model::{
     job::Program,
     software::{FILE_NAME, Software},
 };
+use gridspan_software::PackedFolder;
 use tempfile::TempPath;
 
 use super::{Location, ValidJob};
@@ -84,8 +85,10 @@ impl ValidJob {
                 )));
             }
             if location.site.is_none() && location.path.is_dir() && !is_kernel {
-                let (archive, keys) = gridspan_software::pack_folder(&location.path)
-                    .map_err(|error| Error::Invalid(format!("--broadcast {name}: {error:#}")))?;
+                let PackedFolder { archive, keys, essence } =
+                    gridspan_software::pack_folder(&location.path).map_err(|error| {
+                        Error::Invalid(format!("--broadcast {name}: {error:#}"))
+                    })?;
                 if !keys.is_empty() {
                     let keys = Vec::from_iter(keys.iter().map(|key| key.display().to_string()));
                     warnings.push(format!(
@@ -95,6 +98,7 @@ impl ValidJob {
                 }
                 location.path = archive.to_path_buf();
                 self.kernel.folders.push(name.clone());
+                self.folder_essences.extend(essence.map(|it| (name.clone(), it)));
                 archives.push(archive);
             }
         }
@@ -122,6 +126,7 @@ impl ValidJob {
         let file = file.map_err(|error| software_error(path, error))?;
         self.files.push((FILE_NAME.into(), Location { site: None, path: file }));
         (self.kernel.software, self.needs.platform) = (Some(packed.kind), packed.needs);
+        self.software_essence = packed.essence;
         Ok(packed.archive)
     }
 

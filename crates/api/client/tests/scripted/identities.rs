@@ -19,6 +19,8 @@ struct Scheduler {
     job: Mutex<Option<JobStatus>>,
     /// The answer to the first submission is lost.
     hangs_up: bool,
+    /// The job is resumed just before a removal arrives.
+    resumes: bool,
     submitted: Notify,
 }
 
@@ -39,6 +41,17 @@ async fn a_later_job_of_the_same_id_is_not_awaited_cancelled_or_removed() {
         assert!(matches!(client.remove("night").await, Err(Error::Failed(_))));
     };
     with_gateway(async |stream| scheduler.answer(stream).await, call).await;
+}
+
+#[tokio::test]
+async fn a_removal_fails_if_the_job_is_resumed_meanwhile() {
+    let scheduler = Scheduler { resumes: true, ..Scheduler::default() };
+    let call = async |client: Client| {
+        client.submit(&job()).await.unwrap();
+        client.remove("night").await
+    };
+    let outcome = with_gateway(async |stream| scheduler.answer(stream).await, call).await;
+    assert!(matches!(outcome, Err(Error::Failed(_))), "{outcome:?}");
 }
 
 #[tokio::test]
@@ -106,6 +119,7 @@ impl Scheduler {
                     file_digests: Vec::new(),
                     programs: Default::default(),
                     named_files: Default::default(),
+                    has_reads: false,
                     job_record: Default::default(),
                 });
                 self.submitted.notify_one();
@@ -115,6 +129,10 @@ impl Scheduler {
             }
             (Request::CancelJob(_, meant), Some(job)) if meant == job.job => {
                 job.outcome = Some(Outcome::Cancelled);
+            }
+            (Request::RemoveJob(..), Some(job)) if self.resumes => {
+                job.job = JobId(2);
+                return Some(Response::Removed);
             }
             (Request::RemoveJob(..), _) => return Some(Response::Removed),
             _ => {}

@@ -11,5 +11,5 @@ mod stage;
 pub use self::{
     owners::{Member, OwnerPicker, shares},
     prefix::{Grouping, Prefixes, Segments},
-    stage::{Stage, WrongLength},
+    stage::{GroupedTree, Stage, WrongLength},
 };

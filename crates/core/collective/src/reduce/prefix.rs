@@ -7,17 +7,41 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 use gridspan_model::{ChunkSet, Tree};
 
 /// How a scan's operations may be grouped. Either way the left operand has the lower ranks.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Grouping {
-    /// A run is one value, and runs are combined from left to right.
+    /// A run is one value, and runs are combined from left to right. The order within a run
+    /// depends on where its ranks are.
     ByRuns,
-    /// Every prefix follows the combine tree over its ranks, so a run may be several values.
-    ByTree,
+    /// The ranks are cut into stretches, which begin at 0 and at each of these. A stretch, or the
+    /// start of one, follows the combine tree over its ranks, and stretches are combined from left
+    /// to right. The order does not depend on the runs, so a run may be several values.
+    ByTrees(Arc<[u64]>),
+}
+
+/// The stretch that has this rank. The last one never ends.
+fn stretch_of(cuts: &[u64], rank: u64) -> Range<u64> {
+    let next = cuts.partition_point(|&cut| cut <= rank);
+    cuts[..next].last().copied().unwrap_or(0)..cuts.get(next).copied().unwrap_or(u64::MAX)
+}
+
+/// The fewest subtrees of the stretches' trees that hold these of a scan's `ranks`.
+fn subtrees(cuts: &[u64], ranks: u64, mut run: Range<u64>) -> Vec<Range<u64>> {
+    let mut found = Vec::new();
+    while !run.is_empty() {
+        let Range { start, end } = stretch_of(cuts, run.start);
+        let tree = Tree::new(end.min(ranks) - start);
+        let part = ChunkSet::from(run.start - start..run.end.min(end) - start);
+        let spans = tree.subtrees(&part).into_iter().map(|id| tree.span(id));
+        found.extend(spans.map(|span| start + span.start..start + span.end));
+        run.start = end;
+    }
+    found
 }
 
 /// The ranges of ranks whose values a group brings and takes.
@@ -29,16 +53,20 @@ pub struct Segments {
 
 impl Segments {
     /// `ranks` is the size of the whole scan.
-    pub fn of(group: &ChunkSet, ranks: u64, grouping: Grouping) -> Self {
-        let tree = Tree::new(ranks);
+    pub fn of(group: &ChunkSet, ranks: u64, grouping: &Grouping) -> Self {
         let cut = |run: Range<u64>| match grouping {
             _ if run.is_empty() => Vec::new(),
             Grouping::ByRuns => vec![run],
-            Grouping::ByTree => {
-                tree.subtrees(&run.into()).into_iter().map(|id| tree.span(id)).collect()
-            }
+            Grouping::ByTrees(cuts) => subtrees(cuts, ranks, run),
         };
-        let before = group.ranges().flat_map(|run| cut(0..run.start));
+        let before = group.ranges().flat_map(|run| {
+            // All whole stretches before the run are one value.
+            let whole = match grouping {
+                Grouping::ByRuns => 0,
+                Grouping::ByTrees(cuts) => stretch_of(cuts, run.start).start,
+            };
+            (whole > 0).then_some(0..whole).into_iter().chain(cut(whole..run.start))
+        });
         let takes = BTreeSet::from_iter(before.map(|range| (range.end, range.start)));
         Self {
             // No prefix before any rank includes the last.
@@ -68,12 +96,13 @@ impl<T: Clone> Prefixes<T> {
     pub fn value(&mut self, ranks: Range<u64>, operator: &impl Fn(T, T) -> T) -> Option<T> {
         let Range { start, end } = ranks;
         let longest = self.known.range((end, start)..(end + 1, 0)).next();
-        let middle = match (longest, self.grouping) {
+        let middle = match (longest, &self.grouping) {
             (Some((&(_, from), value)), _) if from == start => return Some(value.clone()),
             (longest, Grouping::ByRuns) => longest?.0.1,
-            (_, Grouping::ByTree) => {
-                start + (1 << (end - start).checked_sub(1)?.checked_ilog2()?)
-            }
+            (_, Grouping::ByTrees(cuts)) => match stretch_of(cuts, end.checked_sub(1)?).start {
+                last if last > start => last,
+                _ => start + (1 << (end - start).checked_sub(1)?.checked_ilog2()?),
+            },
         };
         let left = self.value(start..middle, operator)?;
         let value = operator(left, self.value(middle..end, operator)?);

@@ -116,13 +116,127 @@ fn a_replica_that_has_forgotten_its_vote_does_not_cast_another() {
 }
 
 #[test]
+fn two_old_disks_wait_for_the_only_sound_copy() {
+    let mut world = settled(5, 0);
+    let leader = world.leader().unwrap();
+    let [first, second, ..] = all_but(&world, leader)[..] else { unreachable!() };
+    let backups = [first, second].map(|host| (host, world.hosts[host].disk.clone()));
+    world.partition(&[leader, first, second]);
+    world.commit(2);
+    world.partition(&[leader]);
+    backups.into_iter().for_each(|(host, old)| world.restart_from(host, old));
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    let why = world.process(first).why_waiting().unwrap();
+    assert!(why.contains(&format!("1 more of {}", peer(leader))), "{why}");
+    world.cut.clear();
+    world.commit(3);
+    world.until(|world| (0..5).all(|host| world.list(host) == Some(&[1, 2, 3])));
+}
+
+#[test]
+fn two_of_three_go_on_after_a_restart_of_their_processes() {
+    for is_emptied in [false, true] {
+        let mut world = settled(3, 0);
+        world.kill(2);
+        (0..2).for_each(|host| world.restart_process(host));
+        if is_emptied {
+            world.restart_from(2, None);
+        }
+        world.commit(2);
+        assert_eq!(world.history, [1, 2]);
+    }
+}
+
+#[test]
+fn replicas_that_were_given_up_join_a_refounded_log_although_their_disks_are_current() {
+    let mut world = settled(3, 0);
+    world.kill(0);
+    world.hosts[0].disk.as_mut().unwrap().refound(peer(0), &7u64);
+    (1..3).for_each(|host| world.hosts[host].paused = true);
+    world.start(0);
+    world.commit(2);
+    (1..3).for_each(|host| world.restart_process(host));
+    world.until(|world| (0..3).all(|host| world.list(host) == Some(&[1, 7, 2])));
+}
+
+/// The replica has run on another host since, from a copy of the disk.
+#[test]
+fn a_mark_that_was_left_on_an_earlier_host_loses_nothing() {
+    let mut world = settled(3, 0);
+    let leader = world.leader().unwrap();
+    let [moved, other] = all_but(&world, leader)[..] else { unreachable!() };
+    let left = world.hosts[moved].disk.clone();
+    world.start(moved);
+    world.until(|world| world.list(moved).is_some());
+    world.partition(&[other]);
+    world.commit(2);
+    world.partition(&[leader]);
+    (world.hosts[moved].disk, world.hosts[moved].mark) = (left.clone(), left);
+    world.restart_process(moved);
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    world.cut.clear();
+    world.commit(3);
+    assert_eq!(world.history, [1, 2, 3]);
+}
+
+#[test]
+fn a_machine_that_goes_back_with_its_mark_to_before_a_known_start_loses_nothing() {
+    let mut world = settled(3, 0);
+    let leader = world.leader().unwrap();
+    let [reverted, other] = all_but(&world, leader)[..] else { unreachable!() };
+    let snapshot = (world.hosts[reverted].disk.clone(), world.hosts[reverted].mark.clone());
+    world.restart_process(reverted);
+    world.run(5000);
+    world.partition(&[other]);
+    world.commit(2);
+    world.partition(&[leader]);
+    (world.hosts[reverted].disk, world.hosts[reverted].mark) = snapshot;
+    world.restart_process(reverted);
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    world.cut.clear();
+    world.commit(3);
+    assert_eq!(world.history, [1, 2, 3]);
+}
+
+#[test]
+fn a_recovery_that_is_interrupted_begins_again() {
+    let (mut world, forgetful) = forgetful_majority(false);
+    let restarted = (0..5).find(|&it| it != forgetful && !world.cut.contains(&(it, forgetful)));
+    world.restart_process(restarted.unwrap());
+    world.run(1000);
+    world.restart_process(forgetful);
+    world.run(10_000);
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn all_machines_restart_together_with_one_disk_old_and_wait_for_the_last() {
+    for (forgetful, late) in (0..5).flat_map(|a| (0..5).map(move |b| (a, b))) {
+        let mut world = settled(5, 0);
+        let old = world.hosts[forgetful].disk.clone();
+        world.commit(2);
+        world.hosts[forgetful].disk = old;
+        (0..5).for_each(|host| world.start(host));
+        world.kill(late);
+        world.run(5000);
+        assert_eq!(world.leader(), None);
+        world.start(late);
+        world.commit(3);
+        assert_eq!(world.history, [1, 2, 3]);
+    }
+}
+
+#[test]
 fn all_restart_together_with_one_disk_old_and_one_site_gone() {
     for (forgetful, gone) in (0..5).flat_map(|a| (0..5).map(move |b| (a, b))) {
         let mut world = settled(5, 0);
         let old = world.hosts[forgetful].disk.clone();
         world.commit(2);
         world.hosts[forgetful].disk = old;
-        (0..5).for_each(|host| world.start(host));
+        (0..5).for_each(|host| world.restart_process(host));
         world.kill(gone);
         world.commit(3);
         assert_eq!(world.history, [1, 2, 3]);

@@ -30,6 +30,11 @@ impl Storm {
             if storm.world.random.random_bool(0.15) {
                 storm.strike();
             }
+            // The seeds from 300 on also restart processes whose hosts stay up.
+            if seed >= 300 && storm.world.random.random_bool(0.05) {
+                let host = storm.world.random.random_range(0..replicas);
+                storm.world.restart_process(host);
+            }
             let pause_ms = storm.world.random.random_range(1..200);
             storm.world.run(pause_ms);
         }
@@ -120,7 +125,7 @@ impl Storm {
 
 #[test]
 fn replicas_agree_through_storms() {
-    let seeds = std::env::var("GRIDSPAN_SEEDS").unwrap_or_else(|_| "0..300".into());
+    let seeds = std::env::var("GRIDSPAN_SEEDS").unwrap_or_else(|_| "0..400".into());
     let (from, to) = seeds.split_once("..").expect("GRIDSPAN_SEEDS is FROM..TO");
     let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
     let mut committed = 0;

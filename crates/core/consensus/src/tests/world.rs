@@ -44,7 +44,9 @@ pub struct Host {
     pub disk: Option<Durable>,
     pub paused: bool,
     pub disk_hangs: bool,
-    unsynced: VecDeque<(u64, WriteNumber, Write)>,
+    /// The disk as the last process vouched for it, until the host loses its memory.
+    pub mark: Option<Durable>,
+    unsynced: VecDeque<(u64, WriteNumber, Write, bool)>,
 }
 
 /// Replicas on a simulated network.
@@ -124,9 +126,29 @@ impl World {
 
     pub fn start_with(&mut self, host: usize, trust_disk: bool) {
         self.kill(host);
+        self.launch(host, trust_disk);
+    }
+
+    /// Only the process ends, so the host keeps its mark.
+    pub fn restart_process(&mut self, host: usize) {
+        let mark = self.hosts[host].mark.take();
+        self.kill(host);
+        self.hosts[host].mark = mark;
+        self.launch(host, false);
+    }
+
+    fn launch(&mut self, host: usize, trust_disk: bool) {
         let (listed, disk) =
             ((0..self.founders).map(peer).collect(), self.hosts[host].disk.clone());
-        let start = Start { me: peer(host), listed, disk, trust_disk, seed: self.random.random() };
+        let is_disk_current = disk.is_some() && disk == self.hosts[host].mark;
+        let start = Start {
+            me: peer(host),
+            listed,
+            disk,
+            trust_disk,
+            disk_current_at: is_disk_current.then(|| self.now() - Time::default()),
+            seed: self.random.random(),
+        };
         self.hosts[host].process = Some(Consensus::new(self.now(), start));
         self.collect(host);
     }
@@ -232,8 +254,11 @@ impl World {
     fn sync(&mut self, n: usize) {
         let (host, now_ms) = (&mut self.hosts[n], self.now_ms);
         let working = !host.paused && !host.disk_hangs;
-        if let Some((_, number, write)) = host.unsynced.pop_front_if(|w| working && w.0 <= now_ms) {
+        if let Some((_, number, write, is_vouched)) =
+            host.unsynced.pop_front_if(|w| working && w.0 <= now_ms)
+        {
             write.apply_to(&mut host.disk);
+            host.mark = host.disk.as_ref().filter(|_| is_vouched).cloned();
             self.handle(n, Event::Persisted(number));
         }
     }
@@ -253,7 +278,8 @@ impl World {
                 Effect::Persist(number, write) => {
                     let due =
                         self.now_ms + self.random.random_range(1..if self.rough { 60 } else { 5 });
-                    self.hosts[from].unsynced.push_back((due, number, write));
+                    let is_vouched = self.process(from).vouches_for(number);
+                    self.hosts[from].unsynced.push_back((due, number, write, is_vouched));
                 }
             }
         }

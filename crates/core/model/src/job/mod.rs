@@ -4,6 +4,7 @@ mod crop;
 mod gather_keys;
 mod growth;
 mod listing;
+mod matches;
 mod results;
 mod survey;
 
@@ -13,6 +14,7 @@ pub use crop::*;
 pub use gather_keys::GatherKeys;
 pub use growth::Growth;
 pub use listing::*;
+pub use matches::{Glob, Globs};
 pub use results::*;
 use serde::{Deserialize, Serialize};
 pub use survey::*;
@@ -44,6 +46,9 @@ pub struct JobSpec {
     /// `None` if an older build has made the description, or passed it on.
     #[serde(default)]
     pub submission: Ignorable<Option<SubmissionId>>,
+    /// What its globs have matched. The catalog takes this out as it admits the job.
+    #[serde(default)]
+    pub globs: Ignorable<Globs>,
 }
 
 /// The two kinds of job.
@@ -72,6 +77,9 @@ pub struct Divisible {
     /// The user's name for the `--incremental` series that it is in.
     #[serde(default)]
     pub series: Option<String>,
+    /// Stands for what its software computes. A retry may bring another archive of the same essence.
+    #[serde(default)]
+    pub software_essence: Ignorable<Option<Digest>>,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.

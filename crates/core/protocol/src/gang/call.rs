@@ -27,6 +27,9 @@ pub enum GangCall {
     Blocks,
     /// Another site follows the log of the shared folder, or wants what a rank here wrote to it.
     Folder(Requires<3>),
+    /// Rank 0 is taking this checkpoint for all ranks. Answered with `()` once the site's ranks'
+    /// output is marked.
+    Mark(u64),
 }
 
 /// What a site says to another about the blocks of a job's base layer.
@@ -104,12 +107,44 @@ pub enum RecordKind {
     Error,
     /// A [`Receipt`], encoded.
     Input,
-    /// The [`Checkpoints`] of the ranks whose output follows, as eight bytes or none.
+    /// A [`Mark`], encoded.
     Mark,
 }
 
-/// How many checkpoints a rank had taken when it printed something. `None` if it takes none itself.
+/// How many checkpoints had been taken when a rank printed something. `None` if that is not known.
 pub type Checkpoints = Option<u64>;
+
+/// Says when the output that follows it was printed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub taken: Checkpoints,
+    /// The rank that printed it, if rank 0 takes the checkpoints for that rank.
+    pub follower: Option<Rank>,
+}
+
+impl Mark {
+    /// A follower's takes seven bytes. An earlier client would take eight for the mark of a rank that
+    /// has checkpoints of its own, and cut out rows that never come again.
+    pub fn encode(self) -> Vec<u8> {
+        match (self.taken, self.follower) {
+            (Some(taken), None) => taken.to_le_bytes().into(),
+            (Some(taken), Some(rank)) if taken < 1 << 32 && rank < 1 << 24 => {
+                (taken | u64::from(rank) << 32).to_le_bytes()[..7].into()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        match *bytes {
+            [a, b, c, d, e, f, g] => Self {
+                taken: Some(u32::from_le_bytes([a, b, c, d]).into()),
+                follower: Some(Rank::from_le_bytes([e, f, g, 0])),
+            },
+            _ => Self { taken: bytes.try_into().ok().map(u64::from_le_bytes), follower: None },
+        }
+    }
+}
 
 /// A record that rank 0 was given these bytes of standard input, or with no bytes its end. It
 /// precedes whatever the rank printed in answer, so `mpirun` can tell whether saved output came
@@ -148,9 +183,24 @@ impl Printed {
     /// A stream's record begins with its length, shifted left, and its kind.
     const HEADER_BYTES: u64 = 4;
 
+    /// A record must cross a slow link before its reader gives up. The number is odd, since earlier
+    /// builds made records of any length, and most often of round ones.
+    const FULL_BYTES: usize = 65_521;
+
+    /// The records for these bytes: any number of full ones, and then one that is not.
     pub fn encode(kind: RecordKind, bytes: &[u8]) -> Vec<u8> {
-        let header = (bytes.len() as u32) << 2 | kind as u32;
-        [&header.to_le_bytes(), bytes].concat()
+        let pieces = bytes.chunks_exact(Self::FULL_BYTES);
+        let mut records = Vec::new();
+        for piece in pieces.clone().chain([pieces.remainder()]) {
+            records.extend(((piece.len() as u32) << 2 | kind as u32).to_le_bytes());
+            records.extend(piece);
+        }
+        records
+    }
+
+    /// Whether the next record has the rest of this one's last line.
+    pub fn is_continued(&self) -> bool {
+        self.bytes.len() == Self::FULL_BYTES && !self.bytes.ends_with(b"\n")
     }
 
     /// The record at `position`, of a stream that `read_at` reads and that ends at `end`.
@@ -188,9 +238,23 @@ impl GangCall {
     pub fn is_allowed(self, caller: Peer, callee: Peer) -> bool {
         match self {
             Self::Join(_) => caller.role == Role::Node && caller.site == callee.site,
-            Self::Fences | Self::Tunnel(_) | Self::Console(..) | Self::Blocks | Self::Folder(_) => {
-                caller.role == Role::Gateway
-            }
+            Self::Fences
+            | Self::Tunnel(_)
+            | Self::Console(..)
+            | Self::Blocks
+            | Self::Folder(_)
+            | Self::Mark(_) => caller.role == Role::Gateway,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_followers_mark_is_too_short_for_an_earlier_client_to_read() {
+        for (follower, bytes) in [(None, 8), (Some(70_000), 7)] {
+            let mark = super::Mark { taken: Some(300), follower };
+            assert_eq!((super::Mark::decode(&mark.encode()), mark.encode().len()), (mark, bytes));
         }
     }
 }

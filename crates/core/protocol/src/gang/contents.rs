@@ -38,10 +38,20 @@ pub struct Contents {
     /// What else is to be known of the ranks' own folders in `folders`.
     #[serde(default)]
     pub layouts: Ignorable<BTreeMap<Rank, Layout>>,
-    /// How often ranks had closed a matching file that they could have written, and did not. If they
-    /// differ in this, nobody can tell whether one only looked, or had nothing to write at a step.
+    /// Digests of when ranks had closed a matching file that they could have written, and did not, or
+    /// zero for never. Such a rank may only have looked, or may have had nothing to write at a step.
     #[serde(default)]
     pub looks: Ignorable<BTreeSet<u64>>,
+    /// Digests of the collective call after which ranks took the checkpoint, and of their closes since.
+    #[serde(default)]
+    pub moments: Ignorable<BTreeSet<u64>>,
+    /// Only from a node to its gateway: the sizes of the files in folders that go with the job.
+    #[serde(default)]
+    pub scratch_sizes: Ignorable<BTreeSet<u64>>,
+    /// At this checkpoint, or one that the job has restarted from, such a folder may have held the
+    /// only copy of a file of the user's.
+    #[serde(default)]
+    pub has_strays: Ignorable<bool>,
 }
 
 /// What a rank's own folder has besides its files' bytes. It repeats no name that the list of those
@@ -67,10 +77,18 @@ impl Layout {
         }
     }
 
+    /// Whether a file is listed only for earlier builds, which know no links, and so restore a copy
+    /// under each name that leads to it.
+    pub fn is_by_link(&self, file: &Path) -> bool {
+        let mut shapes = file.ancestors().filter_map(|name| self.links_and_empty_folders.get(name));
+        shapes.any(|shape| matches!(shape, Shape::Link(_) | Shape::HardLink(_)))
+    }
+
     /// Every name in the folder that has these files, with what it is and when it was last written.
     pub fn names(&self, files: &Folder) -> BTreeMap<PathBuf, (Shape, Modified)> {
         let mut shapes = BTreeMap::<&Path, &Shape>::new();
-        let files = files.keys().map(|name| (name, &Shape::File));
+        let files =
+            files.keys().filter(|name| !self.is_by_link(name)).map(|name| (name, &Shape::File));
         for (name, shape) in files.chain(&self.links_and_empty_folders) {
             shapes.insert(name, shape);
             for folder in name.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
@@ -120,7 +138,8 @@ pub enum Loss {
     /// The checkpoint that the job restarted from may hold later writes to a file in this folder.
     /// Only in earlier logs, since such a checkpoint is now skipped.
     Mapping(Requires<3>),
-    /// It is in the ranks' own `/tmp` or `/var/tmp`, and may be scratch or an output.
+    /// It is in the ranks' own `/tmp` or `/var/tmp`, or under a dot in their home, and may be scratch
+    /// or an output.
     Temporary,
     /// Ranks read this file of the user's, and nobody could confirm that it has not changed since.
     Unchecked,
@@ -149,12 +168,31 @@ impl Contents {
         self.changes.extend(other.changes.0);
         self.layouts.extend(other.layouts.0);
         self.looks.extend(other.looks.0);
+        self.moments.extend(other.moments.0);
+        self.scratch_sizes.extend(other.scratch_sizes.0);
+        *self.has_strays |= *other.has_strays;
+    }
+
+    /// Whether ranks have left files in folders that go with the job.
+    pub fn tells_of_strays(&self) -> bool {
+        *self.has_strays
+            || self.lost.iter().any(|(loss, _)| matches!(loss, Loss::Uncollected | Loss::Temporary))
+    }
+
+    /// Whether the ranks of these lists of one checkpoint may have taken it at different steps.
+    pub fn may_be_out_of_step<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let looks = BTreeSet::from_iter(lists.clone().flat_map(|list| list.looks.iter()));
+        let moments = BTreeSet::from_iter(lists.flat_map(|list| list.moments.iter()));
+        looks.len() > 1 && moments.len() != 1
     }
 
     /// Why it cannot go into the log, if it cannot.
     pub fn excess(&self) -> Option<String> {
-        if self.folders.values().map(BTreeMap::len).sum::<usize>() + self.written.len() > MAX_FILES
-        {
+        let count_files = |(group, folder): (&FileGroup, &Folder)| {
+            let layout = self.layouts.get(&group.rank());
+            folder.keys().filter(|name| !layout.is_some_and(|it| it.is_by_link(name))).count()
+        };
+        if self.folders.iter().map(count_files).sum::<usize>() + self.written.len() > MAX_FILES {
             return Some(format!("the ranks have left over {MAX_FILES} files to be saved at once"));
         }
         (codec::encode(self).len() > MAX_LIST_BYTES).then(|| {
@@ -233,15 +271,20 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
              that nobody changed them while the job ran",
         ),
     ];
+    let at_home = "ranks left these in their own home, which is gone. To keep them, name their \
+                   folder with --share";
     let sentence = |(loss, reason): (Loss, &str)| {
+        let is_at_home = |name: &Path| loss == Loss::Temporary && name.starts_with("~");
         let files = lost.iter().filter(|(why, _)| *why == loss);
+        let files = files.filter(|(_, name)| is_at_home(name) == (reason == at_home));
         let mut names: Vec<_> = files.map(|(_, name)| name.display().to_string()).collect();
         if let Some(more @ 1..) = names.len().checked_sub(NAMED_FILES) {
             names.splice(NAMED_FILES.., [format!("and {more} more")]);
         }
         (!names.is_empty()).then(|| format!("{reason}: {}", names.join(", ")))
     };
-    let sentences: Vec<_> = reasons.into_iter().filter_map(sentence).collect();
+    let reasons = reasons.into_iter().chain([(Loss::Temporary, at_home)]);
+    let sentences: Vec<_> = reasons.filter_map(sentence).collect();
     (!sentences.is_empty()).then(|| sentences.join("; "))
 }
 
@@ -251,7 +294,8 @@ mod tests {
 
     use super::*;
 
-    /// Each file lies in a folder of its own. There are also a link and an empty folder.
+    /// Each file lies in a folder of its own. There are also an empty folder and a link, by which one more
+    /// name is listed.
     fn checkpoint(files: usize, name_bytes: usize) -> Contents {
         let file = File { blob: Blob { digest: Digest([7; 32]), bytes: 1 }, executable: false };
         let (mut folder, mut names) = (Folder::new(), BTreeMap::new());
@@ -264,6 +308,7 @@ mod tests {
         names.insert("0-empty".into(), (Shape::Folder, 1));
         names.insert("links".into(), (Shape::Folder, 2));
         names.insert("links/up".into(), (Shape::Link(RawPath::new("..")), 3));
+        folder.insert("links/up/a".into(), file);
         let layout = Layout::new(names.clone());
         assert!(layout.names(&folder) == names);
         let mut contents = Contents::default();

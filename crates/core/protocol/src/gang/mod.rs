@@ -34,6 +34,12 @@ pub struct GangDirective {
     /// gateway that has restarted never starts the same incarnation again.
     pub launch: Option<Arc<Launch>>,
     pub command: Option<GangCommand>,
+    /// The job has been cancelled, so its saving does without files of the user's that are out of reach.
+    #[serde(default)]
+    pub is_cancelled: bool,
+    /// The scheduler compares the ranks' [looks](Contents::looks). One of an earlier build does not.
+    #[serde(default)]
+    pub compares_looks: bool,
 }
 
 /// What a gateway needs to start its site's ranks of one incarnation.
@@ -43,6 +49,9 @@ pub struct Launch {
     pub work: Arc<Mpi>,
     pub parts: Vec<Part>,
     pub checkpoint: Checkpoint,
+    /// Those of the job's first incarnation, which fix the order of its reductions.
+    #[serde(default)]
+    pub first_parts: Vec<Part>,
 }
 
 /// A saved state from which a job can restart. The default is the job's beginning.
@@ -134,6 +143,9 @@ pub struct GangStatus {
     /// it might go wrong.
     #[serde(default)]
     pub skipped: u64,
+    /// The gateway's own disk has had no room for the gang.
+    #[serde(default)]
+    pub is_gateway_full: bool,
 }
 
 /// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.

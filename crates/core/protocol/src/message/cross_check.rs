@@ -1,8 +1,8 @@
 //! What sites and the scheduler say to find a host whose kernel exits 0 without doing its work.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Chunk, Fingerprint};
+use gridspan_model::{Chunk, Fingerprint, Site};
 use serde::{Deserialize, Serialize};
 
 /// Ends the reason why a job failed, if its saved partials may be wrong. No other job inherits them.
@@ -67,6 +67,28 @@ pub enum Ruling {
     Random { length: u64 },
 }
 
+/// What a job's cross-check has shown, as the log keeps it for the next scheduler, and for a job
+/// that takes over the work.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Precedent {
+    /// The witness, and its output.
+    pub reference: Option<(Site, Reference)>,
+    /// One for each site whose work may have been combined.
+    pub warrants: BTreeMap<Site, Warrant>,
+}
+
+/// The best output that a site's released work is known to be as good as.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warrant {
+    /// `None` if that output is empty.
+    pub took: Option<Duration>,
+    pub build: u64,
+    /// No other site's work has been released beside it.
+    pub is_alone: bool,
+    /// An earlier leader or an earlier job released some, so the site cannot check that any more.
+    pub is_forgotten: bool,
+}
+
 /// What a site has found out about its hosts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
@@ -86,6 +108,18 @@ pub struct Findings {
     pub set_aside: Option<String>,
     /// Work of a host that was set aside had been released without evidence.
     pub is_tainted: bool,
+    /// Too few of the site's hosts have given outputs to say what is usual.
+    #[serde(default)]
+    pub awaits_hosts: bool,
+    /// A host that has yet to give an output is using the processor for one.
+    #[serde(default)]
+    pub is_computing: bool,
+    /// The kernel has written to its standard error, and exited with 0.
+    #[serde(default)]
+    pub has_stderr: bool,
+    /// False from a gateway of an earlier build, which judges no hosts.
+    #[serde(default)]
+    pub is_given: bool,
 }
 
 /// An order to compute a chunk only to compare its output.

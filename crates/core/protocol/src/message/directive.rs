@@ -96,6 +96,12 @@ pub struct JobDirective {
     /// that it holds.
     #[serde(default)]
     pub left_out: ChunkSet,
+    /// The site is to judge its hosts. False from a scheduler of an earlier build, which judges whole sites by itself.
+    #[serde(default)]
+    pub judges_hosts: bool,
+    /// The MPI job whose nodes it may use now, which need not be the one in its description.
+    #[serde(default)]
+    pub parent: Option<JobId>,
 }
 
 /// The weights and the priority that decide a job's fair share.

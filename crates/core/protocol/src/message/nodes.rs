@@ -134,8 +134,19 @@ pub enum FromNode {
         target: PartialId,
         outcome: Result<Extent, CombineFault>,
     },
-    /// Its host's memory. Sent only to a gateway of version 3 or later.
-    Memory(gridspan_model::status::MemoryUse),
+    /// Sent only to a gateway of version 3 or later.
+    Usage(Usage),
+}
+
+/// How a node's host is being used.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// With the next field, the host's memory.
+    pub used_mib: u64,
+    pub total_mib: u64,
+    /// The jobs whose kernels on this node have run for some seconds, and use the processor.
+    #[serde(default)]
+    pub computing: Vec<JobId>,
 }
 
 /// What a node has of one job.

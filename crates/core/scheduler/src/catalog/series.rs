@@ -37,6 +37,7 @@ impl Entry {
         files.len() == self.kept.file_digests.len()
             && self.kept.misfit.is_none()
             && !self.is_tainted()
+            && !self.kept.is_discredited
     }
 }
 
@@ -68,8 +69,22 @@ impl Catalog {
         let inheritance =
             inheritance.filter(|it| offered.iter().any(|earlier| earlier.job == it.from));
         let earlier = inheritance.as_ref().and_then(|inheritance| self.job(inheritance.from));
-        let kept = earlier.map(|entry| entry.kept.clone().for_successor()).unwrap_or_default();
+        let mut kept = earlier.map(|entry| self.record_after(&entry.kept)).unwrap_or_default();
+        // Any other chunk may have another input by now.
+        let reused = inheritance.as_ref().zip(spec.work.divisible());
+        let reused = reused.map(|(it, work)| it.chunks(work.tree())).unwrap_or_default();
+        kept.precedent.reference.take_if(|(_, it)| !reused.contains(it.specimen.chunk));
         self.admit(spec, Record { keys, inheritance, file_digests, ..kept });
+    }
+
+    /// For when `job` has failed for wrong work, and had taken some over. Blocks are handed down from
+    /// job to job, so any other that has ended in its series may have the same.
+    pub(super) fn discredit_series(&mut self, job: JobId) {
+        let series = |entry: &Entry| Some((entry.spec.owner, entry.divisible()?.series.clone()?));
+        let Some(tainted) = self.job(job).and_then(series) else { return };
+        for entry in self.jobs.values_mut().filter(|entry| entry.ending.is_some()) {
+            entry.kept.is_discredited |= series(entry).is_some_and(|it| it == tainted);
+        }
     }
 
     /// For when `job` has ended.

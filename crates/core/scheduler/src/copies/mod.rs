@@ -27,7 +27,8 @@ pub fn are_at_two_sites(peers: impl IntoIterator<Item = Peer>) -> bool {
 pub struct Report {
     /// The restarts that it knows of. These tell its reports from those of its earlier processes.
     pub restarts: u64,
-    /// It has verified every blob that the log had named by this entry, and that is not lost.
+    /// It has verified every blob that the log had named by this entry, and the work of every job
+    /// that had stopped, but for what is lost.
     pub stored_through: Index,
     /// Of the named blobs that it has yet to copy or to verify.
     pub lacking_bytes: u64,

@@ -74,7 +74,7 @@ impl AvailabilityTable {
 
     /// The slots that each site in reach has for the job's ranks, whoever holds them now.
     pub fn capacities(&self, now: Time, view: View, work: &Mpi) -> Vec<(Peer, u32)> {
-        let sites = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
+        let sites = view.site_leaders().map(|leader| leader.site);
         let counted = sites.filter_map(|site| self.availability(now, view, site));
         counted.map(|(leader, found)| (leader, found.slots(&work.needs, |_| true))).collect()
     }
@@ -84,11 +84,11 @@ impl AvailabilityTable {
     pub fn most_slots(&self, view: View, work: &Mpi) -> Option<u64> {
         let mut sites = BTreeSet::from_iter(work.sites.iter().copied());
         if sites.is_empty() {
-            let leaders = view.catalog.leaderships().map(|leadership| leadership.gateway);
-            let peers = leaders.chain(view.network.reachable.iter().copied());
+            let peers = view.site_leaders().chain(view.network.reachable.iter().copied());
             sites.extend(peers.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site));
             sites.retain(|site| !view.draining.contains(site));
         }
+        sites.retain(|&site| !view.is_dismissed(site));
         sites.into_iter().try_fold(0, |sum: u64, site| {
             let latest = self.latest(view.catalog.leadership(site)?.gateway)?;
             let nodes = latest.groups.iter().map(|group| u64::from(group.nodes)).sum();
@@ -107,10 +107,10 @@ impl AvailabilityTable {
     /// Why the job's ranks fit on none of the nodes that are known, if that is so. A submission is
     /// refused for this, but not while any site's nodes are unknown.
     pub fn shortfall(&self, view: View, work: &Mpi) -> Option<String> {
-        let kinds = view.catalog.leaderships().filter_map(|leadership| {
-            let groups = self.latest(leadership.gateway)?.groups.iter();
+        let kinds = view.site_leaders().filter_map(|leader| {
+            let groups = self.latest(leader)?.groups.iter();
             let kinds = Vec::from_iter(groups.map(|group| group.resources.clone()));
-            Some((leadership.gateway.site, kinds))
+            Some((leader.site, kinds))
         });
         let kinds = BTreeMap::from_iter(kinds);
         let sites = kinds.iter().map(|(site, kinds)| (*site, Some(&kinds[..])));

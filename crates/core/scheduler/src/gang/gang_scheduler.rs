@@ -1,6 +1,6 @@
 //! The scheduler's side of all gangs: their queue, and the gateways' directives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{JobId, Peer, Time, job::Work, status::JobRecord};
 
@@ -16,6 +16,8 @@ use gridspan_protocol::gang::{Availability, GangDirective, Report};
 pub struct GangScheduler {
     availabilities: AvailabilityTable,
     jobs: BTreeMap<JobId, GangJob>,
+    /// It has seen the catalog, so any further job was accepted in its time.
+    has_followed: bool,
 }
 
 impl GangScheduler {
@@ -30,6 +32,11 @@ impl GangScheduler {
 
     pub fn availability(&self, leader: Peer) -> Option<&Availability> {
         self.availabilities.latest(leader)
+    }
+
+    /// The gateways that should leave their sites' lead to others, for the sake of a restart.
+    pub fn full_gateways(&self) -> BTreeSet<Peer> {
+        self.jobs.values().flat_map(GangJob::full_gateways).collect()
     }
 
     pub fn job_record(&self, job: JobId) -> Option<&JobRecord> {
@@ -67,10 +74,11 @@ impl GangScheduler {
     }
 
     fn follow(&mut self, now: Time, view: View) {
+        let is_inherited = !std::mem::replace(&mut self.has_followed, true);
         self.jobs.retain(|&id, _| view.catalog.job(id).is_some_and(|entry| entry.ending.is_none()));
         for (id, entry) in view.catalog.jobs().filter(|(_, entry)| entry.ending.is_none()) {
             if let Work::Mpi(work) = &entry.spec.work {
-                let new = || GangJob::new(now, id, entry.spec.clone(), work.clone());
+                let new = || GangJob::new(now, id, entry.spec.clone(), work.clone(), is_inherited);
                 self.jobs.entry(id).or_insert_with(new).follow(now, view.wall_clock, &entry.gang);
             }
         }

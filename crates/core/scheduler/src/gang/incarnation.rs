@@ -1,10 +1,6 @@
 //! The scheduler's view of one live incarnation, and what to do about it next.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Peer, Time,
@@ -63,6 +59,10 @@ impl LiveIncarnation {
         self.all(|status| status.started)
     }
 
+    pub fn has_stopped(&self) -> bool {
+        self.all(|status| status.stopped)
+    }
+
     pub fn waiting(&self) -> Waiting {
         self.statuses().map(|status| status.waiting).sum()
     }
@@ -101,7 +101,7 @@ impl LiveIncarnation {
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
         }
-        let is_stopped = self.all(|status| status.stopped);
+        let is_stopped = self.has_stopped();
         self.command = match (first, record.draft.as_ref()) {
             (Some(_), Some((FileSet::Printed, _))) => Some(GangCommand::Store(FileSet::Printed)),
             (Some(_), _) if is_stopped => Some(GangCommand::List(FileSet::Printed)),
@@ -124,7 +124,7 @@ impl LiveIncarnation {
     fn may_be_out_of_step(&self, number: u64) -> bool {
         let lists = self.sites.values().filter_map(|site| site.listed.as_ref());
         let lists = lists.filter(|(file_set, _)| *file_set == FileSet::Checkpoint(number));
-        BTreeSet::from_iter(lists.flat_map(|(_, list)| list.looks.iter())).len() > 1
+        Contents::may_be_out_of_step(lists.map(|(_, list)| &**list))
     }
 
     fn is_stored(&self, file_set: FileSet) -> bool {

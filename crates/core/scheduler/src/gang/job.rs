@@ -1,6 +1,6 @@
 //! What the scheduler decides about one MPI job.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     JobId, Peer, Time,
@@ -32,7 +32,8 @@ const COUNTING_TIME: Duration = Duration::from_secs(6);
 /// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
 const MOST_RESTARTS: usize = 100;
 
-/// A cancelled job whose files have not been listed by now ends without them.
+/// A cancelled job whose ranks have not been stopped by now ends without its files. The saving that
+/// follows takes as long as the links need.
 const CANCELLING_TIME: Duration = Duration::from_secs(60);
 
 /// One open MPI job, at the scheduler.
@@ -47,6 +48,12 @@ pub struct GangJob {
     /// When there was last a slot in reach for every rank, and whether there ever has been.
     fitted: Time,
     has_fitted: bool,
+    /// It was accepted under an earlier scheduler, which may have seen it fit.
+    is_inherited: bool,
+    /// The gateways whose full disks have halted it, with the first and the latest such incarnation.
+    full_gateways: BTreeMap<Peer, (Incarnation, Incarnation)>,
+    /// Its restart cannot do without the site of one of those.
+    needs_full_gateway: bool,
     /// It waits for sites or nodes to come back, and does not hold up the jobs behind it.
     stands_aside: bool,
     proposed: Option<(Time, Record)>,
@@ -56,7 +63,13 @@ pub struct GangJob {
 }
 
 impl GangJob {
-    pub fn new(now: Time, id: JobId, spec: Arc<JobSpec>, work: Arc<Mpi>) -> Self {
+    pub fn new(
+        now: Time,
+        id: JobId,
+        spec: Arc<JobSpec>,
+        work: Arc<Mpi>,
+        is_inherited: bool,
+    ) -> Self {
         let (run, placed, proposed, cancelled_at, job_record) = Default::default();
         Self {
             id,
@@ -67,6 +80,9 @@ impl GangJob {
             waiting_since: now,
             fitted: now,
             has_fitted: false,
+            is_inherited,
+            full_gateways: BTreeMap::new(),
+            needs_full_gateway: false,
             stands_aside: false,
             proposed,
             cancelled_at,
@@ -89,6 +105,11 @@ impl GangJob {
         self.run.is_none() && !self.stands_aside
     }
 
+    /// The gateways whose disks have been full, if it is about to restart behind one of them.
+    pub fn full_gateways(&self) -> impl Iterator<Item = Peer> {
+        self.full_gateways.keys().copied().filter(|_| self.run.is_none() && self.needs_full_gateway)
+    }
+
     pub fn is_taking_slots(&self) -> bool {
         self.run.as_ref().is_some_and(|(_, run)| !run.is_placed())
     }
@@ -101,6 +122,10 @@ impl GangJob {
         status: GangStatus,
     ) {
         if let Some((_, run)) = self.run.as_mut().filter(|(live, _)| *live == incarnation) {
+            if status.is_gateway_full {
+                self.full_gateways.entry(from).or_insert((incarnation, incarnation)).1 =
+                    incarnation;
+            }
             run.handle_report(now, from, status);
         }
     }
@@ -110,10 +135,12 @@ impl GangJob {
         live.parts.iter().find(|part| part.gateway == gateway)?;
         let launch = (self.placed == Some(*incarnation) && !run.has_reported(gateway)).then(|| {
             let (work, checkpoint) = (self.work.clone(), record.checkpoint.clone());
-            Arc::new(Launch { owner: self.spec.owner, work, parts: live.parts.clone(), checkpoint })
+            let (parts, first_parts) = (live.parts.clone(), record.incarnations[0].parts.clone());
+            Arc::new(Launch { owner: self.spec.owner, work, parts, checkpoint, first_parts })
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
-        Some(GangDirective { gang, launch, command: run.command_for(gateway) })
+        let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
+        Some(GangDirective { gang, launch, command, is_cancelled, compares_looks: true })
     }
 
     pub fn follow(&mut self, now: Time, wall_clock: Duration, record: &Record) {
@@ -154,22 +181,22 @@ impl GangJob {
         is_next: bool,
     ) -> Option<Command> {
         let record = &view.catalog.job(self.id)?.gang;
-        let is_abandoned = *record.is_cancelled && !self.can_save_before_ending(now, record);
+        let obstacle = record.is_cancelled.then(|| self.obstacle_to_saving(now, record)).flatten();
         if record.outputs.is_some() {
             let advice = self.advice(now, view, availabilities, record);
             self.job_record.progress.mpi.get_or_insert_default().advice = advice;
         }
-        let command = match (&record.outputs, &self.run) {
-            (Some(outputs), _) => match record.lost.clone() {
+        let command = match (&record.outputs, obstacle, &self.run) {
+            (Some(outputs), ..) => match record.lost.clone() {
                 Some(lost) => self.end(Outcome::Failed(lost), 1),
                 None => self.end(
                     Outcome::Saved(record::summary(outputs)),
                     if record.shortfall.is_some() { 5 } else { 0 },
                 ),
             },
-            _ if is_abandoned => self.end(Outcome::Cancelled, 1),
-            (None, Some(_)) => self.supervise(now, view, availabilities, record)?,
-            (None, None) => self.start(now, view, availabilities, record, is_next)?,
+            (None, Some(obstacle), _) => self.abandon(record, &obstacle),
+            (None, None, Some(_)) => self.supervise(now, view, availabilities, record)?,
+            (None, None, None) => self.start(now, view, availabilities, record, is_next)?,
         };
         let is_repeat = |(at, seen): &(Time, Record)| now - *at < SLOW_ROUND && seen == record;
         if self.proposed.as_ref().is_some_and(is_repeat) {
@@ -193,12 +220,38 @@ impl GangJob {
         placement::advice(run.waiting(), &live.parts, &capacities, &best)
     }
 
-    /// A cancelled job waits for no site that is out of reach, and is not restarted.
-    fn can_save_before_ending(&mut self, now: Time, record: &Record) -> bool {
+    /// Why a cancelled job must end without saving its files, if it must. Until its ranks have
+    /// stopped it waits for no site that is out of reach, and it is never restarted.
+    fn obstacle_to_saving(&mut self, now: Time, record: &Record) -> Option<String> {
         let is_late = now - *self.cancelled_at.get_or_insert(now) > CANCELLING_TIME;
+        let Some((_, run)) = &self.run else {
+            let halted = record.incarnations.last().and_then(|it| it.halted.clone());
+            return Some(halted.unwrap_or_default());
+        };
+        if run.has_stopped() {
+            return None;
+        }
+        if let Some((gateway, _)) = run.silences(now).find(|it| it.1 >= COUNTING_TIME) {
+            return Some(format!("{} was out of reach", gateway.site));
+        }
         let is_listed = matches!(record.draft, Some((FileSet::Outputs | FileSet::Printed, _)));
-        let is_heard = |run: &LiveIncarnation| run.silences(now).all(|it| it.1 < COUNTING_TIME);
-        (is_listed || !is_late) && self.run.as_ref().is_some_and(|(_, run)| is_heard(run))
+        (is_late && !is_listed).then(|| "its ranks could not be stopped in time".into())
+    }
+
+    /// Ends a cancelled job at once, and says what that loses.
+    fn abandon(&mut self, record: &Record, obstacle: &str) -> Command {
+        let has_run = self.work.folder.is_some() && !record.incarnations.is_empty();
+        if has_run && record.changes.manifest.is_none() {
+            let lost = match record.checkpoint.contents.changes.manifest {
+                Some(_) => {
+                    format!("its files are those of checkpoint {}", record.checkpoint.number)
+                }
+                None => "nothing that its ranks wrote has been saved".into(),
+            };
+            let mpi = self.job_record.progress.mpi.get_or_insert_default();
+            mpi.shortfall = Some(format!("{lost}: {obstacle}"));
+        }
+        self.end(Outcome::Cancelled, 1)
     }
 
     fn supervise(
@@ -215,6 +268,7 @@ impl GangJob {
         self.job_record.progress.is_queued = false;
         self.job_record.progress.waiting_for = match silent.first() {
             Some(gateway) => Some(format!("{} is out of reach", gateway.site)),
+            None if *record.is_cancelled => Some("it is cancelled, and saves its files".into()),
             None => (!run.has_started()).then(|| "its nodes are getting ready".into()),
         };
         let dead =
@@ -245,7 +299,10 @@ impl GangJob {
             }
             return Some(self.end(Outcome::Failed(why), 1));
         }
-        let found = availabilities.free_slots(now, view, self.id, &self.work);
+        let mut found = availabilities.free_slots(now, view, self.id, &self.work);
+        self.avoid_full_gateways(&mut found.offers);
+        self.needs_full_gateway =
+            found.offers.iter().any(|(leader, _)| self.full_gateways.contains_key(leader));
         let needed = match halted {
             Some(_) => 1,
             None => match self.slots_needed(
@@ -294,6 +351,17 @@ impl GangJob {
         None
     }
 
+    /// A disk that was full once may have room again, so its site is left out only if every rank has a
+    /// slot elsewhere. After the second time, ranks share the slots that there are.
+    fn avoid_full_gateways(&self, offers: &mut Vec<(Peer, u32)>) {
+        for (&gateway, (first, latest)) in &self.full_gateways {
+            let elsewhere: u32 = offers.iter().filter(|it| it.0 != gateway).map(|it| it.1).sum();
+            if elsewhere >= if first == latest { self.work.ranks } else { 1 } {
+                offers.retain(|it| it.0 != gateway);
+            }
+        }
+    }
+
     /// The halts that count against `--max-restarts`. Unless the user has given that, they are only
     /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
     fn counted_halts(&self, record: &Record) -> usize {
@@ -323,7 +391,7 @@ impl GangJob {
             _ if short_for <= COUNTING_TIME => Ok(ranks),
             _ if !may_fit => Err(too_many()),
             _ if short_for <= outage_limit => Ok(ranks),
-            _ if self.has_fitted => Ok(1),
+            _ if self.has_fitted || self.is_inherited => Ok(1),
             _ => Err(too_many() + " in reach. The rest did not come back within --outage-limit"),
         }
     }

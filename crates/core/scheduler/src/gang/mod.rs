@@ -27,6 +27,8 @@ pub enum GangEffect {
     /// These nodes are about to join. Each is named once for each of its slots that the gang has.
     Begin(Arc<Launch>, Vec<NodeId>),
     Run(GangCommand),
+    /// The job has been cancelled: wait no more for the submitter's files.
+    Cancel,
     /// End the ranks and the tunnels.
     End,
 }

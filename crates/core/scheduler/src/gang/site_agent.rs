@@ -20,6 +20,8 @@ struct Gang {
     /// How long the ranks may run without directives. `None` if they are not running here.
     lease: Option<std::time::Duration>,
     command: Option<GangCommand>,
+    is_cancelled: bool,
+    are_looks_compared: bool,
     status: GangStatus,
 }
 
@@ -58,6 +60,10 @@ impl SiteAgent {
                 let lease = launch.work.outage_limit.saturating_add(RECOVERY_TIME);
                 Gang { lease: Some(lease), ..Gang::default() }
             });
+            gang.are_looks_compared = directive.compares_looks;
+            if directive.is_cancelled && !std::mem::replace(&mut gang.is_cancelled, true) {
+                effects.extend(gang.lease.map(|_| (directive.gang, GangEffect::Cancel)));
+            }
             if std::mem::replace(&mut gang.command, directive.command) != directive.command {
                 effects.extend(
                     gang.lease
@@ -81,19 +87,27 @@ impl SiteAgent {
         late.map(end).collect()
     }
 
+    pub fn has_ranks(&self) -> bool {
+        self.gangs.values().any(|gang| gang.lease.is_some())
+    }
+
     pub fn note(&mut self, gang: GangId, status: GangStatus) {
         if let Some(gang) = self.gangs.get_mut(&gang).filter(|gang| gang.lease.is_some()) {
             gang.status = status;
         }
     }
 
-    /// A list of files is long, so it goes only while it is asked for.
+    /// A list of files is long, so it goes only while it is asked for. A scheduler that does not
+    /// compare looks gets no list that has any, since it would save ranks that are out of step.
     pub fn report(&self) -> BTreeMap<GangId, GangStatus> {
         let status = |gang: &Gang| {
             let mut status = gang.status.clone();
             status
                 .listed
                 .take_if(|(file_set, _)| gang.command != Some(GangCommand::List(*file_set)));
+            status.listed.take_if(|(_, list)| {
+                !gang.are_looks_compared && list.looks.iter().any(|&looks| looks != 0)
+            });
             status
         };
         self.gangs.iter().map(|(&id, gang)| (id, status(gang))).collect()

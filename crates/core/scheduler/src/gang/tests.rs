@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Digest, Epoch, JobId, Needs, Network, Peer, Resources, Role, Time,
+    folder::SharedFolder,
     job::{Blob, JobSpec, Work},
     mpi::{File, Folder, Incarnation, MapBy, Mpi, Part, Rank, Trigger},
     status::Outcome,
@@ -48,6 +49,10 @@ struct Consortium {
 
 impl Consortium {
     fn new() -> Self {
+        Self::sharing(None)
+    }
+
+    fn sharing(folder: Option<SharedFolder>) -> Self {
         let mut this = Self::default();
         let work = Work::Mpi(Arc::new(Mpi {
             ranks: 4,
@@ -66,11 +71,14 @@ impl Consortium {
             output_dir: Some("out".into()),
             max_restarts: 5,
             outage_limit: LIMIT,
-            folder: Default::default(),
+            folder: Since(folder),
             programs: Default::default(),
             inherited: Default::default(),
             in_place: None,
             counts_restarts_anew: Since(true),
+            umask: Default::default(),
+            stack_bytes: Default::default(),
+            software_essence: Default::default(),
         }));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {
@@ -81,8 +89,20 @@ impl Consortium {
             parent: None,
             uploaded_from: Vec::new(),
             submission: Default::default(),
+            globs: Default::default(),
             work,
         };
+        // The job is submitted to a scheduler that is running already.
+        let view = View {
+            members: &[],
+            membership: None,
+            catalog: &this.catalog,
+            network: &Network::default(),
+            voters: &[],
+            draining: &Default::default(),
+            wall_clock: Duration::ZERO,
+        };
+        this.gang_scheduler.advance(this.now, view, |_| false);
         this.catalog.apply(Command::Submit(Arc::new(spec)));
         for site in SITES {
             this.catalog
@@ -114,6 +134,7 @@ impl Consortium {
         let replica = Peer { role: Role::Replica, ..gateway("a") };
         let view = View {
             members: &[],
+            membership: None,
             catalog: &self.catalog,
             network,
             voters: &[replica],
@@ -242,6 +263,22 @@ fn a_checkpoint_that_one_site_skips_replaces_none_and_holds_up_none() {
     all.set_status(1, |it| it.skipped = 2);
     assert_eq!((all.record().checkpoint.number, all.record().drafted().count()), (1, 0));
     all.save(3);
+}
+
+#[test]
+fn a_scheduler_that_does_not_compare_looks_gets_no_list_that_has_any() {
+    let mut all = Consortium::running();
+    (0..2).for_each(|site| all.set_status(site, |it| it.taken = Some(1)));
+    let mut directives = all.gang_scheduler.directives(&all.catalog, gateway("a"));
+    for (compares_looks, looks, is_sent) in [(true, 7, true), (false, 0, true), (false, 7, false)] {
+        let (agent, gang) = (&mut all.site_agents[0], directives[0].gang);
+        directives[0].compares_looks = compares_looks;
+        agent.apply_directives(all.now, gateway("a"), &directives, |_, _, _| None);
+        let list = Contents { looks: Since([looks].into()), ..Contents::default() };
+        let listed = Some((FileSet::Checkpoint(1), Arc::new(list)));
+        agent.note(gang, GangStatus { listed, ..GangStatus::default() });
+        assert_eq!(agent.report()[&gang].listed.is_some(), is_sent);
+    }
 }
 
 #[test]
@@ -386,6 +423,26 @@ fn a_job_waits_aside_for_nodes_that_are_away_unless_even_they_are_too_few() {
 }
 
 #[test]
+fn a_queued_job_does_without_absent_nodes_under_a_new_scheduler_too() {
+    let mut all = Consortium { is_full: true, ..Consortium::new() };
+    all.pass(5);
+    all.cut_off.insert(1);
+    (all.gang_scheduler, all.is_full) = (GangScheduler::default(), false);
+    all.pass(LIMIT.as_secs() + 10);
+    assert_eq!((all.outcome(), all.launches(0)), (None, vec![(0, 0)]));
+}
+
+#[test]
+fn a_job_leaves_a_gateway_whose_disk_stays_full() {
+    let mut all = Consortium::running();
+    for sites_left in [2, 1] {
+        all.set_status(1, |it| (it.loss, it.is_gateway_full) = (Some("no room".into()), true));
+        all.pass(5);
+        assert_eq!(all.record().live().unwrap().1.parts.len(), sites_left);
+    }
+}
+
+#[test]
 fn a_job_that_was_accepted_but_fits_on_no_node_fails_as_it_would_have_been_refused() {
     let mut all = Consortium::new();
     let mut unfit = JobSpec::clone(&all.catalog.job(JOB).unwrap().spec);
@@ -425,6 +482,50 @@ fn a_job_is_done_only_once_its_outputs_are_stored_and_new_files_win_over_leftove
     all.set_status(1, |it| it.stored = Some(FileSet::Outputs));
     assert!(matches!(all.outcome(), Some(Outcome::Saved(_))));
     assert_eq!(Vec::from_iter(all.catalog.blobs()), [Blob { digest: Digest([1; 32]), bytes: 1 }]);
+}
+
+#[test]
+fn a_cancelled_job_takes_as_long_to_list_its_files_as_the_links_need() {
+    let mut all = Consortium::running();
+    let gang = GangId { job: JOB, incarnation: Incarnation(0) };
+    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    (0..2).for_each(|site| all.set_status(site, |it| it.stopped = true));
+    all.pass(600);
+    all.cut_off.insert(1);
+    all.pass(10);
+    all.cut_off.clear();
+    assert_eq!(all.outcome(), None);
+    all.list(FileSet::Printed);
+    (0..2).for_each(|site| all.set_status(site, |it| it.stored = Some(FileSet::Printed)));
+    all.pass(1);
+    assert_eq!(
+        (all.outcome(), all.record().failed),
+        (Some(Outcome::Cancelled), Some(Incarnation(0)))
+    );
+}
+
+#[test]
+fn a_cancelled_job_that_cannot_save_its_files_says_so() {
+    let folder = SharedFolder {
+        exports: Vec::new(),
+        site: gateway("a").site,
+        inode: 0,
+        software: Vec::new(),
+        shares: Vec::new(),
+        home: None,
+        copied_without: None,
+    };
+    let mut all = Consortium::sharing(Some(folder));
+    all.pass(1);
+    all.cut_off.insert(1);
+    let gang = GangId { job: JOB, incarnation: Incarnation(0) };
+    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    all.pass(10);
+    let ending = all.catalog.job(JOB).unwrap().ending.clone().unwrap();
+    assert_eq!(
+        ending.job_record.progress.mpi.as_ref().unwrap().shortfall.as_deref(),
+        Some("nothing that its ranks wrote has been saved: b was out of reach")
+    );
 }
 
 #[test]

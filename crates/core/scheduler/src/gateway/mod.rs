@@ -20,12 +20,13 @@ mod warming;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use context::SiteContext;
 use gridspan_model::{
-    ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, version::ProtocolVersion,
+    ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec, version::ProtocolVersion,
 };
 pub use interface::*;
 use leader::Leader;
@@ -51,6 +52,8 @@ pub struct Gateway {
     scheduler: Option<Peer>,
     voters: Vec<Peer>,
     applied: Serial,
+    /// The descriptions in directives that were overtaken, as a large one is by the next small one.
+    overtaken: BTreeMap<JobId, Arc<JobSpec>>,
     version: Option<ProtocolVersion>,
     next_report: Time,
     leader: Option<Leader>,
@@ -69,6 +72,7 @@ impl Gateway {
             scheduler: None,
             voters: Vec::new(),
             applied: Serial::default(),
+            overtaken: BTreeMap::new(),
             version: None,
             next_report: Time::default(),
             leader: None,
@@ -96,6 +100,11 @@ impl Gateway {
         self.site.leaders.get(&site).copied()
     }
 
+    /// Whether the site has ranks, or chunks that are not saved. Only its leader knows.
+    pub fn is_site_busy(&self) -> Option<bool> {
+        Some(self.leader.as_ref()?.has_unsaved_chunks()? || self.site_agent.has_ranks())
+    }
+
     /// For each job, the part of its chunks' bytes that has lately had to cross the links.
     pub fn set_compression(&mut self, parts_sent: BTreeMap<JobId, f64>) {
         self.compression = parts_sent;
@@ -110,6 +119,11 @@ impl Gateway {
     /// The chunks that the job's result lacks, if the scheduler wants their digests.
     pub fn left_out(&self, job: JobId) -> Option<&ChunkSet> {
         self.leader.as_ref()?.left_out.get(&job)
+    }
+
+    /// Whether it is certain that no earlier leader of the site has had the job.
+    pub fn is_first_leader_of(&self, job: JobId) -> bool {
+        self.leader.as_ref().and_then(|leader| leader.first_own_job).is_some_and(|own| own <= job)
     }
 
     /// Whether the log says that an input of the job has been touched.
@@ -137,8 +151,18 @@ impl Gateway {
             }
             Event::Gang(gang, status) => self.site_agent.note(*gang, status.clone()),
             Event::Message { from, message: Message::Directive(directive) } => {
-                if from.role != Role::Replica || directive.serial <= self.applied {
+                if from.role != Role::Replica {
                     return;
+                }
+                if directive.serial <= self.applied {
+                    let jobs = directive.jobs.iter_mut();
+                    return self
+                        .overtaken
+                        .extend(jobs.filter_map(|it| Some((it.job, it.spec.take()?))));
+                }
+                let mut overtaken = std::mem::take(&mut self.overtaken);
+                for job in directive.jobs.iter_mut().filter(|it| it.spec.is_none()) {
+                    job.spec = overtaken.remove(&job.job);
                 }
                 directive.bound();
                 self.note_leadership(*from, directive);

@@ -149,6 +149,11 @@ impl Partials {
         self.held.get(&chunk).is_some_and(|held| held.state == State::Withheld)
     }
 
+    /// The node that has the chunk's own output, which it would lose by computing the chunk again.
+    pub fn holder_of(&self, chunk: Chunk) -> Option<NodeId> {
+        self.held.get(&chunk).filter(|it| it.id == PartialId::leaf(chunk)).map(|it| it.node)
+    }
+
     pub fn stop_withholding(&mut self, chunk: Chunk) {
         if let Some(held) = self.held.get_mut(&chunk).filter(|it| it.state == State::Withheld) {
             held.state = State::Idle;
@@ -158,11 +163,7 @@ impl Partials {
 
     /// The node is to compute the chunk again, and would write over its output if it has that.
     pub fn make_way(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        if self
-            .held
-            .get(&chunk)
-            .is_some_and(|it| (it.id, it.node) == (PartialId::leaf(chunk), node))
-        {
+        if self.holder_of(chunk) == Some(node) {
             self.discard(cx, chunk);
         }
     }

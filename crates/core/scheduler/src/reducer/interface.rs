@@ -25,6 +25,11 @@ pub enum Event {
         job: JobId,
         partial: PartialId,
     },
+    /// The disk had no room for a partial that was sent or pulled.
+    Refused {
+        job: JobId,
+        why: String,
+    },
     /// A partial failed its checksum while being served.
     Damaged {
         job: JobId,

@@ -10,7 +10,7 @@ mod pulls;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
     ChunkSet, JobId, Network, Peer, Role, Time, Tree,
@@ -23,6 +23,10 @@ use crate::tuning::{ABSENCE, ANSWER_TIME};
 use crate::{View, message::Message};
 use gridspan_protocol::message::{Holding, Holdings, Reducers, is_dense};
 
+/// A replica's holdings list only so many of the jobs of which no replica has anything. A long queue
+/// would otherwise fill the links, ahead of the log's messages.
+const MOST_EMPTY_HOLDINGS: usize = 64;
+
 pub(crate) struct Reducer {
     me: Peer,
     reducers: Reducers,
@@ -30,6 +34,8 @@ pub(crate) struct Reducer {
     /// What each replica last said, this one included.
     inventories: BTreeMap<Peer, (Time, BTreeMap<JobId, Inventory>)>,
     next_repeat: Time,
+    /// An event has come since it last advanced.
+    is_due: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -80,6 +86,7 @@ impl Reducer {
             partial_sets: BTreeMap::new(),
             inventories: BTreeMap::new(),
             next_repeat: Time::default(),
+            is_due: false,
             outputs: VecDeque::new(),
         }
     }
@@ -103,11 +110,12 @@ impl Reducer {
         self.partial_sets.values_mut().for_each(|partial_set| partial_set.forget_result(result));
     }
 
+    /// Only takes note. [`advance`](Self::advance) acts on it.
     pub fn handle(&mut self, now: Time, view: View, event: Event) {
-        self.follow_catalog(view);
+        self.is_due = true;
         let partial_sets = &mut self.partial_sets;
         match event {
-            Event::Tick => {}
+            Event::Tick => self.follow_catalog(view),
             Event::Message { from, message } => self.handle_message(now, from, message),
             Event::Stored { job, partial, extent } => match partial_sets.get_mut(&job) {
                 Some(partial_set) => partial_set.store(partial, extent),
@@ -119,6 +127,7 @@ impl Reducer {
             Event::PullFailed { job, partial } => {
                 with(partial_sets, job, |s| s.pull_failed(now, partial))
             }
+            Event::Refused { job, why } => with(partial_sets, job, |s| s.refused(now, why)),
             Event::Damaged { job, partial } => with(partial_sets, job, |s| s.damaged(partial)),
             Event::Combined { job, target, outcome } => {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
@@ -128,8 +137,15 @@ impl Reducer {
                 with(partial_sets, job, |s| s.finished(now, outcome))
             }
         }
+    }
+
+    pub fn advance(&mut self, now: Time, view: View) {
+        if !std::mem::take(&mut self.is_due) {
+            return;
+        }
         self.announce(now, view);
-        for (&job, partial_set) in &mut self.partial_sets {
+        let begun = self.begun_jobs();
+        for (&job, partial_set) in self.partial_sets.iter_mut().filter(|it| begun.contains(it.0)) {
             let inventories = live_inventories(&self.inventories, now, view, job);
             let context = Context {
                 now,
@@ -139,6 +155,14 @@ impl Reducer {
             };
             self.outputs.extend(partial_set.advance(context).into_iter().map(Output::Effect));
         }
+    }
+
+    /// The jobs with which some replica has something to do. The others may be a long queue.
+    fn begun_jobs(&self) -> BTreeSet<JobId> {
+        let listed = self.inventories.values().flat_map(|(_, jobs)| jobs);
+        let listed = listed.filter(|(_, it)| it.holding != Holding::default()).map(|(&job, _)| job);
+        let own = self.partial_sets.iter().filter(|(_, it)| it.has_begun()).map(|(&job, _)| job);
+        listed.chain(own).collect()
     }
 
     fn follow_catalog(&mut self, view: View) {
@@ -177,8 +201,11 @@ impl Reducer {
             return;
         }
         self.next_repeat = now + ANSWER_TIME;
-        let holdings: Holdings =
-            self.partial_sets.iter().map(|(&id, s)| (id, s.holding())).collect();
+        let begun = self.begun_jobs();
+        let sets = self.partial_sets.iter();
+        let empty = sets.clone().filter(|it| !begun.contains(it.0)).take(MOST_EMPTY_HOLDINGS);
+        let listed = sets.filter(|it| begun.contains(it.0)).chain(empty);
+        let holdings: Holdings = listed.map(|(&job, set)| (job, set.holding())).collect();
         for &other in view.network.reachable.iter().filter(|p| p.role == Role::Replica) {
             if other != self.me {
                 self.outputs.push_back(Output::Send(other, Message::Holdings(holdings.clone())));

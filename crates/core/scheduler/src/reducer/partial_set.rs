@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 
 use super::{Context, Effect, Inventory, pulls::Pulls};
-use crate::tuning::{FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
+use crate::tuning::{ABSENCE, DEFAULT_WAIT, FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
 use gridspan_protocol::{
     message::{CombineFault, Holding, LARGE_BYTES, is_dense},
     recovery,
@@ -49,7 +49,22 @@ pub struct PartialSet {
     is_salvaging: bool,
     failure: Option<String>,
     disk_trouble: Option<String>,
+    shortage: Option<Shortage>,
     changed: bool,
+}
+
+/// The disk has taken no partial since it first refused one.
+struct Shortage {
+    why: String,
+    since: Time,
+    latest: Time,
+}
+
+impl Shortage {
+    /// A shorter one may only be waiting for a combine to end.
+    fn has_lasted(&self) -> bool {
+        self.latest - self.since >= ABSENCE
+    }
 }
 
 /// What a result was made from. The partials that are held later may be of other attempts.
@@ -83,6 +98,7 @@ impl PartialSet {
             is_salvaging: false,
             failure: None,
             disk_trouble: None,
+            shortage: None,
             changed: true,
         }
     }
@@ -111,8 +127,32 @@ impl PartialSet {
             inputs,
             first_nan: self.partials.values().find_map(|(_, extent)| extent.first_nan),
             failure: self.failure.clone(),
-            disk_trouble: self.disk_trouble.clone(),
+            disk_trouble: self.disk_trouble.clone().or_else(|| self.lasting_shortage()),
         }
+    }
+
+    fn lasting_shortage(&self) -> Option<String> {
+        let shortage = self.shortage.as_ref().filter(|it| it.has_lasted() && self.result.is_none());
+        shortage.map(|it| it.why.clone())
+    }
+
+    pub fn refused(&mut self, now: Time, why: String) {
+        let earlier = self.shortage.take();
+        let since = earlier.as_ref().map_or(now, |it| it.since);
+        let shortage = self.shortage.insert(Shortage { why, since, latest: now });
+        self.changed |= shortage.has_lasted() && !earlier.is_some_and(|it| it.has_lasted());
+    }
+
+    /// Until then it has nothing to tell, and nothing to do but to copy from the others.
+    pub fn has_begun(&self) -> bool {
+        self.least_bytes.is_some()
+            || self.result.is_some()
+            || self.shortage.is_some()
+            || self.disk_trouble.is_some()
+            || self.is_salvaging
+            || !self.obsolete.is_empty()
+            || !self.skipped.is_empty()
+            || self.pulls.are_under_way()
     }
 
     pub fn take_change(&mut self) -> bool {
@@ -143,6 +183,7 @@ impl PartialSet {
                 self.obsolete.extend(descendants.map(|(_, (descendant, _))| descendant));
                 self.partials.insert(span.start, (id, extent));
                 (self.changed, self.is_draft_stale) = (true, true);
+                self.shortage = None;
             }
         }
     }
@@ -212,6 +253,8 @@ impl PartialSet {
 
     pub(super) fn advance(&mut self, context: Context) -> Vec<Effect> {
         let Context { now, reducers, inventories, .. } = context;
+        let is_over = |shortage: &mut Shortage| now - shortage.latest > DEFAULT_WAIT;
+        self.changed |= self.shortage.take_if(is_over).is_some();
         let mut effects = self.discard_obsolete();
         let has_failed = self.failure.is_some() && !self.is_salvaging;
         if self.finishing || has_failed || now < self.disk_paused_until {

@@ -28,6 +28,10 @@ impl Pulls {
         Self { me, job, tree, under_way, avoided_until, checkpoint }
     }
 
+    pub fn are_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+
     pub fn end(&mut self, partial: PartialId) {
         self.under_way.remove(&partial);
     }

@@ -9,7 +9,7 @@ use std::{
 use gridspan_consensus::{Write, WriteNumber};
 use gridspan_model::{JobId, Network, Peer, job::Divisible, membership::Membership};
 
-use super::scrubber;
+use super::{Restock, Restocked, scrubber};
 use crate::{
     catalog::Catalog,
     message::Message,
@@ -53,6 +53,7 @@ pub enum Event {
     /// Ends one of the reducer's effects, or brings a partial.
     Reducer(reducer::Event),
     BlobStore(scrubber::Event),
+    Restocked(Restocked),
     /// Ends a `Plan`.
     Planned(Answers),
 }
@@ -73,6 +74,8 @@ pub enum Effect {
     Collect(Collection),
     Reducer(reducer::Effect),
     BlobStore(scrubber::Effect),
+    /// A `Collect` that no longer has the job as stopped cancels this.
+    Restock(Restock),
     /// Answer these on another thread, since that may take longer than an election.
     Plan(Questions),
 }

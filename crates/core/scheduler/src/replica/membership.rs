@@ -24,7 +24,9 @@ impl Replica {
 
     /// A leader of an earlier release's log does nothing else until this has been applied.
     pub(super) fn propose_takeover(&mut self) {
-        let (Some(membership), Some(lead)) = (&self.membership, &mut self.lead) else { return };
+        let (Some(membership), Some(lead)) = (&self.environment.membership, &mut self.lead) else {
+            return;
+        };
         if !lead.has_proposed_takeover {
             let peers = membership.members.iter().map(|member| member.peer);
             let users =
@@ -35,7 +37,8 @@ impl Replica {
     }
 
     fn retire_dismissed(&mut self) {
-        let Some(membership) = self.membership.as_ref().filter(|_| self.lead.is_some()) else {
+        let Some(membership) = self.environment.membership.as_ref().filter(|_| self.lead.is_some())
+        else {
             return;
         };
         for &replica in &membership.dismissed {
@@ -46,11 +49,14 @@ impl Replica {
     }
 
     fn cancel_revoked(&mut self) {
-        let (Some(membership), Some(lead)) = (&self.membership, &self.lead) else { return };
+        let (Some(membership), Some(lead)) = (&self.environment.membership, &self.lead) else {
+            return;
+        };
         let Some((catalog, _)) = self.log.state() else { return };
         let jobs = catalog.open_jobs().filter(|(_, spec)| membership.is_revoked(spec.owner));
         let why = "cancelled, because its owner has been revoked".to_owned();
-        if let Some(command) = cancellation(&lead.scheduler, jobs.map(|(job, _)| job), why) {
+        let jobs = jobs.filter_map(|(job, _)| Some((job, catalog.job(job)?)));
+        if let Some(command) = cancellation(&lead.scheduler, jobs, why) {
             self.log.propose(&command);
         }
     }

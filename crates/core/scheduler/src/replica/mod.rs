@@ -2,6 +2,7 @@
 //! and on the leader the scheduler and the users' requests.
 
 mod interface;
+mod kept_work;
 mod membership;
 mod operations;
 mod ownership;
@@ -27,11 +28,13 @@ use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{Durable, Start, Write, WriteNumber, objection_to_retiring};
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 pub use interface::*;
+pub use kept_work::{Restock, Restocked, Stock};
 pub(crate) use validate::validate_divisible;
 pub use validate::validate_survey;
 
 use self::{
-    requests::Requests, room::Rooms, scrubber::Scrubber, sealing::Seals, watchdog::Watchdog,
+    kept_work::KeptWork, requests::Requests, room::Rooms, scrubber::Scrubber, sealing::Seals,
+    watchdog::Watchdog,
 };
 use crate::{
     View,
@@ -58,9 +61,9 @@ pub struct Replica {
     reducer: Option<Reducer>,
     collecting: Option<Collection>,
     scrubber: Scrubber,
+    kept_work: KeptWork,
     roll_calls: RollCalls,
     next_report: Time,
-    membership: Option<Arc<Membership>>,
     next_membership_round: Time,
     lead: Option<LeaderState>,
     effects: VecDeque<Effect>,
@@ -74,6 +77,7 @@ struct Environment {
     voters_since: Index,
     copies: Copies,
     members: Vec<Peer>,
+    membership: Option<Arc<Membership>>,
     rooms: Rooms,
     draining: BTreeSet<Site>,
     wall_clock: Duration,
@@ -96,6 +100,7 @@ impl Environment {
         let Self { network, voters, draining, wall_clock, .. } = self;
         Some(View {
             members: &self.members,
+            membership: self.membership.as_deref(),
             catalog: log.state()?.0,
             network,
             voters,
@@ -117,7 +122,7 @@ impl Replica {
             reducer: None,
             collecting: None,
             scrubber: Scrubber::default(),
-            membership: None,
+            kept_work: KeptWork::default(),
             next_membership_round: now,
             lead: None,
             effects: VecDeque::new(),
@@ -127,13 +132,31 @@ impl Replica {
     }
 
     pub fn handle(&mut self, now: Time, event: Event) {
+        self.take(now, event);
+        self.settle(now);
+    }
+
+    /// For an event that others are waiting behind. What takes time for each open job is left to
+    /// the [`settle`](Self::settle) that must follow the last of them, unless the catalog has
+    /// changed. With a long queue, events would otherwise come faster than they are handled.
+    pub fn handle_one_of_many(&mut self, now: Time, event: Event) {
+        let before = (self.log.applied(), self.log.leading(), self.log.state().is_some());
+        self.take(now, event);
+        if before != (self.log.applied(), self.log.leading(), self.log.state().is_some()) {
+            return self.settle(now);
+        }
+        self.follow_epoch(now);
+        self.gather_effects();
+    }
+
+    fn take(&mut self, now: Time, event: Event) {
         match event {
             Event::Tick { network, wall_clock } => self.tick(now, network, wall_clock),
             Event::Room(bytes) => self.announce_room(bytes),
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
-                self.membership = Some(membership);
+                self.environment.membership = Some(membership);
             }
             Event::Message { from, message } => self.receive(now, from, message),
             Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
@@ -148,6 +171,10 @@ impl Replica {
                 }
                 self.tell_reducer(now, event);
             }
+            Event::Restocked(restocked) => {
+                self.kept_work.end(now, restocked);
+                self.restock(now);
+            }
             Event::Planned(answers) => {
                 if let Some((lead, view)) = self.lead.as_mut().zip(self.environment.view(&self.log))
                 {
@@ -161,7 +188,6 @@ impl Replica {
                 self.scrubber.handle(now, event);
             }
         }
-        self.settle(now);
     }
 
     pub fn poll(&mut self) -> Option<Effect> {
@@ -176,6 +202,11 @@ impl Replica {
     /// The replica that leads, as far as this one knows.
     pub fn leader(&self) -> Option<Peer> {
         self.log.leader()
+    }
+
+    /// See [`Consensus::vouches_for`].
+    pub fn vouches_for(&self, write: WriteNumber) -> bool {
+        self.log.vouches_for(write)
     }
 
     pub fn why_waiting(&self) -> Option<String> {
@@ -194,6 +225,7 @@ impl Replica {
         if self.reducer.is_some() {
             self.scrubber.advance(now, self.log.leader().is_some());
             self.survey_repairs(now);
+            self.restock(now);
             self.report_copies(now);
             self.apply_membership(now);
         }
@@ -252,10 +284,17 @@ impl Replica {
         }
     }
 
+    fn advance_reducer(&mut self, now: Time) {
+        if let Some((reducer, view)) = self.reducer.as_mut().zip(self.environment.view(&self.log)) {
+            reducer.advance(now, view);
+        }
+    }
+
     /// Lets each part act on what the others have done, and gathers their effects. Nothing that can
     /// be done now is left for a tick.
-    fn settle(&mut self, now: Time) {
+    pub fn settle(&mut self, now: Time) {
         self.follow_log(now);
+        self.advance_reducer(now);
         self.follow_epoch(now);
         if self.catalog().is_some_and(|catalog| !catalog.is_taken_over()) {
             self.propose_takeover();
@@ -269,6 +308,10 @@ impl Replica {
             _ => subject == Subject::Repairs,
         });
         self.call_rolls(now);
+        self.gather_effects();
+    }
+
+    fn gather_effects(&mut self) {
         let roll_calls = self.roll_call_support();
         self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
             consensus::Effect::Send(to, mut envelope) => {
@@ -292,6 +335,7 @@ impl Replica {
         }
         let Some((catalog, members)) = self.log.state() else {
             (self.reducer, self.applied) = (None, 0);
+            self.kept_work = KeptWork::default();
             if self.collecting.take().is_some() {
                 self.effects.push_back(Effect::Collect(Collection::default()));
             }
@@ -305,6 +349,7 @@ impl Replica {
             (self.environment.voters, self.environment.voters_since) = (voters, self.applied);
         }
         self.scrubber.follow(now, catalog, self.applied);
+        self.kept_work.follow(catalog, self.applied);
         let jobs = Collection::of(catalog);
         if self.collecting.as_ref().is_none_or(|old| !old.has_the_jobs_of(&jobs)) {
             self.effects.push_back(Effect::Collect(jobs.clone()));

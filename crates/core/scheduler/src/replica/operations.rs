@@ -1,7 +1,7 @@
 //! Operators' requests about all users' jobs.
 //!
-//! Any site's operator may see the queue, and cancel the jobs of that site's users. The authority's
-//! may cancel any job, and alone sets allowances and the version, since they hold at every site.
+//! Any site's operator may see the queue, and cancel or remove the jobs of that site's users. The
+//! authority's may do so to any job, and alone sets allowances and the version, since they hold at every site.
 
 use std::collections::BTreeMap;
 
@@ -45,30 +45,36 @@ pub fn advance(
     if operator.role != Role::Gateway {
         return refuse("only an operator, from a gateway's home, may do that");
     }
+    let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
     match operation {
         Operation::List(user) => {
-            Next::Respond(list(known, catalog, |_, entry| is_of(&entry.spec, *user)))
+            let is_meant = |_, it: &Entry| it.ending.is_none() && is_of(&it.spec, *user);
+            Next::Respond(list(known, catalog, is_meant))
+        }
+        Operation::ListEnded(user) => {
+            let is_meant = |_, it: &Entry| it.ending.is_some() && is_of(&it.spec, *user);
+            Next::Respond(list(known, catalog, is_meant))
+        }
+        Operation::Remove { user, job, before } => {
+            let is_meant = |number: JobId, entry: &Entry| {
+                entry.ending.is_some() && is_named(number, &entry.spec, *user, job, *before)
+            };
+            match catalog.jobs().find(|&(job, it)| is_meant(job, it) && has_say(&it.spec)) {
+                Some((job, _)) => Next::Propose(Command::Remove(job)),
+                None => Next::Respond(list(known, catalog, is_meant)),
+            }
         }
         Operation::Cancel { user, job, before } => {
             // A job that is only saving its files has been dealt with.
-            let is_meant = |number: JobId, Entry { spec, gang, .. }: &Entry| {
-                is_of(spec, Some(*user))
-                    && job.as_ref().is_none_or(|name| *name == spec.name)
-                    && before.is_none_or(|before| number < before)
+            let is_meant = |number: JobId, Entry { spec, gang, ending, .. }: &Entry| {
+                ending.is_none()
+                    && is_named(number, spec, *user, job, *before)
                     && !*gang.is_cancelled
             };
-            let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
             let jobs =
-                || open_jobs(catalog).filter(|&(job, it)| is_meant(job, it) && has_say(&it.spec));
+                || catalog.jobs().filter(|&(job, it)| is_meant(job, it) && has_say(&it.spec));
             let why = format!("cancelled by the operator of {operator}");
-            let in_folder = |(job, it): (JobId, &Entry)| {
-                Some(GangId { job, incarnation: it.running_in_folder()? })
-            };
-            let command = match jobs().find_map(in_folder) {
-                Some(gang) => Some(Command::Gang(gang, Step::CancelWithNote(Requires, why))),
-                None => cancellation(known.scheduler, jobs().map(|(job, _)| job), why),
-            };
-            match command {
+            match cancellation(known.scheduler, jobs(), why) {
                 Some(command) => Next::Propose(command),
                 None => Next::Respond(list(known, catalog, is_meant)),
             }
@@ -100,14 +106,24 @@ pub fn advance(
     }
 }
 
-/// `None` if there is no job to cancel.
-pub fn cancellation(
+/// The next step in cancelling these jobs, if one is left. An MPI job that runs in a folder is only
+/// stopped, and ends by itself once it has saved what its ranks wrote.
+pub fn cancellation<'a>(
     scheduler: &Scheduler,
-    jobs: impl Iterator<Item = JobId>,
+    jobs: impl Iterator<Item = (JobId, &'a Entry)>,
     why: String,
 ) -> Option<Command> {
-    let jobs: BTreeMap<_, _> =
-        jobs.take(CANCELLED_AT_ONCE).map(|job| (job, progress(scheduler, job))).collect();
+    let mut others = Vec::new();
+    for (job, entry) in jobs.filter(|(_, entry)| !*entry.gang.is_cancelled) {
+        let Some(incarnation) = entry.running_in_folder() else {
+            others.push(job);
+            continue;
+        };
+        let step = Step::CancelWithNote(Requires, why);
+        return Some(Command::Gang(GangId { job, incarnation }, step));
+    }
+    others.truncate(CANCELLED_AT_ONCE);
+    let jobs = BTreeMap::from_iter(others.into_iter().map(|job| (job, progress(scheduler, job))));
     (!jobs.is_empty()).then_some(Command::Cancel { jobs, why })
 }
 
@@ -115,12 +131,20 @@ fn is_of(spec: &JobSpec, user: Option<User>) -> bool {
     user.is_none_or(|user| spec.owner.user() == user)
 }
 
-fn progress(scheduler: &Scheduler, job: JobId) -> Progress {
-    scheduler.job_record(job).map(|job_record| job_record.progress.clone()).unwrap_or_default()
+fn is_named(
+    number: JobId,
+    spec: &JobSpec,
+    user: User,
+    name: &Option<String>,
+    before: Option<JobId>,
+) -> bool {
+    is_of(spec, Some(user))
+        && name.as_ref().is_none_or(|name| *name == spec.name)
+        && before.is_none_or(|before| number < before)
 }
 
-fn open_jobs(catalog: &Catalog) -> impl Iterator<Item = (JobId, &Entry)> {
-    catalog.jobs().filter(|(_, entry)| entry.ending.is_none())
+fn progress(scheduler: &Scheduler, job: JobId) -> Progress {
+    scheduler.job_record(job).map(|job_record| job_record.progress.clone()).unwrap_or_default()
 }
 
 fn list(
@@ -128,12 +152,26 @@ fn list(
     catalog: &Catalog,
     is_meant: impl Fn(JobId, &Entry) -> bool,
 ) -> Response {
-    let jobs = || open_jobs(catalog).filter(|&(job, entry)| is_meant(job, entry));
-    let lines = jobs().take(LISTED_JOBS).map(|(job, Entry { spec, .. })| {
-        let Progress { chunks, computed, .. } = progress(known.scheduler, job);
+    let jobs = || catalog.jobs().filter(|&(job, entry)| is_meant(job, entry));
+    let lines = jobs().take(LISTED_JOBS).map(|(job, entry @ Entry { spec, ending, .. })| {
+        let Progress { chunks, computed, .. } = match ending {
+            Some(ending) => ending.job_record.progress.clone(),
+            None => progress(known.scheduler, job),
+        };
+        let saved_bytes = entry.blobs().map(|blob| blob.bytes).fold(0, u64::saturating_add);
+        let has_kept_work = entry.resumable().is_some();
         let (name, priority) = (spec.name.clone(), catalog.priority(spec));
         let JobSpec { owner, submitted_at, .. } = **spec;
-        QueuedJob { owner, name, priority, submitted_at, chunks, computed }
+        QueuedJob {
+            owner,
+            name,
+            priority,
+            submitted_at,
+            chunks,
+            computed,
+            saved_bytes,
+            has_kept_work,
+        }
     });
     Response::Queue(Box::new(Queue {
         jobs: lines.collect(),

@@ -24,13 +24,15 @@ use super::{
 use crate::{
     catalog::{Catalog, Command, Ending, Entry, REMEMBERED_SUBMISSIONS},
     copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
+    scheduler::fit::Refusal,
 };
 use gridspan_protocol::{
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
     recovery::{Installation, Resumption, Verified},
     request::{
-        MOST_KEPT_UPLOADS, Request, Response, STILL_COPYING, different_job, objection_to_version,
+        MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING, different_job,
+        objection_to_version,
     },
     series::Series,
 };
@@ -46,6 +48,9 @@ const TIME_TO_FIT: Duration = Duration::from_secs(1);
 /// A gateway gives up on an answer after five seconds. So a job whose files are not saved by now is
 /// refused, and its client asks again.
 const TIME_TO_COUNT_COPIES: Duration = Duration::from_secs(3);
+
+/// Every open job takes some of each round of the scheduler, which all users wait for.
+pub(super) const MOST_OPEN_JOBS_A_USER: usize = 2500;
 
 /// Smooth enough for a progress bar, and it tells the waiter that the leader is alive.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -122,8 +127,8 @@ impl Replica {
         let Some(lead) = &mut self.lead else { return };
         let Requests { open, confirmed_at, attached } = &mut lead.requests;
         let (me, scheduler, network) = (self.me, &lead.scheduler, &self.environment.network);
-        let authority = self.membership.as_ref().map(|membership| membership.authority);
-        let membership = self.membership.as_deref();
+        let authority = self.environment.membership.as_ref().map(|membership| membership.authority);
+        let membership = self.environment.membership.as_deref();
         let (watchdog, copies) = (&lead.watchdog, &self.environment.copies);
         let (seals, scrubber) = (&lead.seals, &self.scrubber);
         let known = LeaderView {
@@ -217,6 +222,13 @@ impl Pass<'_> {
         if let Some(why) = objection_to_version(&open.request, self.catalog().version()) {
             return Step::End(Response::Rejected(why));
         }
+        // Her gateway may not have heard. Or she has joined again, which this replica will soon hear.
+        if open.user.role == Role::User
+            && self.known.membership.is_some_and(|known| known.is_revoked(open.user))
+        {
+            let why = format!("the certificate of {} has been revoked", open.user);
+            return Step::End(Response::Unavailable { leader: None, why });
+        }
         if let Request::Submit(spec) | Request::SubmitToSeries(spec, _) = &open.request {
             if let Err(why) = validate(spec, open.user) {
                 return Step::End(Response::Rejected(why));
@@ -293,6 +305,10 @@ impl Pass<'_> {
             &Request::FileRead(job, file, digest) => {
                 return self.file_read(open.user, job, file, digest);
             }
+            Request::LastGlob(name) => {
+                let glob = self.catalog().last_glob(open.user.user(), name);
+                return Step::End(Response::LastGlob(glob.cloned()));
+            }
             Request::JobRecord(name) => (name, true),
             Request::Status(name)
             | Request::Wait(name)
@@ -302,6 +318,7 @@ impl Pass<'_> {
             | Request::Outputs(name)
             | Request::Printed(name)
             | Request::Changes(name)
+            | Request::Reads(name)
             | Request::Remove(name) => (name, false),
         };
         let Some(job) = self.catalog().named(open.user, name) else {
@@ -321,6 +338,10 @@ impl Pass<'_> {
             (Request::Changes(_), true) => {
                 let changes = self.catalog().job(job).map(|entry| entry.gang.changes.0.clone());
                 Step::End(Response::Changes(changes.unwrap_or_default()))
+            }
+            (Request::Reads(_), _) => {
+                let entry = self.catalog().job(job).expect("it has a name");
+                Step::End(Response::Reads(job, self.catalog().reads_of(&entry.kept)))
             }
             (Request::Printed(_), _) => {
                 let printed = self.catalog().job(job).map(|entry| entry.gang.printed.clone());
@@ -347,8 +368,8 @@ impl Pass<'_> {
             Some(incarnation) => self
                 .propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel(Requires))),
             None => {
-                let job_record =
-                    Arc::new(self.known.scheduler.job_record(job).cloned().unwrap_or_default());
+                let job_record = self.known.scheduler.job_record(job).cloned();
+                let job_record = Arc::new(job_record.unwrap_or_default());
                 self.propose(Command::End {
                     job,
                     ending: Ending { outcome: Outcome::Cancelled, job_record },
@@ -368,14 +389,28 @@ impl Pass<'_> {
             Work::Divisible(work) => &work.needs,
             Work::Mpi(work) => &work.needs,
         };
-        let Environment { network, members, voters, rooms, .. } = self.environment;
+        let Environment { voters, rooms, .. } = self.environment;
         if let Err(why) = require_two_sites(voters) {
             return Step::End(Response::Rejected(why));
         }
-        if let Some(why) = self.known.scheduler.refusal(self.catalog(), network, members, needs) {
-            return match self.has_had_time_to_fit(open) {
-                true => Step::End(Response::Rejected(why)),
-                false => Step::Enter(Stage::Unfit),
+        let own = self.catalog().open_jobs().filter(|(_, spec)| spec.owner == open.user);
+        if own.count() >= MOST_OPEN_JOBS_A_USER {
+            return Step::End(Response::Rejected(format!(
+                "you have {MOST_OPEN_JOBS_A_USER} open jobs, which is the most for one user: wait \
+                 for some to end, or make many small jobs the --tasks of one"
+            )));
+        }
+        let view = self.environment.view(self.log).expect("a leader has caught up");
+        if let Some(Refusal { why, restarting }) =
+            self.known.scheduler.refusal(self.now, view, needs)
+        {
+            return match restarting {
+                _ if !self.has_had_time_to_fit(open) => Step::Enter(Stage::Unfit),
+                None => Step::End(Response::Rejected(why)),
+                Some(site) => {
+                    let why = format!("{why}. But {site} {NODES_ARE_AWAY}");
+                    Step::End(Response::Unavailable { leader: None, why })
+                }
             };
         }
         let has_partials =
@@ -425,10 +460,19 @@ impl Pass<'_> {
                 let why = format!("job {} was accepted, and has been removed since", spec.name);
                 return Step::End(Response::Rejected(why));
             }
+            if let Some(why) = catalog.objection_to_globs(spec) {
+                return Step::End(Response::Rejected(why));
+            }
             return self.admit(open, &spec.work, command);
         };
         let earlier = &catalog.job(job).expect("it has the name").spec;
-        let response = match difference(&earlier.work, &spec.work) {
+        let other_priority =
+            || (earlier.priority != spec.priority).then(|| "its --priority differs".into());
+        let response = match difference(&earlier.work, &spec.work).or_else(other_priority) {
+            // The job is open, so no removal can come first in the log.
+            None if catalog.adoptee(spec).is_some() => {
+                return self.propose(Command::Submit(spec.clone()));
+            }
             None => self.known.job(catalog, job, false),
             Some(what) => return Step::End(Response::Rejected(different_job(&spec.name, &what))),
         };
@@ -511,8 +555,8 @@ impl Pass<'_> {
             Step::End(Response::Confirmed)
         } else if entry.kept.misfit.is_some() || entry.ending.is_some() {
             Step::End(Response::Rejected("the job takes no other installation".into()))
-        } else if beside.is_none() && entry.kept.is_further_build(site, found) {
-            Step::End(Response::Rejected("the site has run another build".into()))
+        } else if beside.is_none() && entry.kept.is_in_doubt(site, found) {
+            Step::End(Response::Rejected("the job has used another version".into()))
         } else {
             self.propose(Command::Installed(job, site, found.clone(), beside.cloned()))
         }

@@ -57,6 +57,7 @@ impl LeaderView<'_> {
             named_files: entry.kept.named_files.clone(),
             programs,
             job_record,
+            has_reads: entry.kept.reads != <_>::default(),
         }))
     }
 

@@ -2,7 +2,8 @@
 
 use gridspan_model::{
     job::{Divisible, Work},
-    mpi::Mpi,
+    mpi::{Mpi, SOFTWARE_PATH},
+    software::FILE_NAME,
 };
 
 /// What differs, in a user's words, unless the two are the same job.
@@ -26,10 +27,18 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     if earlier.survey.manifest != now.survey.manifest && !are_tasks {
         return Some("its input or --split differs, or an input file has changed".into());
     }
+    let mut now = Divisible { survey: earlier.survey.clone(), ..now.clone() };
+    if now.software_essence.is_some() && now.software_essence == earlier.software_essence {
+        let files = now.files.iter_mut().zip(&earlier.files);
+        let archives =
+            files.filter(|(now, earlier)| now.name == FILE_NAME && earlier.name == FILE_NAME);
+        archives.for_each(|(now, earlier)| now.clone_from(earlier));
+    }
+    // An earlier build's job lacks it, and is known by its archive.
+    now.software_essence = earlier.software_essence;
     if let Some(file) = now.files.iter().find(|file| !earlier.files.contains(file)) {
         return Some(format!("the file `{}` is new or has changed", file.name));
     }
-    let mut now = Divisible { survey: earlier.survey.clone(), ..now.clone() };
     // It depends on who has the files open just now.
     now.needs.verifies_input = earlier.needs.verifies_input;
     (*earlier != now).then(|| "its kernel, arguments or options differ".into())
@@ -37,6 +46,11 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
 
 fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     let mut now = now.clone();
+    if now.software_essence.is_some() && now.software_essence == earlier.software_essence {
+        let archive = earlier.files.get_key_value(std::path::Path::new(SOFTWARE_PATH));
+        now.files.extend(archive.map(|(path, file)| (path.clone(), *file)));
+    }
+    now.software_essence = earlier.software_essence;
     // An argument that named no file then may name one of the job's own outputs now.
     now.files.retain(|path, _| {
         earlier.files.contains_key(path) || !earlier.command.iter().any(|word| path == word)
@@ -52,6 +66,8 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     }
     now.pins.clone_from(&earlier.pins);
     now.inherited.clone_from(&earlier.inherited);
+    now.umask = earlier.umask;
+    now.stack_bytes = earlier.stack_bytes;
     // An earlier build's job lacks it, though its command was the same.
     now.counts_restarts_anew = earlier.counts_restarts_anew;
     // Hosts come and go, and their exports with them.

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 use gridspan_consensus::RollCallSupport;
 use gridspan_model::{Peer, Role, Time};
 
-use super::{Effect, Replica, scrubber::Prospect};
+use super::{Effect, Replica, kept_work::Sources, scrubber::Prospect};
 use crate::{
     copies::{
         Epoch, Report, are_at_two_sites,
@@ -20,7 +20,7 @@ use crate::{
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 impl Replica {
-    /// Whether this replica has the log, and a verified copy of every blob that it owes.
+    /// Whether this replica has the log, and a verified copy of every blob and all kept work that it owes.
     pub fn has_recovered(&self) -> bool {
         self.catalog().is_some() && self.environment.copies.has_recovered(self.me)
     }
@@ -42,7 +42,7 @@ impl Replica {
         let roll = &mut self.roll_calls.roll;
         roll.replicas = known.filter(|peer| peer.role == Role::Replica).chain(members).collect();
         // One that is cut off never answers, so no blob could be found to be lost.
-        if let Some(membership) = &self.membership {
+        if let Some(membership) = &self.environment.membership {
             roll.replicas.retain(|&replica| !membership.has_cut_off(replica));
         }
         roll.voters.clone_from(&environment.voters);
@@ -53,7 +53,8 @@ impl Replica {
             return;
         }
         self.next_report = now + REPORT_EVERY;
-        let report = Report { restarts: self.log.restarts(), ..self.scrubber.report() };
+        let mut report = Report { restarts: self.log.restarts(), ..self.scrubber.report() };
+        report.stored_through = report.stored_through.min(self.kept_work.stocked_through());
         self.environment.copies.record(self.me, report);
         if let Some(leader) = self.leader().filter(|&leader| leader != self.me) {
             let message = match self.can_be_asked(leader) {
@@ -87,6 +88,30 @@ impl Replica {
         if !missing.is_empty() {
             self.roll_calls.begin(now, Subject::Repairs, missing, BTreeSet::new());
         }
+    }
+
+    pub(super) fn restock(&mut self, now: Time) {
+        let Some((catalog, _)) = self.log.state() else { return };
+        let mut sources = Sources { voters: self.environment.voters.clone(), ..Sources::default() };
+        for &replica in self.roll_calls.roll.replicas.iter().filter(|&&it| it != self.me) {
+            let is_in_reach = self.environment.network.reachable.contains(&replica);
+            let is_dismissed = self
+                .environment
+                .membership
+                .as_ref()
+                .is_some_and(|it| it.dismissed.contains(&replica));
+            if is_in_reach && self.can_be_asked(replica) {
+                sources.ready.push(replica);
+            } else if is_in_reach && self.leader().is_some() || !is_in_reach && is_dismissed {
+                sources.are_some_excused = true;
+            } else {
+                sources.are_some_away = true;
+            }
+        }
+        let lacking_bytes = || self.scrubber.report().lacking_bytes;
+        self.effects.extend(
+            self.kept_work.begin(now, catalog, sources, lacking_bytes).map(Effect::Restock),
+        );
     }
 
     pub(super) fn call_rolls(&mut self, now: Time) {

@@ -31,7 +31,13 @@ pub fn require_room(
     let Work::Divisible(work) = work else { return Ok(()) };
     let Some(sections) = work.output.sections() else { return Ok(()) };
     // The result is made from partials on the same disk, and without windows each is as large.
-    let needed = sections.bytes() * if has_partials || work.output.has_windows() { 1 } else { 2 };
+    // Sites do not combine each other's, so two must fit if two sites may share the chunks.
+    let partials = match work.chunks() == 1 || work.needs.sites.len() == 1 {
+        _ if has_partials || work.output.has_windows() => 0,
+        true => 1,
+        false => 2,
+    };
+    let needed = sections.bytes().saturating_mul(1 + partials);
     let (full, roomy): (Vec<Peer>, Vec<Peer>) =
         voters.iter().partition(|voter| rooms.get(voter).is_some_and(|&room| room < needed));
     let sites: BTreeSet<_> = roomy.iter().map(|replica| replica.site).collect();
@@ -41,7 +47,8 @@ pub fn require_room(
     let full: Vec<_> = full.iter().map(|it| format!("{it} has {}", rooms[it])).collect();
     Err(format!(
         "the replicas have no room for the result, which needs {needed} bytes on each of a \
-         majority: {}. Use fewer --cells, or `gridspan remove` old results",
+         majority: {}. Use fewer --cells, or `gridspan remove` old jobs. An operator can \
+         remove other users' with `gridspan queue remove`",
         full.join(", ")
     ))
 }

@@ -49,7 +49,10 @@ impl Watchdog {
         for (job, progress) in open {
             let mut watch =
                 earlier.remove(&job).unwrap_or(Watch { best: (0, 0), since: now, usual_s: None });
-            let best = (watch.best.0.max(progress.computed), watch.best.1.max(progress.saved));
+            // Outputs that wait for evidence are progress too, though they do not count as computed.
+            let outputs = progress.sites.iter().map(|site| site.chunks).sum();
+            let computed = progress.computed.max(outputs);
+            let best = (watch.best.0.max(computed), watch.best.1.max(progress.saved));
             // Nothing shows how far a running MPI program has come.
             let has_ranks = progress.mpi.is_some() && progress.waiting_for.is_none();
             if best != watch.best || has_ranks {

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     View,
     catalog::{Command, Ending},
+    copies::is_saved,
     reducer::Inventory,
     tuning::{ABSENCE, SLOW_ROUND},
 };
@@ -79,6 +80,17 @@ impl ScheduledJob {
         None
     }
 
+    /// While chunks are still to come, a job does not wait for a replica that it can do without.
+    fn disk_trouble_among(&self, view: View, inventories: &[(Peer, &Inventory)]) -> Option<String> {
+        let trouble = inventories.iter().find_map(|(replica, inventory)| {
+            let why = inventory.holding.disk_trouble.as_ref()?;
+            Some(format!("{replica} cannot save the result: {why}"))
+        })?;
+        let able = inventories.iter().filter(|(_, it)| it.holding.disk_trouble.is_none());
+        let can_do_without = is_saved(able.map(|&(replica, _)| replica), view.voters);
+        (self.all_kept_since.is_some() || !can_do_without).then_some(trouble)
+    }
+
     /// The job's end or a skip, if one has come and is due to be proposed.
     pub fn conclude(
         &mut self,
@@ -101,12 +113,7 @@ impl ScheduledJob {
             self.ending_at = Some(now);
             return Some(Command::InputTouched(self.job()));
         }
-        self.disk_trouble = inventories.iter().find_map(|(replica, inventory)| {
-            Some(format!(
-                "{replica} cannot save the result: {}",
-                inventory.holding.disk_trouble.as_ref()?
-            ))
-        });
+        self.disk_trouble = self.disk_trouble_among(view, inventories);
         let is_doubted = self.site_doubted_late().is_some();
         let taint = self.taint();
         let saved =

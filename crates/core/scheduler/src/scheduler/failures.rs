@@ -76,9 +76,13 @@ impl ScheduledJob {
     pub(super) fn set_sites_aside(&mut self, view: View) {
         let any_proven = self.shares.values().any(|share| share.record() == Record::Proven);
         let mut notes = Vec::new();
+        let ranks = self.running_parent(view).map_or(&[][..], |(_, ranks)| &ranks.parts);
         for (&site, share) in &mut self.shares {
+            // A drain waits for the site's ranks, and they may be waiting for this job.
+            let is_drained =
+                view.draining.contains(&site) && ranks.iter().all(|part| part.gateway.site != site);
             let is_odd = share.odd.is_some();
-            if is_odd || view.draining.contains(&site) || !self.work.may_reach(view.network, site) {
+            if is_odd || is_drained || !self.work.may_reach(view.network, site) {
                 share.drain();
                 self.ledger.drain(site);
                 self.failures.able.remove(&site);
@@ -228,6 +232,30 @@ impl ScheduledJob {
             |chunk| self.shares.values().any(|it| it.report.given_up.contains_key(&chunk));
         self.failures.deadline.is_some()
             && self.ledger.unstarted().ranges().flatten().all(has_failed)
+    }
+
+    /// Tells of a chunk that has failed, and whose attempt at another site is taking long.
+    pub(super) fn awaited_trial(&self) -> Option<String> {
+        let mut failures = self.shares.iter().flat_map(|(site, share)| {
+            share
+                .report
+                .given_up
+                .iter()
+                .filter_map(move |(chunk, it)| Some((site, *chunk, it.last.as_ref()?)))
+        });
+        failures.find_map(|(failed_at, chunk, last)| {
+            let is_late = |share: &Share| {
+                share.age_of(chunk) > LONG_WAIT && !share.report.given_up.contains_key(&chunk)
+            };
+            let (site, _) = self.present().find(|(_, share)| is_late(share))?;
+            let number = self.work.survey.number_of(chunk);
+            (!self.ledger.is_kept(chunk) && !self.failures.condemned.contains(chunk)).then(|| {
+                format!(
+                    "chunk {number} is still running at {site}, where it may hang: see \
+                     --chunk-timeout. It has failed at {failed_at}, last on {last}"
+                )
+            })
+        })
     }
 
     /// Waits until some site has reported the reason.

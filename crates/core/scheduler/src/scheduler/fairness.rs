@@ -2,6 +2,8 @@
 //!
 //! Each user has a queue of their own, so no number of one user's jobs keeps another's from
 //! starting. Jobs are admitted from it until the user's running jobs could fill the consortium.
+//! The jobs that an MPI job's ranks submit have a queue too, since the user's other jobs may be
+//! waiting for those ranks' slots.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -26,6 +28,8 @@ const MOST_RUNNING: usize = 1024;
 pub struct OpenJob<'a> {
     pub job: JobId,
     pub user: User,
+    /// The running MPI job whose ranks have submitted it.
+    pub parent: Option<JobId>,
     pub user_weight: f64,
     pub priority: i8,
     pub needs: &'a Needs,
@@ -51,7 +55,7 @@ pub struct FairShare {
     pub fraction: f64,
 }
 
-/// One user's running jobs, from the highest priority down to the present one.
+/// One queue's running jobs, from the highest priority down to the present one.
 #[derive(Default)]
 struct Running<'a> {
     jobs: usize,
@@ -194,9 +198,9 @@ fn charge_for_ranks(demands: &mut [Demand], ranks: &[Demand], all_cores: f64) {
 /// The jobs that may run, and the demand of each.
 fn admit(mut open_jobs: Vec<OpenJob>, all_cores: f64) -> (Vec<OpenJob>, Vec<Demand>) {
     open_jobs.sort_by_key(|open_job| (Reverse(open_job.priority), open_job.job));
-    let mut users: BTreeMap<User, Running> = BTreeMap::new();
+    let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
     let running = open_jobs.into_iter().filter_map(|job| {
-        let weight = users.entry(job.user).or_default().admit(&job, all_cores)?;
+        let weight = queues.entry((job.user, job.parent)).or_default().admit(&job, all_cores)?;
         let entitlement =
             Entitlement { user_weight: job.user_weight, priority: job.priority, weight };
         let cores = if job.is_stalled { 0.0 } else { job.cores };
@@ -216,6 +220,7 @@ mod tests {
         let open_job = |(job, user)| OpenJob {
             job: JobId(job),
             user,
+            parent: None,
             user_weight: 1.0,
             priority: 0,
             needs,

@@ -4,6 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gridspan_model::{Needs, Resources, Site};
 
+/// Why a job cannot be accepted.
+pub struct Refusal {
+    pub why: String,
+    /// A site whose nodes may be restarting, and would then fit the job.
+    pub restarting: Option<Site>,
+}
+
 /// Why a job with these needs fits nowhere, if that is certain. `sites` has each site's kinds of
 /// node, if they are known. A job waits if no site has any node yet.
 pub fn refusal(

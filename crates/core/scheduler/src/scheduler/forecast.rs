@@ -170,7 +170,7 @@ impl ScheduledJob {
     }
 
     /// How long the job's files take to reach a site that lacks them.
-    fn files_time(&self, network: &Network, site: Site, share: &Share) -> Duration {
+    pub(super) fn files_time(&self, network: &Network, site: Site, share: &Share) -> Duration {
         let rate = || {
             self.work.files_at().map_or(network.inbound(site), |home| max_flow(network, home, site))
         };

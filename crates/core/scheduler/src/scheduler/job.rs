@@ -6,6 +6,7 @@ use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
     cost::{Costs, Measurements},
     job::{Divisible, JobSpec, Source},
+    mpi::IncarnationRecord,
     status::JobRecord,
 };
 use gridspan_planner::{
@@ -22,6 +23,7 @@ use super::{
     job_history::JobHistory,
     ledger::Ledger,
     planning::{Answer, Question},
+    precedent::Memory,
     reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
@@ -64,6 +66,7 @@ pub struct ScheduledJob {
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
     pub(super) cross_check: CrossCheck,
+    pub(super) memory: Memory,
     preempted: Preempted,
 
     pub(super) stall: Stall,
@@ -72,6 +75,8 @@ pub struct ScheduledJob {
     /// What each site should have cached for the next job, once that has been worked out.
     pub(super) best_caches: Option<BTreeMap<Site, ChunkSet>>,
     entitlement: Option<Entitlement>,
+    /// Taken over from an earlier scheduler.
+    pub(super) is_taken_over: bool,
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     pub(super) learning: bool,
     pub(super) failure: Option<String>,
@@ -137,6 +142,7 @@ impl ScheduledJob {
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
             cross_check: CrossCheck::default(),
+            memory: Memory::default(),
             preempted: Preempted::default(),
 
             stall: Stall::default(),
@@ -144,6 +150,7 @@ impl ScheduledJob {
             inherited: Inherited::default(),
             best_caches: None,
             entitlement: None,
+            is_taken_over: inherited,
             learning: inherited,
             failure: None,
             began: now,
@@ -204,6 +211,7 @@ impl ScheduledJob {
         OpenJob {
             job: self.job,
             user: self.spec.owner.user(),
+            parent: self.running_parent(view).map(|(parent, _)| parent),
             user_weight: view.catalog.allowance(self.spec.owner).weight,
             priority: view.catalog.priority(&self.spec),
             needs: &self.work.needs,
@@ -216,6 +224,14 @@ impl ScheduledJob {
             is_stalled: self.stall.is_lasting,
             lacks_a_site: self.stall.lost_source.is_some(),
         }
+    }
+
+    /// The running MPI job that lends it nodes. It is read from the log, where it may change.
+    pub(super) fn running_parent<'a>(
+        &self,
+        view: View<'a>,
+    ) -> Option<(JobId, &'a IncarnationRecord)> {
+        view.catalog.running_parent(&view.catalog.job(self.job)?.spec)
     }
 
     pub(super) fn present(&self) -> impl Iterator<Item = (Site, &Share)> {
@@ -248,6 +264,9 @@ impl ScheduledJob {
         let (old, new) = (&share.report, &report);
         let has_news = (old.outputs.is_some(), &old.answer, &old.findings.dissent)
             != (new.outputs.is_some(), &new.answer, &new.findings.dissent);
+        if !report.is_released && (share.is_released || !share.has_reported) {
+            self.memory.note_new_leader(site);
+        }
         share.note_outputs(&mut report);
         share.times.extend(
             report.times.drain(..).filter(|&(chunk, took)| all.contains(chunk) && !took.is_zero()),
@@ -396,6 +415,7 @@ impl ScheduledJob {
             job: self.job,
             is_stopped: false,
             is_input_touched: false,
+            parent: None,
             left_out: self.left_out.clone(),
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
@@ -404,6 +424,7 @@ impl ScheduledJob {
             check: self.check_for(site),
             reference: self.reference(),
             is_alone: self.is_alone(),
+            judges_hosts: true,
             condemned: self.failures.condemned.clone(),
             to_cache: self.to_cache(site),
             backups: self.ledger.backups(site),

@@ -276,7 +276,10 @@ impl ScheduledJob {
                 obstacle.or(Some("no site has a node that can run it".into()))
             }
             Some(&site) => Some(out_of_reach(site)),
-            None => obstacle,
+            // Chunks in a cache are not stranded, but their source must confirm them.
+            None => obstacle
+                .or(self.stall.lost_source.filter(|_| self.stall.is_lasting).map(out_of_reach))
+                .or_else(|| self.awaited_trial().filter(|_| !self.has_work_left())),
         }
     }
 }

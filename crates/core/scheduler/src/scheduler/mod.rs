@@ -6,6 +6,7 @@
 mod backups;
 mod balance;
 mod blame;
+mod census;
 mod credits;
 mod cross_check;
 mod ending;
@@ -19,6 +20,7 @@ mod job_history;
 mod ledger;
 mod paces;
 mod planning;
+mod precedent;
 mod reducers;
 mod salvage;
 mod share;
@@ -37,21 +39,14 @@ use std::{
 };
 
 use gridspan_model::{
-    Capacity, JobId, Needs, Network, Peer, Resources, Role, Site, Time, planted::Bug,
-    status::JobRecord,
+    Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, planted::Bug, status::JobRecord,
 };
 use job::ScheduledJob;
 pub use planning::{Answers, Questions};
 use sites::Sites;
 
 use crate::tuning::{REPORT_TIMEOUT, ROUND};
-use crate::{
-    View,
-    catalog::{Catalog, Command},
-    gang::GangScheduler,
-    message::Message,
-    reducer::Reducer,
-};
+use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reducer::Reducer};
 use gridspan_protocol::message::{Directive, Report, Serial};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -128,25 +123,18 @@ impl Scheduler {
         groups.map(|group| (group.resources.clone(), group.nodes)).collect()
     }
 
-    /// Why a job with these needs fits nowhere, if that is certain. The sites of all `members`
-    /// count, even one that has never been in reach.
-    pub fn refusal(
-        &self,
-        catalog: &Catalog,
-        network: &Network,
-        members: &[Peer],
-        needs: &Needs,
-    ) -> Option<String> {
-        let peers = network.reachable.iter().chain(members);
+    /// Why a job with these needs fits nowhere, unless some site's nodes are unknown. The sites of
+    /// all members count, even one that has never been in reach.
+    pub fn refusal(&self, now: Time, view: View, needs: &Needs) -> Option<fit::Refusal> {
+        let peers = view.network.reachable.iter().chain(view.members);
         let gateways = peers.filter(|peer| peer.role == Role::Gateway).copied();
-        let sites = gateways
-            .chain(catalog.leaderships().map(|leadership| leadership.gateway))
-            .map(|it| it.site);
-        fit::refusal(
-            needs,
-            &sites.map(|site| (site, self.sites.node_kinds(site))).collect(),
-            |site| self.sites.most_nodes(catalog, site),
-        )
+        let sites = gateways.chain(view.site_leaders()).map(|gateway| gateway.site);
+        let sites = sites.filter(|&site| !view.is_dismissed(site));
+        let kinds = BTreeMap::from_iter(sites.map(|site| (site, self.sites.node_kinds(site))));
+        let why = fit::refusal(needs, &kinds, |site| self.sites.most_nodes(view, site))?;
+        let mut allowed = kinds.into_keys().filter(|&site| needs.allows_site(site));
+        let restarting = allowed.find(|&site| self.sites.may_fit_soon(now, view, site, needs));
+        Some(fit::Refusal { why, restarting })
     }
 
     /// Whether the site has chunks of any job that are not saved yet.
@@ -184,7 +172,8 @@ impl Scheduler {
         };
         let steps = self.gangs.advance(now, view, is_outranked);
         self.effects.extend(steps.into_iter().map(Effect::Propose));
-        self.effects.extend(self.sites.elect(now, view).into_iter().map(Effect::Propose));
+        let elections = self.sites.elect(now, view, &self.gangs.full_gateways());
+        self.effects.extend(elections.into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.count_nodes(now, view.catalog).map(Effect::Propose));
         if now >= self.next_credits {
             self.next_credits = now + credits::INTERVAL;
@@ -193,6 +182,8 @@ impl Scheduler {
         if news || now >= self.next_round {
             (self.last_round, self.next_round) = (now, now + ROUND);
             self.revise(now, view, reducer);
+            let unlogged = self.jobs.values_mut().filter_map(|it| it.unlogged_precedent(now, view));
+            self.effects.extend(unlogged.map(Effect::Propose));
             let salvaged =
                 self.salvages.advance(now, view, reducer, &self.selection.reducers.needed);
             self.effects.extend(salvaged.into_iter().map(Effect::Propose));
@@ -227,6 +218,7 @@ impl Scheduler {
                 run.failures.has_waited_in_vain = earlier
                     .is_some_and(|it| self.waited_in_vain.contains(&it))
                     && !Bug::EveryResumptionWaits.is_planted();
+                run.memory = precedent::Memory::of(&entry.kept.precedent);
                 run.with_credits(now, &entry.credits)
             });
         }
@@ -261,7 +253,7 @@ impl Scheduler {
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
                 of_jobs.extend(question.map(|question| (*job, question)));
-                for leader in view.catalog.leaderships().map(|leadership| leadership.gateway) {
+                for leader in view.site_leaders() {
                     if let Some(nodes) = self.gangs.availability(leader) {
                         run.note_unfit_nodes(view, leader.site, nodes);
                     }
@@ -326,10 +318,11 @@ impl Scheduler {
         let leads = leadership.is_some_and(|leadership| leadership.gateway == gateway);
         let jobs = self.jobs.values().filter(|run| leads && run.is_admitted());
         let directives = jobs.map(|run| {
-            let mut directive =
-                run.directive_for(gateway.site, self.sites.needs_spec(now, gateway, run.job()));
+            let with_spec = self.sites.needs_spec(now, gateway, run.job(), &run.spec);
+            let mut directive = run.directive_for(gateway.site, with_spec);
             directive.is_input_touched =
                 view.catalog.job(run.job()).is_some_and(|it| it.kept.is_input_touched);
+            directive.parent = run.running_parent(view).map(|(parent, _)| parent);
             directive
         });
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();

@@ -8,7 +8,11 @@ use gridspan_model::{ChunkSet, JobId, Peer, Site, Time};
 
 use super::reducers;
 use crate::tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND};
-use crate::{View, catalog::Command, reducer::Reducer};
+use crate::{
+    View,
+    catalog::Command,
+    reducer::{Inventory, Reducer},
+};
 use gridspan_protocol::message::{JobDirective, JobReport};
 
 /// The jobs that are being salvaged.
@@ -20,6 +24,8 @@ struct Salvage {
     /// What each site's nodes hold or are still computing, and when it said so.
     at_sites: BTreeMap<Site, (Time, ChunkSet)>,
     saved: ChunkSet,
+    /// What some replica has. A second upload of that would only compete with its copies.
+    delivered: ChunkSet,
     /// The most chunks that the replicas have held between them, and since when.
     most_held: (u64, Time),
     next_proposal: Time,
@@ -49,14 +55,13 @@ impl Salvages {
             let inventories = reducer.inventories(now, view, job);
             let anywhere;
             (anywhere, salvage.saved) = reducers::coverage(&inventories);
+            salvage.delivered = anywhere.clone();
             let held = inventories.iter().map(|(_, inventory)| inventory.chunks.count()).sum();
             if held > salvage.most_held.0 {
                 salvage.most_held = (held, now);
             }
-            let has_all =
-                |peer| inventories.iter().any(|it| it.0 == peer && it.1.chunks == anywhere);
             let is_whole =
-                needed.iter().copied().all(has_all) && salvage.has_emptied_sites(now, view);
+                have_all(needed, &inventories, &anywhere) && salvage.has_emptied_sites(now, view);
             if (is_whole || now - salvage.most_held.1 > SALVAGE_TIMEOUT)
                 && now >= salvage.next_proposal
             {
@@ -75,15 +80,22 @@ impl Salvages {
             is_stopped: true,
             share: Some(ChunkSet::default()),
             saved: salvage.saved.clone(),
+            delivered: salvage.delivered.clone(),
             ..JobDirective::default()
         })
     }
 }
 
+/// Whether the `needed` replicas have these chunks. One without room would be awaited in vain.
+fn have_all(needed: &[Peer], inventories: &[(Peer, &Inventory)], chunks: &ChunkSet) -> bool {
+    let is_done = |it: &Inventory| it.chunks == *chunks || it.holding.disk_trouble.is_some();
+    needed.iter().all(|&peer| inventories.iter().any(|it| it.0 == peer && is_done(it.1)))
+}
+
 impl Salvage {
     fn new(now: Time) -> Self {
-        let (at_sites, saved) = Default::default();
-        Self { began: now, at_sites, saved, most_held: (0, now), next_proposal: now }
+        let (at_sites, saved, delivered) = Default::default();
+        Self { began: now, at_sites, saved, delivered, most_held: (0, now), next_proposal: now }
     }
 
     fn has_emptied_sites(&self, now: Time, view: View) -> bool {
@@ -98,5 +110,25 @@ impl Salvage {
                 }
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_without_room_is_not_awaited() {
+        let peers = ["a", "b"].map(|it| Peer {
+            site: it.parse().unwrap(),
+            role: gridspan_model::Role::Replica,
+            name: "r0".parse().unwrap(),
+        });
+        let chunks = ChunkSet::from(0..2);
+        let whole = Inventory { chunks: chunks.clone(), holding: <_>::default() };
+        let mut empty = Inventory { chunks: ChunkSet::default(), holding: <_>::default() };
+        assert!(!have_all(&peers, &[(peers[0], &whole), (peers[1], &empty)], &chunks));
+        empty.holding.disk_trouble = Some("no room".into());
+        assert!(have_all(&peers, &[(peers[0], &whole), (peers[1], &empty)], &chunks));
     }
 }

@@ -38,6 +38,8 @@ pub struct Share {
     pub outputs: Option<Outputs>,
     /// When it was first given chunks that it could compute.
     pub first_chunks_at: Option<Time>,
+    /// When its kernels last used the processor, while it had given no output.
+    pub computing_at: Option<Time>,
     /// Until it has given an output: whether any chunk waits there.
     pub has_waiting: bool,
     /// Why its outputs are wrong, if the other sites have outvoted it. It then gets no more chunks.
@@ -66,6 +68,18 @@ impl Share {
             Some(_) => strike_work(report),
             None => self.outputs = report.outputs.clone().or(self.outputs.take()),
         }
+    }
+
+    /// Whether some of its work has been released, or is about to be.
+    pub fn may_have_released(&self) -> bool {
+        self.is_released
+            || match self.clearance {
+                Clearance::Released => true,
+                Clearance::IfSlowerThan(least) => {
+                    self.outputs.as_ref().is_some_and(|it| !it.are_empty && it.mean >= least)
+                }
+                _ => false,
+            }
     }
 
     /// Forgets the site's work, and how fast it seemed.

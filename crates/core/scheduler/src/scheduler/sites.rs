@@ -3,12 +3,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use gridspan_model::{
-    Epoch, JobId, Needs, Peer, Resources, Role, Site, Time, planted::Bug, version::Requires,
+    Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec,
+    planted::Bug, version::Requires,
 };
 
+use super::census::Census;
 use crate::tuning::{ANSWER_TIME, LONG_WAIT, REPORT_TIMEOUT, SLOW_ROUND};
 use crate::{
     View,
@@ -16,17 +19,29 @@ use crate::{
 };
 use gridspan_protocol::message::{Leadership, Report, Serial};
 
+/// Larger descriptions are sent only so many bytes at a time, and again only once they could have
+/// crossed such a link. They would otherwise choke it, or make a directive too large to send.
+const SMALL_DESCRIPTION_BYTES: usize = 16 << 10;
+const DESCRIPTION_WINDOW_BYTES: usize = 512 << 10;
+const SLOWEST_LINK: Rate = Rate { bytes_per_second: 100e3 };
+
+/// How long a hung leader may hold up its site's other jobs for the sake of its ranks.
+const HUNG_LEADER_TIME: Duration = Duration::from_secs(20);
+
+/// A job's description that has been sent to a gateway.
+struct Description {
+    bytes: usize,
+    answer_due: Time,
+}
+
 /// The scheduler's table of gateways and site leaders.
 pub struct Sites {
     began: Time,
     gateways: BTreeMap<Peer, Contact>,
     leaderships: BTreeMap<Site, Leadership>,
     elected_at: BTreeMap<Site, Time>,
-    /// As last heard. A site whose nodes have all gone keeps its kinds, since they may come back.
-    node_kinds: BTreeMap<Site, Vec<Arc<Resources>>>,
-    /// The most nodes that each site has reported at once.
-    most_nodes: BTreeMap<Site, u64>,
-    /// When those counts were last proposed for the log.
+    censuses: BTreeMap<Site, Census>,
+    /// When the sites' counts of nodes were last proposed for the log.
     counted_at: Option<Time>,
 }
 
@@ -38,8 +53,10 @@ struct Contact {
     nodes: u64,
     cores: u64,
     has_ranks: bool,
+    /// Since when it has had a hung part, while a job has needed its site.
+    hung_since: Option<Time>,
     jobs: BTreeSet<JobId>,
-    described_at: BTreeMap<JobId, Time>,
+    descriptions: BTreeMap<JobId, Description>,
 }
 
 impl Sites {
@@ -49,8 +66,7 @@ impl Sites {
             gateways: BTreeMap::new(),
             leaderships: BTreeMap::new(),
             elected_at: BTreeMap::new(),
-            node_kinds: BTreeMap::new(),
-            most_nodes: BTreeMap::new(),
+            censuses: BTreeMap::new(),
             counted_at: None,
         }
     }
@@ -67,14 +83,24 @@ impl Sites {
         self.leader_contact(site).map_or(0, |contact| contact.nodes)
     }
 
-    /// Nodes that have gone count, since they may come back.
-    pub fn most_nodes(&self, catalog: &Catalog, site: Site) -> u64 {
-        self.most_nodes.get(&site).copied().unwrap_or(0).max(catalog.most_nodes(site))
+    /// Nodes that have gone count, since they may come back, unless they have been revoked.
+    pub fn most_nodes(&self, view: View, site: Site) -> u64 {
+        let unheard = Census::default();
+        self.censuses.get(&site).unwrap_or(&unheard).expected(view, site).max(self.nodes(site))
+    }
+
+    /// Whether nodes that would fit these needs may be restarting at the site.
+    pub fn may_fit_soon(&self, now: Time, view: View, site: Site, needs: &Needs) -> bool {
+        let Some(census) = self.censuses.get(&site) else { return false };
+        let (most, logged) = (self.most_nodes(view, site), view.catalog.most_nodes(site));
+        let size = u64::from(needs.nodes.get());
+        most >= size && self.nodes(site) < most && census.has_just_lost(now, needs)
+            || logged >= size && census.may_have_missed(now, self.began, logged)
     }
 
     /// Proposes the counts that have grown, so that the next scheduler knows of nodes that are away.
     pub fn count_nodes(&mut self, now: Time, catalog: &Catalog) -> Option<Command> {
-        let counts = self.most_nodes.iter().map(|(&site, &nodes)| (site, nodes));
+        let counts = self.censuses.iter().map(|(&site, census)| (site, census.most));
         let grown = BTreeMap::from_iter(counts.filter(|&(site, it)| it > catalog.most_nodes(site)));
         let is_due = self.counted_at.is_none_or(|at| now - at >= SLOW_ROUND);
         (is_due && !grown.is_empty()).then(|| {
@@ -96,8 +122,8 @@ impl Sites {
         let count = |site| {
             let contacts = self.gateways.iter().filter(|(gateway, _)| gateway.site == site);
             // Only a site's leader names its kinds of nodes. A standby reports no nodes at all.
-            let is_heard = self.node_kinds.contains_key(&site);
-            let nodes = self.most_nodes(view.catalog, site);
+            let is_heard = self.node_kinds(site).is_some();
+            let nodes = self.most_nodes(view, site);
             match is_recent(contacts.filter_map(|(_, it)| it.last).fold(self.began, Time::max)) {
                 true => is_heard.then_some(if nodes < size { 0 } else { nodes }),
                 false => Some(0),
@@ -108,7 +134,8 @@ impl Sites {
         let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
         let others = members.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site);
         let sites = BTreeSet::from_iter(led.chain(others)).into_iter();
-        sites.filter(|&site| needs.allows_site(site)).map(count).sum::<Option<u64>>() == Some(size)
+        let sites = sites.filter(|&site| needs.allows_site(site) && !view.is_dismissed(site));
+        sites.map(count).sum::<Option<u64>>() == Some(size)
     }
 
     /// Whether some site has nodes for a chunk with these needs, whoever may hold them just now.
@@ -121,8 +148,20 @@ impl Sites {
         })
     }
 
+    /// Whether there is a job whose chunks only this site can compute.
+    fn is_needed(&self, view: View, site: Site) -> bool {
+        view.catalog.divisible_jobs().any(|(_, _, work)| {
+            let able = self.censuses.iter().filter(|&(&site, census)| {
+                work.needs.allows_site(site)
+                    && !view.is_dismissed(site)
+                    && census.kinds.iter().flatten().any(|kind| kind.slots(&work.needs) > 0)
+            });
+            able.map(|(&site, _)| site).eq([site])
+        })
+    }
+
     pub fn node_kinds(&self, site: Site) -> Option<&[Arc<Resources>]> {
-        self.node_kinds.get(&site).map(Vec::as_slice)
+        self.censuses.get(&site)?.kinds.as_deref()
     }
 
     /// The number of cores at each site that has a gateway in touch.
@@ -134,6 +173,7 @@ impl Sites {
 
     /// Whether the report is the latest from the site's leader.
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, report: &Report) -> bool {
+        let holds_up_job = view.network.sick.has_hung_part(from) && self.is_needed(view, from.site);
         let contact = self.gateways.entry(from).or_default();
         if report.serial < contact.serial {
             return false;
@@ -143,26 +183,39 @@ impl Sites {
         }
         (contact.serial, contact.nodes, contact.cores) =
             (report.serial, report.nodes, report.cores);
-        let most_nodes = self.most_nodes.entry(from.site).or_default();
-        *most_nodes = report.nodes.max(*most_nodes);
-        if let Some(kinds) = &report.node_kinds
-            && !(kinds.is_empty() && self.node_kinds.contains_key(&from.site))
-        {
-            self.node_kinds.insert(from.site, kinds.clone());
+        let census = self.censuses.entry(from.site).or_default();
+        census.note_count(now, view, from.site, report.nodes);
+        if let Some(kinds) = &report.node_kinds {
+            census.note_kinds(now, kinds);
         }
         contact.has_ranks = !report.gangs.gangs.is_empty();
         contact.jobs = report.jobs.keys().copied().collect();
-        contact.described_at.retain(|_, at| now - *at < ANSWER_TIME);
+        contact.hung_since = contact.hung_since.or(Some(now)).filter(|_| holds_up_job);
+        contact.descriptions.retain(|_, it| now < it.answer_due);
         view.catalog.leadership(from.site).is_some_and(|leadership| leadership.gateway == from)
     }
 
     /// Whether to send the gateway a job's description, which may be large.
-    pub fn needs_spec(&mut self, now: Time, gateway: Peer, job: JobId) -> bool {
-        let contact = self.gateways.entry(gateway).or_default();
-        let due = contact.described_at.get(&job).is_none_or(|&at| now - at >= ANSWER_TIME);
-        let needed = due && !contact.jobs.contains(&job);
-        contact.described_at.extend(needed.then_some((job, now)));
-        needed
+    pub fn needs_spec(&mut self, now: Time, gateway: Peer, job: JobId, spec: &JobSpec) -> bool {
+        let Contact { jobs, descriptions, .. } = self.gateways.entry(gateway).or_default();
+        if jobs.contains(&job) || descriptions.get(&job).is_some_and(|it| now < it.answer_due) {
+            return false;
+        }
+        let bytes = codec::encode(spec).len();
+        let mut answer_due = now + ANSWER_TIME;
+        if bytes > SMALL_DESCRIPTION_BYTES {
+            let is_under_way = |job, it: &Description| {
+                it.bytes > SMALL_DESCRIPTION_BYTES && now < it.answer_due && !jobs.contains(job)
+            };
+            let under_way = descriptions.iter().filter(|(job, it)| is_under_way(job, it));
+            let under_way: usize = under_way.map(|(_, it)| it.bytes).sum();
+            if under_way >= DESCRIPTION_WINDOW_BYTES {
+                return false;
+            }
+            answer_due = answer_due + SLOWEST_LINK.time_for((under_way + bytes) as u64);
+        }
+        descriptions.insert(job, Description { bytes, answer_due });
+        true
     }
 
     /// Takes up the elections that the log has committed, and describes each change of leader.
@@ -193,20 +246,27 @@ impl Sites {
     }
 
     /// Whether the leader should give way to a healthy gateway. That would halt the site's ranks,
-    /// which costs more than a slow leader does.
-    fn is_too_sick(&self, view: View, leader: Peer) -> bool {
+    /// which costs more than a slow leader does, but less than one that stops another job for good.
+    fn is_too_sick(&self, now: Time, view: View, leader: Peer) -> bool {
+        let stays_for_ranks = |contact: &Contact| {
+            contact.has_ranks && contact.hung_since.is_none_or(|it| now - it < HUNG_LEADER_TIME)
+        };
         !view.network.is_in_service(leader)
-            && !self.gateways.get(&leader).is_some_and(|contact| contact.has_ranks)
+            && !self.gateways.get(&leader).is_some_and(stays_for_ranks)
     }
 
-    /// Proposes a successor for each leader that is missing or sick.
-    pub fn elect(&mut self, now: Time, view: View) -> Vec<Command> {
+    /// Proposes a successor for each leader that is missing or sick, or is `full` and has no ranks.
+    pub fn elect(&mut self, now: Time, view: View, full: &BTreeSet<Peer>) -> Vec<Command> {
+        let gives_way = |leader: Peer| {
+            full.contains(&leader) && self.gateways.get(&leader).is_some_and(|it| !it.has_ranks)
+        };
         let mut elections = Vec::new();
         for (&gateway, contact) in &self.gateways {
             let leadership = view.catalog.leadership(gateway.site);
             let vacant = leadership.is_none_or(|leadership| {
                 !self.is_alive(now, view, leadership.gateway)
-                    || self.is_too_sick(view, leadership.gateway)
+                    || self.is_too_sick(now, view, leadership.gateway)
+                    || gives_way(leadership.gateway) && !full.contains(&gateway)
             });
             let fit = view.network.is_in_service(gateway)
                 && contact.last.is_some_and(|last| now - last < ANSWER_TIME)

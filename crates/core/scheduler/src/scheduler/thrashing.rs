@@ -1,12 +1,13 @@
 //! Keeps chunks from moving between sites for ever, without arriving at any.
 //!
 //! A site that waits for a chunk looks later the longer it waits, and the plan gives no credit for
-//! a transfer that is half done. So the plan may always prefer a site that has yet to begin one.
+//! a transfer that is half done, or a node that is half emptied for a wide chunk. So the plan may always prefer a site that has yet to begin one.
 
 use std::time::Duration;
 
-use gridspan_model::{Time, planted::Bug};
+use gridspan_model::{Cpus, Time, planted::Bug};
 use gridspan_planner::Move;
+use gridspan_protocol::message::JobReport;
 
 use super::job::ScheduledJob;
 
@@ -20,19 +21,29 @@ pub struct FruitlessMoves {
 
 impl ScheduledJob {
     /// Drops such moves until as long has passed as all the earlier ones took. The pause doubles, so
-    /// it soon outlasts a transfer. It stays within `longest`.
+    /// it soon outlasts a transfer. It stays within `longest`, unless the chunks are wide: they
+    /// wait for other jobs' chunks, which may take any time.
     pub(super) fn back_off_moves(&mut self, now: Time, longest: Duration, moves: &mut Vec<Move>) {
         let unstarted = self.ledger.unstarted().count();
         self.fruitless_moves.take_if(|it| it.unstarted != unstarted);
+        let needs = &self.work.needs;
+        let is_wide =
+            needs.nodes.get() > 1 || !matches!(needs.cpus, Cpus::Count(it) if it.get() == 1);
+        let is_emptying =
+            |report: &JobReport| is_wide && report.slots > 0 && report.idle_slots == 0;
         let is_fruitless = |it: &Move| {
             it.from.and_then(|site| self.shares.get(&site)).is_some_and(|share| {
                 let report = &share.report;
-                share.present && report.has_files && report.idle_slots > 0 && report.dispatched == 0
+                let is_waiting = report.idle_slots > 0 || is_emptying(report);
+                share.present && report.has_files && is_waiting && report.dispatched == 0
             })
         };
         if !moves.iter().any(is_fruitless) || Bug::ChunksMoveForEver.is_planted() {
             return;
         }
+        let mut sources = moves.iter().filter_map(|it| self.shares.get(&it.from?));
+        let longest =
+            if sources.any(|it| is_emptying(&it.report)) { Duration::MAX } else { longest };
         let first = FruitlessMoves { unstarted, first_at: now, last_at: now };
         let earlier = self.fruitless_moves.get_or_insert(first);
         if now - earlier.last_at < longest.min(earlier.last_at - earlier.first_at) {

@@ -102,6 +102,7 @@ mod tests {
             costs: None,
             crops: Vec::new(),
             series: None,
+            software_essence: Default::default(),
         };
         let of = |chunk, byte| InputDigest::of(chunk, Digest([byte; 32]));
         let [same, mixed] = [0, 1].map(|byte| [of(0, 0), of(1, byte)].into_iter().sum());
@@ -139,6 +140,7 @@ mod tests {
         let found = |build, model| Installation {
             build: Some(digest(build)),
             files: [("/mnt/velocity".into(), digest(model))].into(),
+            ..Installation::default()
         };
         let mut kept = Record::default();
         kept.admit(north, found(1, 9), None);

@@ -81,6 +81,9 @@ pub async fn require_users_files(launcher: &RankLauncher) -> Result<()> {
     for (path, pin) in work.pins.iter().filter(|(path, _)| path.is_absolute()) {
         let Ok(found) = launcher.view()?.resolve(path) else { continue };
         let Ok(metadata) = found.metadata() else { continue };
+        if *pin.is_indirect && launcher.view()?.may_write(&found) {
+            continue;
+        }
         // Ranks on other nodes may be writing to it already.
         let is_users_own = metadata.ino() == pin.inode
             && (is_at_home || gridspan_storage::exports::stamp(&metadata) == pin.stamp);
@@ -124,7 +127,9 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
     for (&rank, folder) in &launcher.spec.ranks {
         let root = launcher.scratch.checkpoint(rank);
         fs::create_dir(&root)?;
-        for (name, &file) in folder {
+        let layout = launcher.spec.layouts.get(&rank);
+        let is_by_link = |name: &Path| layout.is_some_and(|layout| layout.is_by_link(name));
+        for (name, &file) in folder.iter().filter(|(name, _)| !is_by_link(name)) {
             ensure!(
                 stays_inside(name),
                 "the checkpoint names {name:?}, which is outside its folder"
@@ -132,7 +137,7 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
             create_parent(&root.join(name))?;
             fetch(launcher, file, &root.join(name)).await?;
         }
-        if let Some(layout) = launcher.spec.layouts.get(&rank) {
+        if let Some(layout) = layout {
             lay_out(&root, &layout.names(folder))?;
         }
     }
@@ -166,7 +171,8 @@ fn lay_out(root: &Path, layout: &BTreeMap<PathBuf, (Shape, Modified)>) -> Result
             tv_nsec: modified.rem_euclid(1_000_000_000),
         };
         let times = Timestamps { last_access: time, last_modification: time };
-        utimensat(CWD, root.join(name), &times, AtFlags::SYMLINK_NOFOLLOW)?;
+        utimensat(CWD, root.join(name), &times, AtFlags::SYMLINK_NOFOLLOW)
+            .map_err(std::io::Error::from)?;
     }
     Ok(())
 }

@@ -1,13 +1,25 @@
 //! `--in-place`: ranks work directly in the user's folders, in their site's own file system.
 
+use std::{
+    fs::{self, File},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::PathBuf,
+};
+
 use anyhow::{Context, Result, bail, ensure};
-use gridspan_executor::sandbox::Policy;
+use gridspan_executor::sandbox::{Isolation, Pinned, Policy};
 use gridspan_model::mpi::InPlace;
 use gridspan_protocol::client_api::Marks;
 use gridspan_storage::base::find_secret;
 
-use super::RankLauncher;
+use super::{
+    RankLauncher,
+    colleagues::{Account, Excess},
+};
 use crate::{pin, tasks::blocking};
+
+/// Each takes a mount.
+const MOST_WITHHELD: usize = 1000;
 
 /// Opens to the ranks the folders that their user has marked, and so may write.
 pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy) -> Result<()> {
@@ -21,7 +33,7 @@ pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy
             folder.display()
         );
     }
-    let marks = Marks { folders, name, user: launcher.spec.owner };
+    let marks = Marks { folders: folders.clone(), name: name.clone(), user: launcher.spec.owner };
     let pinned = blocking(move || pin(&marks)).await;
     policy.pinned = pinned.context("this node does not see the job's folders")?;
     // The node's account may see keys that the user, who has looked too, does not.
@@ -31,7 +43,48 @@ pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy
     {
         bail!("ranks may not work in {}: it holds keys. Use a folder of its own", folder.display());
     }
+    for folder in folders {
+        let is_writable = terms.writable.contains(&folder);
+        let (name, mut narrowed) = (name.clone(), policy.clone());
+        *policy = blocking(move || {
+            withhold(folder, &name, is_writable, &mut narrowed).map(|()| narrowed)
+        })
+        .await?;
+    }
     policy.writable.extend(terms.writable.iter().cloned());
     policy.readable.extend(terms.readable.iter().cloned());
+    Ok(())
+}
+
+/// Keeps from the ranks what the account that made the `mark` could not read or change itself.
+fn withhold(folder: PathBuf, mark: &str, is_writable: bool, policy: &mut Policy) -> Result<()> {
+    let (mark, nodes) =
+        (folder.join(mark).symlink_metadata()?, rustix::process::geteuid().as_raw());
+    if policy.isolation == Isolation::None || [0, nodes].contains(&mark.uid()) {
+        return Ok(());
+    }
+    let listed =
+        Vec::from_iter(policy.exports.iter().chain(&policy.common).flat_map(fs::canonicalize));
+    let found =
+        Account::of(&mark, &folder.metadata()?).excesses(&folder, is_writable, nodes, &listed);
+    // Landlock would close the folder around it too.
+    let can_withhold = policy.isolation == Isolation::Namespaces && found.len() <= MOST_WITHHELD;
+    for (path, excess) in found {
+        match excess {
+            Excess::Writing if can_withhold => {
+                let flags = libc::O_PATH | libc::O_NOFOLLOW;
+                let opened = File::options().read(true).custom_flags(flags).open(&path)?;
+                policy.pinned.push(Pinned::new(path.clone(), &opened)?);
+                policy.readable.push(path);
+            }
+            // What is hidden seems empty, and the user may have a right that the node cannot see.
+            _ => bail!(
+                "ranks may not work in {}: {} is another account's, and more open to the nodes \
+                 than to you. Use a folder of its own",
+                folder.display(),
+                path.display()
+            ),
+        }
+    }
     Ok(())
 }

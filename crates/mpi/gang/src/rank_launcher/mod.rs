@@ -2,6 +2,8 @@
 //! ranks and their files with it when it is dropped.
 
 mod base;
+mod closes;
+mod colleagues;
 mod directory;
 mod fetched;
 mod folder;
@@ -79,7 +81,7 @@ struct RankLauncher {
     snapshots: Snapshots,
     /// What the ranks can see, once their sandbox has started.
     view: OnceLock<View>,
-    private: OnceLock<PrivateFolders>,
+    private: OnceLock<Arc<PrivateFolders>>,
     /// The user's files that had to be fetched, once they have been.
     fetched: OnceLock<Vec<FetchedFile>>,
     /// The job's own software, once it has been unpacked.
@@ -89,6 +91,8 @@ struct RankLauncher {
     flushes: Flushes,
     /// What each rank has said in `MPI_Finalize`.
     waiting: Mutex<BTreeMap<Rank, Waiting>>,
+    /// Each rank's process that is between `MPI_Init` and `MPI_Finalize`, by the id that it sees.
+    in_mpi: Mutex<BTreeMap<Rank, u32>>,
     /// Rank 0's standard input, once it has been started here.
     input: sync::SetOnce<Mutex<Option<pipe::Sender>>>,
     /// The ranks are to be killed.
@@ -209,6 +213,7 @@ impl RankLauncher {
             folder: OnceLock::new(),
             flushes: Flushes::default(),
             waiting: Mutex::default(),
+            in_mpi: Mutex::default(),
             input: sync::SetOnce::new(),
             stop: CancellationToken::new(),
             over: CancellationToken::new(),
@@ -241,11 +246,19 @@ impl RankLauncher {
     /// Called when the ranks have ended.
     async fn publish_files(&self) {
         if let Some(folder) = self.folder.get() {
-            if let Err(error) = folder.return_copies().await {
-                self.give_up(error.context("the ranks' files cannot be read")).await;
+            if let Err(error) = folder.return_copies(self.is_cancelled().await).await {
+                self.give_up_on_disk(error.context("the ranks' files cannot be read")).await;
             }
             folder.publish_all().await;
         }
+    }
+
+    /// Whether the ranks were stopped because the user has cancelled the job. A gateway of an earlier
+    /// build does not say.
+    async fn is_cancelled(&self) -> bool {
+        let ask =
+            async { wire::read(&mut self.mux.open(&ChannelToProxy::IsCancelled).await?).await };
+        self.stop.is_cancelled() && ask.await.unwrap_or(false)
     }
 
     /// Ends the job for good.
@@ -264,12 +277,26 @@ impl RankLauncher {
 
     /// Ends the job for good, for a reason that is no rank's, unless that is a full disk.
     async fn give_up(&self, error: anyhow::Error) {
-        let why = format!("at {} ({}): {error:#}", self.site(), self.address);
+        let why = self.locate(&error);
         let is_full = self.node.services.is_disk_full(Some(&error)).await;
         if is_full { self.cordon(why).await } else { self.fail(1, why).await }
     }
 
-    /// A full disk is this node's own trouble, so the job restarts without it.
+    /// As [`give_up`](Self::give_up), for work on the node's own disk. Another node's may be sound.
+    async fn give_up_on_disk(&self, error: anyhow::Error) {
+        let is_disks = |cause: &io::Error| cause.raw_os_error() == Some(libc::EIO);
+        let has_failed = error.chain().filter_map(|cause| cause.downcast_ref()).any(is_disks);
+        match has_failed {
+            true => self.cordon(self.locate(&error)).await,
+            false => self.give_up(error).await,
+        }
+    }
+
+    fn locate(&self, error: &anyhow::Error) -> String {
+        format!("at {} ({}): {error:#}", self.site(), self.address)
+    }
+
+    /// A full or failing disk is this node's own trouble, so the job restarts without it.
     async fn cordon(&self, why: String) {
         self.say(FromRankLauncher::Lost(why)).await;
         self.node.services.cordon();

@@ -2,8 +2,9 @@
 
 use std::{fs::File, io::Read, os::fd::AsFd, sync::Mutex, time::Duration};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use gridspan_model::mpi::Rank;
+use gridspan_protocol::gang::Mark;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::unix::pipe,
@@ -18,9 +19,16 @@ use crate::{
     protocol::{FromRankLauncher, Stream},
 };
 
-/// The start of a line is sent by itself after this long, as for a prompt, or at this length.
-const LINE_PATIENCE: Duration = Duration::from_millis(200);
-const LONGEST_LINE_BYTES: usize = 64 << 10;
+/// The start of a line is sent by itself after this long, as for a prompt, or at this length, as
+/// for a progress bar.
+const PROMPT_PATIENCE: Duration = Duration::from_millis(200);
+const LONGEST_PROMPT_BYTES: usize = 64 << 10;
+
+/// A start of this length with no carriage return is neither. Its rank is still writing the line.
+const LONG_LINE_BYTES: usize = 1000;
+const LONG_LINE_PATIENCE: Duration = Duration::from_secs(10);
+/// With what one more read or a flush adds, it fits one message.
+const LONGEST_LINE_BYTES: usize = 12 << 20;
 
 const READ_BYTES: usize = 8 << 10;
 
@@ -29,38 +37,91 @@ const READ_BYTES: usize = 8 << 10;
 const FINAL_OUTPUT_TIME: Duration = Duration::from_secs(5);
 const FINAL_OUTPUT_BYTES: u64 = 2 << 20;
 
-/// The tasks that forward the ranks' output, each with its rank if it has standard output.
+/// The tasks that forward the ranks' output.
 #[derive(Default)]
-pub struct Flushes(Mutex<Vec<(Option<Rank>, mpsc::UnboundedSender<Flush>)>>);
+pub struct Flushes(Mutex<Forwarders>);
+
+#[derive(Default)]
+struct Forwarders {
+    all: Vec<(Source, mpsc::UnboundedSender<Flush>)>,
+    /// The latest checkpoint that rank 0 has taken for the others, some of which may start later.
+    followed: u64,
+}
+
+/// What a task forwards.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Error,
+    /// The standard output of a rank that takes checkpoints.
+    Taker(Rank),
+    /// That of a rank for which rank 0 takes them.
+    Follower(Rank),
+}
 
 /// A request to send all that has been printed. A task answers it by dropping it.
 struct Flush {
-    /// What is printed next belongs after another checkpoint.
-    is_checkpoint: bool,
+    reason: Reason,
     _answer: oneshot::Sender<()>,
+}
+
+#[derive(Clone, Copy)]
+enum Reason {
+    Listing,
+    /// What is printed next belongs after the rank's next checkpoint.
+    OwnCheckpoint,
+    /// It belongs after this one of rank 0's.
+    Followed(u64),
 }
 
 impl Flushes {
     /// Returns once all that the ranks have printed until now is on its way to the site proxy.
     pub async fn flush(&self) {
-        self.ask(None).await;
+        self.ask(Reason::Listing, |_| true).await;
     }
 
     /// The rank is taking a checkpoint. A restart from it undoes what the rank prints from now on.
     pub async fn mark_checkpoint(&self, rank: Rank) {
-        self.ask(Some(rank)).await;
+        self.ask(Reason::OwnCheckpoint, |source| source == Source::Taker(rank)).await;
     }
 
-    async fn ask(&self, checkpointing: Option<Rank>) {
+    /// The same for all ranks that take none, when rank 0 takes this one.
+    pub async fn follow_checkpoint(&self, number: u64) {
+        lock(&self.0).followed = number;
+        self.ask(Reason::Followed(number), |source| matches!(source, Source::Follower(_))).await;
+    }
+
+    async fn ask(&self, reason: Reason, is_asked: impl Fn(Source) -> bool) {
         let mut answers = Vec::new();
-        for (rank, forwarder) in lock(&self.0).iter() {
-            if checkpointing.is_none() || checkpointing == *rank {
-                let (_answer, answer) = oneshot::channel();
-                let _ = forwarder.send(Flush { is_checkpoint: checkpointing.is_some(), _answer });
-                answers.push(answer);
-            }
+        for (_, forwarder) in lock(&self.0).all.iter().filter(|(source, _)| is_asked(*source)) {
+            let (_answer, answer) = oneshot::channel();
+            let _ = forwarder.send(Flush { reason, _answer });
+            answers.push(answer);
         }
         futures::future::join_all(answers).await;
+    }
+}
+
+/// Says what one source has printed, and after how many checkpoints.
+#[derive(Clone, Copy)]
+struct Sender<'a> {
+    launcher: &'a RankLauncher,
+    source: Source,
+    taken: u64,
+}
+
+impl Sender<'_> {
+    async fn send(self, bytes: Bytes) {
+        let taken = Some(self.taken);
+        let (stream, mark) = match self.source {
+            Source::Error => (Stream::Error, None),
+            Source::Taker(_) => (Stream::Output(taken), None),
+            Source::Follower(rank) => {
+                (Stream::Output(None), Some(Mark { taken, follower: Some(rank) }))
+            }
+        };
+        if !bytes.is_empty() {
+            self.launcher.say(FromRankLauncher::Printed { stream, bytes, mark }).await;
+        }
     }
 }
 
@@ -68,21 +129,27 @@ impl Flushes {
 /// proxy is. `rank` is `None` for standard error.
 pub fn forward(
     launcher: &RankLauncher,
-    source: pipe::Receiver,
+    pipe: pipe::Receiver,
     rank: Option<Rank>,
     ended: CancellationToken,
 ) -> impl Future<Output = ()> {
+    let source = match rank {
+        None => Source::Error,
+        Some(rank) if launcher.spec.work.trigger.checkpointing_rank(rank) == rank => {
+            Source::Taker(rank)
+        }
+        Some(rank) => Source::Follower(rank),
+    };
     let (forwarder, requests) = mpsc::unbounded_channel();
-    lock(&launcher.flushes.0).push((rank, forwarder));
-    let takes_own = |rank| launcher.spec.work.trigger.checkpointing_rank(rank) == rank;
-    let output = |rank| Stream::Output(takes_own(rank).then_some(launcher.spec.checkpoint));
-    send_all(launcher, source, rank.map_or(Stream::Error, output), requests, ended)
+    let mut forwarders = lock(&launcher.flushes.0);
+    forwarders.all.push((source, forwarder));
+    let taken = launcher.spec.checkpoint.max(forwarders.followed);
+    send_all(Sender { launcher, source, taken }, pipe, requests, ended)
 }
 
 async fn send_all(
-    launcher: &RankLauncher,
+    mut sender: Sender<'_>,
     mut source: pipe::Receiver,
-    mut stream: Stream,
     mut requests: mpsc::UnboundedReceiver<Flush>,
     ended: CancellationToken,
 ) {
@@ -94,9 +161,7 @@ async fn send_all(
                 request = requests.recv() => request,
             }
         };
-        let Some(Some(request)) =
-            send_lines(launcher, &mut source, &mut pending, stream, stop).await
-        else {
+        let Some(Some(request)) = send_lines(sender, &mut source, &mut pending, stop).await else {
             break;
         };
         // Only a real read makes a terminal hand on all that was written to it. A rank that never
@@ -106,35 +171,33 @@ async fn send_all(
             let _ = Read::take(File::from(source), FINAL_OUTPUT_BYTES).read_to_end(&mut waiting);
             pending.extend(waiting);
         }
-        let end = if request.is_checkpoint { pending.len() } else { whole_lines(&pending) };
-        let bytes = pending.split_to(end).freeze();
-        if !bytes.is_empty() {
-            launcher.say(FromRankLauncher::Printed { stream, bytes }).await;
-        }
-        if let Stream::Output(Some(taken)) = &mut stream {
-            *taken += u64::from(request.is_checkpoint);
-        }
+        let (end, taken) = match request.reason {
+            Reason::Listing => (whole_lines(&pending), sender.taken),
+            Reason::OwnCheckpoint => (pending.len(), sender.taken + 1),
+            Reason::Followed(number) => (whole_lines(&pending), number),
+        };
+        sender.send(pending.split_to(end).freeze()).await;
+        sender.taken = taken;
     }
     let mut rest = Vec::new();
     let _ =
         timeout(FINAL_OUTPUT_TIME, source.take(FINAL_OUTPUT_BYTES).read_to_end(&mut rest)).await;
-    send_lines(launcher, &rest[..], &mut pending, stream, std::future::pending::<()>()).await;
+    send_lines(sender, &rest[..], &mut pending, std::future::pending::<()>()).await;
 }
 
 /// Sends lines to the end of `source`, unless told to `stop`, which leaves the start of a line
 /// `pending`.
 async fn send_lines<T>(
-    launcher: &RankLauncher,
+    sender: Sender<'_>,
     mut source: impl AsyncRead + Unpin,
     pending: &mut BytesMut,
-    stream: Stream,
     stop: impl Future<Output = T>,
 ) -> Option<T> {
     let (mut is_open, mut stop) = (true, std::pin::pin!(stop));
     while is_open {
         pending.reserve(READ_BYTES);
-        let patience = if pending.is_empty() { Duration::MAX } else { LINE_PATIENCE };
-        let read = timeout(patience, source.read_buf(pending));
+        let searched = pending.len();
+        let read = timeout(limits(pending).0, source.read_buf(pending));
         let read = tokio::select! {
             biased;
             reason = &mut stop => return Some(reason),
@@ -142,14 +205,26 @@ async fn send_lines<T>(
         };
         // A terminal ends with an error where a pipe ends with nothing.
         is_open = !matches!(read, Ok(Ok(0) | Err(_)));
-        let whole_lines = whole_lines(pending);
-        let may_grow = is_open && read.is_ok() && pending.len() - whole_lines < LONGEST_LINE_BYTES;
-        let bytes = pending.split_to(if may_grow { whole_lines } else { pending.len() }).freeze();
-        if !bytes.is_empty() {
-            launcher.say(FromRankLauncher::Printed { stream, bytes }).await;
-        }
+        let whole_lines = match whole_lines(&pending[searched..]) {
+            0 => 0,
+            fresh => searched + fresh,
+        };
+        let start = &pending[whole_lines..];
+        let may_grow = is_open && read.is_ok() && start.len() < limits(start).1;
+        sender
+            .send(pending.split_to(if may_grow { whole_lines } else { pending.len() }).freeze())
+            .await;
     }
     None
+}
+
+/// For how long, and up to what length, this start of a line waits for its end.
+fn limits(start: &[u8]) -> (Duration, usize) {
+    match start.get(..LONG_LINE_BYTES) {
+        Some(first) if !first.contains(&b'\r') => (LONG_LINE_PATIENCE, LONGEST_LINE_BYTES),
+        _ if start.is_empty() => (Duration::MAX, LONGEST_PROMPT_BYTES),
+        _ => (PROMPT_PATIENCE, LONGEST_PROMPT_BYTES),
+    }
 }
 
 fn whole_lines(bytes: &[u8]) -> usize {

@@ -1,12 +1,17 @@
 //! The folders in which ranks may write but which go with the job, and what they have left there.
 //!
-//! What a program puts in `$TMPDIR`, or under a name with a dot in `$HOME` or `/tmp`, is scratch or
-//! a cache. On one cluster, the user would find any other file when the job has ended.
+//! What a program puts in `$TMPDIR`, under a name with a dot in `/tmp`, or in a well-known cache in
+//! `$HOME`, can go. On one cluster, the user would find any other file when the job has ended.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    os::unix::fs::FileTypeExt,
+    fs::Metadata,
+    os::unix::fs::{FileTypeExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::{
+        Mutex, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Result, ensure};
@@ -15,22 +20,72 @@ use gridspan_protocol::gang::{Contents, Loss};
 use walkdir::{DirEntry, WalkDir};
 
 use super::RankLauncher;
+use crate::lock;
 
 /// A rank launcher names no more of the files that it would drop, since the list goes into the log.
 const MAX_LOST: usize = 32;
 
+/// No more names are looked at in one scratch folder, since a rank waits for that at each checkpoint.
+const MAX_SIZED: usize = 4096;
+
+/// Nor are more looked at for all the files that ranks remove. Later ones are taken to have been moved.
+const MAX_SEARCHED: usize = 1 << 20;
+
 /// The ranks' own `/tmp` is their `/var/tmp` too.
 const TEMPORARY: &str = "[/var]/tmp";
+
+/// What libraries and tools leave in a home unasked, and make again when it is missing. So is all
+/// that has `cache` in a name under a dot.
+const CACHES: [&str; 24] = [
+    ".bash_history",
+    ".config/matplotlib",
+    ".config/pulse",
+    ".dbus",
+    ".fontconfig",
+    ".gridspan",
+    ".java",
+    ".julia/compiled",
+    ".julia/logs",
+    ".keras/keras.json",
+    ".lesshst",
+    ".matplotlib",
+    ".numba",
+    ".nv",
+    ".openmpi",
+    ".parallel",
+    ".pki",
+    ".pmix",
+    ".pocl",
+    ".python-eggs",
+    ".python_history",
+    ".theano",
+    ".triton",
+    ".wget-hsts",
+];
 
 /// Where one rank launcher's ranks may leave a file that would be lost.
 pub struct PrivateFolders {
     /// Each with the name that the user knows it by. The longest that encloses a file names it.
     folders: Vec<(PathBuf, PathBuf)>,
+    /// All that goes with the job, but for the ranks' copies of the user's folder.
+    scratch: BTreeSet<PathBuf>,
     home: PathBuf,
     temporary: PathBuf,
     exempt: BTreeSet<PathBuf>,
     /// The links in the home that lead to shared paths, with their targets.
     links: BTreeMap<PathBuf, PathBuf>,
+    /// The restart files that the ranks were given.
+    restored: OnceLock<BTreeSet<Version>>,
+    /// The sizes of the user's files that may have been moved to `scratch`.
+    moved: Mutex<BTreeSet<u64>>,
+    searched: AtomicUsize,
+}
+
+/// A file's inode, and when that was last changed.
+type Version = (u64, i64, i64);
+
+fn version(file: &Metadata) -> Version {
+    (file.ino(), file.ctime(), file.ctime_nsec())
 }
 
 impl PrivateFolders {
@@ -53,7 +108,49 @@ impl PrivateFolders {
         folders.push((temporary.clone(), TEMPORARY.into()));
         let in_home = exempt.iter().filter(|it| it.starts_with(&home));
         let links = in_home.filter_map(|it| Some((it.clone(), it.read_link().ok()?))).collect();
-        Self { folders, home, temporary, exempt, links }
+        let own = launcher.spec.ranks.keys().map(|&rank| scratch.checkpoint(rank));
+        let common = [scratch.temporary(), home.clone(), temporary.clone()];
+        let scratch = own.chain(common).chain(sandbox.shared_memory()).collect();
+        let (restored, moved, searched) = Default::default();
+        Self { folders, scratch, home, temporary, exempt, links, restored, moved, searched }
+    }
+
+    /// The ranks' restart files are in place, and no rank has started.
+    pub fn note_restored(&self, launcher: &RankLauncher) {
+        let folders = launcher.spec.ranks.keys().map(|&rank| launcher.scratch.checkpoint(rank));
+        let files = folders.flat_map(WalkDir::new).flat_map(|it| it?.metadata());
+        self.restored.get_or_init(|| files.map(|it| version(&it)).collect());
+    }
+
+    /// A rank is removing a file of the user's that it has read. If that ends a move, the copy is
+    /// known by its size now, and may not be once it has been changed. It blocks.
+    pub fn note_removal(&self, bytes: u64, original_bytes: u64) {
+        let may_be_copy = |(place, size)| {
+            self.searched.fetch_add(1, Relaxed) >= MAX_SEARCHED
+                || place == MAX_SIZED
+                || size == Some(bytes)
+        };
+        if self.scratch.iter().any(|it| self.sizes_in(it).enumerate().any(may_be_copy)) {
+            lock(&self.moved).insert(original_bytes);
+        }
+    }
+
+    /// The sizes of the files that go with the job, and those that they may have had as the user's.
+    /// It blocks.
+    fn sizes(&self) -> BTreeSet<u64> {
+        let sizes = self.scratch.iter().flat_map(|it| self.sizes_in(it).take(MAX_SIZED).flatten());
+        let mut sizes = BTreeSet::from_iter(sizes);
+        sizes.extend(&*lock(&self.moved));
+        sizes
+    }
+
+    /// For each name in a folder, its size if it is a file in which ranks have put bytes.
+    fn sizes_in(&self, folder: &Path) -> impl Iterator<Item = Option<u64>> {
+        WalkDir::new(folder).follow_root_links(false).into_iter().map(|entry| {
+            let found = entry.ok()?.metadata().ok()?;
+            let is_restored = self.restored.get().is_some_and(|it| it.contains(&version(&found)));
+            (found.is_file() && found.len() > 0 && !is_restored).then_some(found.len())
+        })
     }
 
     /// Each file's name and path. Any link counts, and so does a folder that is unreadable.
@@ -83,12 +180,34 @@ impl PrivateFolders {
         if self.links.iter().filter(|(link, _)| link.starts_with(entry.path())).any(is_replaced) {
             return false;
         }
-        let is_setting =
-            [&self.home, &self.temporary].iter().any(|it| entry.path().parent() == Some(it))
-                && entry.file_name().as_encoded_bytes().starts_with(b".");
+        let is_scratch =
+            entry.path().parent() == Some(&self.temporary) && is_hidden(entry.file_name().as_ref());
+        let is_cache = entry.path().strip_prefix(&self.home).is_ok_and(is_cache);
         // Python makes its own again whenever they are missing.
-        is_setting || entry.file_name() == "__pycache__" || self.exempt.contains(entry.path())
+        let is_compiled = entry.file_name() == "__pycache__";
+        is_scratch || is_cache || is_compiled || self.exempt.contains(entry.path())
     }
+
+    /// What it means to drop this file. Under a dot in the home, nobody can tell a program's
+    /// settings from its results, unless they have taken the place of a share.
+    fn loss(&self, name: &Path, path: &Path) -> Loss {
+        let may_be_setting = path.strip_prefix(&self.home).is_ok_and(is_hidden)
+            && !self.links.keys().any(|link| path.starts_with(link));
+        if may_be_setting || name.starts_with(TEMPORARY) {
+            Loss::Temporary
+        } else {
+            Loss::Uncollected
+        }
+    }
+}
+
+fn is_hidden(name: &Path) -> bool {
+    name.as_os_str().as_encoded_bytes().starts_with(b".")
+}
+
+fn is_cache(in_home: &Path) -> bool {
+    let says_so = is_hidden(in_home) && in_home.to_string_lossy().to_lowercase().contains("cache");
+    says_so || CACHES.iter().any(|cache| in_home.starts_with(cache))
 }
 
 /// A user who works in `/tmp/project/run` does not take `/tmp/project` for scratch.
@@ -97,6 +216,12 @@ fn in_temporary(view: &View, directory: &Path) -> Option<(PathBuf, PathBuf)> {
         let folder = view.resolve(name).ok()?;
         (folder.parent() == Some(view.temporary())).then(|| (folder, name.to_owned()))
     })
+}
+
+/// A call that finds the sizes by which a file of the user's that goes with the job is known.
+pub fn sizer(launcher: &RankLauncher) -> impl FnOnce() -> BTreeSet<u64> + use<> {
+    let private = launcher.private.get().cloned();
+    move || private.map(|it| it.sizes()).unwrap_or_default()
 }
 
 /// The ranks' files here that no checkpoint or result holds.
@@ -112,16 +237,22 @@ pub fn unsaved(launcher: &RankLauncher) -> Result<Contents> {
         path.symlink_metadata()
             .is_ok_and(|it| !it.file_type().is_fifo() && !it.file_type().is_socket())
     };
-    let made = launcher.private.get().into_iter().flat_map(PrivateFolders::files);
-    let made = made.filter(|(_, path)| is_lost(path) && fetched.iter().all(|it| it.path != *path));
-    // An empty file in /tmp is a lock or a flag.
+    let made = launcher.private.get().into_iter().flat_map(|private| {
+        private.files().map(|(name, path)| (private.loss(&name, &path), name, path))
+    });
+    let made = made.filter(|(.., path)| is_lost(path) && fetched.iter().all(|it| it.path != *path));
+    // An empty file in /tmp or under a dot is a lock or a flag.
     let has_bytes =
         |path: &Path| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-    let made = made.filter(|(name, path)| !name.starts_with(TEMPORARY) || has_bytes(path));
-    let rewritten = fetched.iter().filter(|it| it.is_rewritten()).map(|it| it.place.clone());
-    let names = made.map(|(name, _)| name).chain(rewritten);
-    let loss =
-        |name: &Path| if name.starts_with(TEMPORARY) { Loss::Temporary } else { Loss::Uncollected };
-    contents.lost.extend(names.take(MAX_LOST).map(|name| (loss(&name), name)));
+    let made = made.filter(|(loss, _, path)| loss.is_fatal() || has_bytes(path));
+    let rewritten = fetched.iter().filter(|it| it.is_rewritten());
+    let rewritten = rewritten.map(|it| (Loss::Uncollected, it.place.clone()));
+    // Those that fail the job sort first, and so are never crowded out.
+    for lost in made.map(|(loss, name, _)| (loss, name)).chain(rewritten) {
+        contents.lost.insert(lost);
+        if contents.lost.len() > MAX_LOST {
+            contents.lost.pop_last();
+        }
+    }
     Ok(contents)
 }

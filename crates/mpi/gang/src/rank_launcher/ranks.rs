@@ -65,11 +65,12 @@ pub async fn run(
         .run_until_cancelled(run_ranks(launcher, drained, fences, &mut tasks, &mut workspace))
         .await
     {
-        launcher.give_up(error).await;
+        launcher.give_up_on_disk(error).await;
     }
     while tasks.next().await.is_some() {}
     launcher.stop.cancelled().await;
     launcher.publish_files().await;
+    super::snapshots::list_strays(launcher).await;
     launcher.say(FromRankLauncher::Stopped).await;
     std::future::pending().await
 }
@@ -176,25 +177,39 @@ async fn first_fence(
     mpi: &mut Launcher,
     fences: &mut UnboundedReceiver<Contribution>,
 ) -> Result<()> {
-    let addresses = launcher.spec.ranks.keys().map(|&rank| (rank, launcher.address)).collect();
+    let spec = &launcher.spec;
+    let addresses = spec.ranks.keys().map(|&rank| (rank, launcher.address)).collect();
     launcher
         .say(FromRankLauncher::Fence(Contribution {
             addresses,
             data: mpi.introduction(),
+            informed_ranks: if spec.first_parts.is_empty() { 0 } else { spec.ranks.len() },
+            discerning_ranks: spec.ranks.len(),
             ..Contribution::default()
         }))
         .await;
     let combined = fences.recv().await.context("the gateway has gone")?;
+    if combined.discerning_ranks.max(spec.ranks.len()) < spec.work.ranks as usize {
+        launcher.snapshots.note_earlier_build();
+    }
     mpi.share_memory(&combined.data);
-    lock(&launcher.directory).learn(&combined)
+    let mut directory = lock(&launcher.directory);
+    if combined.informed_ranks == spec.work.ranks as usize {
+        directory.world.first_site_of = Some(spec.work.map_by.assign(&spec.first_parts));
+    }
+    directory.learn(&combined)
 }
 
 impl LocalRanks<'_> {
     async fn serve(&mut self, request: Request) {
         match request {
             Request::Joined(rank) => drop(self.stages.insert(rank, Stage::Joined)),
-            Request::Finalized(rank) => drop(self.stages.insert(rank, Stage::Finalized)),
+            Request::Finalized(rank) => {
+                lock(&self.launcher.in_mpi).remove(&rank);
+                self.stages.insert(rank, Stage::Finalized);
+            }
             Request::Abort { rank, code } => {
+                lock(&self.launcher.in_mpi).remove(&rank);
                 let message =
                     format!("{} called MPI_Abort with code {code}", self.launcher.name(rank));
                 self.launcher.blame_rank(code as u8, message).await;
@@ -259,10 +274,11 @@ fn supervise(
     let stderr = printing::forward(launcher, stderr, None, ended.clone());
     let ending = async move {
         let ending = wait(launcher, rank, &mut process).await;
+        let is_behind_script = behind_script(launcher, rank, &process).is_some();
         drop(process);
         ended.cancel();
         match ending {
-            Some(ending) => report_ending(launcher, rank, ending).await,
+            Some(ending) => report_ending(launcher, rank, ending, is_behind_script).await,
             None => false,
         }
     };
@@ -283,7 +299,7 @@ async fn wait(launcher: &RankLauncher, rank: Rank, process: &mut Process) -> Opt
             () = launcher.stop.cancelled() => {}
             () = sleep(HEARTBEAT) => {}
         }
-        if !process.is_paused() {
+        if !process.is_paused(behind_script(launcher, rank, process)) {
             awake = Instant::now();
         } else if awake.elapsed() > limit + HEARTBEAT {
             launcher
@@ -300,7 +316,17 @@ async fn wait(launcher: &RankLauncher, rank: Rank, process: &mut Process) -> Opt
     process.child.wait().await.ok().filter(|_| has_ended)
 }
 
-async fn report_ending(launcher: &RankLauncher, rank: Rank, ending: Ending) -> bool {
+/// The rank's MPI process, if that is not the one which was started, and has not left MPI.
+fn behind_script(launcher: &RankLauncher, rank: Rank, process: &Process) -> Option<u32> {
+    lock(&launcher.in_mpi).get(&rank).copied().filter(|&id| id != process.child.inner_id() as u32)
+}
+
+async fn report_ending(
+    launcher: &RankLauncher,
+    rank: Rank,
+    ending: Ending,
+    is_behind_script: bool,
+) -> bool {
     let (name, status) = (launcher.name(rank), ending.status());
     if let Some(excess) = ending.excess {
         launcher.blame_rank(1, format!("{name}, with the others on its node, {excess}")).await;
@@ -314,6 +340,11 @@ async fn report_ending(launcher: &RankLauncher, rank: Rank, ending: Ending) -> b
         }
         (_, Some(signal)) if OUTSIDE_SIGNALS.contains(&signal) => {
             launcher.say(FromRankLauncher::Lost(format!("{name} was killed ({status})"))).await;
+        }
+        // That is how a shell ends whose last command was killed.
+        (Some(code), _) if is_behind_script && OUTSIDE_SIGNALS.contains(&(code - 128)) => {
+            let why = format!("{name} was killed (signal {}, says its script)", code - 128);
+            launcher.say(FromRankLauncher::Lost(why)).await;
         }
         (_, Some(signal)) => {
             launcher.blame_rank(128 + signal as u8, format!("{name} crashed ({status})")).await

@@ -97,6 +97,16 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
                     Err(error) => folder.halt(error, true).await,
                 }
             }
+            (ChannelToLauncher::Mark(number), mut channel) => {
+                launcher.flushes.follow_checkpoint(number).await;
+                wire::write(&mut channel, &()).await?;
+                channel.shutdown().await
+            }
+            (ChannelToLauncher::Recall(recall), mut channel) => {
+                launcher.folder.get().ok_or(io::ErrorKind::NotFound)?.obey(recall).await;
+                wire::write(&mut channel, &()).await?;
+                channel.shutdown().await
+            }
             (ChannelToLauncher::Input, mut channel) => {
                 let input = lock(launcher.input.wait().await).take();
                 tokio::io::copy(&mut channel, &mut input.ok_or(io::ErrorKind::NotFound)?)
@@ -152,6 +162,13 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             wire::write(&mut stream, &()).await
         }
         Request::Loaded(build) => {
+            // This build's library has first named its process.
+            if !lock(&launcher.in_mpi).contains_key(&from) {
+                lock(&launcher.directory).note_earlier_library();
+                if launcher.spec.work.ranks > 1 {
+                    launcher.snapshots.note_earlier_build();
+                }
+            }
             let checked = lock(&launcher.directory).loaded(build, launcher.site());
             if let Err(error) = checked {
                 launcher.give_up(error).await;
@@ -167,19 +184,32 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
         Request::Checkpoint(file) => match snapshots::take(launcher, from, file).await {
             Ok(()) => wire::write(&mut stream, &()).await,
             Err(error) => {
-                launcher.give_up(error.context("a checkpoint could not be taken")).await;
+                launcher.give_up_on_disk(error.context("a checkpoint could not be taken")).await;
                 std::future::pending().await
             }
         },
         Request::CheckpointsTaken => {
             wire::write(&mut stream, &launcher.snapshots.counts(from)).await
         }
+        Request::Calls(calls) => {
+            launcher.mux.open(&ChannelToProxy::Calls(from, calls)).await?.shutdown().await?;
+            wire::write(&mut stream, &()).await
+        }
+        Request::Process(id) => {
+            lock(&launcher.in_mpi).insert(from, id);
+            wire::write(&mut stream, &()).await
+        }
+        Request::CollectiveCalls(calls) => {
+            snapshots::follow_calls(launcher, from, calls).await;
+            wire::write(&mut stream, &()).await
+        }
         Request::Looked => {
             launcher.snapshots.count_look(from);
             wire::write(&mut stream, &()).await
         }
         Request::SkipCheckpoints { last, looks } => {
-            snapshots::skip(launcher, from, last, looks).await;
+            launcher.snapshots.agree_on_looks(from, looks);
+            snapshots::skip(launcher, from, last).await;
             wire::write(&mut stream, &()).await
         }
         Request::CheckpointFailed { file, errno } => {

@@ -23,12 +23,13 @@ use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use super::{
     RankLauncher,
+    closes::Closes,
     listing::{self, Listing},
     private,
 };
 use crate::{
     identify, lock,
-    protocol::{ChannelToProxy, FromRankLauncher, LaunchSpec, Stream},
+    protocol::{ChannelToProxy, FromRankLauncher, LaunchSpec, Stream, UNEQUAL_LOOKS},
 };
 
 /// Bounds the disk that a rank's checkpoints take. A rank that has this many waits for the saving,
@@ -53,8 +54,11 @@ pub struct Snapshots {
 struct State {
     /// The number of each rank's latest checkpoint, for the ranks that take any.
     latest: BTreeMap<Rank, u64>,
-    /// How often each rank has closed a matching file that it could have written, and did not.
-    looks: BTreeMap<Rank, u64>,
+    closes: BTreeMap<Rank, Closes>,
+    /// A rank here has closed a matching file of MPI-IO that was written.
+    has_used_mpi_io: bool,
+    /// Some of the job's ranks may count their checkpoints as earlier builds did.
+    has_earlier_build: bool,
     checkpoints: BTreeMap<(Rank, u64), Snapshot>,
     /// Snapshots share one copy of a file that has not changed.
     copies: BTreeMap<Blob, Weak<TempPath>>,
@@ -66,8 +70,9 @@ struct State {
 struct Snapshot {
     folder: Folder,
     layout: Layout,
-    looks: u64,
+    closes: Closes,
     copies: Vec<Arc<TempPath>>,
+    scratch_sizes: BTreeSet<u64>,
 }
 
 impl Snapshots {
@@ -88,15 +93,27 @@ impl Snapshots {
         lock(&self.state).latest.get(&rank).copied()
     }
 
-    /// The number of the rank's latest checkpoint, and that of its looks.
+    /// The number of the rank's latest checkpoint, and the digest of its looks.
     pub fn counts(&self, rank: Rank) -> (u64, u64) {
         let state = lock(&self.state);
-        let of_rank = |counts: &BTreeMap<Rank, u64>| counts.get(&rank).copied().unwrap_or_default();
-        (of_rank(&state.latest), of_rank(&state.looks))
+        let latest = state.latest.get(&rank).copied().unwrap_or_default();
+        (latest, state.closes.get(&rank).map_or(0, |closes| closes.looks))
     }
 
     pub fn count_look(&self, rank: Rank) {
-        *lock(&self.state).looks.entry(rank).or_default() += 1;
+        let latest = self.latest(rank).unwrap_or_default();
+        lock(&self.state).closes.entry(rank).or_default().look(latest);
+    }
+
+    /// Ranks that close a file of MPI-IO together are in step, whatever their looks were.
+    pub fn agree_on_looks(&self, rank: Rank, looks: u64) {
+        let mut state = lock(&self.state);
+        state.closes.entry(rank).or_default().looks = looks;
+        state.has_used_mpi_io = true;
+    }
+
+    pub fn note_earlier_build(&self) {
+        lock(&self.state).has_earlier_build = true;
     }
 
     pub fn open(&self, blob: Blob) -> Option<io::Result<fs::File>> {
@@ -135,7 +152,9 @@ impl Snapshots {
         {
             state.checkpoints.remove(&(rank, number));
         }
-        snapshot.looks = state.looks.get(&rank).copied().unwrap_or_default();
+        let closes = state.closes.entry(rank).or_default();
+        closes.write();
+        snapshot.closes = *closes;
         let latest = state.latest.entry(rank).or_default();
         *latest += 1;
         state.checkpoints.insert((rank, *latest), snapshot);
@@ -181,14 +200,16 @@ pub async fn take(launcher: &RankLauncher, rank: Rank, file: Option<PathBuf>) ->
         None => listing::list(launcher.view()?, &root)?,
     };
     if let Some(folder) = launcher.folder.get() {
-        folder.return_copy(rank).await?;
+        folder.return_copy(rank, false).await?;
         if matches!(launcher.spec.work.trigger, Trigger::On(_)) {
             folder.wait_for_returns(rank).await;
         }
     }
     mark(launcher, rank).await;
-    let snapshot = copy(launcher, listing, room_bytes).await?;
+    let mut snapshot = copy(launcher, listing, room_bytes).await?;
+    // It lies among the ranks' scratch files, and is none of them.
     drop(local_copy);
+    snapshot.scratch_sizes = spawn_blocking(private::sizer(launcher)).await?;
     let (by_all, waits) = launcher.snapshots.add(rank, snapshot);
     launcher.say(FromRankLauncher::Taken(by_all)).await;
     if waits {
@@ -201,9 +222,17 @@ fn allocated_bytes(launcher: &RankLauncher, path: &Path) -> Result<u64> {
     Ok(launcher.view()?.open(path)?.metadata()?.blocks() * 512)
 }
 
+/// The rank is about to close a matching file, after so many collective calls of all ranks.
+pub async fn follow_calls(launcher: &RankLauncher, rank: Rank, calls: u64) {
+    let snapshots = &launcher.snapshots;
+    let was_idle = lock(&snapshots.state).closes.entry(rank).or_default().follow_calls(calls);
+    if was_idle {
+        skip(launcher, rank, snapshots.counts(rank).0 + 1).await;
+    }
+}
+
 /// Counts the checkpoints up to `last` as the rank's, with no snapshots. None of them can be saved.
-pub async fn skip(launcher: &RankLauncher, rank: Rank, last: u64, looks: u64) {
-    lock(&launcher.snapshots.state).looks.insert(rank, looks);
+pub async fn skip(launcher: &RankLauncher, rank: Rank, last: u64) {
     while launcher.snapshots.latest(rank).is_some_and(|latest| latest < last) {
         mark(launcher, rank).await;
         lock(&launcher.snapshots.state).latest.entry(rank).and_modify(|latest| *latest += 1);
@@ -215,7 +244,14 @@ async fn mark(launcher: &RankLauncher, rank: Rank) {
     if let Some(folder) = launcher.folder.get() {
         folder.mark_point(rank).await;
     }
+    let number = launcher.snapshots.counts(rank).0 + 1;
     launcher.flushes.mark_checkpoint(rank).await;
+    if matches!(launcher.spec.work.trigger, Trigger::On(_)) && launcher.spec.work.ranks > 1 {
+        // Rank 0 waits for this, so that no row which follows from its next message is unmarked.
+        if let Ok(mut proxy) = launcher.mux.open(&ChannelToProxy::Mark(number)).await {
+            let _ = wire::read::<()>(&mut proxy).await;
+        }
+    }
 }
 
 /// A rank waits for the saving, but never for another rank, which may be waiting for it.
@@ -235,11 +271,11 @@ async fn wait_for_room(launcher: &RankLauncher, rank: Rank) {
     let explain = async {
         loop {
             sleep(EXPLAIN_AFTER).await;
-            let bytes =
-                format!("gridspan: rank {rank} waits: saving its checkpoints is far behind\n");
-            launcher
-                .say(FromRankLauncher::Printed { stream: Stream::Error, bytes: bytes.into() })
-                .await;
+            print_note(
+                launcher,
+                &format!("rank {rank} waits: saving its checkpoints is far behind"),
+            )
+            .await;
         }
     };
     tokio::select! {
@@ -251,11 +287,23 @@ async fn wait_for_room(launcher: &RankLauncher, rank: Rank) {
     }
 }
 
+pub async fn print_note(launcher: &RankLauncher, note: &str) {
+    let bytes = format!("gridspan: {note}\n").into();
+    launcher.say(FromRankLauncher::Printed { stream: Stream::Error, bytes, mark: None }).await;
+}
+
 pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
     let restart_files = match file_set {
         FileSet::Checkpoint(number) => match list_checkpoint(&launcher, number) {
             Ok(contents) => contents,
-            Err(why) => return launcher.say(FromRankLauncher::Skipped(number, why)).await,
+            Err(why) if launcher.spec.hears_skips => {
+                return launcher.say(FromRankLauncher::Skipped(number, why)).await;
+            }
+            // An earlier gateway waits for the list in vain, until it asks for the job's outputs.
+            Err(why) => {
+                let note = format!("checkpoint {number} and all later ones are skipped: {why}");
+                return print_note(&launcher, &note).await;
+            }
         },
         FileSet::Outputs | FileSet::Printed => Contents::default(),
     };
@@ -272,10 +320,31 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
     }
 }
 
+/// A job that has failed or been cancelled is saved without asking its rank launchers, so each
+/// tells before it stops what its ranks have left in folders that go with the job.
+pub async fn list_strays(launcher: &Arc<RankLauncher>) {
+    let (inspected, sizes) = (launcher.clone(), private::sizer(launcher));
+    let list = move || {
+        let mut strays = private::unsaved(&inspected).unwrap_or_default();
+        strays.scratch_sizes.extend(sizes());
+        strays
+    };
+    if let Ok(strays) = spawn_blocking(list).await
+        && strays != Contents::default()
+    {
+        launcher.say(FromRankLauncher::Listed(FileSet::Printed, strays)).await;
+    }
+}
+
 async fn contents(launcher: &Arc<RankLauncher>, file_set: FileSet) -> Result<Contents> {
     let inspected = launcher.clone();
     let unsaved = spawn_blocking(move || private::unsaved(&inspected)).await?;
     let mut contents = unsaved.context("the ranks' files cannot be read")?;
+    // A node whose ranks take no checkpoints has had no earlier occasion to look.
+    let takes_none = lock(&launcher.snapshots.state).latest.is_empty();
+    if takes_none && matches!(file_set, FileSet::Checkpoint(_)) {
+        *contents.scratch_sizes = spawn_blocking(private::sizer(launcher)).await?;
+    }
     if let Some(folder) = launcher.folder.get() {
         contents.lost.extend(folder.losses_of_copies(file_set).await?);
     }
@@ -305,14 +374,35 @@ fn list_checkpoint(launcher: &RankLauncher, number: u64) -> Result<Contents, Str
             snapshot.ok_or(format!("rank {rank} is out of step with the other ranks"))?;
         contents.folders.insert(FileGroup::Rank(rank), snapshot.folder.clone());
         contents.layouts.insert(rank, snapshot.layout.clone());
-        contents.looks.insert(snapshot.looks);
+        contents.scratch_sizes.extend(&snapshot.scratch_sizes);
+        contents.looks.insert(snapshot.closes.looks);
+        contents.moments.insert(snapshot.closes.moment);
+    }
+    if Contents::may_be_out_of_step([&contents].into_iter()) {
+        return Err(UNEQUAL_LOOKS.into());
+    }
+    // Under an earlier scheduler or gateway a skip ends all saving, for which earlier nodes' ranks then
+    // wait. So there it takes a close that the builds are known to count differently.
+    let is_skip_harmless = !spec.first_parts.is_empty();
+    let counts_differently = state.has_used_mpi_io || contents.looks.iter().any(|&it| it != 0);
+    if state.has_earlier_build
+        && matches!(spec.work.trigger, Trigger::Each(_))
+        && (is_skip_harmless || counts_differently)
+    {
+        return Err("some of the job's nodes or gateways have not been upgraded, and count \
+                    checkpoints in another way"
+            .into());
+    }
+    if spec.ranks.len() == spec.work.ranks as usize {
+        // Nothing is left to be compared.
+        contents.looks.clear();
     }
     Ok(contents)
 }
 
 async fn copy(
     launcher: &RankLauncher,
-    Listing { files, layout }: Listing,
+    Listing { files, other_names, layout }: Listing,
     mut room_bytes: u64,
 ) -> Result<Snapshot> {
     let (store, view) = (launcher.scratch.copies(), launcher.view()?.clone());
@@ -333,6 +423,9 @@ async fn copy(
         *known = Arc::downgrade(&copy);
         snapshot.folder.insert(name, file);
         snapshot.copies.push(copy);
+    }
+    for (name, first) in other_names {
+        snapshot.folder.insert(name, snapshot.folder[&first]);
     }
     Ok(snapshot)
 }

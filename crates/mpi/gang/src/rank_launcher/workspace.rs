@@ -19,7 +19,8 @@ use gridspan_model::{
     software::Software,
 };
 use gridspan_rank::protocol::{
-    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
+    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE,
+    ON_VARIABLE,
 };
 use gridspan_software::Installed;
 use tokio::task::spawn_blocking;
@@ -81,14 +82,17 @@ impl Workspace {
         };
         let _ = launcher.view.set(sandbox.view().clone());
         lock(&launcher.directory).firewall = sandbox.firewall().clone();
-        let _ = launcher.private.set(PrivateFolders::new(launcher, &sandbox));
+        let private =
+            launcher.private.get_or_init(|| PrivateFolders::new(launcher, &sandbox).into());
         let first = *launcher.spec.ranks.keys().next().context("a rank launcher has no ranks")?;
         let directory = directory_of(launcher, first);
         let (mut words, fetched) = fetch_files(launcher, &directory).await?;
         require_users_files(launcher).await?;
         restore_checkpoint(launcher).await?;
+        private.note_restored(launcher);
         let mut environment = environment(launcher)?;
-        if work.folder.as_ref().is_some_and(|folder| !folder.is_copied()) {
+        if let Some(folder) = work.folder.as_ref().filter(|folder| !folder.is_copied()) {
+            environment.push((FOLDER_SITE_VARIABLE.into(), folder.site.to_string()));
             environment.push((FOLDER_VARIABLE.into(), directory.display().to_string()));
         }
         for text in words.iter_mut().chain(environment.iter_mut().map(|(_, value)| value)) {
@@ -124,6 +128,9 @@ impl Workspace {
         let (mut command, Program { path, words, .. }) =
             (self.base_command(), &self.programs[&program]);
         command.program = path.clone().into();
+        // The node reads what ranks write as its owner.
+        command.umask = work.umask.map(|mask| mask & 0o077);
+        command.stack_bytes = *work.stack_bytes;
         command.arguments = words.iter().map(Into::into).collect();
         command.envs(work.programs.get(program).into_iter().flat_map(|it| it.environment.clone()));
         command
@@ -139,6 +146,9 @@ impl Workspace {
                 *word = moved(&word.to_string_lossy(), &self.directory, &directory).into();
             }
             command.directory = directory.into();
+        }
+        if work.environment.iter().all(|(name, _)| name != "PWD") {
+            command.env("PWD", directory_of(launcher, rank));
         }
         command.env("GRIDSPAN_RANK", rank.to_string());
         command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank));

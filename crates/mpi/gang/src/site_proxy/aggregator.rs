@@ -26,7 +26,7 @@ use super::{
     files,
     folder::{self, Folder},
 };
-use crate::protocol::{FromRankLauncher, ToRankLauncher};
+use crate::protocol::{FromRankLauncher, ToRankLauncher, UNEQUAL_LOOKS};
 
 /// A node that was told to start its rank launcher and has not done so by now is dead or frozen.
 const JOINING_TIME: Duration = Duration::from_secs(15);
@@ -34,10 +34,6 @@ const JOINING_TIME: Duration = Duration::from_secs(15);
 /// At the end the rank launchers are given this long to kill their ranks and send their last
 /// output.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(2);
-
-const UNEQUAL_LOOKS: &str = "some ranks have closed a matching file unwritten more often than others, \
-    so they may be at different steps. Have every rank write its file at every step, and open a file \
-    that is only read as read-only";
 
 struct Aggregator<'a> {
     proxy: &'a Arc<SiteProxy>,
@@ -56,6 +52,9 @@ struct Aggregator<'a> {
     /// The file set being listed, the rank launchers that have yet to answer, and the answers so
     /// far.
     listing: Option<(FileSet, BTreeSet<NodeId>, Contents)>,
+    /// What a rank launcher that has stopped had in folders that go with the job. One's list will
+    /// do, since it only decides whether the user's originals are kept.
+    strays: Contents,
 }
 
 /// Returns when the gang is over.
@@ -91,6 +90,13 @@ pub async fn run(proxy: &Arc<SiteProxy>, mut events: UnboundedReceiver<Event>) {
     }
 }
 
+/// For a loss that the gateway has met itself, and no rank launcher has told it of.
+pub fn note_own_loss(status: &mut GangStatus, why: String) {
+    let says = |code| why.contains(&std::io::Error::from_raw_os_error(code).to_string());
+    status.is_gateway_full |= says(libc::ENOSPC) || says(libc::EDQUOT);
+    status.loss.get_or_insert(why);
+}
+
 impl<'a> Aggregator<'a> {
     fn new(proxy: &'a Arc<SiteProxy>) -> Self {
         let takes =
@@ -108,6 +114,7 @@ impl<'a> Aggregator<'a> {
             asked: None,
             superseded: CancellationToken::new(),
             listing: None,
+            strays: Contents::default(),
         }
     }
 
@@ -138,7 +145,7 @@ impl<'a> Aggregator<'a> {
             }
             Event::Skipped(number, why) => self.skip(number, &why),
             Event::Listed(..) | Event::Stored(_) | Event::NotStored(..) => {}
-            Event::Lost(why) => drop(self.status.loss.get_or_insert(why)),
+            Event::Lost(why) => note_own_loss(&mut self.status, why),
         }
         while let Some(combined) = self.fences.complete() {
             self.status.started = true;
@@ -153,6 +160,13 @@ impl<'a> Aggregator<'a> {
             FromRankLauncher::Taken(number) => {
                 self.taken.entry(node).and_modify(|taken| *taken = number.max(*taken));
                 self.status.taken = self.taken.values().copied().min();
+            }
+            FromRankLauncher::Listed(FileSet::Printed, strays) => {
+                self.strays.scratch_sizes.extend(strays.scratch_sizes.0);
+                // One node's are enough for the log.
+                if !strays.lost.is_empty() {
+                    self.strays.lost = strays.lost;
+                }
             }
             FromRankLauncher::Listed(file_set, folders) => {
                 if let Some((_, awaited, all)) =
@@ -232,15 +246,15 @@ impl<'a> Aggregator<'a> {
         if let FileSet::Checkpoint(number) = file_set {
             folder::pass_over(self.proxy, number);
         }
-        let asked = match file_set {
+        let (asked, known) = match file_set {
             FileSet::Checkpoint(_) | FileSet::Outputs => {
-                self.proxy.launchers.keys().copied().collect()
+                (self.proxy.launchers.keys().copied().collect(), Contents::default())
             }
             // Every rank launcher has stopped, and has sent its last output.
-            FileSet::Printed => BTreeSet::new(),
+            FileSet::Printed => (BTreeSet::new(), self.strays.clone()),
         };
         self.tell(&ToRankLauncher::List(file_set), &asked);
-        (self.status.listed, self.listing) = (None, Some((file_set, asked, Contents::default())));
+        (self.status.listed, self.listing) = (None, Some((file_set, asked, known)));
         self.finish_listing();
     }
 

@@ -131,17 +131,19 @@ pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Conten
     {
         return proxy.note(Event::Skipped(number, why));
     }
-    match folder::list(&proxy, file_set, &mut contents.lost).await {
+    match folder::list(&proxy, file_set, &mut contents).await {
         Ok(changes) => contents.changes.0 = changes,
         Err(error) => {
             let why = format!("{} cannot save the ranks' files: {error}", proxy.me());
             return proxy.note(Event::Lost(why));
         }
     }
-    let reader = proxy.clone();
-    let segments =
-        tokio::task::spawn_blocking(move || reader.terminal.list(reader.services.scratch()));
-    proxy.note(match segments.await.map_err(io::Error::other).flatten() {
+    let list_printed = || {
+        let reader = proxy.clone();
+        tokio::task::spawn_blocking(move || reader.terminal.list(reader.services.scratch()))
+            .map(|listed| listed.map_err(io::Error::other).flatten())
+    };
+    proxy.note(match retry(&proxy, list_printed).await {
         Ok(segments) => {
             contents.printed.insert((proxy.gang.incarnation, proxy.me().site), segments);
             Event::Listed(file_set, contents)

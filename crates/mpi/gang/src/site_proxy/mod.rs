@@ -3,6 +3,7 @@
 
 mod aggregator;
 mod base;
+mod calls;
 mod console;
 mod event;
 mod fences;
@@ -17,7 +18,7 @@ mod tunnel;
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -54,7 +55,10 @@ struct SiteProxy {
     /// Unbounded: all but heartbeats and output, which bypass it, are few for each rank launcher.
     events: mpsc::UnboundedSender<Event>,
     over: CancellationToken,
+    /// The user has cancelled the job.
+    cancelled: CancellationToken,
     terminal: Terminal,
+    calls: Mutex<calls::Calls>,
     cache: files::Cache,
     /// Whether the site is listing or storing a file set.
     is_saving: watch::Sender<bool>,
@@ -75,6 +79,12 @@ impl SiteProxies {
         let event = match effect {
             GangEffect::Begin(launch, nodes) => return self.begin(services, gang, launch, &nodes),
             GangEffect::Run(command) => Event::Command(command),
+            GangEffect::Cancel => {
+                return self.get(gang).iter().for_each(|proxy| {
+                    proxy.cancelled.cancel();
+                    proxy.base.hurry();
+                });
+            }
             GangEffect::End => Event::End,
         };
         self.get(gang).inspect(|proxy| proxy.note(event));
@@ -99,9 +109,10 @@ impl SiteProxies {
             match proxy {
                 Ok(proxy) => proxy.run(inbox).await,
                 Err(error) => {
-                    let loss =
-                        Some(format!("{} has no scratch: {error}", services.fabric().peer()));
-                    services.report(gang, GangStatus { loss, ..GangStatus::default() }).await;
+                    let mut status = GangStatus::default();
+                    let why = format!("{} has no scratch: {error}", services.fabric().peer());
+                    aggregator::note_own_loss(&mut status, why);
+                    services.report(gang, status).await;
                 }
             }
             all.0.send_modify(|proxies| drop(proxies.remove(&gang)));
@@ -128,7 +139,9 @@ impl SiteProxies {
             GangCall::Fences | GangCall::Join(_) | GangCall::Blocks | GangCall::Folder(_) => {
                 within(INTER_SITE_STALL, self.wait_for(gang)).await?
             }
-            GangCall::Tunnel(_) => self.get(gang).ok_or(io::ErrorKind::PermissionDenied)?,
+            GangCall::Tunnel(_) | GangCall::Mark(_) => {
+                self.get(gang).ok_or(io::ErrorKind::PermissionDenied)?
+            }
         };
         let serve = async {
             match call {
@@ -136,6 +149,7 @@ impl SiteProxies {
                 GangCall::Tunnel(request) => tunnel::deliver(&proxy, caller, request, stream).await,
                 GangCall::Blocks => proxy.base.serve_site(caller, stream).await,
                 GangCall::Folder(_) => folder::serve_site(&proxy, caller, stream).await,
+                GangCall::Mark(number) => console::serve_mark(&proxy, caller, number, stream).await,
                 _ => fences::receive(&proxy, caller, stream).await,
             }
         };
@@ -190,8 +204,10 @@ impl SiteProxy {
             events,
             over,
             terminal,
+            calls: Mutex::default(),
             cache,
             base: Base::default(),
+            cancelled: CancellationToken::new(),
             is_saving: watch::Sender::default(),
         })
     }
@@ -237,6 +253,7 @@ impl SiteProxy {
         self.print(
             self.any_node(),
             protocol::Stream::Error,
+            None,
             format!("gridspan: {line}\n").as_bytes(),
         );
     }

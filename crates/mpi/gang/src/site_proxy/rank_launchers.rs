@@ -14,6 +14,7 @@ use tokio::{
 
 use super::{SiteProxy, event::Event, files, folder, tunnel};
 use crate::{
+    lock,
     mux::{self, Channel, Incoming},
     protocol::{ChannelToProxy, FromRankLauncher, HEARTBEAT, LaunchSpec, ToRankLauncher},
     transfer::within,
@@ -65,9 +66,24 @@ async fn answer(proxy: Arc<SiteProxy>, node: NodeId, incoming: Incoming) -> io::
         }
         ChannelToProxy::Folder => folder::serve_mount(&proxy, node, &mut channel).await?,
         ChannelToProxy::Block(wanted) => return folder::supply(&proxy, wanted, &mut channel).await,
+        ChannelToProxy::Recall(recall) => {
+            folder::recall::everywhere(&proxy, node, recall).await?;
+            wire::write(&mut channel, &()).await?
+        }
+        ChannelToProxy::IsCancelled => {
+            wire::write(&mut channel, &proxy.cancelled.is_cancelled()).await?
+        }
         ChannelToProxy::Idle => {
             files::idle(&proxy).await;
             wire::write(&mut channel, &()).await?
+        }
+        ChannelToProxy::Mark(number) => {
+            proxy.mark_all_output(number).await;
+            wire::write(&mut channel, &()).await?
+        }
+        ChannelToProxy::Calls(rank, calls) => {
+            let disagreement = lock(&proxy.calls).compare(rank, calls);
+            disagreement.into_iter().for_each(|it| proxy.fail(it));
         }
         ChannelToProxy::Network => {
             wire::write(&mut channel, &proxy.services.fabric().network()).await?
@@ -92,7 +108,9 @@ async fn control(proxy: &SiteProxy, node: NodeId, channel: &mut Channel) -> io::
         loop {
             match within(patience, wire::read(&mut reader)).await? {
                 FromRankLauncher::Heartbeat => {}
-                FromRankLauncher::Printed { stream, bytes } => proxy.print(node, stream, &bytes),
+                FromRankLauncher::Printed { stream, bytes, mark } => {
+                    proxy.print(node, stream, mark, &bytes)
+                }
                 message => proxy.note(Event::Said(node, message)),
             }
         }
@@ -126,6 +144,7 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
     };
     let ranks = proxy.launchers[&node].ranks.iter().map(restored).collect();
     let (owner, parts) = (proxy.launch.owner, proxy.launch.parts.clone());
+    let first_parts = proxy.launch.first_parts.clone();
     let slots = proxy.launchers[&node].slots;
     let layout = |&rank: &Rank| {
         Some((
@@ -134,5 +153,15 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
         ))
     };
     let layouts = proxy.launchers[&node].ranks.iter().filter_map(layout).collect();
-    LaunchSpec { owner, work, parts, ranks, slots, checkpoint: checkpoint.number, layouts }
+    LaunchSpec {
+        owner,
+        work,
+        parts,
+        ranks,
+        slots,
+        checkpoint: checkpoint.number,
+        layouts,
+        first_parts,
+        hears_skips: true,
+    }
 }

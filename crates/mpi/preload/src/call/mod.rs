@@ -4,6 +4,7 @@
 //! each leader's by all other leaders. So any disagreement between ranks is detected.
 
 mod signature;
+pub mod within_site;
 
 use gridspan_model::codec;
 use gridspan_rank::Rank;

@@ -18,6 +18,10 @@ const MOST_THREADS: usize = 16;
 /// A thread stays this long for another call, since starting one costs more than a short call.
 const LINGER: Duration = Duration::from_secs(1);
 
+/// A user's operator runs here if the program's threads cannot be reached, and may have large
+/// automatic arrays. Only the pages that it touches take memory.
+const STACK_BYTES: usize = 32 << 20;
+
 thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
 }
@@ -52,7 +56,11 @@ impl Queue {
             IS_BACKGROUND.set(true);
             std::iter::from_fn(|| self.next()).for_each(|call| call());
         };
-        if let Err(error) = thread::Builder::new().name("gridspan-call".to_owned()).spawn(serve) {
+        if let Err(error) = thread::Builder::new()
+            .name("gridspan-call".to_owned())
+            .stack_size(STACK_BYTES)
+            .spawn(serve)
+        {
             process::stop(&format!(
                 "no thread for a non-blocking collective ({error}): raise the nodes' limit (ulimit -u)"
             ));

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridspan_interpose::{waiting, without_sleeping, yielding};
+use gridspan_interpose::{errands, waiting, without_sleeping, yielding};
 
 use super::{COUNT, ENDED, Form, gathered, keep, requests, send_to_persistent_request, take};
 use crate::{inter_site::nap, process::Process, vendor::*};
@@ -33,6 +33,7 @@ impl Requests {
 
     /// Finishes the collectives whose threads have ended, and lists the places of the others.
     fn unfinished(self) -> Vec<usize> {
+        errands::serve();
         let mut unfinished = Vec::new();
         for (place, &handle) in self.handles().iter().enumerate() {
             let state = requests()
@@ -72,6 +73,7 @@ impl Requests {
         drop(ENDED.wait_timeout_while(requests(), timeout, |requests| {
             let has_ended = |&place: &usize| requests.get(&handles[place])?.has_ended();
             unfinished.iter().all(|place| has_ended(place) == Some(false))
+                && !errands::are_waiting()
         }));
     }
 
@@ -209,6 +211,8 @@ export!("Testall", (count: c_int, all: *mut Handle, done: Int, statuses: *mut St
 export!("Request_get_status", (it: Handle, done: Int, status: *mut Status), |vendor| {
     Requests(1, &mut { it }).test_all(done, vendor)
 });
+// Open MPI 4 and 5, which lack large counts, lack these three too, and programs look whether they exist.
+#[cfg(large_counts)]
 export!("Request_get_status_all", (count: c_int, all: *mut Handle, done: Int, statuses: *mut Status),
     |vendor| Requests(count, all).test_all(done, vendor));
 
@@ -216,9 +220,11 @@ export!("Testany", (count: c_int, all: *mut Handle, index: Int, done: Int, statu
     |vendor| Requests(count, all).test_some([index, done], vendor));
 export!("Testsome", (count: c_int, all: *mut Handle, done: Int, which: Int, statuses: *mut Status),
     |vendor| Requests(count, all).test_some([done; 2], vendor));
+#[cfg(large_counts)]
 export!("Request_get_status_any",
     (count: c_int, all: *mut Handle, index: Int, done: Int, status: *mut Status),
     |vendor| Requests(count, all).test_some([index, done], vendor));
+#[cfg(large_counts)]
 export!("Request_get_status_some",
     (count: c_int, all: *mut Handle, done: Int, which: Int, statuses: *mut Status),
     |vendor| Requests(count, all).test_some([done; 2], vendor));

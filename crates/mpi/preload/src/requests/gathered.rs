@@ -17,8 +17,9 @@ impl Gathered {
     pub fn of(job: &Job) -> Option<Self> {
         let (Task::Reduce(reduction), on) = (&job.task, &job.communicator) else { return None };
         let bytes = reduction.input.bytes().saturating_mul(on.size());
-        let suits =
-            !on.spans_sites() && on.process.log.is_none() && (1..=MOST_BYTES).contains(&bytes);
+        let suits = reduction.suits_one_site(on)
+            && on.process.log.is_none()
+            && (1..=MOST_BYTES).contains(&bytes);
         suits.then(|| Self(vec![0; bytes]))
     }
 

@@ -19,6 +19,8 @@ use std::{
     },
 };
 
+use gridspan_interpose::errands;
+
 use self::{gathered::Gathered, held::Held};
 use crate::{
     buffer::Buffer,
@@ -73,6 +75,12 @@ unsafe impl Send for Request {}
 
 fn requests() -> MutexGuard<'static, BTreeMap<Handle, Request>> {
     REQUESTS.lock().expect("a panic aborts")
+}
+
+/// Wakes the threads that wait for requests, so that they look for errands.
+pub fn wake() {
+    let _requests = requests();
+    ENDED.notify_all();
 }
 
 fn keep(handle: Handle, request: Request) {
@@ -138,8 +146,11 @@ impl Request {
         }
         let job = self.job.clone();
         let numbers = job.communicator.next_call();
+        let has_errands = matches!(&job.task, Task::Reduce(it) if !it.operator.is_built_in());
+        let expected = has_errands.then(errands::expect);
         job.communicator.queue.clone().push(move || {
             job.run(numbers);
+            drop(expected);
             let _requests = requests();
             ended.store(true, Ordering::Release);
             ENDED.notify_all();

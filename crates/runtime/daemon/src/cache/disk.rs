@@ -64,6 +64,7 @@ impl Disk {
         DirBuilder::new().recursive(true).mode(0o700).create(folder.join(OBJECTS))?;
         let lock = File::options().create(true).append(true).open(folder.join(LOCK))?;
         lock.try_lock()?;
+        crate::private::keep_from_jobs(folder);
         let mut index = Index::new(u64::MAX, most_entries);
         for change in Log::read(&folder.join(LOG)) {
             index.apply(change);

@@ -86,7 +86,7 @@ impl Cache {
         // With the default budget this part is the cache's own default, which allows for what the
         // cache holds already and so stays the same over restarts.
         disk.quota_mib = config.disk_mib.map(|mib| mib / PARTS_OF_BUDGET);
-        budget.reserve(budget.total_bytes / PARTS_OF_BUDGET)
+        budget.reserve(budget.total_bytes() / PARTS_OF_BUDGET)
     }
 
     pub fn start(disks: &[CacheDisk], data: &Path, memory_bytes: u64) -> Self {

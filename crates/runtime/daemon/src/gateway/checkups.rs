@@ -32,6 +32,9 @@ const PERIOD: Duration = Duration::from_millis(1500);
 const MOST_VISITS_A_SECOND: u32 = 20;
 /// A host that has not accepted a connection by then is out of reach.
 const DIAL_TIME: Duration = Duration::from_secs(2);
+/// After so many failed visits in a row, a site's leader gives a host no more work, whose outputs it
+/// could not fetch. A leader that is itself cut off has given way to another gateway by then.
+const MOST_FAILED_VISITS: u32 = 10;
 
 /// A cable that carries less is slow: a quarter of a gigabit.
 const SLOW_CABLE: Rate = Rate { bytes_per_second: 31e6 };
@@ -56,7 +59,7 @@ struct Record {
     is_being_visited: bool,
     /// How many visits in a row have failed.
     failures: u32,
-    /// From its latest answer.
+    /// From its latest answer, or else its address.
     host_name: Option<String>,
     sick: Vec<(HostPart, bool)>,
     /// A suspicion must last for a second visit. This is when each began.
@@ -91,26 +94,33 @@ impl Checkups {
         self.0.lock().unwrap().hosts_in_reach()
     }
 
-    pub fn sick_parts(&self, me: Peer) -> Vec<SickPart> {
+    pub fn sick_parts(&self, me: Peer, is_leader: bool) -> Vec<SickPart> {
         let state = self.0.lock().unwrap();
         // Otherwise the fault is likelier to be this gateway's.
         let reaches_most = 2 * state.hosts_in_reach() >= state.hosts().count();
         let mut parts = Vec::new();
         for (&neighbour, record) in &state.records {
-            let (host, is_silent) = match (neighbour, record.host_name.clone()) {
-                (Neighbour::Member(peer), _) => (SickHost::Member(peer), false),
+            let (host, silent_part) = match (neighbour, record.host_name.clone()) {
+                (Neighbour::Member(peer), _) => (SickHost::Member(peer), None),
                 (Neighbour::Host(id), Some(name)) => {
                     let host = SickHost::Compute { site: me.site, id, name };
-                    (host, record.failures > 1 && reaches_most)
+                    match is_leader && record.failures >= MOST_FAILED_VISITS {
+                        true => (host, Some(HostPart::NodeNetwork)),
+                        false => (
+                            host,
+                            (record.failures > 1 && reaches_most).then_some(HostPart::Processor),
+                        ),
+                    }
                 }
                 (Neighbour::Host(_), None) => continue,
             };
             let sick = record.sick.iter().copied();
-            let sick = sick.chain(is_silent.then_some((HostPart::Processor, true)));
+            let sick = sick.chain(silent_part.map(|part| (part, true)));
             parts.extend(sick.map(|(part, is_hung)| SickPart {
                 host: host.clone(),
                 part,
                 is_hung,
+                is_faulty: false,
             }));
         }
         parts
@@ -176,6 +186,7 @@ async fn visit(context: Arc<Context>, neighbour: Neighbour, address: Option<Sock
         Ok(findings) => findings,
         Err(error) => {
             tracing::debug!(?address, %error, "a visit failed");
+            record.host_name = record.host_name.take().or(address.map(|it| it.ip().to_string()));
             record.sick.retain(|&(part, _)| matches!(part, HostPart::Disk | HostPart::Mount));
             return record.suspected.clear();
         }
@@ -264,4 +275,27 @@ async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<bool> {
     let [(began, first), (ended, last)] = [pongs[0], pongs[PINGS - 1]];
     let bytes = |way: usize| last.interface_bytes[way].saturating_sub(first.interface_bytes[way]);
     Ok(Rate::of(bytes(0).max(bytes(1)), ended - began) < SLOW_CABLE)
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::SickParts;
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_its_sites_leader_has_long_failed_to_call_gets_no_work() {
+        let (site, name) = ("north".parse().unwrap(), "g0".parse().unwrap());
+        let me = Peer { site, role: Role::Gateway, name };
+        let is_left_out = |failures, is_leader| {
+            let checkups = Checkups::default();
+            let record = Record { failures, host_name: Some("host0".into()), ..Record::default() };
+            checkups.0.lock().unwrap().records.insert(Neighbour::Host(HostId(1)), record);
+            let sick = SickParts(checkups.sick_parts(me, is_leader).into_iter().collect());
+            sick.hung_hosts().count() == 1
+        };
+        assert!(is_left_out(MOST_FAILED_VISITS, true));
+        assert!(!is_left_out(MOST_FAILED_VISITS, false));
+        assert!(!is_left_out(2, true));
+    }
 }

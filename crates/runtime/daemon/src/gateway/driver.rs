@@ -99,6 +99,7 @@ impl Driver {
         }
         drop(jobs);
         self.handle(Event::Tick(self.context.fabric.network()));
+        publish(&self.context.is_site_busy, self.gateway.is_site_busy());
     }
 
     fn receive(&mut self, from: Peer, bytes: &[u8]) {
@@ -124,8 +125,12 @@ impl Driver {
                 self.memory.insert(id.node, (hello.host, MemoryUse::default()));
                 self.handle(Event::NodeJoined(hello));
             }
-            Notification::Said(id, FromNode::Memory(memory)) => {
+            Notification::Said(id, FromNode::Usage(usage)) => {
+                let memory = MemoryUse { used_mib: usage.used_mib, total_mib: usage.total_mib };
                 self.memory.entry(id.node).and_modify(|known| known.1 = memory);
+                if self.is_current(id) && !usage.computing.is_empty() {
+                    self.handle(Event::NodeSaid(id.node, FromNode::Usage(usage)));
+                }
             }
             Notification::Said(id, message) if self.is_current(id) => {
                 self.handle(Event::NodeSaid(id.node, message));
@@ -203,7 +208,8 @@ impl Driver {
                 context.metrics.leading.set(epoch.is_some().into());
             }
             Effect::Open { job: id, work, owner } => {
-                let job = Arc::new(GatewayJob::new(&context, id, work, owner));
+                let is_inherited = !self.gateway.is_first_leader_of(id);
+                let job = Arc::new(GatewayJob::new(&context, id, work, owner, is_inherited));
                 self.tasks.start((id, Task::Cache), follow_cache(context.clone(), job.clone()));
                 let verify = verify_input(context.clone(), job.clone());
                 self.tasks.start((id, Task::Verify), verify.then(|()| std::future::pending()));

@@ -36,6 +36,10 @@ const LEAVING_TIME: Duration = Duration::from_secs(1);
 /// For another gateway to say what it exports. It is less than the operator's command waits.
 const ANSWERING_TIME: Duration = Duration::from_secs(3);
 
+/// A gateway that was only frozen or cut off is not told that it was forgotten, so it announces its
+/// exports again and again. The log grows only if they are news.
+const ANNOUNCING_INTERVAL: Duration = Duration::from_secs(5);
+
 type ExportUpdate = (Changes, oneshot::Sender<()>);
 
 /// The site's connected nodes, and the queue of changes to the log's table of exports.
@@ -143,15 +147,29 @@ fn announcement(exports: &Exports) -> Changes {
     exports.iter().map(|(place, &volume)| (place.clone(), Change::Announce(volume))).collect()
 }
 
-pub async fn maintain_export_table(context: Arc<Context>, mut queue: mpsc::Receiver<ExportUpdate>) {
+pub async fn maintain_export_table(context: Arc<Context>, queue: mpsc::Receiver<ExportUpdate>) {
+    tokio::join!(commit_updates(&context, queue), announce_again(&context));
+}
+
+async fn announce_again(context: &Context) {
+    loop {
+        sleep(ANNOUNCING_INTERVAL).await;
+        let Ok(mut now) = context.file_lister.exports().await else { continue };
+        // A mount that comes and goes inside an export is recorded only by a search that uses it.
+        now.retain(|place, _| context.hosts.own.contains_key(place));
+        context.hosts.record(&now).await;
+    }
+}
+
+async fn commit_updates(context: &Context, mut queue: mpsc::Receiver<ExportUpdate>) {
     let (hosts, mut batch) = (&context.hosts, Vec::new());
-    commit(&context, announcement(&hosts.own)).await;
+    commit(context, announcement(&hosts.own)).await;
     while queue.recv_many(&mut batch, UPDATES_AT_ONCE).await > 0 {
         let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         let due = changes.into_iter().flatten().filter(|(place, change)| {
             !matches!(change, Change::Withdraw(_)) || hosts.announced(place).is_none()
         });
-        commit(&context, due.collect()).await;
+        commit(context, due.collect()).await;
         waiting.into_iter().for_each(|done| _ = done.send(()));
     }
 }

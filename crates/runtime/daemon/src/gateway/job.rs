@@ -19,7 +19,12 @@ use gridspan_protocol::{
 use tokio::sync::{OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, broadcast::SharedFile, cache::SurveyCache, manifest::ManifestReader};
+use super::{
+    Context,
+    broadcast::{Allotments, SharedFile},
+    cache::SurveyCache,
+    manifest::ManifestReader,
+};
 
 /// A running mean of compression is over about this many chunks.
 const CHUNKS_AVERAGED: f64 = 16.0;
@@ -29,6 +34,8 @@ pub struct GatewayJob {
     pub id: JobId,
     pub work: Arc<Divisible>,
     pub owner: Peer,
+    /// An earlier leader of the site may have had the job, and handed out parts of its files.
+    pub is_inherited: bool,
     pub manifest: ManifestReader,
     pub cache: SurveyCache,
     /// For each of its crops, once a chunk has needed them.
@@ -52,6 +59,7 @@ pub struct GatewayJob {
     pub wants_files: CancellationToken,
     /// The files that this site has begun to fetch.
     pub files: watch::Sender<HashMap<FileId, SharedFile>>,
+    pub allotments: Allotments,
 }
 
 /// One chunk, from its first fetch until it is released. It is fetched again if a fetch fails.
@@ -74,7 +82,13 @@ pub struct ChunkPlace {
 }
 
 impl GatewayJob {
-    pub fn new(context: &Context, id: JobId, work: Arc<Divisible>, owner: Peer) -> Self {
+    pub fn new(
+        context: &Context,
+        id: JobId,
+        work: Arc<Divisible>,
+        owner: Peer,
+        is_inherited: bool,
+    ) -> Self {
         let access = Access::new(owner.user(), &work.needs);
         let manifest = ManifestReader::new(work.survey.manifest.clone(), access);
         let cache = SurveyCache::new(context, &work.survey, owner.user());
@@ -82,9 +96,11 @@ impl GatewayJob {
         let time_left = Mutex::new(Duration::MAX);
         Self {
             time_left,
+            allotments: Allotments::new(context, &work),
             id,
             work,
             owner,
+            is_inherited,
             manifest,
             cache,
             boxes: OnceCell::new(),

@@ -60,8 +60,8 @@ impl ManifestReader {
         Ok(Read { chunk, access: self.access_to_chunks() })
     }
 
-    /// Unlike a file that is being broadcast, a survey can be verified after it has been touched.
-    pub fn access_to_chunks(&self) -> Arc<Access> {
+    /// A survey can be verified after it has been touched.
+    fn access_to_chunks(&self) -> Arc<Access> {
         let on_touch = if *self.is_verified.borrow() { OnTouch::Read } else { OnTouch::Wait };
         Arc::new(Access { on_touch, ..Access::clone(&self.access) })
     }

@@ -72,6 +72,8 @@ pub struct Context {
     metrics: metrics::GatewayMetrics,
     scheduler: watch::Sender<Option<Peer>>,
     voters: watch::Sender<Vec<Peer>>,
+    /// See [`Gateway::is_site_busy`].
+    is_site_busy: watch::Sender<Option<bool>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     hosts: Hosts,
     uploads: client_api::ownership::Uploads,
@@ -119,6 +121,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         folder_clients: <_>::default(),
         scheduler: watch::Sender::default(),
         voters: watch::Sender::default(),
+        is_site_busy: watch::Sender::default(),
         leaders: watch::Sender::default(),
         hosts,
         uploads: <_>::default(),
@@ -141,7 +144,10 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     tokio::spawn(throughput::measure(context.clone()));
     tokio::spawn(checkups::visit_all(context.clone()));
     let visitor = context.clone();
-    let found = move || visitor.checkups.sick_parts(visitor.fabric.peer());
+    let found = move || {
+        let me = visitor.fabric.peer();
+        visitor.checkups.sick_parts(me, visitor.leader_of(me.site) == Some(me))
+    };
     let vitals = Vitals::new(&context.data, &context.home.config, Role::Gateway);
     tokio::spawn(vitals.watch(context.fabric.clone(), found));
     tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));

@@ -7,6 +7,8 @@ use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
     health::Examination,
+    reads::Present,
+    recovery::Installation,
     request::Request,
 };
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -80,8 +82,21 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Installed { job, found, is_change } => {
             calls::reply_after(stream, programs::admit(&context, (job, found, is_change))).await
         }
-        Call::Program(user, kernel) => {
-            calls::reply_after(stream, programs::installed_here(&context, user, kernel)).await
+        call @ Call::Program(..) => {
+            calls::reply_after(stream, programs::ask_nodes::<Installation>(&context, &call)).await
+        }
+        call @ Call::Present(..) => {
+            calls::reply_after(stream, programs::ask_nodes::<Present>(&context, &call)).await
+        }
+        Call::Written(job, uses) if caller.role == Role::Node => {
+            let written = programs::written_anywhere(&context, job, uses);
+            calls::reply_after(stream, async { Some(written.await) }).await
+        }
+        Call::Written(job, uses) => {
+            calls::reply_after(stream, programs::written_here(&context, job, uses)).await
+        }
+        Call::Wrote(job, marks) => {
+            calls::reply_after(stream, async { programs::note_writes(&context, job, marks) }).await
         }
         Call::FileDigest { job, file } => {
             calls::reply_after(stream, broadcast::digest_here(&context, job, file)).await
@@ -116,7 +131,13 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             calls::reply_after(stream, cache::may_keep(&context, caller.site, folder)).await
         }
         Call::Health => {
-            calls::reply(stream, &health::of(&context.fabric, &context.data).await).await
+            let mut health = health::of(&context.fabric, &context.data).await;
+            health
+                .gateway
+                .iter_mut()
+                .for_each(|it| it.nodes = Some(context.hosts.nodes().len() as u64));
+            health.is_site_busy = *context.is_site_busy.borrow();
+            calls::reply(stream, &health).await
         }
         Call::Overview => calls::reply(stream, &overview::overview(&context, caller).await).await,
         Call::SiteHealth => calls::reply(stream, &overview::hosts(&context).await).await,

@@ -7,7 +7,9 @@ use std::{
     time::Instant,
 };
 
-use gridspan_executor::{Error, Printed, Runner, Setup, Task, is_disk_full, with_stderr};
+use gridspan_executor::{
+    Error, Printed, Runner, Setup, Task, is_disk_full, sandbox::Sightings, with_stderr,
+};
 use gridspan_model::{Chunk, Digest, Extent, Fingerprint, PartialId};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_software::Seal;
@@ -54,13 +56,13 @@ async fn run(
         tracing::error!(job = %job.id, chunk, "a chunk is damaged on the disk");
         return Err(ChunkFault::Input);
     }
-    let mut task = match input.task.take() {
+    let mut task = match input.task.take().filter(tiles::has_boxes) {
         Some(task) => task,
         None => tiles::task(context, job, chunk).await?,
     };
     task.variables.extend(variables);
     task.printed = printed;
-    let (files, runner, installation) = ready(context, job).await?;
+    let (files, runner, before) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
     let ran = match &node_set {
@@ -70,9 +72,11 @@ async fn run(
         None => runner.run(&task, streams[0], streams[1]).await,
     };
     let (output, bytes) = measure(job, output).await?;
+    let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(job, task).await?;
     let judging = Instant::now();
-    let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
+    let installation = before.installation.clone();
+    let stderr = judge(context, job, &files, &runner, (before, seen), ran).await?;
     // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
     let began = began + judging.elapsed();
     let bytes = bytes.ok_or(ChunkFault::Input)?;
@@ -149,14 +153,15 @@ async fn assist(
     chunk: Chunk,
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
-    let task = tiles::task(context, job, chunk).await?;
-    let (files, runner, installation) = ready(context, job).await?;
+    let mut task = tiles::task(context, job, chunk).await?;
+    let (files, runner, before) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
     let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
     let (output, bytes) = measure(job, output).await?;
+    let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(job, task).await?;
-    let stderr = judge(context, job, &files, &runner, &installation, ran).await?;
+    let stderr = judge(context, job, &files, &runner, (before, seen), ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
     let written = output.file().try_clone().map_err(own_fault)?;
     // Rank 0's node notices if this breaks off.
@@ -167,7 +172,8 @@ async fn assist(
 async fn ready(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
-) -> Result<(Arc<Unpacked>, Arc<Runner>, Arc<Finding>), ChunkFault> {
+    task: &mut Task,
+) -> Result<(Arc<Unpacked>, Arc<Runner>, Before), ChunkFault> {
     let copy = job.files.on_host.ready_copy().filter(|copy| Seal::exists(copy));
     let copy = copy.ok_or(ChunkFault::Unprepared)?;
     let files = job.unpacked.of(context, &job.files, &copy).await;
@@ -178,7 +184,21 @@ async fn ready(
     })?;
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    Ok((files, runner, job.installation.before_chunk(context, job).await))
+    task.writes = job.reads.writes.clone();
+    let mut named = job.reads.guess(context, job, &files).await;
+    if !runner.is_traced() {
+        *task.sightings.lock().unwrap() = std::mem::take(&mut named);
+    }
+    let installation = job.installation.before_chunk(context, job).await;
+    Ok((files, runner, Before { chunk: task.number, installation, named }))
+}
+
+/// What lay outside the job as a kernel began.
+struct Before {
+    chunk: u64,
+    installation: Arc<Finding>,
+    /// The files that its command names, if it is traced.
+    named: Sightings,
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
@@ -188,7 +208,7 @@ async fn judge(
     job: &Arc<NodeJob>,
     files: &Arc<Unpacked>,
     runner: &Runner,
-    installation: &Arc<Finding>,
+    (Before { chunk, installation, named }, seen): (Before, Sightings),
     ran: Result<String, Error>,
 ) -> Result<String, ChunkFault> {
     if !job.unpacked.has_stayed_intact(files).await {
@@ -201,9 +221,27 @@ async fn judge(
             false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
         });
     }
+    let stop_tracing = || {
+        if !job.reads.is_untraced.swap(true, Relaxed) {
+            job.runner.lock().unwrap().take();
+        }
+    };
+    if seen.is_disturbed {
+        tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
+        stop_tracing();
+        runner.stop_idle_kernels();
+        return Err(ChunkFault::Input);
+    }
     installation.has_failed.fetch_or(ran.is_err(), std::sync::atomic::Ordering::Relaxed);
-    if ran.is_ok() && !job.installation.after_chunk(context, job, installation).await {
-        tracing::warn!(job = %job.id, "the kernel's installation has changed, or does not fit the job");
+    let is_admitted = async {
+        job.installation.after_chunk(context, job, &installation).await
+            && job.reads.admits(context, job, files, named, seen).await
+    };
+    if ran.is_ok() && !is_admitted.await {
+        tracing::warn!(job = %job.id, "what the kernel uses outside the job has changed, or does not fit the job");
+        if job.reads.is_hopeless(chunk) {
+            stop_tracing();
+        }
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
@@ -252,22 +290,23 @@ async fn runner(
     if let Some((_, _, runner)) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files)) {
         return Ok(runner.clone());
     }
-    let closed = context.exports_closed_to(job.owner);
-    let idle =
-        key.map(|key| context.warm.share(context, key, (job.owner, &closed), files)).transpose()?;
+    let covered = context.covered_for(job.owner);
+    let idle = key
+        .map(|key| context.warm.share(context, key, (job.owner, &covered), files))
+        .transpose()?;
     let runner = Arc::new(Runner::sharing(
         setup(context, job, files),
         idle.unwrap_or_default(),
         context.compiled_code_of(job.owner),
     ));
-    *slot = Some((files.clone(), closed, runner.clone()));
+    *slot = Some((files.clone(), covered, runner.clone()));
     Ok(runner)
 }
 
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    *job.work.kernel.warm && context.isolation.isolates_users()
+    *job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
 }
 
 fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
@@ -278,6 +317,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
     policy.output_memory_bytes = job.output_memory_bytes;
+    policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.
         policy.writable.push(job.folder.path().to_owned());
@@ -291,7 +331,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
             .filter(|(name, _)| job.work.is_given_whole(name))
             .cloned()
             .collect(),
-        box_folder: job.tiles.folder().map(Into::into),
+        box_folder: job.tiles.folder(),
         software: files.contents.software.clone(),
         chunks: job.work.told_chunks(),
         site: context.fabric.peer().site,

@@ -2,13 +2,15 @@
 
 use std::{
     env, fs,
+    io::{self, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use gridspan_executor::sandbox::{Limits, Policy};
-use gridspan_model::{Capacity, User, destination::Destination};
+use gridspan_model::{Capacity, User, destination::Destination, export};
 use gridspan_storage::{
     base::{CREDENTIALS, secrets_in_export},
     exports,
@@ -37,6 +39,19 @@ const FABRIC_DEVICES: [&str; 5] = ["infiniband", "hfi1", "cxi", "xpmem", "knem"]
 const BESIDE_PROGRAMS: [&str; 8] =
     ["lib", "lib64", "libexec", "include", "share", "etc", "pyvenv.cfg", "conda-meta"];
 
+/// What stands above an export in a `writable` folder, in the place of rules that nobody has written.
+const NO_RULES: &str = "# Rules in this file hold for the exports below this folder.\n\
+    # Gridspan has made it so that no job can. You may edit or replace it.\n";
+
+/// What a user's sandboxes cover up, of all that can change while a node runs.
+///
+/// A cover stays on the file or folder that was there when the sandbox was made. So each path comes
+/// with the device, inode and time of birth of what it names, if anything.
+#[derive(Clone, PartialEq)]
+pub struct Covered(Vec<(PathBuf, Option<Inode>)>);
+
+type Inode = (u64, u64, Option<SystemTime>);
+
 impl Context {
     /// The same as [`Self::policy`], for MPI ranks.
     pub fn policy_for_ranks(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
@@ -53,6 +68,7 @@ impl Context {
         let open = self.home.config.exports.iter().filter(|export| !closed.contains(export));
         let exports = Vec::from_iter(open.cloned());
         readable.extend(exports.iter().chain(&config.readable).cloned());
+        readable.extend(self.rules_within_reach());
         let free_bytes = health::free_bytes(&self.scratch)
             .map(|now| now.max(self.hello.resources.scratch_bytes));
         let scratch_bytes = config.scratch_limit_mib.map(|mib| mib.saturating_mul(1 << 20));
@@ -70,10 +86,11 @@ impl Context {
             scratch,
             hidden: self.secrets().into_iter().chain(closed).collect(),
             keys: exports.iter().flat_map(|export| secrets_in_export(export)).collect(),
+            anchored: readable.iter().chain(&config.writable).cloned().collect(),
             readable,
             exports,
             writable,
-            writes_to_host: !config.writable.is_empty(),
+            common: config.writable.clone(),
             destinations,
             limits: Limits {
                 memory_bytes: Some(demand.memory_bytes).filter(|&bytes| bytes > 0),
@@ -85,8 +102,43 @@ impl Context {
         }
     }
 
+    /// The files of rules that lie above an export and in a `writable` folder. Those that are missing
+    /// are made, since a sandbox can guard only a name that exists.
+    fn rules_within_reach(&self) -> Vec<PathBuf> {
+        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
+        let writable = real(&self.home.config.node.writable);
+        if writable.is_empty() {
+            return Vec::new();
+        }
+        let (exports, secrets) = (real(&self.home.config.exports), real(&self.secrets()));
+        let is_in = |path: &Path, all: &[PathBuf]| all.iter().any(|it| path.starts_with(it));
+        let folders = exports.iter().flat_map(|it| it.ancestors());
+        let folders = folders
+            .filter(|it| is_in(it, &writable) && !is_in(it, &exports) && !is_in(it, &secrets));
+        let files = Vec::from_iter(folders.map(|it| it.join(export::FILE_NAME)));
+        for file in files.iter().filter(|it| it.symlink_metadata().is_err()) {
+            // Where the node cannot make it, its kernels cannot either.
+            let _ = write_no_rules(file);
+        }
+        files
+    }
+
+    /// As it is just now. It blocks.
+    pub fn covered_for(&self, user: User) -> Covered {
+        let config = &self.home.config;
+        let shown = [&config.exports[..], &config.node.readable, &config.node.writable].concat();
+        let own = env::home_dir().filter(|home| exports::names(&shown, home));
+        let own = own.iter().flat_map(|home| CREDENTIALS.map(|name| home.join(name)));
+        let paths = self.exports_closed_to(user).into_iter().chain(config.node.hidden.clone());
+        let identify = |path: PathBuf| {
+            let inode = path.metadata().ok().map(|it| (it.dev(), it.ino(), it.created().ok()));
+            (path, inode)
+        };
+        Covered(paths.chain(own).map(identify).collect())
+    }
+
     /// The exports that the user may not read, by their own rules or those of any above. It blocks.
-    pub fn exports_closed_to(&self, user: User) -> Vec<PathBuf> {
+    fn exports_closed_to(&self, user: User) -> Vec<PathBuf> {
         let (all, here) = (&self.home.config.exports, self.home.credentials.peer().site);
         let admits = |export: &PathBuf| {
             let real = export.canonicalize().unwrap_or_else(|_| export.clone());
@@ -107,6 +159,14 @@ impl Context {
         secrets
     }
 
+    /// Where the node keeps what belongs to jobs.
+    pub fn jobs_folders(&self) -> Vec<PathBuf> {
+        let mut folders = vec![self.scratch.clone(), self.options.host_data.clone()];
+        folders.extend(self.host.memory().map(PathBuf::from));
+        folders.extend(self.cache.folders().iter().cloned());
+        folders
+    }
+
     /// Gridspan's own program and libraries, and the software on the paths that the operator has
     /// given the node.
     fn installed_software(&self) -> Vec<PathBuf> {
@@ -117,7 +177,11 @@ impl Context {
             let lists = in_file.map(Into::into).chain(env::var_os(name));
             Vec::from_iter(lists.flat_map(|list| Vec::from_iter(env::split_paths(&list))))
         };
-        let mut found = Vec::from_iter(folders_of("PATH").iter().flat_map(|it| installation(it)));
+        let programs = folders_of("PATH");
+        let mut found = Vec::from_iter(programs.iter().flat_map(|it| installation(it)));
+        for base in programs.iter().filter_map(|it| self.base_of_environment(it)) {
+            found.extend([base.with_file_name("lib"), base.with_file_name("include"), base]);
+        }
         found.extend(["LD_LIBRARY_PATH", "PYTHONPATH"].into_iter().flat_map(folders_of));
         if let Ok(program) = env::current_exe() {
             let libraries = [program.with_file_name(""), program.with_file_name("../lib")];
@@ -132,6 +196,22 @@ impl Context {
         found.sort();
         found.dedup();
         found
+    }
+
+    /// A virtual environment's interpreter is a link to that of another installation. This is that
+    /// one's folder of programs. Settings that a kernel could have written can name nothing else.
+    fn base_of_environment(&self, programs: &Path) -> Option<PathBuf> {
+        let file = programs.ends_with("bin").then(|| programs.with_file_name("pyvenv.cfg"))?;
+        let settings = exports::read_settings(&file).ok()?;
+        let base = Path::new(settings.lines().find_map(|line| line.strip_prefix("home = "))?);
+        let config = &self.home.config;
+        let is_python = || {
+            let not_software = [self.secrets(), config.exports.clone(), vec!["/proc".into()]];
+            base.ends_with("bin")
+                && !entries_named(base, &["python", "pypy"]).is_empty()
+                && !exports::names(&not_software.concat(), base)
+        };
+        (!exports::names(&config.node.writable, &file) || is_python()).then(|| base.into())
     }
 
     /// Kernels of jobs that have ended may not wait beside other work. Where sandboxes do not keep
@@ -150,8 +230,9 @@ impl Context {
     }
 }
 
-/// Gives up the sandboxes that were made under earlier rules of the exports, so that kernels which
-/// start from now on see what the rules now allow. Chunks do not wait for it, since a disk may hang.
+/// Gives up the sandboxes that were made under earlier rules of the exports, or before something that
+/// they hide was replaced, so that kernels which start from now on see only what is now allowed.
+/// Chunks do not wait for it, since a disk may hang.
 pub async fn follow_export_rules(context: Arc<Context>) {
     loop {
         sleep(RULES_INTERVAL).await;
@@ -159,14 +240,14 @@ pub async fn follow_export_rules(context: Arc<Context>) {
         users.extend(context.jobs.lock().unwrap().values().map(|job| job.owner));
         for user in users {
             let own = context.clone();
-            let closed = blocking(move || own.exports_closed_to(user)).await;
+            let covered = blocking(move || own.covered_for(user)).await;
             let mut jobs = Vec::from_iter(context.jobs.lock().unwrap().values().cloned());
             jobs.retain(|job| job.owner == user);
             for job in jobs {
-                let outdated = job.runner.lock().unwrap().take_if(|(_, then, _)| *then != closed);
+                let outdated = job.runner.lock().unwrap().take_if(|(_, then, _)| *then != covered);
                 outdated.inspect(|(_, _, runner)| runner.stop_idle_kernels());
             }
-            context.warm.stop_outdated(user, &closed);
+            context.warm.stop_outdated(user, &covered);
         }
     }
 }
@@ -184,14 +265,17 @@ fn installation(programs: &Path) -> Vec<PathBuf> {
             env::home_dir().is_some_and(|it| prefix == it) || prefix.ends_with(".local");
         let is_software = |name: &&str| !(is_accounts && ["share", "etc"].contains(name));
         found.extend(BESIDE_PROGRAMS.into_iter().filter(is_software).map(|name| prefix.join(name)));
-        // A virtual environment's interpreter is a link to that of another installation.
-        let settings = fs::read_to_string(prefix.join("pyvenv.cfg")).unwrap_or_default();
-        let base = settings.lines().find_map(|line| line.strip_prefix("home = ")).map(Path::new);
-        found.extend(base.into_iter().flat_map(|it| {
-            [it.to_owned(), it.with_file_name("lib"), it.with_file_name("include")]
-        }));
     }
     found
+}
+
+/// The file appears whole and readable, since rules that a host cannot read allow nothing.
+fn write_no_rules(path: &Path) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+    file.write_all(NO_RULES.as_bytes())?;
+    file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+    file.persist_noclobber(path)?;
+    Ok(())
 }
 
 fn devices(starts: &[&str]) -> Vec<PathBuf> {

@@ -94,7 +94,7 @@ impl HostCopy {
             };
             let sealed = match Seal::exists(&copy.folder) {
                 true => Seal::open(&copy.folder),
-                false => Seal::create(&copy.folder, is_right),
+                false => Seal::create(&copy.folder, &copy.paths, is_right),
             };
             sealed.map(BackgroundDrop::new).inspect_err(|_| Seal::remove(&copy.folder))
         };

@@ -20,8 +20,11 @@ use gridspan_software::{
     Memory,
     shared_folder::{self, is_in_memory},
 };
+use gridspan_storage::hidden::memory_folder_name;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use tempfile::NamedTempFile;
+
+use crate::private;
 
 /// A copy in memory may take this part of the node's memory, and of what its file system has free.
 const PARTS_OF_MEMORY: u64 = 4;
@@ -56,6 +59,10 @@ impl Host {
     /// `memory` is a folder such as `/dev/shm`, which other users may share.
     pub fn open(folder: &Path, memory: Option<&Path>) -> io::Result<Self> {
         fs::create_dir_all(folder.join("jobs"))?;
+        private::keep_from_jobs(folder);
+        for name in ["jobs", "software", "folders"] {
+            private::keep_from_accounts(&folder.join(name));
+        }
         let (id, jobs) = (identify(folder)?, folder.join("jobs").canonicalize()?);
         let memory = if is_in_memory(&jobs) { None } else { memory.and_then(private_folder_in) };
         for folder in memory.iter().chain([&jobs]) {
@@ -71,7 +78,8 @@ impl Host {
 
     /// Where software and folders are unpacked if they fit, on a node with so much memory.
     pub fn for_unpacking(&self, memory_bytes: u64) -> Option<Memory> {
-        let join = || SharedFolder::join(self.memory.as_ref()?.join(self.id.0.to_string())).ok();
+        let memory = self.memory.as_ref().filter(|it| make_private(it))?;
+        let join = || SharedFolder::join(memory.join(self.id.0.to_string())).ok();
         let folder = self.unpacked.get_or_init(join).as_ref()?.path.clone();
         Some(Memory { folder, limit_bytes: memory_bytes / PARTS_FOR_SOFTWARE })
     }
@@ -83,12 +91,14 @@ impl Host {
 
     /// A new folder from which the files of this copy, and of others like it, can be hard-linked.
     pub fn folder_beside(&self, copy: &Path) -> io::Result<SharedFolder> {
-        let parent = self.memory.as_ref().filter(|it| copy.starts_with(it)).unwrap_or(&self.jobs);
+        let memory = self.memory.as_ref().filter(|it| copy.starts_with(it) && make_private(it));
+        let parent = memory.unwrap_or(&self.jobs);
         SharedFolder::join(parent.join(format!("warm-{:016x}", rand::random::<u64>())))
     }
 
     pub fn join(&self, job: JobId) -> io::Result<HostJob> {
-        let in_memory = self.memory.as_ref().map(|it| it.join(format!("{}-{job}", self.id.0)));
+        let memory = self.memory.as_ref().filter(|it| make_private(it));
+        let in_memory = memory.map(|it| it.join(format!("{}-{job}", self.id.0)));
         Ok(HostJob {
             on_disk: SharedFolder::join(self.jobs.join(job.to_string()))?,
             in_memory: in_memory.and_then(|path| SharedFolder::join(path).ok()),
@@ -126,6 +136,11 @@ impl SharedFolder {
     fn join(path: PathBuf) -> io::Result<Self> {
         Ok(Self { lock: shared_folder::join(&path)?, path })
     }
+
+    /// False once something else has removed it, as systemd does to `/dev/shm` at a logout.
+    pub fn is_in_place(&self) -> bool {
+        shared_folder::is_still_at(&self.lock, &self.path)
+    }
 }
 
 impl Drop for SharedFolder {
@@ -139,11 +154,17 @@ impl Drop for SharedFolder {
 /// This user's folder in `memory`. `None` if another user has made one of that name first.
 fn private_folder_in(memory: &Path) -> Option<PathBuf> {
     let owner = NamedTempFile::new_in(memory).ok()?.as_file().metadata().ok()?.uid();
-    let folder = memory.canonicalize().ok()?.join(format!("gridspan-{owner}"));
-    let _ = DirBuilder::new().mode(0o700).create(&folder);
-    let about = folder.symlink_metadata().ok()?;
-    let is_private = about.is_dir() && about.uid() == owner && about.mode() & 0o077 == 0;
-    (is_private && is_in_memory(&folder)).then_some(folder)
+    let folder = memory.canonicalize().ok()?.join(memory_folder_name(owner));
+    (make_private(&folder) && is_in_memory(&folder)).then_some(folder)
+}
+
+/// Makes the folder if it is missing, and returns whether it is this user's alone.
+fn make_private(folder: &Path) -> bool {
+    let _ = DirBuilder::new().mode(0o700).create(folder);
+    let me = rustix::process::geteuid().as_raw();
+    folder
+        .symlink_metadata()
+        .is_ok_and(|it| it.is_dir() && it.uid() == me && it.mode() & 0o077 == 0)
 }
 
 fn fits(memory: &Path, work: &Divisible, memory_bytes: u64) -> bool {

@@ -1,5 +1,7 @@
-//! The files on this host that a kernel uses from outside its job, as far as can be told without
-//! running it.
+//! Which build of its programs this host has for a kernel, as far as can be told without running it.
+//!
+//! That gives all the job's chunks one digest, by which sites' outputs are compared. What each
+//! kernel really uses is followed in [`reads`](super::reads).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,6 +20,8 @@ use gridspan_protocol::recovery::Installation;
 use gridspan_storage::exports;
 use lddtree::DependencyAnalyzer;
 
+use super::pointers::{Pointers, is_executable, is_program};
+
 /// Bounds the search for a kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
 
@@ -35,12 +39,8 @@ pub struct SearchPaths {
 pub struct Snapshot {
     /// The kernel's program, any that its arguments name, their interpreters and their libraries.
     build: BTreeSet<PathBuf>,
-    /// The other files that its arguments and its variables name.
-    named: BTreeSet<PathBuf>,
     /// Also of the places where such a file may yet turn up. `None` where there is nothing.
     stamps: BTreeMap<PathBuf, Option<u64>>,
-    /// Those of the places that kernels may write to.
-    writable: BTreeSet<PathBuf>,
     /// Files are read through it, since the kernel may have put a link in the place of one.
     view: Option<Arc<View>>,
 }
@@ -49,36 +49,21 @@ impl Snapshot {
     /// Passes over what the kernel cannot see. It blocks.
     pub fn take(kernel: &Kernel, paths: &SearchPaths, view: &View) -> Self {
         let mut snapshot = Self { view: Some(Arc::new(view.clone())), ..Self::default() };
-        let is_in_name = |it: char| it.is_alphanumeric() || "/._+-@~".contains(it);
-        let words_of = |text| str::split(text, |it| !is_in_name(it)).filter(|it| !it.is_empty());
-        // A whole value may be a path with any characters in it.
-        let whole = |text| str::splitn(text, 2, '=').chain([text]);
-        let texts = kernel.arguments.iter().chain(kernel.environment.iter().map(|it| &it.1));
-        let words = texts.flat_map(|text| words_of(text.as_str()).chain(whole(text.as_str())));
-        let (paths_named, names): (BTreeSet<_>, BTreeSet<_>) = words
-            .filter(|word| word.len() < libc::PATH_MAX as usize)
-            .partition(|it| it.starts_with('/'));
-        let is_shown = |path: &Path| {
-            let is_live = ["/dev", "/sys"].iter().any(|it| path.starts_with(it));
-            !is_live && view.resolve(path).is_ok_and(|found| !found.starts_with(view.temporary()))
-        };
-        let mut programs = Vec::new();
-        for path in
-            paths_named.into_iter().map(Path::new).filter(|it| is_shown(it)).take(MOST_WORDS)
-        {
-            if is_program(path, view) && kernel.software.is_none() {
-                programs.push(path.to_owned());
-            } else if !path.is_dir() {
-                snapshot.note(path);
-                snapshot.named.extend(path.is_file().then(|| path.to_owned()));
-                let is_writable = view.resolve(path).is_ok_and(|found| view.may_write(&found));
-                snapshot.writable.extend(is_writable.then(|| path.to_owned()));
-            }
-        }
         // Software that the job brings may have any program.
         if kernel.software.is_some() {
             return snapshot;
         }
+        let is_in_name = |it: char| it.is_alphanumeric() || "/._+-@~".contains(it);
+        let words_of = |text| str::split(text, |it| !is_in_name(it)).filter(|it| !it.is_empty());
+        let texts = kernel.arguments.iter().chain(kernel.environment.iter().map(|it| &it.1));
+        let mut names = BTreeSet::from_iter(texts.flat_map(|text| words_of(text.as_str())));
+        names.retain(|word| word.len() < libc::PATH_MAX as usize && !word.starts_with('/'));
+        let is_shown = |path: &Path| {
+            let is_live = ["/dev", "/sys"].iter().any(|it| path.starts_with(it));
+            !is_live && view.resolve(path).is_ok_and(|found| !found.starts_with(view.temporary()))
+        };
+        let mut programs = Vec::from_iter(Pointers::named_by(kernel));
+        programs.retain(|path| is_shown(path) && is_executable(path) && is_program(path, view));
         let folders = Vec::from_iter(env::split_paths(&paths.programs).filter(|it| is_shown(it)));
         folders.iter().for_each(|folder| snapshot.note(folder));
         let locate = |name: &str| {
@@ -113,19 +98,6 @@ impl Snapshot {
         self.stamps.iter().filter(|(path, stamp)| stamp_of(path) != **stamp).map(|(path, _)| path)
     }
 
-    /// Those of the named paths that kernels may write to.
-    pub fn writable(&self) -> &BTreeSet<PathBuf> {
-        &self.writable
-    }
-
-    /// The same without these named paths.
-    pub fn without(mut self, paths: &BTreeSet<PathBuf>) -> Self {
-        self.named.retain(|path| !paths.contains(path));
-        self.writable.retain(|path| !paths.contains(path));
-        self.stamps.retain(|path, _| !paths.contains(path));
-        self
-    }
-
     /// `None` if a file has moved on since the snapshot. The build's digest does not depend on where
     /// its files lie. It blocks.
     pub fn hash(&self) -> Option<Installation> {
@@ -135,27 +107,13 @@ impl Snapshot {
             hasher.update(&digest);
         }
         let build = (!self.build.is_empty()).then(|| Digest(hasher.finalize().into()));
-        let files = self.named.iter().filter_map(|it| Some((it.clone(), Digest(hash(it)?))));
-        let found = Installation { build, files: files.collect() };
-        let is_hashed = |path: &PathBuf| self.build.contains(path) || self.named.contains(path);
-        (!self.moved().any(is_hashed)).then_some(found)
+        let found = Installation { build, ..Installation::default() };
+        (!self.moved().any(|path| self.build.contains(path))).then_some(found)
     }
 }
 
 fn stamp_of(path: &Path) -> Option<u64> {
     path.metadata().ok().map(|about| exports::stamp(&about))
-}
-
-fn is_executable(path: &Path) -> bool {
-    path.is_file() && rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
-}
-
-/// Data is often marked as executable too.
-fn is_program(path: &Path, view: &View) -> bool {
-    let mut start = [0; 4];
-    is_executable(path)
-        && view.open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok()
-        && (start == *b"\x7fELF" || start.starts_with(b"#!"))
 }
 
 /// What follows a script's `#!`.

@@ -3,9 +3,8 @@
 use std::{
     collections::BTreeSet,
     io,
-    path::PathBuf,
     sync::{Arc, Mutex, atomic::AtomicBool},
-    time::Instant,
+    time::SystemTime,
 };
 
 use gridspan_executor::{Runner, ScratchFolder};
@@ -15,9 +14,10 @@ use tokio::sync::watch;
 
 use super::{
     Context,
+    containment::Covered,
     copy::JobFiles,
     input::Inputs,
-    program,
+    program, reads,
     tiles::Tiles,
     unpacked::{self, Unpacked},
 };
@@ -27,8 +27,8 @@ use crate::tasks::{BackgroundDrop, blocking};
 /// Beyond it they are files.
 const PARTS_OF_MEMORY: u64 = 6;
 
-/// A runner, with the files that its kernels are given and the exports that are closed to them.
-type LatestRunner = (Arc<Unpacked>, Vec<PathBuf>, Arc<Runner>);
+/// A runner, with the files that its kernels are given and what is hidden from them.
+type LatestRunner = (Arc<Unpacked>, Covered, Arc<Runner>);
 
 /// A node's state for one open job.
 pub struct NodeJob {
@@ -36,6 +36,7 @@ pub struct NodeJob {
     pub owner: User,
     pub work: Arc<Divisible>,
     pub chunks: u64,
+    pub opened_at: SystemTime,
     pub partials: BackgroundDrop<PartialSet>,
     /// The leaves that have been reported, and whose outputs are still being taken in.
     pub adopting: watch::Sender<BTreeSet<PartialId>>,
@@ -43,8 +44,8 @@ pub struct NodeJob {
     pub adopts_first: AtomicBool,
     /// The most that one kernel's output takes of the memory.
     pub output_memory_bytes: u64,
-    pub opened: Instant,
     pub installation: program::Watcher,
+    pub reads: reads::Watcher,
     pub inputs: Inputs,
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
@@ -88,8 +89,9 @@ impl NodeJob {
             tiles: Tiles::default(),
             work,
             chunks,
-            opened: Instant::now(),
+            opened_at: SystemTime::now(),
             installation: program::Watcher::default(),
+            reads: reads::Watcher::default(),
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),
             folder: BackgroundDrop::new(folder),

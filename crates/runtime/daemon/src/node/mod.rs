@@ -17,11 +17,14 @@ mod load;
 mod memory;
 mod node_set;
 mod parts;
+mod pointers;
 mod prepare;
 mod program;
 mod rank_services;
+mod reads;
 mod serve;
 mod session;
+mod states;
 mod tiles;
 mod unpacked;
 mod warm;
@@ -115,6 +118,7 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
+    digests: states::Digests,
     /// By user, the latest first.
     compiled: Mutex<Vec<(User, Arc<CompiledCode>)>>,
     connections: Connections,
@@ -204,6 +208,7 @@ pub async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
+        digests: states::Digests::default(),
         compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
         leader: Mutex::default(),

@@ -1,24 +1,23 @@
-//! Keeps a job from mixing the outputs of different installations of its kernel.
+//! Keeps a job from mixing the outputs of different builds of its kernel.
 //!
-//! A node hashes what the kernel uses from outside the job, and has the log admit that before any
+//! A node hashes the installed programs that the command names, and has the log admit that before any
 //! of its outputs counts. After each chunk it looks at those files' stamps, and hashes them again if
 //! one has moved.
 
 use std::{
-    collections::BTreeSet,
     env, fs,
-    os::unix::fs::MetadataExt,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
+use gridspan_executor::sandbox::{Sight, Sighted, View};
 use gridspan_model::{JobId, Peer, User, job::Kernel};
-use gridspan_protocol::{call::Call, recovery::Installation};
+use gridspan_protocol::{call::Call, reads::Depth, recovery::Installation};
 use gridspan_transport::heartbeat;
+use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Mutex, OnceCell},
     time::sleep,
@@ -27,6 +26,7 @@ use tokio::{
 use super::{
     Context, NodeJob,
     installation::{SearchPaths, Snapshot},
+    pointers::{Pointers, is_program},
 };
 use crate::{backoff::Backoff, tasks::blocking};
 
@@ -36,14 +36,7 @@ const TIME_TO_START: Duration = Duration::from_millis(200);
 
 /// What one node has found for one job.
 #[derive(Default)]
-pub struct Watcher(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    latest: Option<Arc<Finding>>,
-    /// Named files that kernels seem to write, such as a log. They are not the job's input.
-    outputs: BTreeSet<PathBuf>,
-}
+pub struct Watcher(Mutex<Option<Arc<Finding>>>);
 
 /// One snapshot, and what has become known of it.
 pub struct Finding {
@@ -59,31 +52,19 @@ pub struct Finding {
 impl Watcher {
     /// What a kernel that starts now will find. The log is asked while that kernel runs.
     pub async fn before_chunk(&self, context: &Arc<Context>, job: &Arc<NodeJob>) -> Arc<Finding> {
-        let mut state = self.0.lock().await;
-        if let Some(latest) = &state.latest {
+        let mut latest = self.0.lock().await;
+        if let Some(latest) = &*latest {
             return latest.clone();
         }
-        let snapshot = take(context, job).await;
-        let began = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(job.opened.elapsed());
-        let is_older = |it: &PathBuf| {
-            it.metadata().is_ok_and(|it| {
-                (it.ctime(), it.ctime_nsec())
-                    < (began.as_secs() as i64, began.subsec_nanos().into())
-            })
-        };
-        state.outputs = snapshot.writable().iter().filter(|it| !is_older(it)).cloned().collect();
-        let finding = Finding::new(snapshot.without(&state.outputs), false);
-        // Only a chunk can show whether a writable file is an input.
-        if finding.snapshot.writable().is_empty() {
-            let (context, finding, job) = (context.clone(), finding.clone(), job.id);
-            tokio::spawn(async move {
-                tokio::join!(finding.installation(), sleep(TIME_TO_START));
-                if !finding.has_failed.load(Relaxed) {
-                    finding.is_admitted(&context, job).await;
-                }
-            });
-        }
-        state.latest.insert(finding).clone()
+        let finding = Finding::new(take(context, job).await, false);
+        let (context, first, job) = (context.clone(), finding.clone(), job.id);
+        tokio::spawn(async move {
+            tokio::join!(first.installation(), sleep(TIME_TO_START));
+            if !first.has_failed.load(Relaxed) {
+                first.is_admitted(&context, job).await;
+            }
+        });
+        latest.insert(finding).clone()
     }
 
     /// Whether the output of a kernel that started with `before`, and has now ended, may count.
@@ -93,29 +74,18 @@ impl Watcher {
         job: &Arc<NodeJob>,
         before: &Arc<Finding>,
     ) -> bool {
-        let moved = BTreeSet::from_iter(before.snapshot.moved().cloned());
-        if moved.is_empty() {
+        if before.snapshot.moved().next().is_none() {
             return before.is_admitted(context, job.id).await;
         }
-        let mut state = self.0.lock().await;
-        let was_input = |path: &PathBuf| before.is_admitted.initialized() && path.exists();
-        let written = moved.intersection(before.snapshot.writable()).filter(|it| !was_input(it));
-        state.outputs.extend(written.cloned());
-        let now = match state.latest.clone().filter(|it| it.snapshot.moved().next().is_none()) {
+        let mut latest = self.0.lock().await;
+        let now = match latest.clone().filter(|it| it.snapshot.moved().next().is_none()) {
             Some(latest) => latest,
-            None => Finding::new(
-                take(context, job).await.without(&state.outputs),
-                before.is_admitted.initialized(),
-            ),
+            None => Finding::new(take(context, job).await, before.is_admitted.initialized()),
         };
-        state.latest = Some(now.clone());
-        let outputs = state.outputs.clone();
-        drop(state);
-        let is_same = moved.is_subset(&outputs) || {
-            let mut earlier = before.installation().await.cloned();
-            earlier.iter_mut().for_each(|it| it.files.retain(|path, _| !outputs.contains(path)));
-            earlier.is_some() && earlier.as_ref() == now.installation().await
-        };
+        *latest = Some(now.clone());
+        drop(latest);
+        let earlier = before.installation().await;
+        let is_same = earlier.is_some() && earlier == now.installation().await;
         now.is_admitted(context, job.id).await && is_same
     }
 }
@@ -153,21 +123,12 @@ impl Finding {
     }
 }
 
-/// Asks all the site's gateways, since any may be frozen, for as long as the node has the job.
-async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool) -> bool {
-    let (site, call) = (context.fabric.peer().site, Call::Installed { job, found, is_change });
+/// Whether the log admits it. Asks for as long as the node has the job.
+pub async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool) -> bool {
+    let call = Call::Installed { job, found, is_change };
     let mut backoff = Backoff::default();
     while context.job(job).is_some() {
-        let config = context.fabric.config();
-        let gateways = config.gateways().map(|it| it.0).filter(|it| it.site == site);
-        let call = &call;
-        let ask = |gateway| {
-            Box::pin(async move {
-                let mut stream = context.call_gateway(gateway, call).await.map_err(drop)?;
-                heartbeat::listen::<Option<bool>>(&mut stream).await.ok().flatten().ok_or(())
-            })
-        };
-        if let Ok((is_admitted, _)) = futures::future::select_ok(gateways.map(ask)).await {
+        if let Some(is_admitted) = ask_gateways(context, &call).await {
             return is_admitted;
         }
         backoff.pause().await;
@@ -175,18 +136,48 @@ async fn ask(context: &Context, job: JobId, found: Installation, is_change: bool
     false
 }
 
+/// The first answer from all the site's gateways, since any may be frozen.
+pub async fn ask_gateways<T: DeserializeOwned>(context: &Context, call: &Call) -> Option<T> {
+    let gateways = own_gateways(context).into_iter();
+    let ask = |gateway| {
+        Box::pin(async move {
+            let mut stream = context.call_gateway(gateway, call).await.map_err(drop)?;
+            heartbeat::listen::<Option<T>>(&mut stream).await.ok().flatten().ok_or(())
+        })
+    };
+    Some(futures::future::select_ok(gateways.map(ask)).await.ok()?.0)
+}
+
+pub fn own_gateways(context: &Context) -> Vec<Peer> {
+    let (site, config) = (context.fabric.peer().site, context.fabric.config());
+    config.gateways().map(|it| it.0).filter(|it| it.site == site).collect()
+}
+
 async fn take(context: &Arc<Context>, job: &Arc<NodeJob>) -> Snapshot {
     let (context, job) = (context.clone(), job.clone());
     blocking(move || snapshot(&context, job.owner, &job.work.kernel)).await
 }
 
-/// What this user's kernel would find now.
+/// What this user's kernel would find now, for a job whose kernels were not traced.
 pub async fn installed_for(
     context: Arc<Context>,
     user: Peer,
     kernel: Kernel,
 ) -> Option<Installation> {
-    blocking(move || snapshot(&context, user.user(), &kernel).hash()).await
+    blocking(move || {
+        let view = view(&context, user.user());
+        let data = Pointers::named_by(&kernel)
+            .into_iter()
+            .filter(|it| it.is_file() && !is_program(it, &view));
+        let hash = |path: std::path::PathBuf| {
+            let sighted =
+                Sighted { path: path.as_path().into(), sight: Sight::Opened, is_writable: false };
+            Some((path, context.digests.read(&sighted, Depth::Whole, &view).digest?))
+        };
+        let files = data.filter_map(hash).collect();
+        Some(Installation { files, ..snapshot(&context, user.user(), &kernel).hash()? })
+    })
+    .await
 }
 
 /// It blocks.
@@ -203,6 +194,10 @@ pub fn snapshot(context: &Context, user: User, kernel: &Kernel) -> Snapshot {
         programs: variable("PATH").or_else(|| env::var("PATH").ok()).unwrap_or_default(),
         libraries: variable("LD_LIBRARY_PATH").unwrap_or_default(),
     };
-    let view = context.policy(user, context.scratch.clone(), <_>::default()).view();
-    Snapshot::take(kernel, &paths, &view)
+    Snapshot::take(kernel, &paths, &view(context, user))
+}
+
+/// The host's files as this user's kernels see them. It blocks.
+pub fn view(context: &Context, user: User) -> View {
+    context.policy(user, context.scratch.clone(), <_>::default()).view()
 }

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use gridspan_model::{Peer, status::MemoryUse};
+use gridspan_model::{JobId, Peer};
 use gridspan_protocol::{
     call::Call,
-    message::{FromNode, SessionRequest, ToNode},
+    message::{FromNode, SessionRequest, ToNode, Usage},
 };
 use gridspan_transport::Stream;
 use tokio::{
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::Context;
+use super::{Context, job::NodeJob};
 use crate::session;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -21,7 +21,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// As often as a dashboard could show it.
-const MEMORY_INTERVAL: Duration = Duration::from_secs(2);
+const USAGE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The driver never waits, so this only evens out bursts.
 const QUEUED_EVENTS: usize = 64;
@@ -63,7 +63,7 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
                 let began = Instant::now();
                 tracing::info!(%gateway, "joined");
                 let error = tokio::select! {
-                    outcome = hold(gateway, stream, &events) => outcome.err(),
+                    outcome = hold(&context, gateway, stream, &events) => outcome.err(),
                     _ = cordoned.wait_for(|&now| now != is_cordoned) => None,
                 };
                 tracing::info!(%gateway, ?error, "the session ended");
@@ -83,19 +83,28 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
 }
 
 async fn hold(
+    context: &Arc<Context>,
     gateway: Peer,
     stream: Stream,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
     let began = |queue: mpsc::Sender<FromNode>| {
-        tokio::spawn(report_memory(queue.downgrade()));
+        tokio::spawn(report_usage(context.clone(), queue.downgrade()));
         SessionEvent::Began(gateway, queue)
     };
     session::hold(stream, events, began, |order| SessionEvent::Told(gateway, order)).await
 }
 
+/// It runs beside the heartbeats, so it leaves out a job whose runner is being made.
+fn computing_jobs(context: &Context) -> Vec<JobId> {
+    let is_computing = |job: &&Arc<NodeJob>| {
+        job.runner.try_lock().is_ok_and(|it| it.as_ref().is_some_and(|(.., it)| it.is_computing()))
+    };
+    context.jobs.lock().unwrap().values().filter(is_computing).map(|job| job.id).collect()
+}
+
 /// Ends with the session.
-async fn report_memory(queue: mpsc::WeakSender<FromNode>) -> Option<()> {
+async fn report_usage(context: Arc<Context>, queue: mpsc::WeakSender<FromNode>) -> Option<()> {
     loop {
         let text = std::fs::read_to_string("/proc/meminfo").ok()?;
         let mib = |key: &str| {
@@ -104,7 +113,8 @@ async fn report_memory(queue: mpsc::WeakSender<FromNode>) -> Option<()> {
         };
         let total_mib = mib("MemTotal:")?;
         let used_mib = total_mib.saturating_sub(mib("MemAvailable:")?);
-        let _ = queue.upgrade()?.try_send(FromNode::Memory(MemoryUse { used_mib, total_mib }));
-        sleep(MEMORY_INTERVAL).await;
+        let usage = Usage { used_mib, total_mib, computing: computing_jobs(&context) };
+        let _ = queue.upgrade()?.try_send(FromNode::Usage(usage));
+        sleep(USAGE_INTERVAL).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    path::Path,
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -41,16 +41,11 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct Tiles {
     /// For each crop.
     downloads: OnceCell<Vec<Arc<Download>>>,
-    cutting: OnceCell<Cutting>,
+    /// For each crop, once the host has the job's other files.
+    boxes: OnceCell<Vec<Boxes>>,
+    folder: Mutex<Option<SharedFolder>>,
     /// Why the disk last refused a tile.
     trouble: Arc<Mutex<Option<String>>>,
-}
-
-/// What is known once the host has the job's other files.
-struct Cutting {
-    /// For each crop.
-    boxes: Vec<Boxes>,
-    folder: SharedFolder,
 }
 
 impl Tiles {
@@ -60,13 +55,20 @@ impl Tiles {
     }
 
     /// Where the chunks' boxes are, if the job has had any cut.
-    pub fn folder(&self) -> Option<&Path> {
-        self.cutting.get().map(|cutting| &*cutting.folder.path)
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.folder.lock().unwrap().as_ref().map(|folder| folder.path.clone())
+    }
+
+    fn folder_in_place(&self) -> Option<PathBuf> {
+        self.folder.lock().unwrap().as_ref().filter(|it| it.is_in_place()).map(|it| it.path.clone())
     }
 
     /// Whether the boxes that a kernel has just read were as they had been cut. Memory does not rot.
     pub async fn has_stayed_intact(&self, task: Task) -> bool {
-        self.folder().is_none_or(is_in_memory) || blocking(move || task.is_intact()).await
+        match self.folder().is_none_or(|folder| is_in_memory(&folder)) {
+            true => has_boxes(&task),
+            false => blocking(move || task.is_intact()).await,
+        }
     }
 }
 
@@ -126,10 +128,11 @@ pub async fn task(
     if job.work.crops.is_empty() {
         return Ok(task);
     }
-    let cutting = job.tiles.cutting.get_or_try_init(|| begin_cutting(context, job)).await?;
+    let boxes = job.tiles.boxes.get_or_try_init(|| read_boxes(job)).await?;
+    let folder = job.tiles.folder_in_place().map_or_else(|| new_folder(context, job), Ok)?;
     let downloads = downloads(context, job).await.map_err(own_fault)?;
     for (place, download) in downloads.iter().enumerate() {
-        let region = cutting.boxes[place].of(task.number).to_vec();
+        let region = boxes[place].of(task.number).to_vec();
         let tiles = job.work.crops[place].tiling.blocks_of(&region);
         let lacking = Vec::from_iter(tiles.filter(|&tile| !download.blob.has(tile)));
         download.want(lacking.iter().copied());
@@ -141,13 +144,13 @@ pub async fn task(
                 }
             }
         }
-        let (job, download, folder) = (job.clone(), download.clone(), cutting.folder.path.clone());
+        let (job, download, folder) = (job.clone(), download.clone(), folder.clone());
         let cut = move || {
             let read = |tile| Handle::current().block_on(download.blob.read(tile as Block));
             task.add_box(&job.work.crops[place], &region, &folder, read).map(|()| task)
         };
         task = blocking(cut).await.map_err(|error| match error.kind() {
-            // A tile has rotted. It is forgotten, and so is fetched for the next attempt.
+            // A tile has rotted, or the folder has just gone. The next attempt replaces either.
             io::ErrorKind::InvalidData | io::ErrorKind::NotFound => ChunkFault::Input,
             _ => own_fault(error),
         })?;
@@ -155,9 +158,28 @@ pub async fn task(
     Ok(task)
 }
 
-async fn begin_cutting(context: &Context, job: &Arc<NodeJob>) -> Result<Cutting, ChunkFault> {
+/// False if they have been removed since they were cut.
+pub fn has_boxes(task: &Task) -> bool {
+    task.files().all(|(_, path)| path.exists())
+}
+
+/// The job's runner goes with the old folder, since its sandboxes show no other.
+fn new_folder(context: &Context, job: &NodeJob) -> Result<PathBuf, ChunkFault> {
+    let mut runner = job.runner.lock().unwrap();
+    if let Some(folder) = job.tiles.folder_in_place() {
+        return Ok(folder);
+    }
+    let copy = job.files.on_host.ready_copy().filter(|copy| copy.exists());
+    let folder =
+        context.host.folder_beside(&copy.ok_or(ChunkFault::Unprepared)?).map_err(own_fault)?;
+    let path = folder.path.clone();
+    *job.tiles.folder.lock().unwrap() = Some(folder);
+    runner.take().inspect(|(.., runner)| runner.stop_idle_kernels());
+    Ok(path)
+}
+
+async fn read_boxes(job: &Arc<NodeJob>) -> Result<Vec<Boxes>, ChunkFault> {
     let copy = job.files.on_host.ready_copy().ok_or(ChunkFault::Unprepared)?;
-    let folder = context.host.folder_beside(&copy).map_err(own_fault)?;
     let job = job.clone();
     let read = move || {
         let paths = Vec::from_iter(job.files.paths_in(&copy));
@@ -174,5 +196,5 @@ async fn begin_cutting(context: &Context, job: &Arc<NodeJob>) -> Result<Cutting,
         };
         job.work.crops.iter().map(read).collect::<Option<_>>()
     };
-    Ok(Cutting { boxes: blocking(read).await.ok_or(ChunkFault::Unprepared)?, folder })
+    blocking(read).await.ok_or(ChunkFault::Unprepared)
 }

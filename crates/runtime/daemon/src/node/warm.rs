@@ -1,28 +1,30 @@
 //! Long-lived kernels that wait on the node for their user's next job.
 //!
 //! Jobs share kernels only if they agree in all that a kernel starts with, apart from the bytes of
-//! their plain files. Waiting kernels hold no slot, so they are stopped as soon as the node has
+//! their plain files of data. Waiting kernels hold no slot, so they are stopped as soon as the node has
 //! other work.
 
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io,
-    path::{Path, PathBuf},
+    io::{self, Read},
+    path::Path,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use gridspan_executor::{IdleKernels, Setup};
+use gridspan_executor::{IdleKernels, Setup, sandbox::is_software};
 use gridspan_model::{
     User,
-    job::{Crop, Program},
+    job::{Crop, Kernel, Program},
     software::Software,
 };
 use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
-use super::{Context, host::SharedFolder, program, unpacked::Unpacked};
+use super::{
+    Context, containment::Covered, host::SharedFolder, pointers::ELF, program, unpacked::Unpacked,
+};
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
 const KEPT_FOR: Duration = Duration::from_secs(600);
@@ -36,14 +38,13 @@ pub struct WarmKernels(Mutex<Vec<Pool>>);
 struct Pool {
     key: blake3::Hash,
     owner: User,
-    /// The exports that its sandboxes do not show.
-    closed: Vec<PathBuf>,
+    covered: Covered,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
     used: Instant,
     /// Keeps the software and the folders that they run from.
     _unpacked: Arc<Unpacked>,
-    _links: SharedFolder,
+    links: SharedFolder,
 }
 
 impl WarmKernels {
@@ -51,11 +52,13 @@ impl WarmKernels {
         &self,
         context: &Context,
         key: blake3::Hash,
-        (owner, closed): (User, &[PathBuf]),
+        (owner, covered): (User, &Covered),
         files: &Arc<Unpacked>,
     ) -> io::Result<Arc<IdleKernels>> {
         let mut pools = self.0.lock().unwrap();
-        if let Some(pool) = pools.iter().find(|pool| pool.key == key && pool.closed == closed) {
+        let fits =
+            |pool: &&Pool| pool.key == key && pool.covered == *covered && pool.links.is_in_place();
+        if let Some(pool) = pools.iter().find(fits) {
             return Ok(pool.kernels.clone());
         }
         let links = context.host.folder_beside(&files.copy)?;
@@ -64,11 +67,11 @@ impl WarmKernels {
         pools.push(Pool {
             key,
             owner,
-            closed: closed.into(),
+            covered: covered.clone(),
             kernels: kernels.clone(),
             used,
             _unpacked,
-            _links: links,
+            links,
         });
         Ok(kernels)
     }
@@ -77,9 +80,10 @@ impl WarmKernels {
         self.0.lock().unwrap().iter().map(|pool| pool.owner).collect()
     }
 
-    /// Stops those of this user's that began under other rules of the exports, once no job uses them.
-    pub fn stop_outdated(&self, user: User, closed: &[PathBuf]) {
-        let stays = |pool: &Pool| pool.owner != user || pool.closed == closed || pool.is_in_use();
+    /// Stops those of this user's whose sandboxes cover up something else, once no job uses them.
+    pub fn stop_outdated(&self, user: User, covered: &Covered) {
+        let stays =
+            |pool: &Pool| pool.owner != user || pool.covered == *covered || pool.is_in_use();
         self.0.lock().unwrap().retain(stays);
     }
 
@@ -119,7 +123,7 @@ pub fn key(
 ) -> io::Result<blake3::Hash> {
     let Setup { kernel, policy, demand, .. } = setup;
     let hash = |path: &Path| Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize());
-    let sent = setup.files.iter().filter(|it| kernel.program == Program::Sent(it.0.clone()));
+    let sent = setup.files.iter().filter(|(name, path)| is_code(kernel, name, path));
     let image = setup.software.iter().filter(|it| it.kind == Software::Image).map(|it| &it.path);
     let programs: io::Result<Vec<_>> =
         sent.map(|it| &it.1).chain(image).map(|it| hash(it)).collect();
@@ -136,4 +140,29 @@ pub fn key(
         (&policy.hidden, &policy.readable, policy.output_memory_bytes),
     );
     Ok(blake3::hash(format!("{all:?}").as_bytes()))
+}
+
+/// Whether a kernel loads this file of the job once, as part of its program.
+fn is_code(kernel: &Kernel, name: &str, path: &Path) -> bool {
+    const INTERPRETERS: [&str; 10] =
+        ["python", "pypy", "julia", "Rscript", "octave", "perl", "ruby", "lua", "node", "java"];
+    let (Program::Installed(program) | Program::Sent(program)) = &kernel.program;
+    let words = [program].into_iter().chain(&kernel.arguments).flat_map(|it| it.split_whitespace());
+    let words = Vec::from_iter(words.filter(|word| !word.starts_with('-')));
+    let is_interpreter = |word: &str| {
+        let name = word.rsplit('/').next().unwrap_or(word);
+        let name = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.');
+        INTERPRETERS.contains(&name) || ["sh", "bash"].contains(&name)
+    };
+    let is_script = |pair: &[&str]| {
+        is_interpreter(pair[0]) && pair[1].trim_matches(['"', '\'']) == format!("{{{name}}}")
+    };
+    let mut start = [0; 4];
+    let _ = File::open(path).and_then(|mut file| file.read_exact(&mut start));
+    path.is_file()
+        && (kernel.program == Program::Sent(name.into())
+            || words.windows(2).any(is_script)
+            || path.file_name().is_some_and(|name| is_software(name.as_ref()))
+            || start == *ELF
+            || start.starts_with(b"#!/"))
 }

@@ -47,16 +47,27 @@ pub struct OpenRange {
 impl OpenRange {
     pub async fn open(home: &Home, request: &Read) -> Result<Self, Refusal> {
         let exports = home.config.exports.clone();
+        let hidden = home.config.node.hidden.clone();
         // A user wrote the site in the request, and the names in an export's rules depend on it.
         let here = home.credentials.peer().site;
         let request = request.clone();
-        blocking(move || Self::open_here(&exports, here, request)).await
+        blocking(move || Self::open_here(&exports, &hidden, here, request)).await
     }
 
-    fn open_here(exports: &[PathBuf], here: Site, request: Read) -> Result<Self, Refusal> {
+    fn open_here(
+        exports: &[PathBuf],
+        hidden: &[PathBuf],
+        here: Site,
+        request: Read,
+    ) -> Result<Self, Refusal> {
         let named = &request.file;
-        let file = exports::open(exports, &named.path).map_err(|error| match error.kind() {
+        let opened = exports::open_input(exports, hidden, &named.path);
+        let file = opened.map_err(|error| match error.kind() {
             ErrorKind::NotFound => Refusal::Missing,
+            // This host merely mounts what another exports, and must not speak for that one.
+            ErrorKind::PermissionDenied if !exports::names(exports, &named.path) => {
+                Refusal::Missing
+            }
             ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
             _ => out_of_reach(named, error).into(),
         })?;
@@ -160,7 +171,9 @@ fn terms(
     }
     let folder = exports::export_of(exports, file).map_err(|error| fatal(named, error))?;
     let export = Export { site: here, folder };
-    Ok(Terms { export, may_keep: rules.keep, is_immutable: rules.immutable })
+    // A file that is open for writing is not immutable, whatever its export's rules say.
+    let is_immutable = rules.immutable && exports::has_writer(file) != Some(true);
+    Ok(Terms { export, may_keep: rules.keep, is_immutable })
 }
 
 fn require_unchanged(file: &File, request: &Read) -> Result<(), SourceFault> {
@@ -186,5 +199,45 @@ pub async fn serve_here(
     match OpenRange::open(home, request).await {
         Ok(opened) => opened.serve(is_packed, stream).await,
         Err(refusal) => get::refuse(stream, refusal).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
+    use gridspan_model::{
+        Needs,
+        export::Access,
+        job::{ChunkLocation, SiteFile},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_host_has_no_say_about_a_file_that_it_sees_but_does_not_export() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name: &str| folder.path().join(name);
+        fs::create_dir(at("export")).unwrap();
+        fs::write(at("survey"), "a").unwrap();
+        fs::write(at("export/licence"), "a").unwrap();
+        symlink(at("survey"), at("export/outward")).unwrap();
+        let site = "north".parse().unwrap();
+        let access = Arc::new(Access::new("ada@north".parse().unwrap(), &Needs::default()));
+        let refusal = |name| {
+            let file = SiteFile { site, path: at(name), bytes: 1, stamp: 0 };
+            let chunk = ChunkLocation { file, header_bytes: 0, range: 0..1 };
+            OpenRange::open_here(
+                &[at("export")],
+                &[at("export/licence")],
+                site,
+                Read { chunk, access: access.clone() },
+            )
+            .err()
+        };
+        assert!(matches!(refusal("survey"), Some(Refusal::Missing)));
+        assert!(matches!(refusal("export/outward"), Some(Refusal::Fault(SourceFault::Fatal(_)))));
+        let Some(Refusal::Fault(fault)) = refusal("export/licence") else { panic!("it is read") };
+        assert!(format!("{fault:?}").contains("its host hides it"));
     }
 }

@@ -110,8 +110,7 @@ async fn write(
     source: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<()> {
     let blob_store = context.blob_store.clone();
-    let writer =
-        blocking(move || blob_store.require_room(blob.bytes).and_then(|()| blob_store.writer()));
+    let writer = blocking(move || blob_store.writer()?.reserve(blob.bytes));
     let writer = receive_into(source, writer.await?, blob.bytes, INTER_SITE_STALL).await?;
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }

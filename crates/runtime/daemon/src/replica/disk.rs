@@ -1,6 +1,12 @@
 //! The log's file: preparing it, and the thread that writes it.
 
-use std::{io, path::Path, sync::mpsc as blocking_mpsc, thread};
+use std::{
+    io,
+    path::Path,
+    sync::mpsc::{self as blocking_mpsc, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, bail};
 use gridspan_model::membership::majority_site;
@@ -14,9 +20,15 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Input;
 
+const RENEW_MARK_EVERY: Duration = Duration::from_secs(1);
+
 /// The queue of the thread that writes the log. Raft bounds what a leader leaves uncommitted, and
-/// so what can wait here.
-pub type Writes = blocking_mpsc::Sender<(WriteNumber, Write)>;
+/// so what can wait here. Each write comes with whether the replica vouches for it.
+pub type Writes = blocking_mpsc::Sender<(WriteNumber, Write, bool)>;
+
+pub fn has_log(data: &Path) -> io::Result<bool> {
+    LogFile::is_in(data)
+}
 
 /// Prepares the empty data folder of one of a new consortium's replicas.
 pub fn found(home: &Home, data: &Path) -> anyhow::Result<()> {
@@ -63,18 +75,37 @@ pub fn open(data: &Path) -> anyhow::Result<(LogFile, Option<Durable>)> {
     Ok((log, None))
 }
 
+/// A host that was cut off as it joined may have founded a log under the name of a replica that had
+/// one already. It would then vote as that one, with none of its entries. To drop a log is always safe.
+pub fn is_second_founding(home: &Home, durable: &Durable) -> bool {
+    let (me, membership) = (home.credentials.peer(), home.credentials.membership());
+    let is_second = durable.is_unused() && membership.is_some_and(|it| it.times_joined(me) > 1);
+    if is_second {
+        tracing::warn!("{me} has had another host, so this replica will join as a new one");
+    }
+    is_second
+}
+
 /// The thread syncs together all the writes that are waiting, and stops at the first error.
 pub fn start(
     mut log: LogFile,
     inputs: mpsc::Sender<Input>,
 ) -> (Writes, oneshot::Receiver<io::Error>) {
-    let (writes, waiting) = blocking_mpsc::channel::<(WriteNumber, Write)>();
+    let (writes, waiting) = blocking_mpsc::channel::<(WriteNumber, Write, bool)>();
     let (fail, failure) = oneshot::channel();
     thread::spawn(move || {
-        while let Ok(first) = waiting.recv() {
-            let (numbers, writes): (Vec<_>, Vec<_>) =
-                [first].into_iter().chain(waiting.try_iter()).unzip();
-            if let Err(error) = log.write(&writes) {
+        loop {
+            let first = match waiting.recv_timeout(RENEW_MARK_EVERY) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Timeout) => {
+                    log.renew_mark();
+                    continue;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let (numbers, writes, vouches): (Vec<_>, Vec<_>, Vec<_>) =
+                [first].into_iter().chain(waiting.try_iter()).collect();
+            if let Err(error) = log.write_and_mark(&writes, vouches.last() == Some(&true)) {
                 return drop(fail.send(error));
             }
             let _ =

@@ -76,9 +76,7 @@ impl Driver {
             waiting.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             self.now = Time(self.started.elapsed());
             waiting.drain(..).for_each(|input| self.take(input));
-            if is_tick {
-                self.tick();
-            }
+            if is_tick { self.tick() } else { self.settle() }
         }
     }
 
@@ -99,6 +97,7 @@ impl Driver {
         for (ticket, _) in gone.collect::<Vec<_>>() {
             self.handle(Event::HungUp(ticket));
         }
+        self.settle();
         self.leader_status.log(&self.replica);
         self.context.waiting.send_replace(self.replica.why_waiting());
         self.context.metrics.observe(self.context.fabric.peer(), &self.replica);
@@ -106,16 +105,30 @@ impl Driver {
 
     pub fn handle(&mut self, event: Event) {
         self.sender.note_event(&event);
-        self.replica.handle(self.now, event);
+        self.replica.handle_one_of_many(self.now, event);
+        self.hand_out_effects();
+    }
+
+    fn settle(&mut self) {
+        self.replica.settle(self.now);
+        self.hand_out_effects();
+    }
+
+    fn hand_out_effects(&mut self) {
         while let Some(effect) = self.replica.poll() {
             // The receivers of these queues end only with the process.
             match effect {
                 Effect::Send(to, message) => self.sender.send(to, &message),
-                Effect::Persist(number, write) => drop(self.writes.send((number, write))),
+                Effect::Persist(number, write) => {
+                    drop(self.writes.send((number, write, self.replica.vouches_for(number))))
+                }
                 Effect::Respond { ticket, response, last } => self.respond(ticket, response, last),
                 Effect::Collect(jobs) => drop(self.reducer_io.send(ReducerCommand::Collect(jobs))),
                 Effect::Reducer(effect) => {
                     drop(self.reducer_io.send(ReducerCommand::Reducer(effect)))
+                }
+                Effect::Restock(order) => {
+                    drop(self.reducer_io.send(ReducerCommand::Restock(order)))
                 }
                 Effect::Plan(questions) => {
                     let context = self.context.clone();

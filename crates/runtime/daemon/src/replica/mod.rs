@@ -3,6 +3,7 @@
 mod blobs;
 mod disk;
 mod driver;
+mod kept_work;
 mod messages;
 mod partials;
 mod reducer_io;
@@ -12,13 +13,13 @@ mod unfinished;
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
+    sync::{Arc, Mutex, atomic::AtomicU64},
+    time::{Duration, Instant},
 };
 
 use anyhow::Context as _;
-pub use disk::{found, refound};
-use gridspan_model::{JobId, Peer, membership::Membership};
+pub use disk::{found, has_log, refound};
+use gridspan_model::{HostPart, JobId, Peer, SickHost, SickPart, membership::Membership};
 use gridspan_protocol::request::{Request, Response};
 use gridspan_scheduler::{
     reducer,
@@ -44,6 +45,9 @@ const QUEUED_RESPONSES: usize = 8;
 /// Short enough that a user who removes a result can submit again at once.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A disk that has misread is sick for so long. It then gets partials again, which shows whether it is well.
+const FAULTY_FOR: Duration = Duration::from_secs(30);
+
 /// A replica's settings from its command line.
 pub struct Options {
     pub data: PathBuf,
@@ -60,6 +64,8 @@ struct Context {
     /// How many results are being made.
     finishing: watch::Sender<usize>,
     tickets: AtomicU64,
+    /// When the disk last failed to give back a partial that had just been written to it.
+    misread_at: Mutex<Option<Instant>>,
     /// Why this replica takes no part in the log yet.
     waiting: watch::Sender<Option<String>>,
     inputs: mpsc::Sender<Input>,
@@ -71,6 +77,13 @@ enum Input {
 }
 
 impl Context {
+    /// What the probes cannot find, since they only write.
+    fn faults(&self) -> Vec<SickPart> {
+        let misread = self.misread_at.lock().unwrap().filter(|at| at.elapsed() < FAULTY_FOR);
+        let (host, part) = (SickHost::Member(self.fabric.peer()), HostPart::Disk);
+        Vec::from_iter(misread.map(|_| SickPart { host, part, is_hung: true, is_faulty: true }))
+    }
+
     async fn tell(&self, event: Event) {
         // The loop ends only with the process.
         let _ = self.inputs.send(Input::Event(event)).await;
@@ -90,15 +103,21 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     // A result with chunks left out is made from many partials, all open at once.
     crate::scratch::allow_many_files()?;
     let (log, disk) = disk::open(&data)?;
+    let disk = disk.filter(|durable| !disk::is_second_founding(&home, durable));
     let blob_store =
         BlobStore::open(&data.join("blob_store")).with_context(|| data.display().to_string())?;
+    crate::private::keep_from_jobs(&data);
+    for name in ["blob_store", "partials"] {
+        crate::private::keep_from_accounts(&data.join(name));
+    }
     let blobs = blob_store.list()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_identity::follow_membership(&fabric);
     let (me, listed) = (fabric.peer(), home.config.replicas().collect());
-    let start = Start { me, listed, disk, trust_disk, seed: rand::random() };
+    let disk_current_at = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| log.is_current());
+    let start = Start { me, listed, disk, trust_disk, disk_current_at, seed: rand::random() };
     let (inputs, received) = mpsc::channel(QUEUED_INPUTS);
-    let (jobs, finishing, tickets) = Default::default();
+    let (jobs, finishing, tickets, misread_at) = Default::default();
     let waiting = watch::Sender::new(Some("it has just started".into()));
     let metrics = metrics::ReplicaMetrics::serve(&fabric, &data).await?;
     let context = Arc::new(Context {
@@ -109,6 +128,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         jobs,
         finishing,
         tickets,
+        misread_at,
         waiting,
         inputs,
     });
@@ -118,7 +138,8 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         .into_iter()
         .for_each(|blob| driver.handle(Event::BlobStore(scrubber::Event::Found(blob))));
     let vitals = Vitals::new(&context.data, &home.config, me.role);
-    tokio::spawn(vitals.watch(context.fabric.clone(), Vec::new));
+    let watched = context.clone();
+    tokio::spawn(vitals.watch(context.fabric.clone(), move || watched.faults()));
     tokio::spawn(measure_room(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
@@ -136,7 +157,7 @@ async fn measure_room(context: Arc<Context>) {
     loop {
         ticks.tick().await;
         let blob_store = context.blob_store.clone();
-        if let Ok(bytes) = blocking(move || blob_store.room()).await {
+        if let Ok(bytes) = blocking(move || blob_store.room().free_bytes()).await {
             context.tell(Event::Room(bytes)).await;
         }
     }

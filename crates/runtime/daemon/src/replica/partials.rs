@@ -1,12 +1,20 @@
 //! Partials in and out: from the sites, and to and from the other replicas.
 
-use std::{fs::File, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use gridspan_model::{Extent, JobId, PartialId, Peer, Priority};
 use gridspan_protocol::call::Call;
 use gridspan_scheduler::{gateway::UploadFault, reducer::Event};
 use gridspan_storage::partial::{self, Partials};
 use gridspan_transport::{Stream, wire};
+use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
 
 use super::Context;
@@ -14,12 +22,16 @@ use crate::{
     calls,
     partial_files::{self, receive_into},
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, receive_length, within},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, STEP_BYTES, receive_length, within},
 };
 
 /// A partial that lasts this long is synced, so that a power cut costs little work. Most are merged
 /// sooner, and syncing a job's last ones would slow the writing of its result.
 const SYNC_AFTER: Duration = Duration::from_secs(10);
+
+pub fn folder_of(context: &Context, job: JobId) -> PathBuf {
+    context.data.join("partials").join(job.to_string())
+}
 
 pub fn partials_of(context: &Context, job: JobId) -> io::Result<Partials> {
     let unknown = || io::Error::other(format!("this replica has no folder for job {job}"));
@@ -44,8 +56,15 @@ pub async fn take(
         tokio::time::timeout(INTRA_SITE_STALL, jobs.wait_for(|open| open.contains_key(&job)))
             .await?,
     );
-    let verdict = match receive(context, job, partial, stream).await {
-        Ok(()) => Ok(()),
+    let partials = partials_of(context, job)?;
+    let admit = |_| Ok(partials.working_bytes());
+    let received = receive(context, &partials, partial, stream, admit).await;
+    report_shortage(context, job, &received).await;
+    let verdict = match received {
+        Ok(extent) => {
+            announce(context, &partials, job, partial, extent).await;
+            Ok(())
+        }
         Err(partial::Error::Disk(error)) => return Err(error),
         Err(_) => Err(UploadFault::Unreadable),
     };
@@ -59,13 +78,16 @@ pub async fn give(
     partial: PartialId,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let partials = partials_of(context, job)?;
-    let path = partials.path(partial);
+    // The job may have stopped, and so be no longer open.
+    let path = folder_of(context, job).join(partial.to_string());
     let file = blocking(|| File::open(path).ok()).await;
     let exists = file.is_some();
     partial_files::send(stream, file).await?;
     let sound = exists && within(INTER_SITE_STALL, wire::read(stream)).await?;
-    if !sound && check(&partials, partial).await.is_none() {
+    if !sound
+        && let Ok(partials) = partials_of(context, job)
+        && check(&partials, partial).await.is_none()
+    {
         context.tell_reducer(Event::Damaged { job, partial }).await;
     }
     Ok(())
@@ -79,15 +101,12 @@ pub async fn pull(
     priority: Priority,
 ) {
     let attempt = async {
-        let call = Call::Partial { job, partial };
-        let mut stream = calls::call_member(&context.fabric, from, priority, &call).await?;
-        let outcome = receive(&context, job, partial, &mut stream).await;
-        let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
-        tokio::spawn(within(INTRA_SITE_STALL, async move {
-            wire::write(&mut stream, &sound).await?;
-            stream.shutdown().await
-        }));
-        outcome
+        let partials = partials_of(&context, job)?;
+        let admit = |_| Ok(partials.working_bytes());
+        let fetched = fetch(&context, &partials, job, partial, from, priority, admit).await;
+        report_shortage(&context, job, &fetched).await;
+        announce(&context, &partials, job, partial, fetched?).await;
+        Ok::<_, partial::Error>(())
     };
     if let Err(error) = attempt.await {
         tracing::debug!(%job, %partial, %from, %error, "could not pull a partial");
@@ -95,24 +114,105 @@ pub async fn pull(
     }
 }
 
-async fn receive(
+async fn report_shortage(context: &Context, job: JobId, received: &Result<Extent, partial::Error>) {
+    if let Err(partial::Error::Disk(error)) = received
+        && error.kind() == io::ErrorKind::StorageFull
+    {
+        context.tell_reducer(Event::Refused { job, why: error.to_string() }).await;
+    }
+}
+
+/// Copies a partial from another replica, and tells it whether that was sound. Its length is first
+/// given to `admit`, which refuses it or says how many bytes must stay free beside it.
+pub async fn fetch(
     context: &Context,
+    partials: &Partials,
     job: JobId,
     partial: PartialId,
+    from: Peer,
+    priority: Priority,
+    admit: impl FnOnce(u64) -> io::Result<u64>,
+) -> Result<Extent, partial::Error> {
+    let call = Call::Partial { job, partial };
+    let mut stream = calls::call_member(&context.fabric, from, priority, &call).await?;
+    let outcome = receive(context, partials, partial, &mut stream, admit).await;
+    let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
+    tokio::spawn(within(INTRA_SITE_STALL, async move {
+        wire::write(&mut stream, &sound).await?;
+        stream.shutdown().await
+    }));
+    outcome
+}
+
+async fn receive(
+    context: &Context,
+    partials: &Partials,
+    partial: PartialId,
     stream: &mut Stream,
-) -> Result<(), partial::Error> {
-    let partials = partials_of(context, job)?;
-    let (path, folder) = (partials.path(partial), partials.clone());
+    admit: impl FnOnce(u64) -> io::Result<u64>,
+) -> Result<Extent, partial::Error> {
+    let (partials, folder) = (partials.clone(), partials.clone());
     let bytes = receive_length(stream, INTER_SITE_STALL).await?;
-    let blob_store = context.blob_store.clone();
-    let file =
-        blocking(move || blob_store.require_room(bytes).and_then(|()| folder.scratch())).await?;
-    let file =
-        receive_into(stream, file, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
-    let extent = blocking(move || partials.adopt(partial, file)).await?;
+    let spare_bytes = admit(bytes)?;
+    let room = context.blob_store.room().clone();
+    let begin = move || {
+        let file = folder.scratch()?;
+        room.claim_leaving(file.as_file(), bytes, spare_bytes).map(|claim| (file, claim))
+    };
+    let (file, claim) = blocking(begin).await?;
+    let arrival = Arrival { file, checksum: crc32fast::Hasher::new() };
+    let Arrival { file, checksum } =
+        receive_into(stream, arrival, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
+    drop(claim);
+    let written = file.as_file().try_clone()?;
+    // The sender is to blame only if what failed the check is what it sent.
+    let adopt = move || match partials.adopt(partial, file) {
+        Err(partial::Error::Unreadable(_)) if !holds(&written, bytes, checksum.finalize()) => None,
+        adopted => Some(adopted),
+    };
+    blocking(adopt).await.unwrap_or_else(|| {
+        let why = "the disk does not give back a partial that has just been written to it";
+        tracing::error!(%partial, "{why}");
+        *context.misread_at.lock().unwrap() = Some(Instant::now());
+        Err(io::Error::other(why).into())
+    })
+}
+
+/// A file that is being received, with the checksum of the bytes as they came.
+struct Arrival {
+    file: NamedTempFile,
+    checksum: crc32fast::Hasher,
+}
+
+impl Write for Arrival {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&taken| self.checksum.update(&bytes[..taken]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+fn holds(file: &File, bytes: u64, checksum: u32) -> bool {
+    let (mut found, mut buffer) = (crc32fast::Hasher::new(), vec![0; STEP_BYTES as usize]);
+    let read = |start: u64| {
+        let step = &mut buffer[..STEP_BYTES.min(bytes - start) as usize];
+        file.read_exact_at(step, start).map(|()| found.update(step))
+    };
+    let is_read = (0..bytes).step_by(STEP_BYTES as usize).try_for_each(read).is_ok();
+    is_read && found.finalize() == checksum
+}
+
+async fn announce(
+    context: &Context,
+    partials: &Partials,
+    job: JobId,
+    partial: PartialId,
+    extent: Extent,
+) {
     context.tell_reducer(Event::Stored { job, partial, extent }).await;
-    tokio::spawn(sync_later(path));
-    Ok(())
+    tokio::spawn(sync_later(partials.path(partial)));
 }
 
 /// A failure costs nothing but the partial, which is checked before any use.

@@ -24,8 +24,13 @@ pub async fn inventory(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let data = context.data.clone();
-    let listing = blocking(move || open(data, job)?.0.inventory());
-    heartbeat::answer_in_bulk(stream, async { listing.await.unwrap_or_default() }).await
+    let listing = blocking(move || match open(data.clone(), job.clone()) {
+        Err(_) if !data.join("partials").join(job.job.to_string()).try_exists()? => Ok(Vec::new()),
+        opened => opened?.0.inventory(),
+    });
+    // A folder that cannot be read must not pass for an empty one.
+    let inventory = heartbeat::during(stream, listing).await??;
+    heartbeat::answer_in_bulk(stream, async { inventory }).await
 }
 
 pub async fn preview(context: &Context, job: UnfinishedJob, stream: &mut Stream) -> io::Result<()> {
@@ -33,8 +38,7 @@ pub async fn preview(context: &Context, job: UnfinishedJob, stream: &mut Stream)
     let making = blocking(move || {
         let file = tempfile::tempfile_in(&data)?;
         let (partials, _stand_in) = open(data, job)?;
-        blob_store.require_room(partials.result_bytes().unwrap_or(0))?;
-        let missing = partials.preview(&file)?;
+        let missing = partials.within(blob_store.room()).preview(&file)?;
         Ok::<_, partial::Error>((Preview { result: describe(&file)?, missing }, file))
     });
     let made = heartbeat::during(stream, making).await?.map_err(|error| match error {
@@ -57,6 +61,7 @@ pub async fn thumbnail(
     let making = blocking(move || match subject {
         Subject::Unfinished(job) => {
             let (partials, _stand_in) = open(data, job)?;
+            let partials = partials.within(blob_store.room());
             Ok(partials.preview_into(begin).map_err(io::Error::other)?.1.kept)
         }
         Subject::Saved(blob) => {

@@ -13,6 +13,7 @@ use std::{
     ptr,
 };
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::{
     fs::{Access, access},
     io::fcntl_dupfd_cloexec,
@@ -44,6 +45,8 @@ struct ExecPlan<'a> {
     directory: &'a CStr,
     descriptors: Vec<(RawFd, OwnedFd)>,
     processors: Option<CpuSet>,
+    umask: Option<u32>,
+    stack_bytes: Option<u64>,
     outer_id: [u8; 16],
     errno: c_int,
 }
@@ -88,6 +91,8 @@ impl Launcher {
             directory: &directory,
             descriptors: numbers.iter().copied().zip(descriptors).collect(),
             processors: processor_set(&command.processors),
+            umask: command.umask,
+            stack_bytes: command.stack_bytes,
             outer_id: [0; 16],
             errno: 0,
         };
@@ -102,7 +107,7 @@ impl ExecPlan<'_> {
     fn spawn(&mut self) -> io::Result<Pid> {
         extern "C" fn begin(plan: *mut c_void) -> c_int {
             // SAFETY: the pointer comes from the `&mut self` of `spawn`. `CLONE_VFORK` suspends the
-            // subreaper, which has one thread, until this process executes or exits.
+            // thread that owns the plan until this process executes or exits.
             let plan = unsafe { &mut *plan.cast::<ExecPlan>() };
             plan.errno = plan.execute().raw_os_error().unwrap_or(libc::EINVAL);
             127
@@ -126,6 +131,14 @@ impl ExecPlan<'_> {
         if let Some(processors) = &self.processors {
             // The allocation may have shrunk. An unpinned program is only slower.
             let _ = rustix::thread::sched_setaffinity(None, processors);
+        }
+        if let Some(mask) = self.umask {
+            rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask));
+        }
+        let stack = getrlimit(Resource::Stack);
+        if let Some((wanted, own)) = self.stack_bytes.zip(stack.current) {
+            let current = Some(wanted.max(own).min(stack.maximum.unwrap_or(u64::MAX)));
+            let _ = setrlimit(Resource::Stack, Rlimit { current, ..stack });
         }
         let ruleset = self.launcher.ruleset.as_ref().map(AsRawFd::as_raw_fd);
         // SAFETY: the plan's strings end with a zero and its lists with a null pointer, and all
@@ -155,12 +168,20 @@ fn locate(command: &Command) -> io::Result<PathBuf> {
     if command.program.as_bytes().contains(&b'/') {
         return Ok(command.program.clone().into());
     }
-    let folders = command.environment.get(OsStr::new("PATH"));
-    let folders = std::env::split_paths(folders.map_or(DEFAULT_PATH.as_ref(), |it| it.as_os_str()));
-    let mut places =
-        folders.map(|it| Path::new(&command.directory).join(it).join(&command.program));
+    let mut places = places_of(command).into_iter();
     let found = places.find(|place| access(place, Access::EXEC_OK).is_ok() && place.is_file());
     found.ok_or_else(|| io::Error::from_raw_os_error(libc::ENOENT))
+}
+
+/// Where the command's program is looked for, in order.
+pub(super) fn places_of(command: &Command) -> Vec<PathBuf> {
+    let directory = Path::new(&command.directory);
+    if command.program.as_bytes().contains(&b'/') {
+        return vec![directory.join(&command.program)];
+    }
+    let folders = command.environment.get(OsStr::new("PATH"));
+    let folders = std::env::split_paths(folders.map_or(DEFAULT_PATH.as_ref(), |it| it.as_os_str()));
+    folders.map(|it| directory.join(it).join(&command.program)).collect()
 }
 
 fn processor_set(processors: &[usize]) -> Option<CpuSet> {

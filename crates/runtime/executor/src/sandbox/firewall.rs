@@ -23,14 +23,18 @@ use gridspan_model::destination::Destination;
 use rustix::{
     fs::{OFlags, fstat},
     io::Errno,
-    net::{self, AddressFamily, SocketAddrAny, SocketAddrUnix, SocketFlags, SocketType, sockopt},
+    net::{
+        self, AddressFamily, Shutdown, SocketAddrAny, SocketAddrUnix, SocketFlags, SocketType,
+        sockopt,
+    },
     process::getpid,
 };
 
 use super::{
-    Isolation, View, modes,
+    Isolation, Trace, View, modes,
     mounts::path_of,
-    seccomp::{Answer, Call, Descriptor},
+    seccomp::{self, Answer, Call, Descriptor, Filter},
+    tcp_listeners,
 };
 
 /// Each listening socket takes up to two of the owner's descriptors.
@@ -71,21 +75,33 @@ impl Firewall {
     /// Answers the calls that arrive on `calls`, until the sandbox has ended.
     pub(super) fn start(
         calls: OwnedFd,
+        filter: Filter,
         view: View,
         destinations: Vec<Destination>,
+        trace: Option<Trace>,
     ) -> io::Result<Self> {
         let rules = Arc::<Mutex<Rules>>::default();
         let broker = Broker { rules: rules.clone(), view, destinations };
         thread::Builder::new().name("firewall".into()).spawn(move || {
+            seccomp::answer_promptly(&calls);
+            let mut last_id = None::<u64>;
             while let Some(call) = Call::receive(&calls) {
-                let answer = broker.carry_out(&call);
+                let has_skipped =
+                    last_id.replace(call.id).is_some_and(|it| call.id.wrapping_sub(it) > 1);
+                trace.iter().filter(|_| has_skipped).for_each(Trace::note_interruption);
+                let answer = match &trace {
+                    Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),
+                    _ => broker.carry_out(&call),
+                };
                 if let Err(Errno::MFILE | Errno::NFILE) = answer {
                     broker.rules.lock().unwrap().has_run_out = true;
                 }
-                call.answer(answer);
+                if !call.answer(answer) {
+                    trace.iter().for_each(Trace::note_interruption);
+                }
             }
         })?;
-        Ok(Self(Some(rules)))
+        Ok(Self(filter.guards.then_some(rules)))
     }
 
     pub fn allow(&self, address: SocketAddrV4) {
@@ -208,7 +224,7 @@ impl Broker {
     fn listen(&self, call: &Call) -> Result<(), Errno> {
         let descriptor = call.descriptor()?;
         let socket = descriptor.copy()?;
-        net::listen(&socket, call.arguments[1] as i32)?;
+        self.listen_alone(&socket, call.arguments[1] as i32)?;
         let Some(address) = address_of(&socket, &net::getsockname(&socket)?) else { return Ok(()) };
         // In a network of its own a program can take any address, such as that of a host's service.
         if is_in_programs_network(&socket)? {
@@ -224,6 +240,30 @@ impl Broker {
         }
         listeners.push(Listener { address, descriptor, inode, published: None });
         Ok(())
+    }
+
+    /// All sandboxes have one account, so with `SO_REUSEPORT` Linux would let them listen on one
+    /// port, and spread its connections among them. A program can set and clear that option at any
+    /// time, so every socket is checked.
+    fn listen_alone(&self, socket: &OwnedFd, backlog: i32) -> Result<(), Errno> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock().unwrap();
+        self.require_own_port(socket)?;
+        net::listen(socket, backlog)?;
+        // Another node may have listened meanwhile, or the program may have bound the socket.
+        self.require_own_port(socket).inspect_err(|_| _ = net::shutdown(socket, Shutdown::Both))
+    }
+
+    fn require_own_port(&self, socket: &OwnedFd) -> Result<(), Errno> {
+        let Ok(address) = SocketAddr::try_from(net::getsockname(socket)?) else { return Ok(()) };
+        if address.port() == 0 || is_in_programs_network(socket)? {
+            return Ok(());
+        }
+        let is_v6_only = address.is_ipv6() && sockopt::ipv6_v6only(socket)?;
+        let (all, itself) = (tcp_listeners::sharing(address, is_v6_only)?, fstat(socket)?.st_ino);
+        let own = &self.rules.lock().unwrap().listeners;
+        let is_own = |&inode: &u64| inode == itself || own.iter().any(|it| it.inode == inode);
+        if all.iter().all(is_own) { Ok(()) } else { Err(Errno::ADDRINUSE) }
     }
 
     fn connect(&self, call: &Call) -> Result<(), Errno> {
@@ -350,7 +390,7 @@ fn make_socket(call: &Call) -> Result<Answer, Errno> {
             let own_flags = flags | SocketFlags::CLOEXEC;
             let socket = net::socket_with(family, SocketType::DGRAM, own_flags, None)?;
             // It takes effect, although it complains that the socket is not connected.
-            let _ = net::shutdown(&socket, net::Shutdown::Write);
+            let _ = net::shutdown(&socket, Shutdown::Write);
             call.give(&socket, flags.contains(SocketFlags::CLOEXEC)).map(Answer::Returns)
         }
         _ => Err(Errno::AFNOSUPPORT),

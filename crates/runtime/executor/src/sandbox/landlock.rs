@@ -1,9 +1,11 @@
 //! The Landlock domain that guards the files of a sandbox without namespaces.
 //!
 //! Landlock can only allow. So to hide something within a folder that is shown, it allows
-//! everything beside the path that leads there.
+//! everything beside the path that leads there. It does the same to keep something from being
+//! changed or moved within a folder that is writable.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -15,7 +17,11 @@ use landlock::{
     RulesetAttr, RulesetCreatedAttr, Scope, path_beneath_rules,
 };
 
-use super::{Isolation, Policy, View, view::Access};
+use super::{
+    Isolation, Policy, View,
+    mounts::{locate_exactly, path_of},
+    view::Access,
+};
 
 /// The latest version of Landlock whose rights over files this code was written for.
 const FILE_RIGHTS: ABI = ABI::V3;
@@ -40,7 +46,11 @@ pub(super) fn scope_abstract_sockets(isolation: Isolation) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
+pub(super) fn ruleset(
+    policy: &Policy,
+    view: &View,
+    anchors: &BTreeSet<PathBuf>,
+) -> Result<OwnedFd> {
     let mut scopes = BitFlags::from(Scope::Signal);
     // Each rank has a domain of its own, and those on one node wake each other with datagrams.
     if !policy.has_ranks {
@@ -50,17 +60,24 @@ pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
     let mut ruleset = Ruleset::default().handle_access(all)?.scope(scopes)?.create()?;
     let with = |wanted| view.rules.iter().filter(move |it| it.1 == wanted).map(|it| it.0.as_path());
     let hidden = Vec::from_iter(with(Access::Hidden));
-    let beside_hidden = |path: &Path| {
+    let anchors = Vec::from_iter(anchors.iter().map(PathBuf::as_path));
+    let read_only = with(Access::Readable).filter(|it| anchors.contains(it) && !view.may_write(it));
+    let unchanged = Vec::from_iter(read_only.chain(with(Access::Hidden)));
+    let beside = |paths: &[&Path], spared: &[&Path], anchors: &[&Path]| {
         let mut shown = Vec::new();
-        collect_beside(path, &hidden, &mut shown);
+        paths.iter().for_each(|path| collect_beside(path, spared, anchors, &mut shown));
         shown
     };
-    let readable = with(Access::Readable).chain([Path::new("/proc")]);
+    let writable = Vec::from_iter(with(Access::Writable));
+    let readable = with(Access::Readable).chain(with(Access::Writable));
+    let readable = Vec::from_iter(readable.chain([Path::new("/proc")]));
+    let removing = AccessFs::RemoveDir | AccessFs::RemoveFile;
     let listable = with(Access::Readable).filter(|it| it.is_dir()).map(PathBuf::from);
     let granted = [
         (Vec::from_iter(listable), AccessFs::ReadDir.into()),
-        (readable.flat_map(beside_hidden).collect(), AccessFs::from_read(FILE_RIGHTS)),
-        (with(Access::Writable).flat_map(beside_hidden).collect(), all),
+        (beside(&readable, &hidden, &[]), AccessFs::from_read(FILE_RIGHTS)),
+        (beside(&writable, &unchanged, &[]), all & !removing),
+        (beside(&writable, &unchanged, &anchors), all),
     ];
     policy.pinned.iter().try_for_each(|pinned| pinned.confirm_rule(policy, view))?;
     for (mut paths, rights) in granted {
@@ -70,22 +87,25 @@ pub(super) fn ruleset(policy: &Policy, view: &View) -> Result<OwnedFd> {
             (&mut ruleset).add_rule(PathBeneath::new(folder, rights))?;
         }
         paths.retain(|path| policy.pinned.iter().all(|pinned| pinned.path != *path));
-        for rule in path_beneath_rules(paths, rights) {
+        // An entry beside a key may be a user's, who can exchange it for a link at any time.
+        for handle in paths.iter().filter_map(|path| locate_exactly(path).ok()?) {
             // A path that takes no rule, such as a socket's, only stays closed.
-            let _ = (&mut ruleset).add_rules([rule]);
+            let _ = (&mut ruleset).add_rules(path_beneath_rules([path_of(&handle)], rights));
         }
     }
     Option::from(ruleset).context("this Linux has no Landlock")
 }
 
-fn collect_beside(path: &Path, hidden: &[&Path], shown: &mut Vec<PathBuf>) {
-    if !hidden.iter().any(|secret| secret.starts_with(path)) {
+/// The outermost paths from `path` down that hold nothing which is `spared`, and enclose no anchor.
+fn collect_beside(path: &Path, spared: &[&Path], anchors: &[&Path], shown: &mut Vec<PathBuf>) {
+    let encloses_anchor = anchors.iter().any(|it| it.starts_with(path) && *it != path);
+    if !encloses_anchor && !spared.iter().any(|it| it.starts_with(path)) {
         shown.push(path.to_owned());
-    } else if !hidden.contains(&path) {
+    } else if !spared.contains(&path) {
         let entries = fs::read_dir(path).into_iter().flatten().flatten();
         for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
         {
-            collect_beside(&entry.path(), hidden, shown);
+            collect_beside(&entry.path(), spared, anchors, shown);
         }
     }
 }

@@ -7,10 +7,14 @@ mod account;
 mod cgroup;
 mod child;
 mod exec;
+mod filters;
 mod firewall;
+mod forbidden;
 mod helper;
+mod imports;
 mod isolation;
 mod landlock;
+mod launching;
 mod modes;
 mod mounts;
 mod pinned;
@@ -21,6 +25,9 @@ mod served;
 mod shared_memory;
 mod shield;
 mod subreaper;
+mod tcp_listeners;
+mod timers;
+mod trace;
 mod usage;
 mod view;
 
@@ -41,6 +48,7 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
 use self::cgroup::Cgroup;
+pub(crate) use self::trace::Trace;
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
@@ -51,6 +59,10 @@ pub use self::{
     protocol::{Command, Ending},
     served::{Programs, why_none_is_served},
     shield::can_shield,
+    trace::{
+        BYTECODE_FOLDER, Change, Found, Sight, Sighted, Sightings, Stamp, Writes, is_software,
+        names_in,
+    },
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
 };
@@ -63,6 +75,9 @@ pub struct Policy {
     /// With [`Isolation::None`]: programs cannot change what is `readable`, and have temporary
     /// folders of their own. The rest of the host is as the owner has it. See [`can_shield`].
     pub is_shielded: bool,
+    /// Those of the `readable` files of which a shielded sandbox gets a copy that it may change, if
+    /// they lie in its temporary folders.
+    pub copied: Vec<PathBuf>,
     /// The sandbox makes its own folder in this one.
     pub scratch: PathBuf,
     /// What stays hidden although it lies in something that is shown.
@@ -74,8 +89,13 @@ pub struct Policy {
     pub exports: Vec<PathBuf>,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
-    /// Whether any of those is a folder that people use outside the sandbox.
-    pub writes_to_host: bool,
+    /// Those of them that the site lists, and that all its users' sandboxes therefore have.
+    pub common: Vec<PathBuf>,
+    /// Paths by which other sandboxes are made. Like `hidden` ones, programs cannot move them, nor
+    /// anything in a `common` folder that leads to them.
+    pub anchored: Vec<PathBuf>,
+    /// Whether programs start through the site's wrapper, which may mount an image and enter it.
+    pub has_wrapper: bool,
     /// Those of the two lists that a user has named.
     pub pinned: Vec<Pinned>,
     /// A folder that programs see as `/`, with only `readable` and `writable` of the host.
@@ -99,6 +119,9 @@ pub struct Policy {
     /// The most that programs write to their owner's files in memory, which a cgroup charges to
     /// them.
     pub output_memory_bytes: u64,
+    /// If present, the owner learns which files programs use outside these folders, if the host
+    /// lets it.
+    pub traced_outside: Option<Vec<PathBuf>>,
 }
 
 impl Policy {
@@ -112,16 +135,34 @@ impl Policy {
         self.isolation == Isolation::Namespaces && self.destinations.is_empty() && !self.has_ranks
     }
 
+    /// Whether programs may write in a folder that people use outside the sandbox.
+    fn writes_to_host(&self) -> bool {
+        !self.common.is_empty() || self.pinned.iter().any(|it| self.writable.contains(&it.path))
+    }
+
     fn has_firewall(&self) -> bool {
-        self.has_filter() && !self.has_own_network()
+        self.has_guard() && !self.has_own_network()
     }
 
     /// Whether the owner answers some of the programs' calls: those that could leave a setuid
     /// file or reach a user's socket, and those that the firewall judges.
-    fn has_filter(&self) -> bool {
+    fn has_guard(&self) -> bool {
         self.isolation != Isolation::None
-            && (self.writes_to_host || !self.exports.is_empty() || !self.has_own_network())
+            && (self.writes_to_host() || !self.exports.is_empty() || !self.has_own_network())
             && seccomp::is_available(self.isolation)
+    }
+
+    /// Whether the owner will learn which files its programs use.
+    pub fn is_traced(&self) -> bool {
+        self.traced_outside.is_some()
+            && self.isolation != Isolation::None
+            && seccomp::is_available(self.isolation)
+    }
+
+    fn filter(&self) -> Option<seccomp::Filter> {
+        let (guards, traces) = (self.has_guard(), self.is_traced());
+        let filter = seccomp::Filter { guards, has_firewall: self.has_firewall(), traces };
+        (guards || traces).then_some(filter)
     }
 
     /// Whether a folder that a user names may be made writable. Not if a hidden one lies within,
@@ -155,6 +196,7 @@ pub struct Sandbox {
     folder: Folder,
     view: View,
     firewall: Firewall,
+    pub(crate) trace: Option<Trace>,
     /// What was in its home and its temporary folder before any program ran.
     furniture: BTreeSet<PathBuf>,
     /// Given back only once its last process has ended.
@@ -198,6 +240,11 @@ impl Folder {
         self.0.join("cover")
     }
 
+    /// Is there only if the cover is seen through an overlay, and holds the rest of that.
+    fn layers(&self) -> PathBuf {
+        self.0.join("layers")
+    }
+
     fn temporary_inside(&self, isolation: Isolation) -> PathBuf {
         if isolation == Isolation::Namespaces { "/tmp".into() } else { self.temporary() }
     }
@@ -236,7 +283,7 @@ impl Sandbox {
         let mut control = tokio::net::UnixStream::from_std(self.control.try_clone()?)?;
         readiness(protocol::read(&mut control).await?)?;
         self.furniture = self.folder.entries()?;
-        if policy.has_filter() {
+        if let Some(filter) = policy.filter() {
             let has_spoken = || match protocol::is_silent(&self.control) {
                 true => Err(io::ErrorKind::WouldBlock.into()),
                 false => Ok(()),
@@ -244,7 +291,13 @@ impl Sandbox {
             control.async_io(tokio::io::Interest::READABLE, has_spoken).await?;
             let calls = protocol::receive_descriptors(&self.control).and_then(|mut it| it.pop());
             let calls = calls.ok_or(io::ErrorKind::UnexpectedEof)?;
-            self.firewall = Firewall::start(calls, self.view.clone(), policy.destinations.clone())?;
+            self.trace = policy.traced_outside.as_ref().filter(|_| filter.traces).map(|own| {
+                let own = own.iter().chain([&policy.scratch]);
+                let own = own.flat_map(|it| [Ok(it.clone()), it.canonicalize()]).flatten();
+                Trace::new(self.view.clone(), own.collect())
+            });
+            let (view, destinations) = (self.view.clone(), policy.destinations.clone());
+            self.firewall = Firewall::start(calls, filter, view, destinations, self.trace.clone())?;
         }
         Ok(self)
     }
@@ -262,7 +315,7 @@ impl Sandbox {
         let folder = Folder::create(policy)?;
         let view = View::new(policy, &folder);
         // The subreaper asks this too, and must find the answer ready.
-        policy.has_filter();
+        policy.filter();
         let cgroup = policy.cgroups.as_ref().map(|it| it.create(policy)).transpose();
         let cgroup = cgroup.inspect_err(|_| folder.remove())?;
         let subreaper = subreaper::fork(policy, &folder, &view, cgroup.as_ref(), theirs)
@@ -276,6 +329,7 @@ impl Sandbox {
             folder,
             view,
             firewall: Firewall::default(),
+            trace: None,
             furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
             cgroup,
@@ -289,6 +343,11 @@ impl Sandbox {
         if !entries.is_superset(&self.furniture) {
             return Err(io::ErrorKind::NotFound.into());
         }
+        // An overlay would go on showing what is taken from beneath it.
+        let is_covered = |left: &PathBuf| left.starts_with(self.folder.cover());
+        if entries.difference(&self.furniture).any(is_covered) && self.folder.layers().exists() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         if entries.len() > self.furniture.len() {
             let parent = self.folder.0.with_file_name("");
             let trash = Folder(tempfile::TempDir::with_prefix_in("trash-", parent)?.keep());
@@ -300,6 +359,21 @@ impl Sandbox {
             moved?;
         }
         Ok(())
+    }
+
+    /// What its running programs have used, with the children that they have waited for.
+    pub(crate) fn processor_time(&self) -> Duration {
+        usage::descendants_of(self.subreaper).into_iter().filter_map(usage::processor_time).sum()
+    }
+
+    /// A test, which blocks, of whether one of its programs may have this file open.
+    pub(crate) fn may_have_open(&self, file: fs::Metadata) -> impl FnOnce() -> bool + use<> {
+        let subreaper = self.subreaper;
+        move || usage::descendants_of(subreaper).into_iter().any(|it| usage::has_open(it, &file))
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        usage::are_children_stopped(self.subreaper)
     }
 
     /// False if somebody has killed its subreaper.
@@ -317,6 +391,12 @@ impl Sandbox {
         self.folder.temporary_inside(self.view.isolation)
     }
 
+    /// Where the node finds the sandbox's `/dev/shm`, if it has its own.
+    pub fn shared_memory(&self) -> Option<PathBuf> {
+        let path = format!("/proc/{}/root/dev/shm", self.subreaper.as_raw_nonzero());
+        (self.view.isolation == Isolation::Namespaces).then(|| path.into())
+    }
+
     /// The files as its programs see them. Not valid for a sandbox with a root of its own.
     pub fn view(&self) -> &View {
         &self.view
@@ -326,8 +406,32 @@ impl Sandbox {
         &self.firewall
     }
 
+    /// What its programs have used so far. `None` if it is not traced.
+    pub(crate) async fn sightings(&self) -> Option<Sightings> {
+        let trace = self.trace.as_ref()?;
+        if trace.is_interruptible() {
+            // An interrupted call shows only when the next one arrives, so have one made.
+            let mut nothing = Command::new("nothing", "/");
+            let _ = self.launch(nothing.env("PATH", "/proc"), &[]).await;
+        }
+        Some(trace.sightings())
+    }
+
     /// The program gets each of `descriptors` under the number beside it, and no other.
     pub async fn spawn(
+        &self,
+        command: &Command,
+        descriptors: &[(RawFd, OwnedFd)],
+    ) -> Result<Child, SpawnError> {
+        if let Some(trace) = self.trace.clone() {
+            let command = command.clone();
+            let noting = tokio::task::spawn_blocking(move || trace.note_command(&command));
+            noting.await.map_err(io::Error::from)?;
+        }
+        self.launch(command, descriptors).await
+    }
+
+    async fn launch(
         &self,
         command: &Command,
         descriptors: &[(RawFd, OwnedFd)],
@@ -336,7 +440,11 @@ impl Sandbox {
         // meanwhile have closed it.
         let mut retries = 0..100;
         loop {
-            match Child::spawn(&self.control, self.cgroup.clone(), command, descriptors).await {
+            self.trace.iter().for_each(|it| it.set_launching(true));
+            let spawned =
+                Child::spawn(&self.control, self.cgroup.clone(), command, descriptors).await;
+            self.trace.iter().for_each(|it| it.set_launching(false));
+            match spawned {
                 Err(SpawnError::Program(error))
                     if error.raw_os_error() == Some(libc::ETXTBSY) && retries.next().is_some() =>
                 {

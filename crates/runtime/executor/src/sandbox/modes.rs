@@ -16,6 +16,9 @@ use super::{mounts::path_of, seccomp::Call};
 
 pub(super) const SET_ID_BITS: [c_int; 2] = [libc::S_ISUID as c_int, libc::S_ISGID as c_int];
 
+/// Without one of these `open` ignores its mode, which may be anything.
+pub(super) const CREATING_FLAGS: [c_int; 2] = [libc::O_CREAT, libc::O_TMPFILE & !libc::O_DIRECTORY];
+
 /// It has this number on every architecture.
 const SYS_FCHMODAT2: c_long = 452;
 
@@ -35,6 +38,16 @@ pub(super) const CALLS: &[(c_long, u8, Option<u8>)] = &[
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_open, 2, Some(1)),
 ];
+
+/// For a call that the filter passes on whatever its mode, since it is traced.
+pub(super) fn creates_set_id_file(call: &Call) -> bool {
+    let has =
+        |argument: u8, bits: c_int| call.arguments[usize::from(argument)] as c_int & bits != 0;
+    CALLS.iter().filter(|it| it.0 == call.number).any(|&(_, mode, flags)| {
+        SET_ID_BITS.iter().any(|&bit| has(mode, bit))
+            && flags.is_none_or(|flags| CREATING_FLAGS.iter().any(|&bit| has(flags, bit)))
+    })
+}
 
 /// Changes a mode without the two bits, so that `cp -p` and `tar` still work. A folder keeps them,
 /// since there they only choose the group of new files. No file is created with them.

@@ -2,8 +2,9 @@
 //! [`View`] shows is mounted.
 
 use std::{
+    collections::BTreeSet,
     ffi::{CString, OsString},
-    fs,
+    fs, io,
     os::{
         fd::{AsRawFd, OwnedFd},
         unix::{ffi::OsStringExt, fs::symlink},
@@ -11,9 +12,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::{
-    fs::{Mode, OFlags, StatVfsMountFlags, statvfs},
+    fs::{FileType, Mode, OFlags, StatVfsMountFlags, fstat, statvfs},
     io::Errno,
     mount::{self, MountFlags, MountPropagationFlags},
 };
@@ -29,7 +30,7 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
 ];
 
 /// Builds the new root and enters it. It stays writable, for [`super::served`] to add to.
-pub(super) fn arrange(policy: &Policy, view: &View) -> Result<()> {
+pub(super) fn arrange(policy: &Policy, view: &View, anchors: &BTreeSet<PathBuf>) -> Result<()> {
     // Opening a path first has the automounter bring it in.
     let located = |path: &Path| rustix::fs::open(path, OFlags::PATH, Mode::empty()).is_ok();
     let is_there = |(path, access): &&(PathBuf, Access)| *access != Access::Served && located(path);
@@ -42,7 +43,8 @@ pub(super) fn arrange(policy: &Policy, view: &View) -> Result<()> {
     let stage = root::stage()?;
     let staged = |path: &Path| stage.join(path.strip_prefix("/").unwrap_or(path));
     let mut placed: Vec<(&Path, Access)> = Vec::new();
-    for (path, access) in rules {
+    let mut unfinished = Vec::new();
+    for (index, (path, access)) in rules.iter().enumerate() {
         let around = placed.iter().rfind(|(outer, _)| path.starts_with(outer)).map(|it| it.1);
         let is_shown = matches!(around, Some(Access::Link | Access::Readable | Access::Writable));
         let is_needed = match access {
@@ -51,17 +53,43 @@ pub(super) fn arrange(policy: &Policy, view: &View) -> Result<()> {
             Access::Hidden => is_shown,
             _ => true,
         };
-        if is_needed {
-            place(path, *access, &staged(path), policy, view)
-                .with_context(|| format!("cannot mount {path:?}"))?;
-            placed.push((path, *access));
+        if !is_needed {
+            continue;
         }
+        let failure = || format!("cannot mount {path:?}");
+        if *access == Access::Hidden {
+            let Some(handle) = locate_exactly(&staged(path)).with_context(failure)? else {
+                // Whoever can write beside a key must not keep others' sandboxes from starting.
+                ensure!(policy.keys.contains(path), "{path:?} was replaced while the job started");
+                continue;
+            };
+            // What is shown within it needs a place to be made there.
+            let is_shown_within =
+                |it: &&(PathBuf, _)| it.1 != Access::Hidden && it.0.starts_with(path);
+            let needs_places = rules[index..].iter().any(is_shown_within);
+            match cover(&handle, needs_places) {
+                Err(Errno::NOENT) if policy.keys.contains(path) => continue,
+                outcome => outcome.with_context(failure)?,
+            }
+            unfinished.extend(needs_places.then_some(path));
+        } else if (*access, around) == (Access::Readable, Some(Access::Writable)) {
+            // A program in an older sandbox can put a link at either end meanwhile.
+            let ends = locate_exactly(path)?.zip(locate_exactly(&staged(path))?);
+            let Some((source, place)) = ends else { continue };
+            mount::mount_bind_recursive(path_of(&source), path_of(&place)).with_context(failure)?;
+        } else {
+            if *access == Access::Writable {
+                anchor(path, anchors, staged).with_context(failure)?;
+            }
+            place(path, *access, &staged(path), policy, view).with_context(failure)?;
+        }
+        placed.push((path, *access));
     }
     for pinned in &policy.pinned {
         pinned.confirm_rule(policy, view)?;
         pinned.confirm(&staged(&pinned.path).symlink_metadata()?)?;
     }
-    for (path, _) in placed.iter().filter(|(path, it)| *it == Access::Hidden && path.is_dir()) {
+    for path in unfinished {
         set_read_only(&staged(path), true)?;
     }
     mount_own_processes(&staged("/proc".as_ref()), policy)?;
@@ -93,11 +121,6 @@ fn protect_host_mounts(shown: &[PathBuf]) -> Result<()> {
 
 /// Puts at `staged` what programs are to find at `path`.
 fn place(path: &Path, access: Access, staged: &Path, policy: &Policy, view: &View) -> Result<()> {
-    let in_memory = |options: String| {
-        fs::create_dir_all(staged)?;
-        let flags = MountFlags::NOSUID | MountFlags::NODEV;
-        Ok(mount::mount("tmpfs", staged, "tmpfs", flags, &*CString::new(options)?)?)
-    };
     match access {
         Access::Link => {
             fs::create_dir_all(staged.parent().unwrap_or(staged))?;
@@ -120,12 +143,53 @@ fn place(path: &Path, access: Access, staged: &Path, policy: &Policy, view: &Vie
         Access::SharedMemory => {
             // A page more, so that a full one is over the limit.
             let size = policy.limits.memory_bytes.map(|it| format!("size={}", it + 4096));
-            in_memory(size.unwrap_or_default())
+            let options = CString::new(size.unwrap_or_default())?;
+            fs::create_dir_all(staged)?;
+            let flags = MountFlags::NOSUID | MountFlags::NODEV;
+            Ok(mount::mount("tmpfs", staged, "tmpfs", flags, &*options)?)
         }
-        Access::Hidden if path.is_dir() => in_memory(String::new()),
-        Access::Hidden => Ok(mount::mount_bind("/dev/null", staged)?),
-        Access::Served => unreachable!("the host does not have it"),
+        Access::Hidden | Access::Served => unreachable!("programs find nothing of the host's"),
     }
+}
+
+/// A handle on what is at `path` itself. `None` if nothing is, or if a link leads elsewhere, as one
+/// can that a user has just put in the place of any part of the path.
+pub(super) fn locate_exactly(path: &Path) -> io::Result<Option<OwnedFd>> {
+    let handle = match rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::ACCESS) => return Ok(None),
+        outcome => outcome?,
+    };
+    Ok((fs::read_link(path_of(&handle))? == path).then_some(handle))
+}
+
+/// Mounts something empty on the very file or folder of this handle.
+fn cover(handle: &OwnedFd, is_writable: bool) -> rustix::io::Result<()> {
+    if FileType::from_raw_mode(fstat(handle)?.st_mode) != FileType::Directory {
+        return mount::mount_bind("/dev/null", path_of(handle));
+    }
+    let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
+    flags.set(MountFlags::RDONLY, !is_writable);
+    mount::mount("tmpfs", path_of(handle), "tmpfs", flags, c"")
+}
+
+/// Linux lets no program rename or remove what has a mount on it anywhere in the program's namespace.
+/// These mounts go on a copy of `folder` that the real one will cover, so that files can still be
+/// moved and linked throughout it.
+fn anchor(
+    folder: &Path,
+    anchors: &BTreeSet<PathBuf>,
+    staged: impl Fn(&Path) -> PathBuf,
+) -> Result<()> {
+    let within =
+        Vec::from_iter(anchors.iter().filter(|it| it.starts_with(folder) && *it != folder));
+    if !within.is_empty() {
+        root::attach(folder, &staged(folder))?;
+    }
+    for path in within.into_iter().rev() {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        cover(&rustix::fs::open(staged(path), flags, Mode::empty())?, false)?;
+    }
+    Ok(())
 }
 
 fn mount_own_processes(proc: &Path, policy: &Policy) -> Result<()> {

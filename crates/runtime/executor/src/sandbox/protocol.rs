@@ -38,6 +38,12 @@ pub struct Command {
     pub directory: OsString,
     /// The processors to which it is pinned, if any.
     pub processors: Vec<usize>,
+    /// Without one, it has the owner's.
+    #[serde(default)]
+    pub umask: Option<u32>,
+    /// Its limit on the stack is raised to this, as far as the hard limit allows.
+    #[serde(default)]
+    pub stack_bytes: Option<u64>,
 }
 
 impl Command {

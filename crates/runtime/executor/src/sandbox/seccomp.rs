@@ -1,8 +1,9 @@
 //! Has Linux pass a sandbox's calls about sockets and setuid files to the sandbox's owner, which
 //! answers them in [`firewall`](super::firewall) and [`modes`]. Reading and writing a connected
-//! socket is not slowed.
+//! socket is not slowed. If the sandbox is traced, the calls that name files come to [`trace`] too.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     fs, io, mem,
     os::{
@@ -27,13 +28,29 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account, modes};
+use super::{Isolation, account, modes, trace};
+
+/// Which calls come to the owner.
+#[derive(Clone, Copy)]
+pub(super) struct Filter {
+    /// Those that could leave a setuid file or reach a user's socket.
+    pub(super) guards: bool,
+    /// All the others that could reach the network.
+    pub(super) has_firewall: bool,
+    pub(super) traces: bool,
+}
+
+/// `AUDIT_ARCH_AARCH64` or `AUDIT_ARCH_X86_64`.
+pub(super) const NATIVE: u32 =
+    if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
 
 /// Whether this host can have a sandbox's calls answered by its owner.
 pub(super) fn is_available(isolation: Isolation) -> bool {
     static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
     // A filter binds only the thread that installs it.
-    let try_filter = || rustix::thread::set_no_new_privs(true).is_ok() && install(true).is_ok();
+    let wanted = Filter { guards: true, has_firewall: true, traces: false };
+    let try_filter =
+        move || rustix::thread::set_no_new_privs(true).is_ok() && install(wanted).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
     // The owner needs the right to trace. It has every right over a user namespace of its own.
     let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
@@ -45,8 +62,8 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
 
 /// Filters the calling thread and all that it starts. Returns the descriptor on which their calls
 /// arrive. While that is open, no program can install a filter that answers in the owner's place.
-pub(super) fn install(has_firewall: bool) -> Result<OwnedFd> {
-    let mut filter = filter(has_firewall)?;
+pub(super) fn install(wanted: Filter) -> Result<OwnedFd> {
+    let mut filter = filter(wanted)?;
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr().cast() };
     let attempt = |more_flags: libc::c_ulong| {
         // Without the second flag, older versions of Linux slow every filtered program's loops.
@@ -64,7 +81,15 @@ pub(super) fn install(has_firewall: bool) -> Result<OwnedFd> {
     listener.context("cannot install a seccomp filter")
 }
 
-fn filter(has_firewall: bool) -> Result<BpfProgram> {
+/// From Linux 6.6 on, a call and its answer can stay on one core, which saves most of the wait.
+pub(super) fn answer_promptly(listener: &OwnedFd) {
+    const SET_FLAGS: libc::Ioctl = 0x4008_2104;
+    const SYNC_WAKE_UP: libc::c_ulong = 1;
+    // SAFETY: the request takes its flags as a number, and no pointer.
+    unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
+}
+
+fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
     };
@@ -94,19 +119,18 @@ fn filter(has_firewall: bool) -> Result<BpfProgram> {
     // These keep their arguments in memory, where a filter cannot judge them.
     let mut rules = vec![(libc::SYS_io_uring_setup, vec![]), (libc::SYS_openat2, vec![])];
     // A network of its own does not keep a program from a socket that has a path.
-    rules.push((libc::SYS_connect, vec![]));
+    rules.extend(guards.then(|| (libc::SYS_connect, vec![])));
     rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
     let is_set =
         |argument, bit: c_int| condition(argument, SeccompCmpOp::MaskedEq(bit as u64), bit);
-    for &(number, mode, flags) in modes::CALLS {
+    for &(number, mode, flags) in modes::CALLS.iter().filter(|_| guards) {
         let mut cases = Vec::new();
         for bit in modes::SET_ID_BITS {
             let Some(flags) = flags else {
                 cases.push(has_bit(mode, bit)?);
                 continue;
             };
-            // Otherwise `open` ignores its mode, which may be anything.
-            for creates in [libc::O_CREAT, libc::O_TMPFILE & !libc::O_DIRECTORY] {
+            for creates in modes::CREATING_FLAGS {
                 cases.push(SeccompRule::new(vec![is_set(mode, bit)?, is_set(flags, creates)?])?);
             }
         }
@@ -124,12 +148,40 @@ fn filter(has_firewall: bool) -> Result<BpfProgram> {
     // The library has no action for passing a call on, so another stands in for it.
     let stand_in = SeccompAction::Trace(0);
     let architecture = std::env::consts::ARCH.try_into()?;
-    let rules = rules.into_iter().collect();
+    let mut rules = BTreeMap::from_iter(rules);
+    if traces {
+        for &(number, .., act) in trace::CALLS {
+            let mut cases = Vec::new();
+            if let trace::Act::LooksUnlessEmpty(flags) = act {
+                let is_masked = SeccompCmpOp::MaskedEq(libc::AT_EMPTY_PATH as u64);
+                cases.push(SeccompRule::new(vec![condition(flags, is_masked, 0)?])?);
+            }
+            // No cases stand for all, those of the guard included.
+            rules.insert(number, cases);
+        }
+        rules.extend(trace::TIMER_CALLS.iter().map(|&number| (number, vec![])));
+        let own_signals = || {
+            let listed = trace::OWN_SIGNALS.map(|signal| (SeccompCmpOp::Eq, signal));
+            listed.into_iter().chain([(SeccompCmpOp::Ge, trace::FIRST_REAL_TIME_SIGNAL)])
+        };
+        for &(number, place) in trace::SIGNAL_CALLS {
+            let sends = |(test, signal)| SeccompRule::new(vec![condition(place, test, signal)?]);
+            rules.insert(number, own_signals().map(sends).collect::<Result<_, _>>()?);
+        }
+        let sets_handler = |(test, signal)| {
+            let has_action = SeccompCondition::new(1, SeccompCmpArgLen::Qword, SeccompCmpOp::Ne, 0);
+            SeccompRule::new(vec![condition(0, test, signal)?, has_action?])
+        };
+        let signals = own_signals().chain([(SeccompCmpOp::Eq, libc::SIGCHLD)]);
+        rules.insert(libc::SYS_rt_sigaction, signals.map(sets_handler).collect::<Result<_, _>>()?);
+    }
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, stand_in, architecture)?;
     let mut program = BpfProgram::try_from(filter)?;
     for instruction in &mut program {
-        if u32::from(instruction.code) == libc::BPF_RET && instruction.k == libc::SECCOMP_RET_TRACE
-        {
+        // Only a guard need kill the programs of another architecture.
+        let passes_on = instruction.k == libc::SECCOMP_RET_TRACE
+            || (instruction.k == libc::SECCOMP_RET_KILL_PROCESS && !guards);
+        if u32::from(instruction.code) == libc::BPF_RET && passes_on {
             instruction.k = libc::SECCOMP_RET_USER_NOTIF;
         }
     }
@@ -139,7 +191,9 @@ fn filter(has_firewall: bool) -> Result<BpfProgram> {
 /// A system call in which a program waits for the owner's answer.
 pub(super) struct Call<'a> {
     listener: &'a OwnedFd,
-    id: u64,
+    /// One more than that of the call before.
+    pub(super) id: u64,
+    pub(super) is_native: bool,
     pub(super) thread: Pid,
     pub(super) number: c_long,
     pub(super) arguments: [u64; 6],
@@ -168,6 +222,7 @@ impl<'a> Call<'a> {
                 return Some(Self {
                     listener,
                     id: notice.id,
+                    is_native: notice.data.arch == NATIVE,
                     thread: Pid::from_raw(notice.pid as i32)?,
                     number: notice.data.nr.into(),
                     arguments: notice.data.args,
@@ -220,6 +275,20 @@ impl<'a> Call<'a> {
         attempts.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))
     }
 
+    /// The same as [`Self::path`], made absolute from the caller's descriptor `folder`.
+    pub(super) fn full_path(&self, folder: c_int, address: u64) -> Result<PathBuf, Errno> {
+        let path = self.path(address)?;
+        let (folder, path) = through_own_link(&path).unwrap_or((folder, &path));
+        let start = match folder {
+            _ if path.is_absolute() => return Ok(path.into()),
+            _ if path == Path::new("") => return Err(Errno::NOENT),
+            libc::AT_FDCWD => "cwd".into(),
+            _ => format!("fd/{folder}"),
+        };
+        let start = fs::read_link(format!("/proc/{}/{start}", self.thread.as_raw_nonzero()));
+        Ok(start.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::NOENT))?.join(path))
+    }
+
     /// The path at this address of the caller's memory.
     pub(super) fn path(&self, address: u64) -> Result<PathBuf, Errno> {
         // No step crosses the end of a page, after which there may be no memory.
@@ -244,7 +313,25 @@ impl<'a> Call<'a> {
         let thread = self.thread.as_raw_nonzero().get();
         // SAFETY: only `bytes` is written, within its length.
         let read = unsafe { libc::process_vm_readv(thread, &local, 1, &remote, 1, 0) };
-        if read == bytes.len() as isize { Ok(()) } else { Err(Errno::FAULT) }
+        match read {
+            -1 if io::Error::last_os_error().raw_os_error() == Some(libc::EPERM) => {
+                Err(Errno::PERM)
+            }
+            _ if read == bytes.len() as isize => Ok(()),
+            _ => Err(Errno::FAULT),
+        }
+    }
+
+    /// Puts `bytes` in the caller's memory.
+    pub(super) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let local = libc::iovec { iov_base: bytes.as_ptr() as *mut _, iov_len: bytes.len() };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        let thread = self.thread.as_raw_nonzero().get();
+        // Had the caller ended, its id might now be another process's.
+        request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id })?;
+        // SAFETY: of this process's memory only `bytes` is used, and only read.
+        let written = unsafe { libc::process_vm_writev(thread, &local, 1, &remote, 1, 0) };
+        if written == bytes.len() as isize { Ok(()) } else { Err(Errno::FAULT) }
     }
 
     /// Gives the caller a copy of the descriptor, and returns its number there.
@@ -259,15 +346,15 @@ impl<'a> Call<'a> {
         request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift)
     }
 
-    pub(super) fn answer(self, answer: Result<Answer, Errno>) {
+    /// False if the caller has been interrupted or killed, and no longer waits.
+    pub(super) fn answer(self, answer: Result<Answer, Errno>) -> bool {
         let mut response = libc::seccomp_notif_resp { id: self.id, val: 0, error: 0, flags: 0 };
         match answer {
             Ok(Answer::Returns(value)) => response.val = value.into(),
             Ok(Answer::Proceeds) => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
             Err(error) => response.error = -error.raw_os_error(),
         }
-        // A caller that has been killed needs no answer.
-        let _ = request(self.listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response);
+        request(self.listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response).is_ok()
     }
 }
 

@@ -46,8 +46,14 @@ impl Programs {
     }
 }
 
+/// In the subreaper, before it enters a root that may lack the device: one for each served folder.
+pub(super) fn open_devices(policy: &Policy) -> Result<Vec<File>> {
+    let devices = policy.served.iter().map(|_| File::options().read(true).write(true).open(DEVICE));
+    devices.collect::<io::Result<_>>().with_context(|| format!("cannot open {DEVICE}"))
+}
+
 /// In the subreaper, once all else is mounted.
-pub(super) fn mount_all(policy: &Policy, control: &UnixStream) -> Result<()> {
+pub(super) fn mount_all(policy: &Policy, devices: Vec<File>, control: &UnixStream) -> Result<()> {
     let located = |path: &Path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     let kept = Vec::from_iter(policy.kept.iter().filter_map(|it| Some((it, located(it).ok()?))));
     let mut descriptors = vec![located("/proc".as_ref())?];
@@ -55,9 +61,7 @@ pub(super) fn mount_all(policy: &Policy, control: &UnixStream) -> Result<()> {
     for path in &policy.served {
         make_place(path).with_context(|| format!("cannot make a place for {path:?}"))?;
     }
-    for path in &policy.served {
-        let device = File::options().read(true).write(true).open(DEVICE);
-        let device = device.with_context(|| format!("cannot open {DEVICE}"))?;
+    for (path, device) in policy.served.iter().zip(devices) {
         let (number, user, group) = (device.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
         let options = format!("fd={number},rootmode=40000,user_id={user},group_id={group}");
         let flags = MountFlags::NOSUID | MountFlags::NODEV;

@@ -3,15 +3,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ffi::{CString, OsStr},
     fs::{self, File},
     io,
     os::{fd::OwnedFd, unix::fs::symlink},
     path::{Path, PathBuf},
+    slice,
 };
 
 use anyhow::{Context, Result};
 use rustix::{
-    fs::{Mode, OFlags},
+    fs::{AtFlags, Mode, OFlags},
     mount::{self, MountFlags, MountPropagationFlags},
 };
 
@@ -58,12 +60,33 @@ pub(super) fn arrange(
         view.rules.iter().filter(|(path, access)| *access == Access::Link && is_covered(path));
     let links =
         BTreeMap::from_iter(links.filter_map(|(path, _)| Some((path, path.read_link().ok()?))));
-    let cover = locate(&folder.cover())?;
+    let copied = BTreeSet::from_iter(policy.copied.iter().flat_map(fs::canonicalize));
+    let is_copied = |path: &PathBuf| {
+        let is_enclosed = mounts.iter().any(|(above, _)| above != path && path.starts_with(above));
+        copied.contains(path) && is_covered(path) && !is_enclosed
+    };
+    // A program that empties its temporary folders must not find those in which it could do harm.
+    let unlisted_in = |folders: &[Option<PathBuf>]| {
+        let open =
+            mounts.iter().filter(|(path, is_read_only)| !is_read_only && !own.contains(path));
+        let within = open.flat_map(|(path, _)| {
+            folders.iter().flatten().filter_map(|it| path.strip_prefix(it).ok()?.iter().next())
+        });
+        BTreeSet::from_iter(within)
+    };
+    let on_cover = Overlay::mount(&folder.cover(), &folder.layers(), unlisted_in(&on_disk));
+    let cover = locate(on_cover.as_ref().map_or(&folder.cover(), |it| &it.merged))?;
+    let mut overlays = Vec::from_iter(on_cover);
     for folder in on_disk.iter().flatten() {
         mount::mount_bind(path_of(&cover), folder)?;
     }
     if let Some(folder) = &in_memory {
         mount::mount("tmpfs", folder, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"")?;
+        let (layers, names) = (folder.join(".layers"), unlisted_in(slice::from_ref(&in_memory)));
+        if let Some(overlay) = Overlay::mount(&layers.join("upper"), &layers, names) {
+            mount::mount_bind(&overlay.merged, folder)?;
+            overlays.push(overlay);
+        }
     }
     for (path, target) in links {
         fs::create_dir_all(path.parent().unwrap_or(path))?;
@@ -73,9 +96,57 @@ pub(super) fn arrange(
         }
     }
     for ((path, is_read_only), source) in mounts.iter().zip(&sources) {
-        show(source, path, *is_read_only).with_context(|| format!("cannot mount {path:?}"))?;
+        if is_copied(path) {
+            fs::create_dir_all(path.parent().unwrap_or(path))?;
+            copy(source, path).with_context(|| format!("cannot copy {path:?}"))?;
+        } else {
+            show(source, path, *is_read_only).with_context(|| format!("cannot mount {path:?}"))?;
+        }
     }
+    overlays.iter().for_each(Overlay::unlist);
     Ok(())
+}
+
+/// A temporary folder with mount points that are found by their names, and are in no listing.
+///
+/// They are made in a lower layer, and removed from it once they are mounted on. Linux keeps the
+/// entry of a mount point, and reads a listing from the layers.
+struct Overlay<'a> {
+    merged: PathBuf,
+    lower: OwnedFd,
+    names: BTreeSet<&'a OsStr>,
+}
+
+impl<'a> Overlay<'a> {
+    /// `None` if there is nothing to leave out, or if this Linux or this file system allows no overlay.
+    fn mount(upper: &Path, layers: &Path, names: BTreeSet<&'a OsStr>) -> Option<Self> {
+        names.first()?;
+        let [lower, work, merged] = ["lower", "work", "merged"].map(|it| layers.join(it));
+        [upper, &lower, &work, &merged].into_iter().try_for_each(fs::create_dir_all).ok()?;
+        // Linux never asks a tmpfs whether an entry is still there.
+        mount::mount("tmpfs", &lower, "tmpfs", MountFlags::empty(), c"").ok()?;
+        names.iter().try_for_each(|name| fs::create_dir(lower.join(name))).ok()?;
+        let held = [locate(&lower).ok()?, locate(upper).ok()?, locate(&work).ok()?];
+        let [lower, upper, work] = held.each_ref().map(path_of);
+        // Unless it is volatile, its end waits until the whole file system is synced.
+        let options =
+            format!("lowerdir={lower},upperdir={upper},workdir={work},userxattr,volatile");
+        let options = CString::new(options).ok()?;
+        mount::mount("overlay", &merged, "overlay", MountFlags::empty(), &*options).ok()?;
+        let [lower, ..] = held;
+        Some(Self { merged, lower, names })
+    }
+
+    fn unlist(&self) {
+        for &name in &self.names {
+            let _ = rustix::fs::unlinkat(&self.lower, name, AtFlags::REMOVEDIR);
+        }
+    }
+}
+
+fn copy(source: &OwnedFd, path: &Path) -> io::Result<()> {
+    fs::copy(path_of(source), path)?;
+    File::open(path)?.set_modified(fs::metadata(path_of(source))?.modified()?)
 }
 
 fn show(source: &OwnedFd, path: &Path, is_read_only: bool) -> io::Result<()> {

@@ -26,7 +26,10 @@ use rustix::{
 use super::{
     Cgroup, Excess, Folder, Isolation, Policy, View, account,
     exec::Launcher,
-    landlock, mounts,
+    filters::Filters,
+    forbidden, landlock,
+    launching::LaunchingThread,
+    mounts,
     protocol::{self, Command, Ending, Request, Started},
     seccomp, served,
     usage::{self, Meter},
@@ -36,7 +39,7 @@ struct Subreaper {
     control: UnixStream,
     /// Readable when a child has ended.
     child_signals: OwnedFd,
-    launcher: Launcher,
+    launcher: Starter,
     /// Kept open for as long as any program runs: see [`seccomp::install`].
     calls: Option<OwnedFd>,
     has_firewall: bool,
@@ -45,10 +48,18 @@ struct Subreaper {
     excess: Option<Excess>,
 }
 
+enum Starter {
+    Itself(Launcher),
+    Thread(LaunchingThread),
+}
+
 struct Program {
     id: Pid,
     socket: UnixStream,
     is_killed: bool,
+    filters: Filters,
+    /// Its first process has exited with 0, and its filters are awaited.
+    has_succeeded: bool,
 }
 
 /// Starts a subreaper, and returns its process id. Returns only in the owner.
@@ -170,16 +181,20 @@ impl Subreaper {
         identity: account::Identity,
     ) -> Result<Self> {
         let mut launcher = Launcher::new().context("/proc")?;
+        let anchors = view.anchors(policy);
         match policy.isolation {
             Isolation::Namespaces => {
                 account::map(identity).context("cannot use a user namespace")?;
-                mounts::arrange(policy, view)?;
+                let devices = served::open_devices(policy)?;
+                mounts::arrange(policy, view, &anchors)?;
                 if !policy.served.is_empty() {
-                    served::mount_all(policy, control)?;
+                    served::mount_all(policy, devices, control)?;
                 }
                 mounts::set_read_only("/".as_ref(), true)?;
             }
-            Isolation::Landlock => launcher.ruleset = Some(landlock::ruleset(policy, view)?),
+            Isolation::Landlock => {
+                launcher.ruleset = Some(landlock::ruleset(policy, view, &anchors)?)
+            }
             Isolation::None if policy.is_shielded => {
                 super::shield::arrange(policy, folder, view, identity)?
             }
@@ -189,11 +204,22 @@ impl Subreaper {
             start_loopback().context("cannot use a network namespace")?;
         }
         account::restrict(policy)?;
+        if policy.isolation != Isolation::None {
+            let keeps_root = !anchors.is_empty() && !policy.has_wrapper;
+            forbidden::install(keeps_root).context("cannot install a seccomp filter")?;
+        }
         let has_firewall = policy.has_firewall();
         if has_firewall {
             landlock::scope_abstract_sockets(policy.isolation)?;
         }
-        let calls = policy.has_filter().then(|| seccomp::install(has_firewall)).transpose()?;
+        let (launcher, calls) = match policy.filter() {
+            Some(filter) if filter.traces => {
+                let install = move || seccomp::install(filter);
+                let (thread, calls) = LaunchingThread::start(launcher, install)?;
+                (Starter::Thread(thread), Some(calls))
+            }
+            filter => (Starter::Itself(launcher), filter.map(seccomp::install).transpose()?),
+        };
         process::set_child_subreaper(Some(process::getpid()))?;
         // SAFETY: all zeros is an empty signal set. The descriptor is new and has been checked, so
         // nothing else owns it.
@@ -225,7 +251,9 @@ impl Subreaper {
         let mut watched: Vec<_> =
             watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)).collect();
         let due = self.meter.due().filter(|_| !self.programs.is_empty());
-        let timeout = due.map(|due| due.saturating_duration_since(Instant::now()));
+        let succeeded = self.programs.iter().filter(|program| program.has_succeeded);
+        let first_due = succeeded.map(|program| program.filters.due()).chain(due).min();
+        let timeout = first_due.map(|due| due.saturating_duration_since(Instant::now()));
         let _ = poll(&mut watched, timeout.and_then(|it| Timespec::try_from(it).ok()).as_ref());
         let ready: Vec<_> = watched.iter().map(|it| !it.revents().is_empty()).collect();
 
@@ -241,6 +269,7 @@ impl Subreaper {
             self.excess = Some(excess);
             self.programs.iter_mut().for_each(Program::kill);
         }
+        self.await_filters();
         if ready[0] {
             self.start(protocol::receive_descriptors(&self.control)?);
         }
@@ -257,10 +286,20 @@ impl Subreaper {
             // The firewall lets no UDP through, so have the C library look names up over TCP.
             command.environment.entry("RES_OPTIONS".into()).or_insert("use-vc".into());
         }
-        let started: Started = match self.launcher.launch(&command, &numbers, descriptors) {
+        let input = numbers.iter().zip(&descriptors).find(|(number, _)| **number == 0);
+        let filters = Filters::new(input.map(|(_, it)| it));
+        let launched = match &self.launcher {
+            Starter::Itself(launcher) => launcher.launch(&command, &numbers, descriptors),
+            Starter::Thread(thread) => {
+                thread.launch((command, numbers, descriptors), &self.control)
+            }
+        };
+        let started: Started = match launched {
             Ok((id, outer_id)) => {
                 protocol::report(&socket, &Started::Ok((outer_id, id.as_raw_nonzero().get())));
-                return self.programs.push(Program { id, socket, is_killed: false });
+                let program =
+                    Program { id, socket, is_killed: false, filters, has_succeeded: false };
+                return self.programs.push(program);
             }
             Err(error) => Err(error.raw_os_error().unwrap_or(libc::EINVAL)),
         };
@@ -274,23 +313,42 @@ impl Subreaper {
             let Some(place) = self.programs.iter().position(|program| program.id == id) else {
                 continue;
             };
-            let program = self.programs.swap_remove(place);
-            let excess = self.excess.or_else(|| self.meter.explain(status.as_raw()));
-            let _ = process::kill_process_group(id, Signal::KILL);
-            if self.programs.is_empty() {
-                kill_everything();
+            match status.as_raw() {
+                0 if !self.programs[place].is_killed => self.programs[place].has_succeeded = true,
+                wait_status => self.end(place, wait_status),
             }
-            let (wait_status, left_shared_memory) =
-                (status.as_raw(), self.meter.has_new_shared_memory());
-            protocol::report(&program.socket, &Ending { wait_status, excess, left_shared_memory });
         }
+    }
+
+    fn await_filters(&mut self) {
+        for place in (0..self.programs.len()).rev() {
+            let program = &mut self.programs[place];
+            if program.has_succeeded && program.is_killed {
+                self.end(place, libc::SIGKILL);
+            } else if program.has_succeeded && !program.filters.are_at_work(program.id) {
+                self.end(place, 0);
+            }
+        }
+    }
+
+    fn end(&mut self, place: usize, wait_status: i32) {
+        let program = self.programs.swap_remove(place);
+        let excess = self.excess.or_else(|| self.meter.explain(wait_status));
+        let _ = process::kill_process_group(program.id, Signal::KILL);
+        if self.programs.is_empty() {
+            kill_everything();
+        }
+        let left_shared_memory = self.meter.has_new_shared_memory();
+        protocol::report(&program.socket, &Ending { wait_status, excess, left_shared_memory });
     }
 }
 
 impl Program {
     fn kill(&mut self) {
         self.is_killed = true;
-        let _ = process::kill_process(self.id, Signal::KILL);
+        if !self.has_succeeded {
+            let _ = process::kill_process(self.id, Signal::KILL);
+        }
     }
 }
 

@@ -250,15 +250,64 @@ fn is_mount(path: &Path) -> bool {
 
 /// All descendants of the calling process.
 pub(super) fn descendants() -> Vec<Pid> {
-    let (mut found, mut visited) = (vec![getpid()], 0);
-    while let Some(id) = found.get(visited) {
-        let threads = entries(Path::new(&format!("/proc/{}/task", id.as_raw_nonzero())));
-        for list in threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))) {
-            found.extend(list.split(' ').filter_map(|word| Pid::from_raw(word.parse().ok()?)));
-        }
+    descendants_of(getpid())
+}
+
+pub(super) fn descendants_of(ancestor: Pid) -> Vec<Pid> {
+    let (mut found, mut visited) = (vec![ancestor], 0);
+    while let Some(&id) = found.get(visited) {
+        found.extend(children_of(id));
         visited += 1;
     }
     found.split_off(1)
+}
+
+fn children_of(parent: Pid) -> Vec<Pid> {
+    let mut found = Vec::new();
+    let threads = entries(Path::new(&format!("/proc/{}/task", parent.as_raw_nonzero())));
+    for list in threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))) {
+        found.extend(list.split(' ').filter_map(|word| Pid::from_raw(word.parse().ok()?)));
+    }
+    found
+}
+
+/// In user mode and in Linux, with the children that it has waited for.
+pub(super) fn processor_time(process: Pid) -> Option<Duration> {
+    /// Linux shows these times in hundredths of a second, whatever its own clock.
+    const TICK_MS: u64 = 10;
+    let text = fs::read(format!("/proc/{}/stat", process.as_raw_nonzero())).ok()?;
+    let text = String::from_utf8_lossy(&text);
+    let times = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(4);
+    let ticks: u64 = times.filter_map(|it| it.parse::<u64>().ok()).sum();
+    Some(Duration::from_millis(ticks * TICK_MS))
+}
+
+/// Also true if that cannot be seen.
+pub(super) fn has_open(process: Pid, file: &fs::Metadata) -> bool {
+    let is_it = |it: fs::Metadata| (it.dev(), it.ino()) == (file.dev(), file.ino());
+    let Ok(open) = fs::read_dir(format!("/proc/{}/fd", process.as_raw_nonzero())) else {
+        return true;
+    };
+    open.flatten().any(|entry| fs::metadata(entry.path()).is_ok_and(is_it))
+}
+
+/// Whether it has children, and each is stopped or has only such children to wait for.
+pub(super) fn are_children_stopped(ancestor: Pid) -> bool {
+    let mut parents = vec![ancestor];
+    while let Some(parent) = parents.pop() {
+        let children = children_of(parent);
+        if children.is_empty() {
+            return false;
+        }
+        parents.extend(children.into_iter().filter(|&it| !is_stopped(it)));
+    }
+    true
+}
+
+/// Whether a signal has stopped it. One that a debugger holds has another state.
+fn is_stopped(process: Pid) -> bool {
+    let text = fs::read(format!("/proc/{}/stat", process.as_raw_nonzero())).unwrap_or_default();
+    String::from_utf8_lossy(&text).rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T'))
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {

@@ -2,6 +2,7 @@
 //! reads files for those programs asks it, so that the two cannot disagree.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
@@ -16,7 +17,7 @@ use super::{Folder, Isolation, Policy, mounts::path_of};
 pub const TEMPORARY_FOLDERS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
 /// The system's programs, libraries and settings, for which a root of the user's own stands in.
-const SYSTEM: [&str; 9] =
+pub(super) const SYSTEM: [&str; 9] =
     ["/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/nix/store"];
 
 /// What programs need to learn about the hardware, and to look up hosts and users.
@@ -80,6 +81,8 @@ pub struct View {
     temporary: PathBuf,
     /// The exports, and the folders that a user has named.
     users_folders: Vec<PathBuf>,
+    /// The real paths of the policy's `common` folders.
+    common: Vec<PathBuf>,
 }
 
 impl View {
@@ -90,10 +93,21 @@ impl View {
             isolation: policy.isolation,
             temporary: folder.temporary(),
             users_folders: exports.chain(policy.pinned.iter().map(|it| it.path.clone())).collect(),
+            common: policy.common.iter().flat_map(fs::canonicalize).collect(),
         };
+        let is_as_listed = |(_, links): &(_, Vec<PathBuf>)| !view.has_common_link(links);
+        let common = policy.common.iter().filter_map(|it| way_to(it)).filter(is_as_listed);
+        view.common = common.map(|(found, _)| found).collect();
         let system = SYSTEM.iter().filter(|_| policy.root.is_none());
         view.add(system.chain(&HOST_FACTS), Access::Readable);
-        view.add(&policy.readable, Access::Readable);
+        view.add_listed(policy, &policy.readable, Access::Readable);
+        // A root of the user's own does without what the site lists, but must not leave it writable.
+        let listed = policy.anchored.iter().filter(|_| policy.root.is_some());
+        for real in listed.flat_map(fs::canonicalize) {
+            if view.is_shown_anyway(policy, &real) {
+                view.rules.push((real, Access::Readable));
+            }
+        }
         // The host's /tmp is never shown whole.
         view.rules.retain(|(path, _)| !TEMPORARY_FOLDERS.iter().any(|it| path == Path::new(it)));
         let [on_disk @ .., in_memory] = TEMPORARY_FOLDERS;
@@ -101,7 +115,10 @@ impl View {
             Isolation::Namespaces => {
                 view.add(on_disk, Access::Temporary);
                 view.add([in_memory], Access::SharedMemory);
-                view.add(["/dev/fuse"], Access::Writable);
+                // A program could serve itself a setuid file, and have an overlay copy it out.
+                if policy.has_wrapper || !policy.writes_to_host() {
+                    view.add(["/dev/fuse"], Access::Writable);
+                }
             }
             // Semaphores and MPI cannot do without it.
             Isolation::Landlock => {
@@ -113,7 +130,7 @@ impl View {
             }
         }
         view.add(DEVICES, Access::Writable);
-        view.add(&policy.writable, Access::Writable);
+        view.add_listed(policy, &policy.writable, Access::Writable);
         view.rules.push((folder.home(), Access::Writable));
         let private = private_settings().iter().filter(|_| policy.root.is_none());
         view.rules.extend(private.map(|path| (path.clone(), Access::Hidden)));
@@ -127,18 +144,65 @@ impl View {
         view
     }
 
+    /// What programs could rename or replace, to change what later sandboxes show or hide: all that
+    /// lies in a common folder and on the way to a path that is hidden or anchored.
+    pub(super) fn anchors(&self, policy: &Policy) -> BTreeSet<PathBuf> {
+        let common = &self.common;
+        if common.is_empty() || self.isolation == Isolation::None {
+            return BTreeSet::new();
+        }
+        let mut ends = Vec::new();
+        for path in policy.hidden.iter().chain(&policy.anchored).flat_map(std::path::absolute) {
+            let (mut found, mut links) = (PathBuf::new(), Vec::new());
+            let _ = follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true);
+            ends.extend(links.into_iter().chain([found]));
+        }
+        let hidden = Vec::from_iter(policy.hidden.iter().flat_map(fs::canonicalize));
+        let is_within_reach = |path: &&Path| {
+            let mut above = path.ancestors().skip(1).map(Path::to_owned);
+            let nearest = above.find(|it| common.contains(it) || hidden.contains(it));
+            nearest.is_some_and(|it| !hidden.contains(&it)) && path.symlink_metadata().is_ok()
+        };
+        ends.iter().flat_map(|it| it.ancestors()).filter(is_within_reach).map(Into::into).collect()
+    }
+
     /// Adds a rule for each path that exists, and for each link on the way to it.
     fn add(&mut self, paths: impl IntoIterator<Item: AsRef<Path>>, access: Access) {
+        for (found, links) in paths.into_iter().filter_map(|it| way_to(it.as_ref())) {
+            self.add_found(found, links, access);
+        }
+    }
+
+    /// The same, but a link in a common folder gives no new right, since any user's program may have
+    /// made it, on any node. An export is shown wherever it leads, as its files are served from there.
+    fn add_listed(&mut self, policy: &Policy, paths: &[PathBuf], access: Access) {
         for path in paths {
-            let (mut found, mut links) = (PathBuf::new(), Vec::new());
-            let path = std::path::absolute(path).unwrap_or_default();
-            if follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true).is_ok()
-                && found.exists()
+            let Some((found, links)) = way_to(path) else { continue };
+            if !self.has_common_link(&links)
+                || policy.exports.contains(path)
+                || access == Access::Readable && self.is_shown_anyway(policy, &found)
             {
-                self.rules.extend(links.into_iter().map(|link| (link, Access::Link)));
-                self.rules.push((found, access));
+                self.add_found(found, links, access);
             }
         }
+    }
+
+    fn add_found(&mut self, found: PathBuf, links: Vec<PathBuf>, access: Access) {
+        self.rules.extend(links.into_iter().map(|link| (link, Access::Link)));
+        self.rules.push((found, access));
+    }
+
+    fn is_shown_anyway(&self, policy: &Policy, real: &Path) -> bool {
+        let mut hidden = policy.hidden.iter().flat_map(fs::canonicalize);
+        self.is_common(real) && !hidden.any(|it| real.starts_with(it))
+    }
+
+    fn is_common(&self, real: &Path) -> bool {
+        self.common.iter().any(|folder| real.starts_with(folder))
+    }
+
+    fn has_common_link(&self, links: &[PathBuf]) -> bool {
+        links.iter().any(|link| self.is_common(link))
     }
 
     /// Advice for the user of a program that has failed, if its arguments or its last messages name
@@ -180,13 +244,22 @@ impl View {
     /// Where the host has what programs find at an absolute path, with all links followed. It need
     /// not exist. Fails with `PermissionDenied` if it is hidden from them.
     pub fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
+        self.resolve_through(path, &mut Vec::new())
+    }
+
+    /// The same, and notes the `links` on the way.
+    pub(super) fn resolve_through(
+        &self,
+        path: &Path,
+        links: &mut Vec<PathBuf>,
+    ) -> io::Result<PathBuf> {
         let mut found = PathBuf::new();
         // What is hidden may be a link, from which `..` leads elsewhere than its name suggests.
         let may_leave = |it: &Path| {
             self.rule(it).1 != Access::Hidden
                 || self.rules.iter().any(|rule| rule.0.starts_with(it))
         };
-        follow(path, &mut found, &mut Vec::new(), &|it| self.on_host(it)?.read_link(), &may_leave)?;
+        follow(path, &mut found, links, &|it| self.on_host(it)?.read_link(), &may_leave)?;
         self.on_host(&found)
     }
 
@@ -207,6 +280,11 @@ impl View {
     /// Whether programs may write at a path that [`Self::resolve`] has returned.
     pub fn may_write(&self, path: &Path) -> bool {
         self.rule(path).1 == Access::Writable
+    }
+
+    /// Whether the path begins in a folder that stands in for one of the host's.
+    pub(super) fn is_temporary(&self, path: &Path) -> bool {
+        self.rule(path).1 == Access::Temporary
     }
 
     /// Whether programs may connect to the socket that they find at `path`. A user who listens on
@@ -249,6 +327,14 @@ impl View {
         let applies = |(folder, access)| Some((path.strip_prefix(folder).ok()?, access));
         own.into_iter().chain(rules).find_map(applies).unwrap_or((path, Access::Hidden))
     }
+}
+
+/// The real path of what exists at `path` on the host, and the links on the way.
+fn way_to(path: &Path) -> Option<(PathBuf, Vec<PathBuf>)> {
+    let (mut found, mut links) = (PathBuf::new(), Vec::new());
+    let path = std::path::absolute(path).ok()?;
+    follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true).ok()?;
+    found.exists().then_some((found, links))
 }
 
 /// Walks `path` from `found`, as Linux would, and notes the `links` that it passes.

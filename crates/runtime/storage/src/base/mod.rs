@@ -22,6 +22,7 @@ use gridspan_model::{
     folder::{Kind, Original, RawPath},
 };
 
+pub(crate) use self::secrets::is_home;
 pub use self::{
     followed::Followed,
     secrets::{CREDENTIALS, Secrets, find_secret, is_secret, secrets_in_export},

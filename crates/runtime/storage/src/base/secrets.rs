@@ -12,6 +12,8 @@ use std::{
 
 use walkdir::WalkDir;
 
+use crate::hidden::{is_daemons_log, is_private};
+
 /// What an account keeps in its home with which a program could act as that account.
 pub const CREDENTIALS: [&str; 6] = [".ssh", ".gridspan", ".gnupg", ".netrc", ".aws", ".kube"];
 
@@ -66,7 +68,7 @@ fn search(folder: &Path, mut room: usize) -> impl Iterator<Item = PathBuf> + use
     let mut paths = VecDeque::from_iter(folder.canonicalize().map(|top| (top, true)));
     std::iter::from_fn(move || {
         while let Some((path, is_folder)) = paths.pop_front() {
-            if is_secret(&path) {
+            if is_secret(&path) || is_folder && is_private(&path) {
                 return Some(path);
             }
             let entries = (is_folder && room > 0).then(|| fs::read_dir(path).ok()).flatten();
@@ -80,7 +82,7 @@ fn search(folder: &Path, mut room: usize) -> impl Iterator<Item = PathBuf> + use
 }
 
 /// Whether it is some member's Gridspan home, or the root's folder.
-fn is_home(folder: &Path) -> bool {
+pub(crate) fn is_home(folder: &Path) -> bool {
     let has = |name: &str| folder.join(name).exists();
     has(ROOT_CERTIFICATE) && (has(MEMBER_KEY) || ROOT_KEYS.into_iter().any(has))
 }
@@ -97,7 +99,9 @@ impl Secrets {
     /// This account's credentials, and these files and folders.
     pub fn with(named: impl IntoIterator<Item = PathBuf>) -> Self {
         let own = env::home_dir().into_iter().flat_map(|it| CREDENTIALS.map(|name| it.join(name)));
-        let places: Vec<_> = own.chain(named).flat_map(fs::canonicalize).collect();
+        // One that is missing may come later.
+        let real = |path: PathBuf| path.canonicalize().unwrap_or(path);
+        let places: Vec<_> = own.chain(named).map(real).collect();
         let walk = |place| WalkDir::new(place).max_depth(DEPTH).follow_links(true);
         let found = places.iter().flat_map(walk).flatten().flat_map(|it| it.metadata());
         let inodes = found.filter(Metadata::is_file).map(|it| (it.dev(), it.ino())).collect();
@@ -110,6 +114,8 @@ impl Secrets {
         is_secret(real)
             || self.places.iter().any(|it| real.starts_with(it) && !root.starts_with(it))
             || real.ancestors().take_while(|it| *it != root).any(is_home)
+            || real.ancestors().take_while(|it| it.starts_with(root)).any(is_private)
+            || is_daemons_log(real)
             || found.is_some_and(|it| self.inodes.contains(&(it.dev(), it.ino())))
     }
 }

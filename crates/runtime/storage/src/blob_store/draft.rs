@@ -3,19 +3,30 @@
 //! BLAKE3 is a tree, in which each block is a subtree. So a block is hashed when it is written, and
 //! finishing the blob reads nothing.
 
-use std::{io, os::unix::fs::FileExt, sync::Mutex};
+use std::{
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use gridspan_model::{Digest, job::Blob};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore, start_write_back};
+use crate::room::Claim;
 
 /// A blob of known length that is being written. It leaves nothing behind unless it is finished.
 pub struct BlobDraft {
     blob_store: BlobStore,
     file: NamedTempFile,
     bytes: u64,
+    /// It grows with the blocks, so that a draft takes no room from partials before it must.
+    claim: Claim,
+    begun_bytes: AtomicU64,
     /// `None` for a block that has not been written whole.
     blocks: Mutex<Vec<Option<Block>>>,
 }
@@ -29,10 +40,16 @@ struct Block {
 
 impl BlobDraft {
     pub(super) fn new(blob_store: BlobStore, bytes: u64) -> io::Result<Self> {
-        blob_store.require_room(bytes)?;
+        blob_store.room.require(bytes)?;
         let file = NamedTempFile::new_in(&blob_store.folder)?;
         let blocks = Mutex::new(vec![None; bytes.div_ceil(BLOCK_BYTES) as usize]);
-        Ok(Self { blob_store, file, bytes, blocks })
+        let claim = blob_store.room.claim(file.as_file(), 0)?;
+        Ok(Self { blob_store, file, bytes, claim, begun_bytes: 0.into(), blocks })
+    }
+
+    /// Reserves room for all the blocks that have yet to be written.
+    pub fn reserve_rest(&self) -> io::Result<()> {
+        self.claim.raise_to(self.bytes)
     }
 
     /// Several threads may call this at once, for different blocks.
@@ -40,7 +57,8 @@ impl BlobDraft {
         let offset = number * BLOCK_BYTES;
         assert_eq!(block.len() as u64, BLOCK_BYTES.min(self.bytes - offset));
         if self.blocks.lock().unwrap()[number as usize].take().is_none() {
-            self.blob_store.require_room(block.len() as u64)?;
+            let length = block.len() as u64;
+            self.claim.raise_to(self.begun_bytes.fetch_add(length, Relaxed) + length)?;
         }
         self.file.as_file().write_all_at(block, offset)?;
         start_write_back(self.file.as_file(), offset);

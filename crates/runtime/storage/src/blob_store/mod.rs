@@ -24,7 +24,7 @@ pub use reader::BlobReader;
 use tempfile::NamedTempFile;
 pub use writer::BlobWriter;
 
-use crate::create_synced_folder;
+use crate::{create_synced_folder, room::Room};
 
 /// The unit of checking and of handing between threads. Its CRCs are 8 KB for a 2 GB result.
 pub const BLOCK_BYTES: u64 = 1 << 20;
@@ -33,13 +33,11 @@ pub const BLOCK_BYTES: u64 = 1 << 20;
 /// removal may not have heard of that yet, and the blob may be counted as saved.
 pub const REMOVAL_GRACE: Duration = Duration::from_secs(5);
 
-/// Kept free for the log, whose failure stops the replica: this, or a twentieth of a small disk.
-const RESERVE_BYTES: u64 = 512 << 20;
-
 /// A folder of blobs on a replica's disk.
 #[derive(Clone, Debug)]
 pub struct BlobStore {
     folder: PathBuf,
+    room: Room,
     protected: Arc<Mutex<BTreeMap<Blob, Instant>>>,
 }
 
@@ -50,7 +48,7 @@ impl BlobStore {
         for entry in fs::read_dir(folder)?.flatten().filter(|entry| name_of(entry).is_none()) {
             let _ = fs::remove_file(entry.path());
         }
-        Ok(Self { folder: folder.into(), protected: Arc::default() })
+        Ok(Self { folder: folder.into(), room: Room::of(folder), protected: Arc::default() })
     }
 
     /// The names in the folder. None has been checked.
@@ -58,20 +56,9 @@ impl BlobStore {
         Ok(fs::read_dir(&self.folder)?.flatten().filter_map(|entry| name_of(&entry)).collect())
     }
 
-    /// How many more bytes would leave the log its reserve.
-    pub fn room(&self) -> io::Result<u64> {
-        let disk = nix::sys::statvfs::statvfs(&self.folder)?;
-        let reserve = RESERVE_BYTES.min(disk.blocks() * disk.fragment_size() / 20);
-        Ok((disk.blocks_available() * disk.fragment_size()).saturating_sub(reserve))
-    }
-
-    /// `StorageFull` unless there is [`room`](Self::room) for so many.
-    pub fn require_room(&self, bytes: u64) -> io::Result<()> {
-        if bytes > self.room()? {
-            let why = format!("{}: no room for {bytes} more bytes", self.folder.display());
-            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
-        }
-        Ok(())
+    /// That of the whole disk, from which the replica's partials take theirs too.
+    pub fn room(&self) -> &Room {
+        &self.room
     }
 
     pub fn writer(&self) -> io::Result<BlobWriter> {

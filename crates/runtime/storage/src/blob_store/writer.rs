@@ -17,6 +17,7 @@ use gridspan_model::{Digest, job::Blob};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore, start_write_back};
+use crate::room::Claim;
 
 /// Lets each thread ride out another's pause, in a few megabytes.
 const QUEUED_BLOCKS: usize = 8;
@@ -27,6 +28,8 @@ type Block = Arc<Vec<u8>>;
 pub struct BlobWriter {
     blob_store: BlobStore,
     draft: NamedTempFile,
+    claim: Claim,
+    handed_bytes: u64,
     block: Vec<u8>,
     hashing: Stage<(Blob, Vec<u8>)>,
     writing: Stage<io::Result<()>>,
@@ -41,8 +44,14 @@ impl BlobWriter {
     pub(super) fn new(blob_store: BlobStore) -> io::Result<Self> {
         let draft = NamedTempFile::new_in(&blob_store.folder)?;
         let file = draft.as_file().try_clone()?;
+        let claim = blob_store.room.claim(&file, 0)?;
         let (hashing, writing) = (Stage::start(hash)?, Stage::start(|blocks| write(file, blocks))?);
-        Ok(Self { blob_store, draft, block: Vec::new(), hashing, writing })
+        Ok(Self { blob_store, draft, claim, handed_bytes: 0, block: Vec::new(), hashing, writing })
+    }
+
+    /// Reserves room for a blob of this length at once, and not block by block.
+    pub fn reserve(self, bytes: u64) -> io::Result<Self> {
+        self.claim.raise_to(bytes).map(|()| self)
     }
 
     /// Returns once the blob and its name are synced. `InvalidData` if it is not the one expected.
@@ -60,7 +69,8 @@ impl BlobWriter {
     }
 
     fn hand_over(&mut self) -> io::Result<()> {
-        self.blob_store.require_room(self.block.len() as u64)?;
+        self.claim.raise_to(self.handed_bytes + self.block.len() as u64)?;
+        self.handed_bytes += self.block.len() as u64;
         let block = Arc::new(std::mem::take(&mut self.block));
         for blocks in [&self.hashing.blocks, &self.writing.blocks] {
             blocks.send(block.clone()).map_err(|_| io::Error::other("the disk refused a write"))?;

@@ -5,7 +5,7 @@ mod label;
 mod pattern;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File, Metadata},
     io,
     ops::Range,
@@ -26,10 +26,13 @@ use gridspan_seismic::{By, Format};
 pub use self::label::Label;
 use self::pattern::expand;
 pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
-use crate::{exports, seismic_format};
+use crate::{exports, hidden::Hidden, seismic_format};
 
 /// Bounds a host's answer. One is enough to refuse a glob.
 const MOST_DEAD_LINKS: usize = 1024;
+
+/// Likewise for the links that lead somewhere.
+const MOST_LINKS: usize = 16_384;
 
 /// With fewer files than this, every host that sees them lists them, so that the hosts can share
 /// the scans of their headers.
@@ -51,6 +54,8 @@ const MOST_READINGS: usize = 8;
 pub struct FileSource {
     pub site: Site,
     pub exports: Vec<PathBuf>,
+    /// What the host's settings hide. `None` for a user's own files, of which none is hidden.
+    pub hidden: Option<Vec<PathBuf>>,
 }
 
 /// What a pattern names under one folder.
@@ -62,12 +67,31 @@ pub struct Matches {
     pub spares_others: bool,
     /// Links on the pattern's way that lead nowhere on this host, relative to the root.
     pub dead_links: Vec<PathBuf>,
+    /// The folders that the other links on its way lead to.
+    pub linked: Vec<PathBuf>,
+}
+
+/// Where a pattern's matches really lie.
+struct Used {
+    /// Each with how well its matches can be watched.
+    exports: BTreeMap<PathBuf, Watch>,
+    /// The folders between those and the matches.
+    folders: BTreeSet<PathBuf>,
+}
+
+/// How far some files' stamps can be trusted.
+#[derive(Clone, Copy)]
+struct Watch {
+    /// They will show every write.
+    is_watched: bool,
+    /// One is open for writing, whatever its export's rules say.
+    has_writer: bool,
 }
 
 impl FileSource {
     /// The whole of this machine, for a job that runs nowhere else.
     pub fn unrestricted(site: Site) -> Self {
-        Self { site, exports: vec!["/".into()] }
+        Self { site, exports: vec!["/".into()], hidden: None }
     }
 
     /// Whether the part of the path that exists here leads under an export, or towards one that
@@ -98,12 +122,16 @@ impl FileSource {
             writer.push(&Input { file, header_bytes: 0, runs: Vec::new() });
             count += 1;
         })?;
-        for (export, is_watched) in used {
+        for (export, Watch { is_watched, has_writer }) in used.exports {
             let own = exports::rules_of(&export).map_err(|error| error.to_string())?;
             let own = own.unwrap_or_default();
-            rules =
-                rules.and(Rules { verify: own.verify || !(is_watched || own.immutable), ..own });
+            let is_trusted = is_watched || own.immutable && !has_writer;
+            rules = rules.and(Rules { verify: own.verify || !is_trusted, ..own });
         }
+        let folders = Vec::from_iter(used.folders);
+        let limits_in = |it: &PathBuf| exports::limits_in(it).map_err(|error| error.to_string());
+        let limits = map_on_threads(&folders, folders.len().div_ceil(FILES_A_THREAD), limits_in)?;
+        rules = limits.into_iter().flatten().fold(rules, exports::limited_by);
         Ok(Matches {
             listing: writer.finish(),
             rules,
@@ -115,6 +143,7 @@ impl FileSource {
                 .take(MOST_DEAD_LINKS)
                 .map(PathBuf::from)
                 .collect(),
+            linked: walk.linked.iter().take(MOST_LINKS).cloned().collect(),
             spares_others: walk.is_plain && count >= MANY_FILES,
         })
     }
@@ -127,28 +156,32 @@ impl FileSource {
         }
     }
 
-    /// Returns the exports under which some match really lies, each with whether those matches'
-    /// stamps will show every write, and what else the search met.
+    /// Returns where the matches lie, and what else the search met.
     fn find_under(
         &self,
         root: &Path,
         pattern: &Path,
         mut add: impl FnMut(SiteFile),
-    ) -> Result<(BTreeMap<PathBuf, bool>, pattern::Walk), String> {
+    ) -> Result<(Used, pattern::Walk), String> {
         let admit =
             |path: &Path| self.covers(path).then_some(()).ok_or_else(|| self.not_exported(pattern));
         let absolute = root.join(pattern);
         admit(&absolute)?;
         let real: Vec<_> = self.exports.iter().flat_map(fs::canonicalize).collect();
         let (mut used, devices) = (BTreeMap::new(), Mutex::new(BTreeMap::new()));
+        let hidden = self.hidden.as_ref().map(|listed| Hidden::new(&self.exports, listed));
+        let mut folders = BTreeSet::new();
         let is_marker = |path: &Path| is_glob(pattern) && path.ends_with(MARKER);
         let describe = |path: &PathBuf| {
             let described = exports::open_under(&real, path).and_then(|(file, at)| {
+                hidden.iter().try_for_each(|hidden| hidden.check(&at))?;
                 let (is_quiet, metadata) = (exports::watch_mappings(&file), file.metadata()?);
                 // Asking a network file system what it is takes a round trip.
                 let query = || exports::times_show_writes(&file);
                 let is_local = *devices.lock().unwrap().entry(metadata.dev()).or_insert_with(query);
-                Ok((self.site_file(path.clone(), &metadata), at, is_quiet && is_local))
+                let has_writer = !is_quiet && exports::has_writer(&file) == Some(true);
+                let watch = Watch { is_watched: is_quiet && is_local, has_writer };
+                Ok((self.site_file(path.clone(), &metadata), at, watch))
             });
             described.or_else(|error| admit(path).and(Err(format!("{}: {error}", path.display()))))
         };
@@ -156,16 +189,24 @@ impl FileSource {
         let paths: Vec<_> =
             std::mem::take(&mut walk.files).into_iter().filter(|path| !is_marker(path)).collect();
         for paths in paths.chunks(MAX_THREADS * FILES_A_THREAD) {
-            for (file, at, is_watched) in
+            for (file, at, watch) in
                 map_on_threads(paths, paths.len().div_ceil(FILES_A_THREAD), describe)?
             {
                 for export in real.iter().filter(|export| at.starts_with(export)) {
-                    *used.entry(export).or_insert(true) &= is_watched;
+                    let all = used.entry(export).or_insert(watch);
+                    all.is_watched &= watch.is_watched;
+                    all.has_writer |= watch.has_writer;
+                }
+                for folder in exports::folders_within(&real, &at).skip(1) {
+                    if !folders.insert(folder.to_owned()) {
+                        break;
+                    }
                 }
                 add(file);
             }
         }
-        Ok((used.into_iter().map(|(export, it)| (export.clone(), it)).collect(), walk))
+        let exports = used.into_iter().map(|(export, it)| (export.clone(), it)).collect();
+        Ok((Used { exports, folders }, walk))
     }
 
     /// The digest of each chunk as a kernel gets it, with the file's headers in front.
@@ -279,7 +320,11 @@ impl FileSource {
 
     fn open_path(&self, path: PathBuf) -> Result<(File, SiteFile), String> {
         let failed = |error: io::Error| format!("{}: {error}", path.display());
-        let opened = exports::open(&self.exports, &path).map_err(failed)?;
+        let opened = match &self.hidden {
+            Some(hidden) => exports::open_input(&self.exports, hidden, &path),
+            None => exports::open(&self.exports, &path),
+        };
+        let opened = opened.map_err(failed)?;
         let metadata = opened.metadata().map_err(failed)?;
         Ok((opened, self.site_file(path, &metadata)))
     }

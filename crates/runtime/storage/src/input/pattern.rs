@@ -106,6 +106,9 @@ pub struct Walk {
     pub is_plain: bool,
     /// Links that lead nowhere on this host, where a folder with matches could have been.
     pub dead_links: BTreeSet<PathBuf>,
+    /// The folders that links on the pattern's way lead to on this host. Another host may have a
+    /// disk of its own there.
+    pub linked: BTreeSet<PathBuf>,
     /// The device and inode of each folder that the present `**` is inside.
     inside: Vec<(u64, u64)>,
     is_glob: bool,
@@ -124,6 +127,9 @@ impl Walk {
             (self.is_plain, found) = (false, self.stat(path, fs::metadata)?);
             if !parts.is_empty() && path.try_exists().is_ok_and(|exists| !exists) {
                 self.dead_links.insert(path.to_owned());
+            }
+            if !parts.is_empty() && found.as_ref().is_some_and(Metadata::is_dir) {
+                self.linked.extend(path.canonicalize());
             }
         }
         let folder = found.filter(Metadata::is_dir);

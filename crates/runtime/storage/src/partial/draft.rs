@@ -76,6 +76,7 @@ impl Draft {
         left_out: &ChunkSet,
     ) -> Result<InputDigest, Error> {
         let (parts, steps) = self.follow(parts, left_out)?;
+        self.blob.reserve_rest()?;
         // The tiles that stay may have been written hours ago.
         let all = Tiles::from(0..self.sections.bytes().div_ceil(TILE_BYTES));
         let old = Vec::from_iter(all.without(&self.stale).ranges().flatten());

@@ -34,12 +34,15 @@ pub fn write_result(
         }
         Output::Traces { .. } if parts.is_empty() => Ok(0),
         Output::Traces { operator, .. } => {
-            let (mut samples, mut traces) = (partials.scratch()?, partials.scratch()?);
             let count = parts[0].contents().cells.end.min(parts[0].data().end / Cell::F32.bytes());
-            write_dense(parts, steps, &Sections::one(operator, Cell::F32, count), &mut samples)?;
+            let sections = Sections::one(operator, Cell::F32, count);
+            let (mut samples, _claim) = partials.scratch_for(sections.bytes())?;
+            write_dense(parts, steps, &sections, &mut samples)?;
             let mut headers = Vec::new();
             parts[0].read(parts[0].headers(), |bytes| headers.write_all(bytes))?;
             samples.rewind()?;
+            let (mut traces, _claim) =
+                partials.scratch_for(sections.bytes() + headers.len() as u64)?;
             gridspan_seismic::join(&headers, samples, &mut traces)
                 .map_err(|error| seismic_error(error, Error::Mismatch))?;
             traces.rewind()?;

@@ -8,6 +8,7 @@ mod draft;
 mod fingerprint;
 mod finish;
 mod format;
+mod guard;
 mod leaf;
 mod merge;
 mod nan;
@@ -34,6 +35,7 @@ use tempfile::NamedTempFile;
 pub use self::{
     draft::Draft,
     fingerprint::fingerprint,
+    guard::Guard,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
@@ -45,6 +47,7 @@ use self::{
     nan::NanScan,
     writer::Writer,
 };
+use crate::room::{Claim, Room};
 
 /// Why a partial could not be made or read.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +72,8 @@ pub struct Partials {
     output: Output,
     /// How cells are combined, unless outputs are concatenated.
     sections: Option<Arc<Sections>>,
+    /// `None` except on a replica.
+    room: Option<Room>,
 }
 
 /// Pairs of places in a list of parts: the second is combined into the first, in this order.
@@ -82,7 +87,12 @@ impl Partials {
             Output::Traces { operator, .. } => Some(Sections::one(operator, Cell::F32, u64::MAX)),
             _ => output.sections(),
         };
-        Ok(Self { folder, job, tree, output, sections: sections.map(Arc::new) })
+        Ok(Self { folder, job, tree, output, sections: sections.map(Arc::new), room: None })
+    }
+
+    /// Whatever it writes from now on is first reserved there.
+    pub fn within(self, room: &Room) -> Self {
+        Self { room: Some(room.clone()), ..self }
     }
 
     pub fn path(&self, id: PartialId) -> PathBuf {
@@ -92,6 +102,23 @@ impl Partials {
     /// An empty file that can be adopted without a copy.
     pub fn scratch(&self) -> io::Result<NamedTempFile> {
         NamedTempFile::new_in(&self.folder)
+    }
+
+    /// The same, with room reserved for so many bytes.
+    fn scratch_for(&self, bytes: u64) -> io::Result<(NamedTempFile, Claim)> {
+        let file = self.scratch()?;
+        let claim = self.claim(file.as_file(), bytes)?;
+        Ok((file, claim))
+    }
+
+    fn claim(&self, file: &File, bytes: u64) -> io::Result<Claim> {
+        self.room.as_ref().map_or(Ok(Claim::default()), |room| room.claim(file, bytes))
+    }
+
+    /// The room that must stay free beside the partials, or they could never be combined. It is
+    /// known only without windows, when each is as large as the result.
+    pub fn working_bytes(&self) -> u64 {
+        self.result_bytes().filter(|_| !self.output.has_windows()).unwrap_or(0)
     }
 
     /// The names in the folder. None has been checked.
@@ -157,8 +184,9 @@ impl Partials {
         steps: &Steps,
     ) -> Result<Extent, Error> {
         let leading = leading_part(parts)?;
-        let file = self.scratch()?;
-        let mut writer = Writer::new(file.as_file());
+        let least_bytes = parts.iter().map(|part| part.data().end).max().unwrap_or(0);
+        let (file, claim) = self.scratch_for(least_bytes)?;
+        let mut writer = Writer::new(claim.writer(file.as_file()));
         let mut contents = match &self.sections {
             Some(sections) => {
                 let append =

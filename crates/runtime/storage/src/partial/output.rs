@@ -17,7 +17,7 @@ use nix::{
 };
 use tempfile::NamedTempFile;
 
-use super::{MemoryBudget, Partials, pool::Reservation};
+use super::{Guard, MemoryBudget, Partials, pool::Reservation};
 
 /// A guess at a job's first outputs, unless each must be the whole result.
 const FIRST_OUTPUT_BYTES: u64 = 64 << 20;
@@ -43,6 +43,11 @@ pub struct Outputs {
     /// Set once a reservation has been lost: the kernel truncates its output, or the file system
     /// only pretends.
     avoids_disk: AtomicBool,
+    /// The last output on the disk changed behind its kernel. If the next does too, that is taken
+    /// for the kernel's own doing.
+    has_changed: AtomicBool,
+    /// The disk was full during the last one. If it is again, the kernel may be what fills it.
+    was_disk_full: AtomicBool,
 }
 
 /// An empty file for a kernel to write to.
@@ -52,6 +57,9 @@ pub enum KernelOutput {
     OnDisk {
         file: NamedTempFile,
         room_bytes: u64,
+        /// Whether a valid output can be longer than the room.
+        may_outgrow: bool,
+        guard: Guard,
     },
 }
 
@@ -68,26 +76,46 @@ impl Outputs {
         if reservation.is_none() && !self.avoids_disk.load(Relaxed) {
             let file = files.scratch()?;
             if let Some(room_bytes) = reserve(file.as_file(), expected, files.result_bytes()) {
-                return Ok(KernelOutput::OnDisk { file, room_bytes });
+                let guard = Guard::start(file.as_file())?;
+                let may_outgrow = files.output.has_windows() || files.result_bytes().is_none();
+                return Ok(KernelOutput::OnDisk { file, room_bytes, may_outgrow, guard });
             }
         }
         let file = memfd_create("output", MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?;
         Ok(KernelOutput::InMemory(file.into(), reservation))
     }
 
-    /// The length of an output whose kernel has ended, or `None` if a write to it may have failed.
-    /// The next output is then given more room, or is kept in memory. Call it for a failed kernel
-    /// too, which may have failed because its output did not fit.
+    /// The length of an output whose kernel has ended, or `None` if it may have rotted or a write
+    /// to it may have failed. The next output is then given more room, or is kept in memory. Call it
+    /// for a failed kernel too, which may have failed because its output did not fit.
     pub fn measure(&self, output: &KernelOutput) -> io::Result<Option<u64>> {
         let metadata = output.file().metadata()?;
         let bytes = metadata.len();
         self.largest_bytes.fetch_max(bytes, Relaxed);
-        let KernelOutput::OnDisk { file, room_bytes } = output else { return Ok(Some(bytes)) };
+        let KernelOutput::OnDisk { file, room_bytes, may_outgrow, guard } = output else {
+            return Ok(Some(bytes));
+        };
+        let findings = guard.finish()?;
         if bytes > *room_bytes {
+            return Ok(None);
+        }
+        // A write that fails after a seek leaves the length as it was, and the offset beyond it.
+        if file.as_file().stream_position()? > *room_bytes {
+            self.avoids_disk.store(true, Relaxed);
             return Ok(None);
         }
         if metadata.blocks() * BLOCK_BYTES < room_bytes + MARGIN_BYTES {
             self.avoids_disk.store(true, Relaxed);
+            return Ok(None);
+        }
+        // A failed `pwrite` leaves no trace at all.
+        let may_be_cut = findings.was_disk_full && *may_outgrow;
+        if self.was_disk_full.swap(may_be_cut, Relaxed) && may_be_cut {
+            self.avoids_disk.store(true, Relaxed);
+        }
+        if may_be_cut
+            || !self.has_changed.swap(findings.has_changed, Relaxed) && findings.has_changed
+        {
             return Ok(None);
         }
         // A page that the disk has refused may have been dropped since, and would read as zeros.

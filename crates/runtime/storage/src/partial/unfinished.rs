@@ -32,19 +32,13 @@ impl Partials {
         wanted.iter().filter(|(id, _)| self.tree.has(*id)).for_each(|it| _ = take(it));
     }
 
-    /// As [`inherit`](Self::inherit), from a job that keeps its own. It copies a partial only if there
-    /// `is_room` for so many bytes.
-    pub fn inherit_copies(
-        &self,
-        folder: &Path,
-        job: JobId,
-        wanted: &[(PartialId, InputDigest)],
-        is_room: impl Fn(u64) -> bool,
-    ) {
+    /// As [`inherit`](Self::inherit), from a job that keeps its own. It copies only the partials that
+    /// there is room for.
+    pub fn inherit_copies(&self, folder: &Path, job: JobId, wanted: &[(PartialId, InputDigest)]) {
         let take = |&(id, inputs): &(PartialId, InputDigest)| {
             let mut original = File::open(folder.join(id.to_string())).ok()?;
-            (!self.path(id).exists() && is_room(original.metadata().ok()?.len())).then_some(())?;
-            let mut copy = self.scratch().ok()?;
+            (!self.path(id).exists()).then_some(())?;
+            let (mut copy, _claim) = self.scratch_for(original.metadata().ok()?.len()).ok()?;
             io::copy(&mut original, copy.as_file_mut()).ok()?;
             let partial = Partial::open(copy.reopen().ok()?, job, id);
             partial.filter(|it| it.contents().inputs == inputs)?.reseal(self.job).ok()?;
@@ -55,7 +49,9 @@ impl Partials {
 
     /// Writes the result as it would be without the chunks that are not here, and returns those.
     pub fn preview(&self, mut result: &File) -> Result<ChunkSet, Error> {
-        let begin = || result.set_len(0).and_then(|()| result.rewind()).map(|()| result);
+        let claim = self.claim(result, self.result_bytes().unwrap_or(0))?;
+        let begin =
+            || result.set_len(0).and_then(|()| result.rewind()).map(|()| claim.writer(result));
         self.preview_into(begin).map(|(missing, _)| missing)
     }
 

@@ -1,7 +1,6 @@
 //! Writes a partial's body from front to back, checksumming it on the way.
 
 use std::{
-    fs::File,
     io::{self, Write},
     mem,
     ops::Range,
@@ -10,13 +9,14 @@ use std::{
 use gridspan_model::job::Section;
 
 use super::format::{BlockChecksums, Contents, WINDOW_HEADER_BYTES};
+use crate::room::ClaimingWriter;
 
 /// A window's count is known only at its end, so windows end at about this size, in memory.
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// A buffered writer of a partial's windows and headers.
 pub struct Writer<'a> {
-    file: &'a File,
+    file: ClaimingWriter<'a>,
     checksums: BlockChecksums,
     contents: Contents,
     buffer: Vec<u8>,
@@ -25,7 +25,7 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(file: &'a File) -> Self {
+    pub fn new(file: ClaimingWriter<'a>) -> Self {
         let contents = Contents::windows();
         Self { file, checksums: BlockChecksums::default(), contents, buffer: vec![], open: None }
     }

@@ -38,6 +38,8 @@ pub struct Holder {
     pub under: Version,
     /// The gateways on whose word it is a member, beginning with the one that signed.
     pub sponsors: Vec<Member>,
+    /// The gateway that signed, unless the root did or this is a gateway.
+    pub signer: Option<Member>,
 }
 
 /// A member's certificates, of the right shape. Only [`Trust::verify`] checks their signatures.
@@ -103,7 +105,12 @@ impl Holder {
             return Some("is not among those that its site had when it was dismissed".into());
         }
         // Those whom a retired gateway has certified get one lifetime in which to renew.
-        let retired = Duration::from_millis(membership.retired_at(*self.sponsors.first()?)?.0);
+        let signer = self.signer?;
+        let retired = Duration::from_millis(membership.retired_at(signer)?.0);
+        // Its place went to another host first, so this is a spare invitation in other hands.
+        if !membership.has_heard_of(signer) {
+            return Some(format!("is from a host that never served as {}", signer.peer));
+        }
         let deadline = retired.saturating_add(Duration::from_secs(membership.certificate_life_s));
         let is_late = SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now > deadline);
         is_late.then(|| "has expired with the gateway that issued it".into())
@@ -129,6 +136,7 @@ impl Chain {
         } else if !rest.is_empty() {
             let signer = gateway_of(rest).filter(|signer| signer.peer.site == holder.peer.site)?;
             holder.sponsors.insert(0, signer);
+            holder.signer = Some(signer);
         }
         if is_listed_by_name(holder.peer) {
             holder.expires = holder.issued.checked_add(LONGEST_LIFETIME)?;
@@ -147,6 +155,11 @@ impl Chain {
     pub(super) fn fingerprint(&self) -> String {
         fingerprint(&self.certificates)
     }
+
+    pub(super) fn has_expired_ticket(&self) -> bool {
+        let last = self.certificates.last();
+        last.is_some_and(|last| last.is_ticket && last.holder.expires < SystemTime::now())
+    }
 }
 
 impl Trust {
@@ -159,6 +172,18 @@ impl Trust {
         let mut trust = self.clone();
         trust.gateways.retain(|gateway, _| gateway.peer.site == site);
         trust
+    }
+
+    /// Whether both are of one consortium, though its root may have been replaced.
+    pub fn is_of_the_same_consortium(&self, other: &Self) -> bool {
+        self.root == other.root
+            || self.gateways.iter().any(|(gateway, key)| other.gateways.get(gateway) == Some(key))
+    }
+
+    /// Whether the holder is a gateway that is known, or has its certificate from one. Such a
+    /// certificate outlasts the root.
+    pub(super) fn pins(&self, holder: &Holder) -> bool {
+        self.gateways.contains_key(&holder.signer.unwrap_or(holder.member()))
     }
 
     /// Checks the signatures, and not whether the holder has expired or been revoked.
@@ -183,10 +208,7 @@ impl Trust {
                 ));
             }
             None if !last.is_signed_by(&self.root) => return Err(foreign()),
-            None if last.is_ticket
-                && !self.accepts_old_tickets
-                && last.holder.expires < SystemTime::now() =>
-            {
+            None if !self.accepts_old_tickets && chain.has_expired_ticket() => {
                 return Err(format!("the invitation of {} has expired", last.holder.peer));
             }
             None => {}
@@ -221,6 +243,7 @@ impl Certificate {
             expires: time(parsed.validity().not_after)?,
             under: Version(u64::from_be_bytes(*parsed.raw_serial().get(1..)?.first_chunk()?)),
             sponsors: uris(SPONSOR_SCHEME).map(sponsor).collect::<Option<_>>()?,
+            signer: None,
         };
         Some(Self {
             der: der.clone().into_owned(),

@@ -16,11 +16,19 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::Holder;
+use super::{Holder, PublicKey};
 
 /// The open connections, each with the holder of the certificate at its other end.
 #[derive(Clone, Default)]
-pub struct Connections(Arc<Mutex<HashMap<RawFd, (Holder, ProtocolVersion)>>>);
+pub struct Connections(Arc<Mutex<HashMap<RawFd, Connection>>>);
+
+/// Who is at the other end.
+pub struct Connection {
+    pub holder: Holder,
+    pub version: ProtocolVersion,
+    /// A node's key, if none of its sponsors had retired when it connected.
+    pub trusted_key: Option<PublicKey>,
+}
 
 /// A TCP stream that leaves the list before it closes.
 pub struct Socket {
@@ -29,18 +37,22 @@ pub struct Socket {
 }
 
 impl Connections {
-    pub fn list(&self, socket: &mut Socket, holder: Holder, version: ProtocolVersion) {
-        self.0.lock().insert(socket.tcp.as_raw_fd(), (holder, version));
+    pub fn list(&self, socket: &mut Socket, connection: Connection) {
+        self.0.lock().insert(socket.tcp.as_raw_fd(), connection);
         socket.listed_in = Some(self.clone());
     }
 
     /// Who is on the connections that agreed on an older version than this.
     pub fn older_than(&self, version: ProtocolVersion) -> Vec<Peer> {
-        self.0.lock().values().filter(|it| it.1 < version).map(|it| it.0.peer).collect()
+        self.0.lock().values().filter(|it| it.version < version).map(|it| it.holder.peer).collect()
+    }
+
+    pub fn has_trusted(&self, key: &PublicKey) -> bool {
+        self.0.lock().values().any(|it| it.trusted_key.as_ref() == Some(key))
     }
 
     pub fn close_those(&self, why: &str, is_unwelcome: impl Fn(&Holder, ProtocolVersion) -> bool) {
-        self.0.lock().retain(|&socket, (holder, version)| {
+        self.0.lock().retain(|&socket, Connection { holder, version, .. }| {
             if !is_unwelcome(holder, *version) {
                 return true;
             }

@@ -20,9 +20,10 @@ use tokio::sync::watch;
 use super::{
     AUTHORITY_FILE, Chain, Connections, Holder, IdentityError, Key, PublicKey, Readers,
     SignedMembership, Socket, Subject, Trust,
+    connections::Connection,
     membership::{self, MEMBERSHIP_FILE},
     parse_pem, read_file,
-    settings::{Settings, Verifier},
+    settings::{Settings, Verifier, inquirer_settings},
     write_file,
 };
 use crate::tls::Protocol;
@@ -188,24 +189,67 @@ impl Credentials {
         let Some(known) = self.membership() else {
             return self.install(SignedMembership::open(text, &self.shared.first_root_pem)?);
         };
-        let mut merged = known.merge(text);
-        // Only its operator can change a gateway's root. The site's other members then follow.
-        if self.peer.role != Role::Gateway
-            && let Some(chosen) = merged.root_chosen_by(self.peer.site)
-            && PublicKey::of(chosen).is_ok_and(|chosen| chosen != merged.trust().root)
-            && let Ok(successor) = SignedMembership::open(text, chosen)
-        {
-            merged = successor.merge(merged.text());
-        }
+        let mut merged = self.merge(&known, text);
         if merged.text() == known.text() {
             return Ok(());
         }
         // Another process with this home may have saved something that this one has not heard.
         let saved = self.home().and_then(|home| read_file(home, MEMBERSHIP_FILE).ok());
         if let Some(saved) = saved.filter(|saved| saved != known.text()) {
-            merged = merged.merge(&saved);
+            merged = self.merge(&merged, &saved);
         }
         self.install(merged)
+    }
+
+    /// Only its operator can change a gateway's root, by an order in the gateway's own record. The
+    /// site's other members follow any of its gateways.
+    fn merge(&self, known: &SignedMembership, text: &str) -> SignedMembership {
+        let merged = known.merge(text);
+        let chosen = match self.peer.role {
+            Role::Gateway => {
+                let own = merged.record(self.holder().member());
+                own.and_then(|record| record.root.as_ref()).map(|order| &order.value)
+            }
+            _ => merged.root_chosen_by(self.peer.site),
+        };
+        if let Some(chosen) = chosen
+            && PublicKey::of(chosen).is_ok_and(|chosen| chosen != merged.trust().root)
+            && let Ok(successor) = SignedMembership::open(text, chosen)
+        {
+            return successor.merge(merged.text());
+        }
+        merged
+    }
+
+    /// Takes from a stranger's text what those who are trusted have signed. Says if that was news.
+    pub(crate) fn adopt_from_stranger(&self, text: &str) -> bool {
+        let before = self.membership();
+        // The first round may bring a new root or a witness, and the second what they vouch for.
+        for _ in 0..2 {
+            let Some(known) = self.membership() else { return false };
+            if let Err(error) = self.adopt_membership(&known.believable_in(text)) {
+                tracing::warn!("cannot keep a new membership: {error}");
+            }
+        }
+        before.zip(self.membership()).is_some_and(|(before, now)| before.text() != now.text())
+    }
+
+    /// Takes up what a command has saved in the same home.
+    pub fn reload_membership(&self) -> Result<(), IdentityError> {
+        let Some(home) = self.home() else { return Ok(()) };
+        self.adopt_membership(&read_file(home, MEMBERSHIP_FILE)?)
+    }
+
+    /// Whether `join --again` has given the home another key.
+    pub fn has_been_replaced(&self) -> bool {
+        let saved =
+            self.home().and_then(|home| Key::from_pem(&read_file(home, KEY_FILE).ok()?).ok());
+        saved.is_some_and(|saved| saved.public() != self.key().public())
+    }
+
+    /// Whether the node with this key has been connected since before any of its sponsors retired.
+    pub fn has_long_known(&self, key: &PublicKey) -> bool {
+        self.shared.connections.has_trusted(key)
     }
 
     /// Trusts the root of `successor` from now on, in place of the present one.
@@ -217,18 +261,29 @@ impl Credentials {
     fn install(&self, membership: SignedMembership) -> Result<(), IdentityError> {
         let kept = self.keep(MEMBERSHIP_FILE, membership.text());
         let membership = Arc::new(membership);
-        let is_up_to_date = self.peer.role != Role::User && membership.has_several_records();
-        *self.shared.verifier.0.write() =
-            Trust { accepts_old_tickets: !is_up_to_date, ..membership.trust().clone() };
+        let is_up_to_date =
+            self.peer.role != Role::User && membership.has_heard_beyond(self.peer.site);
+        let trust = Trust { accepts_old_tickets: !is_up_to_date, ..membership.trust().clone() };
+        let earlier = std::mem::replace(&mut *self.shared.verifier.0.write(), trust);
         self.shared.membership.send_replace(Some(membership.clone()));
-        let is_revoked = |holder: &Holder, _| holder.objection(&membership).is_some();
+        let has_new_root = earlier.root != membership.trust().root;
+        let is_revoked = |holder: &Holder, _| {
+            holder.objection(&membership).is_some()
+                || membership.is_barred_at(self.peer.site, holder)
+                || (has_new_root && !membership.trust().pins(holder))
+        };
         self.shared.connections.close_those("its certificate is revoked", is_revoked);
         kept
     }
 
     /// Whether the holder's certificate has neither expired nor, as far as is known, been revoked.
     pub fn check_holder(&self, holder: &Holder) -> Result<Peer, String> {
-        holder.check_validity(self.membership().as_deref().map(|signed| &**signed))
+        let known = self.membership();
+        let peer = holder.check_validity(known.as_deref().map(|signed| &**signed))?;
+        match known.is_some_and(|known| known.is_barred_at(self.peer.site, holder)) {
+            true => Err(format!("the certificate of {peer} has been revoked")),
+            false => Ok(peer),
+        }
     }
 
     /// The same, and whether its signatures are sound.
@@ -240,7 +295,7 @@ impl Credentials {
     /// which may be replaced, or by a gateway that has left.
     pub fn has_lost_its_issuer(&self) -> bool {
         let has_left = |known: Arc<SignedMembership>| {
-            self.holder().sponsors.first().is_none_or(|&signer| known.retired_at(signer).is_some())
+            self.holder().signer.is_none_or(|signer| known.retired_at(signer).is_some())
         };
         self.peer.role != Role::Gateway && self.membership().is_some_and(has_left)
     }
@@ -285,7 +340,14 @@ impl Credentials {
     ) -> Result<Peer, String> {
         self.check_version(&chain.holder, version)?;
         self.check_chain(&chain)?;
-        self.shared.connections.list(socket, chain.holder.clone(), version);
+        let holder = chain.holder.clone();
+        let has_none_retired = |known: Arc<SignedMembership>| {
+            holder.sponsors.iter().all(|&gateway| known.retired_at(gateway).is_none())
+        };
+        let is_trusted =
+            holder.peer.role == Role::Node && self.membership().is_some_and(has_none_retired);
+        let trusted_key = is_trusted.then(|| chain.key().clone());
+        self.shared.connections.list(socket, Connection { holder, version, trusted_key });
         self.check_version(&chain.holder, version).and_then(|()| self.check_holder(&chain.holder))
     }
 
@@ -293,6 +355,12 @@ impl Credentials {
         let settings = &self.shared.certified.read().settings;
         let overlay = protocol == Protocol::Overlay;
         if overlay { settings.overlay_dialler.clone() } else { settings.dialler.clone() }
+    }
+
+    pub(crate) fn inquirer(&self) -> Result<Arc<ClientConfig>, IdentityError> {
+        let chain = Chain::from_pem(&self.certificate_pem())?.to_der();
+        inquirer_settings(chain, parse_pem(KEY_FILE, &self.key().to_pem())?)
+            .map_err(|error| IdentityError::invalid("the key and certificates do not fit", error))
     }
 
     pub(crate) fn server(&self, joining: bool) -> Arc<ServerConfig> {

@@ -13,11 +13,11 @@ use std::{
 
 use gridspan_model::{
     Site,
-    membership::{GatewayPin, Member, Membership, SiteRecord, Version},
+    membership::{GatewayPin, Member, Membership, RootAdmission, SiteRecord, Version},
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Chain, IdentityError, Key, PublicKey, Trust};
+use super::{Chain, Holder, IdentityError, Key, PublicKey, Trust};
 
 pub(super) const MEMBERSHIP_FILE: &str = "membership.toml";
 
@@ -32,7 +32,9 @@ const RECORD_PURPOSE: &str = "Gridspan site record\n";
 const MAX_RECORD_BYTES: usize = 512 << 10;
 
 /// Versions follow the clock. One that is further ahead is refused, so that there is always a next.
-const FURTHEST_AHEAD: Duration = Duration::from_secs(365 * 24 * 3600);
+/// It is more than any clock is wrong by, even one that has begun again at 1970: a record that is
+/// refused may hold a revocation.
+const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// The merged membership, with the signed texts from which it was read.
 #[derive(Debug)]
@@ -126,9 +128,86 @@ impl SignedMembership {
         &self.trust
     }
 
-    /// Whether any gateway but one has been heard from.
-    pub(super) fn has_several_records(&self) -> bool {
-        self.records.len() > 1
+    /// Until then it cannot tell which gateways have joined in time.
+    pub(super) fn has_heard_beyond(&self, site: Site) -> bool {
+        self.records.keys().any(|gateway| gateway.peer.site != site)
+    }
+
+    /// Why a charter is not taken although it is of this root, and later.
+    pub fn check_succession(&self, text: &str) -> Result<(), IdentityError> {
+        let later = Charter::verify(text, self.root_pem()).ok();
+        let Some(Charter { value, .. }) = later.filter(|it| it.value.version > self.version) else {
+            return Ok(());
+        };
+        let missed = match value.dropped_from(self.charter()) {
+            _ if !value.has_revocations_of(self.charter()) => "a revocation or a dismissal".into(),
+            Some(peer) => format!("the addition of {peer}"),
+            None => return Ok(()),
+        };
+        Err(IdentityError::Invalid(format!(
+            "this was made with a copy of the root key that has missed {missed}: make it again on \
+             a gateway's host, where the copy learns of that"
+        )))
+    }
+
+    /// The part of a stranger's text that may be merged. Merging takes the record of an unknown
+    /// gateway whose invitation has expired, and here that needs another gateway's word. The stranger
+    /// may be a thief, so nothing is taken from a gateway that has been revoked or has retired.
+    pub(super) fn believable_in(&self, text: &str) -> String {
+        let trust = Trust { accepts_old_tickets: false, ..self.trust.clone() };
+        let is_witnessed = |chain: &Chain| {
+            self.records.iter().any(|(&gateway, record)| {
+                record.value.witnessed.contains(&chain.fingerprint())
+                    && self.member(gateway.peer) == Some(gateway)
+            })
+        };
+        let is_out = |gateway| self.revokes(gateway) || self.retired_at(gateway).is_some();
+        let records = Record::all_in(text, |_| true)
+            .filter(|record| !is_out(record.chain.holder.member()))
+            .filter(|record| trust.verify(&record.chain).is_ok() || is_witnessed(&record.chain));
+        records.fold(charter_in(text).into(), |text: String, it| text + SEPARATOR + &it.text)
+    }
+
+    /// The fingerprints of the gateways that a newcomer would believe only on another's word.
+    pub fn in_need_of_witness(&self) -> impl Iterator<Item = String> {
+        let records = self.records.iter().filter(|&(&gateway, record)| {
+            record.chain.has_expired_ticket() && !self.charter().has_heard_of(gateway)
+        });
+        records.map(|(_, record)| record.chain.fingerprint())
+    }
+
+    /// The charter, and this gateway's record alone.
+    pub fn introduction_of(&self, gateway: Member) -> Option<String> {
+        Some([&*self.charter.text, &self.records.get(&gateway)?.text].join(SEPARATOR))
+    }
+
+    /// A text for [`Self::merge`] with the record in `text` that the chain's holder has signed.
+    pub fn introduction_in(text: &str, chain: &Chain) -> Option<String> {
+        let record = Record::all_in(text, |_| true).find(|record| {
+            record.chain.key() == chain.key()
+                && record.chain.holder.member() == chain.holder.member()
+        });
+        Some(format!("{SEPARATOR}{}", record?.text))
+    }
+
+    pub fn root_admissions(&self) -> impl Iterator<Item = &RootAdmission> {
+        self.records.iter().flat_map(|(gateway, record)| {
+            let all = record.value.root_admissions.iter();
+            all.filter(|admission| admission.member.peer.site == gateway.peer.site)
+        })
+    }
+
+    /// Whether a gateway of the site has kept an earlier root's revocation of another site's member.
+    pub(super) fn is_barred_at(&self, site: Site, holder: &Holder) -> bool {
+        let is_void = |member: Member| {
+            member.peer.site != site
+                && self.records.iter().any(|(&gateway, record)| {
+                    gateway.peer.site == site
+                        && record.value.revocations.iter().any(|it| it.voids(member))
+                        && !self.revokes(gateway)
+                })
+        };
+        holder.sponsors.iter().copied().chain([holder.member()]).any(is_void)
     }
 
     pub fn pins(&self) -> impl Iterator<Item = GatewayPin> {
@@ -255,7 +334,7 @@ fn check_version(version: Version) -> Result<(), IdentityError> {
     let is_near = u128::from(version.0) < limit.as_millis();
     is_near
         .then_some(())
-        .ok_or_else(|| invalid("it is dated over a year ahead of this host's clock"))
+        .ok_or_else(|| invalid("it is dated over a century ahead of this host's clock"))
 }
 
 fn invalid(reason: impl std::fmt::Display) -> IdentityError {

@@ -35,6 +35,10 @@ pub struct Settings {
 #[derive(Debug)]
 pub struct Verifier(pub RwLock<Trust>);
 
+/// Takes any certificate, for a connection on which nothing is believed.
+#[derive(Debug)]
+struct Anybody;
+
 impl Settings {
     pub fn new(
         verifier: &Arc<Verifier>,
@@ -123,6 +127,21 @@ impl ServerCertVerifier for Verifier {
     verify_signatures!();
 }
 
+impl ServerCertVerifier for Anybody {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
 impl ClientCertVerifier for Verifier {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
@@ -145,8 +164,16 @@ pub fn applicant_settings(trust: &Trust) -> Result<Arc<ClientConfig>, rustls::Er
     Ok(speaking(client(Arc::new(verifier))?.with_no_client_auth(), Protocol::Joining))
 }
 
+/// Shows the member's certificate, checks none, and shares no session with the other settings.
+pub fn inquirer_settings(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Arc<ClientConfig>, rustls::Error> {
+    Ok(speaking(client(Arc::new(Anybody))?.with_client_auth_cert(chain, key)?, Protocol::Dialled))
+}
+
 fn client(
-    verifier: Arc<Verifier>,
+    verifier: Arc<dyn ServerCertVerifier>,
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
     let builder =
         ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;

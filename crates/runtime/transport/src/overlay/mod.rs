@@ -4,6 +4,7 @@ mod connection;
 mod handle;
 mod messages;
 mod session;
+mod udp_trouble;
 mod upgrade;
 
 use std::{
@@ -51,6 +52,7 @@ pub struct Overlay {
     local_address: String,
     /// None unless this is a gateway that may use UDP.
     quic: Option<quic::Listener>,
+    udp_troubles: Mutex<BTreeMap<Peer, udp_trouble::UdpTrouble>>,
     messages: mpsc::Sender<(Peer, Bytes)>,
     streams: mpsc::Sender<(Peer, Stream)>,
     large_messages: Arc<Semaphore>,
@@ -78,6 +80,7 @@ impl Overlay {
             local_address,
             quic: (me.role == Role::Gateway && home.config.udp != Some(false))
                 .then(Default::default),
+            udp_troubles: Mutex::default(),
             messages,
             streams,
             large_messages: Arc::new(Semaphore::new(LARGE_MESSAGES_BYTES)),

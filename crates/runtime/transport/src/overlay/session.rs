@@ -204,6 +204,7 @@ impl Overlay {
         if !kept {
             return Err(io::Error::other("another session is preferred"));
         }
+        self.review_udp(peer, session);
         self.serve(session, Channel::Control, tls, stop.clone());
         if let Some(address) = address {
             self.spawn(self.clone().check_for_death(session.incarnation, address, stop.clone()));

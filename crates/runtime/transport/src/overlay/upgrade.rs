@@ -7,7 +7,7 @@ use std::{
     net::SocketAddr,
     sync::Arc,
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridspan_model::Peer;
@@ -71,7 +71,37 @@ impl Upgrade {
     }
 }
 
+/// Notes how long a session's control connection has lasted, however it ends.
+struct Lifetime<'a> {
+    overlay: &'a Overlay,
+    upgrade: Upgrade,
+    began: Instant,
+}
+
+impl Drop for Lifetime<'_> {
+    fn drop(&mut self) {
+        let Upgrade { peer, session, .. } = self.upgrade;
+        let mut troubles = self.overlay.udp_troubles.lock();
+        troubles.entry(peer).or_default().note_end(Instant::now(), session.incarnation, self.began);
+    }
+}
+
 impl Overlay {
+    /// Keeps a new session on TCP if QUIC has ended the last ones.
+    pub(super) fn review_udp(&self, peer: Peer, session: Session) {
+        let mut troubles = self.udp_troubles.lock();
+        let trouble = troubles.get_mut(&peer);
+        if let Some(rest) =
+            trouble.and_then(|it| it.note_session(Instant::now(), session.incarnation))
+        {
+            tracing::warn!(%peer, ?rest, "UDP stops after the handshake, so TCP is used for a while");
+        }
+    }
+
+    fn is_udp_resting(&self, peer: Peer) -> bool {
+        self.udp_troubles.lock().get(&peer).is_some_and(|it| it.is_resting(Instant::now()))
+    }
+
     /// Serves the session for as long as it lasts. `meanwhile` runs once the first try has failed.
     pub(super) async fn dial_quic(
         self: &Arc<Self>,
@@ -80,6 +110,9 @@ impl Overlay {
     ) -> io::Result<()> {
         let Upgrade { peer, local, remote, round_trip, .. } = upgrade;
         let dial = || async {
+            if self.is_udp_resting(peer) {
+                return Err(io::Error::other("it has stopped after the last handshakes"));
+            }
             let begun =
                 Connection::dial(&self.credentials, (local, remote), upgrade.number(), round_trip);
             upgrade.authenticate(begun.await).await
@@ -109,6 +142,9 @@ impl Overlay {
     ) -> io::Result<()> {
         let Upgrade { peer, local, round_trip, .. } = upgrade;
         while let Some(initial) = initials.recv().await {
+            if self.is_udp_resting(peer) {
+                continue;
+            }
             match upgrade
                 .authenticate(
                     Connection::answer(&self.credentials, local, initial, round_trip).await,
@@ -127,6 +163,11 @@ impl Overlay {
         upgrade: Upgrade,
         mut quic: Box<Connection>,
     ) -> io::Result<()> {
+        let _lifetime = (upgrade.channel == Channel::Control).then(|| Lifetime {
+            overlay: self,
+            upgrade,
+            began: Instant::now(),
+        });
         poll_fn(|context| match self.take_turn(upgrade, &mut quic, context) {
             Ok(()) => Poll::Pending,
             Err(error) => Poll::Ready(Err(error)),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridspan_model::{Peer, SickPart, Throughput, Time, caps::LinkPolicy};
+use gridspan_model::{Peer, Role, SickPart, Throughput, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -59,6 +59,12 @@ impl Router {
         control: TcpMonitor,
         stop: CancellationToken,
     ) -> bool {
+        if self.has_living_twin(peer, session.incarnation) {
+            if self.turned_away.replace(session.incarnation) != Some(session.incarnation) {
+                tracing::warn!(%peer, "a second process has this name, and waits until the first ends");
+            }
+            return false;
+        }
         let preferred = dialled_here == (self.me < peer);
         let rival = self.neighbours.get(&session.incarnation);
         if rival.is_some_and(|old| !preferred && old.dialled_here != dialled_here && !old.suspected)
@@ -93,6 +99,17 @@ impl Router {
         };
         self.neighbours.insert(session.incarnation, neighbour);
         true
+    }
+
+    /// A replica's old machine may boot again beside its successor. If each took the other's place
+    /// whenever it dialled, neither would serve.
+    fn has_living_twin(&self, peer: Peer, incarnation: Incarnation) -> bool {
+        let is_twin = |it: &Neighbour| {
+            it.peer == peer && it.session.incarnation != incarnation && !it.suspected
+        };
+        peer.role == Role::Replica
+            && (self.neighbours.values().any(is_twin)
+                || reachable_process(&self.topology, peer).is_some_and(|it| it != incarnation))
     }
 
     /// Returns what will end the lane's tasks, unless the lane is refused.
@@ -212,6 +229,11 @@ impl Router {
     fn rebuild_topology(&mut self, now: Time) {
         let topology = Arc::new(Topology::new(self.me, &self.adverts));
         let earlier = std::mem::replace(&mut self.topology, topology.clone());
+        // If two gateways have each let in one of two such twins, both choose the lesser.
+        self.neighbours.retain(|&incarnation, neighbour| {
+            neighbour.peer.role != Role::Replica
+                || reachable_process(&topology, neighbour.peer).is_none_or(|it| it >= incarnation)
+        });
         for member in &topology.members {
             let reported_dead =
                 self.adverts.values().any(|advert| advert.dead.contains(&member.incarnation));
@@ -232,6 +254,11 @@ impl Router {
         self.view.note_topology(now, &topology, &earlier);
         self.link_measurement.report_soon();
     }
+}
+
+fn reachable_process(topology: &Topology, peer: Peer) -> Option<Incarnation> {
+    let member = topology.members.iter().find(|member| member.peer == peer)?;
+    member.quickest.is_some().then_some(member.incarnation)
 }
 
 fn advert_frame(advert: &Arc<Advert>) -> Frame {

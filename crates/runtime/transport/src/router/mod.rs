@@ -68,6 +68,8 @@ pub struct Router {
     incarnation: Incarnation,
     config: Config,
     neighbours: BTreeMap<Incarnation, Neighbour>,
+    /// The process that was last refused for having another's name, so that the log says it once.
+    turned_away: Option<Incarnation>,
     /// The latest from every member ever heard of, this one included.
     adverts: BTreeMap<Peer, Arc<Advert>>,
     /// This member's next advert.
@@ -109,6 +111,7 @@ impl Router {
             me,
             incarnation,
             neighbours: BTreeMap::new(),
+            turned_away: None,
             topology: Arc::new(Topology::new(me, &adverts)),
             adverts,
             draft,

@@ -93,3 +93,21 @@ async fn a_restart_that_nobody_saw_fails_the_old_streams() {
     send_all(local, b"for the new one");
     assert_eq!(drain(&mut remote).await.unwrap(), b"for the new one");
 }
+
+/// As when a replica's old machine boots again beside its successor.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_process_of_a_replicas_name_waits_until_the_first_ends() {
+    let world = World::new("a", &[]).await;
+    let [gateway, _other, mut first] =
+        world.start_all(["a/gateway/g0", "a/gateway/g1", "a/replica/r"]).await;
+    let (name, ends) = (first.peer(), gateway.open_to(&mut first, Route::Any).await);
+    let process = gateway.fabric.process_of(name);
+    let mut second = world.start("a/replica/r").await;
+    // It dials several times meanwhile.
+    transfer_through(tokio::time::sleep(std::time::Duration::from_secs(2)), ends).await;
+    assert_eq!(gateway.fabric.process_of(name), process);
+
+    drop(first);
+    until(|| gateway.reaches(name) && gateway.fabric.process_of(name) != process).await;
+    gateway.open_to(&mut second, Route::Any).await;
+}

@@ -90,12 +90,28 @@ static void atomic_and_nonblocking(void) {
     MPI_File_close(&file);
 }
 
+/* The others only read, each through a handle of its own, and never sync. */
+static void watching(void) {
+    char path[256];
+    snprintf(path, sizeof path, "%s.watched", prefix);
+    if (rank == 0) MPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDWR | MPI_MODE_CREATE, MPI_INFO_NULL, &file);
+    meet();
+    if (rank != 0) MPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+    for (int round = 1; round <= 3; round++) {
+        if (rank == 0) MPI_File_write_at(file, 0, filled(0, round), COUNT, MPI_INT, &status);
+        meet();
+        MPI_File_read_at(file, 0, filled(0, 0), COUNT, MPI_INT, &status), expect(0, round), meet();
+    }
+    MPI_File_close(&file);
+}
+
 int main(int count, char **arguments) {
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
     prefix = arguments[1];
     blocks(), columns("collective", 1), columns("independent", 0), shared_pointer(), atomic_and_nonblocking();
+    watching();
     begin("blocks", MPI_MODE_RDONLY);
     MPI_File_read_at_all(file, 0, values, COUNT, MPI_INT, &status), expect(0, 1), MPI_File_close(&file);
     begin("scratch", MPI_MODE_WRONLY | MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_DELETE_ON_CLOSE), MPI_File_close(&file);

@@ -14,6 +14,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define MUST(call) ({ long result = (long)(call); \
@@ -116,6 +117,37 @@ static void deleting(void) {
     look("given"), list("."), list("deep/er");
 }
 
+/* One rank removes or replaces files that it has open: one of many stretches, and two that another wrote. */
+static void consuming(void) {
+    BY(0) for (int i = 0; i < 300; i++) put("given", O_APPEND, "%d\n", i);
+    BY(1) put("removed", 0, "%*d", 700000, rank), put("replaced", 0, "%d", rank), put("new", 0, "new");
+    int files[3];
+    const char *names[] = {"given", "removed", "replaced"};
+    BY(0) {
+        for (int i = 0; i < 3; i++) files[i] = MUST(open(names[i], O_RDONLY));
+        MUST(unlink("given")), MUST(unlink("removed")), MUST(rename("new", "replaced"));
+    }
+    /* By its answer, the writer's node has heard of the removals. */
+    BY(1) put("heard", 0, "");
+    BY(0) for (int i = 0; i < 3; i++) read_open(names[i], files[i]), MUST(close(files[i]));
+}
+
+/* A folder goes from queue to queue, and each rank has known it and its subfolder elsewhere. */
+static void handing_on(void) {
+    struct stat first, now;
+    BY(0) for (int i = 0; i < size; i++) MUST(mkdir(named("queue", i), 0755));
+    BY(0) MUST(rename("deep", "queue0/case"));
+    MUST(stat("queue0/case/er", &first)), meet();
+    for (int i = 0; i < 2 * size; i++) BY(i % 3) {
+        char from[32], to[32];
+        sprintf(from, "queue%d/case", i % size), sprintf(to, "queue%d/case", (i + 1) % size);
+        outcome(to, rename(from, to));
+    }
+    BY(3) outcome("its subfolder", rename("queue0/case/er", "er"));
+    MUST(stat("er", &now)), fprintf(seen, "the same inode: %d\n", now.st_ino == first.st_ino);
+    look("er/given");
+}
+
 static void appending(void) {
     IN_TURN put("given", O_APPEND, "%d\n", rank), put("new", O_APPEND, "%d\n", rank);
     look("given"), look("new");
@@ -163,6 +195,39 @@ static void mapping(void) {
     look("given");
 }
 
+/* Rank 0's pages come from its own write(), and it stores last, when it knows that the file has changed. */
+static void mapping_written(void) {
+    static char dots[8192];
+    int file = -1;
+    BY(0) {
+        file = MUST(open("table", O_RDWR | O_CREAT, 0644));
+        /* To close a duplicate publishes the bytes, and leaves the pages. */
+        MUST(write(file, memset(dots, '.', sizeof dots), sizeof dots)), MUST(close(dup(file)));
+    }
+    for (int turn = size - 1; turn >= 0; turn--) BY(turn) {
+        struct stat about;
+        if (rank) file = MUST(open("table", O_RDWR));
+        MUST(fstat(file, &about));
+        char *bytes = (char *)MUST(mmap(NULL, about.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+        for (int i = rank; i < about.st_size; i += size + 1) bytes[i] = 'A' + rank;
+        MUST(msync(bytes, about.st_size, MS_SYNC)), MUST(munmap(bytes, about.st_size));
+    }
+    MUST(close(file)), meet(), look("table");
+}
+
+/* All keep the file mapped, and store to the same bytes in turn. Every other turn puts back what was there at first. */
+static void mapping_in_turns(void) {
+    BY(1) put("cells", 0, "....");
+    int file = MUST(open("cells", O_RDWR));
+    char *bytes = (char *)MUST(mmap(NULL, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    fprintf(seen, "%.4s\n", bytes), meet();
+    for (int turn = 0; turn < size; turn++) {
+        BY(turn) memset(bytes, turn % 2 ? '.' : 'a' + turn, 4), MUST(msync(bytes, 4, MS_SYNC));
+        BY(turn) look("cells");
+    }
+    MUST(munmap(bytes, 4)), MUST(close(file));
+}
+
 static int lock(int file, int is_flock, int waits, int type, int start) {
     if (is_flock) return flock(file, (type == F_WRLCK ? LOCK_EX : type == F_RDLCK ? LOCK_SH : LOCK_UN) | (waits ? 0 : LOCK_NB));
     return fcntl(file, waits ? F_SETLKW : F_SETLK, &(struct flock){.l_type = type, .l_start = start, .l_len = 8});
@@ -189,6 +254,85 @@ static void locking(void) {
     }
 }
 
+static void ring(int signal) {}
+
+static void locking_folders(void) {
+    int folder = MUST(open("deep", O_RDONLY));
+    fprintf(seen, "%d share it\n", sum(!flock(folder, LOCK_SH | LOCK_NB)));
+    /* All convert at once, and none may wait for another's old lock. */
+    MUST(flock(folder, LOCK_EX)), MUST(mkdir("deep/inside", 0755)), MUST(rmdir("deep/inside")), MUST(flock(folder, LOCK_UN));
+    meet(), fprintf(seen, "%d alone\n", sum(!flock(folder, LOCK_EX | LOCK_NB)));
+    MUST(flock(folder, LOCK_UN)), meet();
+    /* The lock stays until the last descriptor of it is closed, and a signal ends a wait. */
+    int copy = MUST(dup(folder));
+    BY(0) MUST(flock(folder, LOCK_EX)), MUST(close(folder)), folder = MUST(open("deep", O_RDONLY));
+    int child = MUST(fork());
+    if (!child) {
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = ring}, NULL), ualarm(100000, 100000);
+        _exit(flock(folder, LOCK_EX) ? errno : 0);
+    }
+    int status;
+    MUST(waitpid(child, &status, 0)), fprintf(seen, "interrupted: %d\n", WEXITSTATUS(status) == EINTR), meet();
+    MUST(close(copy)), MUST(flock(folder, LOCK_EX)), MUST(close(folder));
+}
+
+/* A counter stays open, and is guarded by a lock on its folder or on a file beside it. */
+static void guarding(void) {
+    int counter = MUST(open("counter", O_RDWR | O_CREAT, 0644));
+    for (int turn = 0; turn < 6; turn++, meet()) {
+        int guard = MUST(turn < 3 ? open("deep", O_RDONLY) : open("guard", O_RDWR | O_CREAT, 0644)), count = 0;
+        MUST(turn == 5 ? lock(guard, 0, 1, F_WRLCK, 0) : flock(guard, LOCK_EX));
+        MUST(pread(counter, &count, sizeof count, 0)), count++, MUST(pwrite(counter, &count, sizeof count, 0));
+        if (turn % 3 == 0) MUST(flock(guard, LOCK_UN));
+        MUST(close(guard));
+    }
+    MUST(close(counter));
+}
+
+/* The ranks work in a folder that one of them moves, and then moves back. */
+static void following(void) {
+    char *top = getcwd(NULL, 0), *there;
+    BY(0) MUST(mkdir("done", 0755));
+    MUST(chdir("deep/er")), meet();
+    for (int turn = 0; turn < 2; turn++) {
+        MUST(asprintf(&there, "%s/%s/er", top, turn ? "deep" : "done"));
+        BY(turn) MUST(rename("../er", there));
+        MUST(access(there, F_OK)), put(named(turn ? "../back" : "../moved", rank), 0, "%d\n", rank);
+        char *now = getcwd(NULL, 0);
+        fprintf(seen, "%s\n", now ? now + strlen(top) : "nowhere"), meet();
+    }
+    MUST(chdir(top));
+}
+
+/* A working folder also follows if the first calls on its new path only look it up. */
+static void making_sure(void) {
+    char *top = getcwd(NULL, 0), *there;
+    BY(0) MUST(mkdir("done", 0755));
+    BY(1) MUST(chdir("deep/er"));
+    for (int turn = 0; turn < 2; turn++) {
+        MUST(asprintf(&there, "%s/%s/er", top, turn ? "deep" : "done"));
+        BY(0) MUST(rename(turn ? "done/er" : "deep/er", there));
+        BY(1) {
+            outcome("mkdir", mkdir(there, 0755)), free(realpath(there, NULL)), MUST(chmod(there, 0750));
+            put(turn ? "../back" : "../moved", 0, "%s\n", getcwd(NULL, 0) ? "found" : "nowhere");
+        }
+    }
+    MUST(chdir(top));
+}
+
+/* Another process on the rank's node keeps the old parent busy, so that Linux cannot move its entries. */
+static void making_sure_while_busy(void) {
+    int neighbour = 0;
+    BY(1) if (!(neighbour = MUST(fork()))) for (;;) close(creat("deep/busy", 0644)), unlink("deep/busy");
+    for (int i = 0; i < size; i++) {
+        BY(0) MUST(mkdir(named("deep/case", i), 0755));
+        BY(1) MUST(access(named("deep/case", i), F_OK));
+        BY(0) MUST(rename(named("deep/case", i), named("case", i)));
+        BY(1) outcome("made again", i % 2 ? mkdir(named("case", i), 0755) : symlink("given", named("case", i)));
+    }
+    BY(1) MUST(kill(neighbour, SIGKILL)), MUST(waitpid(neighbour, NULL, 0)), unlink("deep/busy");
+}
+
 /* Another process on each rank's node keeps unlocking the file, which must not hide that it has grown. */
 static void growing(void) {
     int file = MUST(open("log", O_RDWR | O_CREAT, 0644)), neighbour = MUST(fork());
@@ -204,7 +348,10 @@ int main(int count, char **arguments) {
 #define HABIT(name) {#name, name}
     const struct { const char *name; void (*run)(void); } habits[] = {
         HABIT(reading), HABIT(rewriting), HABIT(creating), HABIT(renaming), HABIT(deleting), HABIT(appending),
-        HABIT(interleaving), HABIT(sparse), HABIT(linking), HABIT(mapping), HABIT(locking), HABIT(growing)};
+        HABIT(interleaving), HABIT(sparse), HABIT(linking), HABIT(mapping), HABIT(locking), HABIT(growing),
+        HABIT(consuming), HABIT(handing_on), HABIT(mapping_written), HABIT(mapping_in_turns),
+        HABIT(locking_folders), HABIT(guarding), HABIT(following), HABIT(making_sure),
+        HABIT(making_sure_while_busy)};
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     seen = fopen(named("seen", rank), "w");

@@ -28,10 +28,11 @@ use gridspan_model::folder::{Change, ChangeSet, RawPath};
 use gridspan_storage::base::Followed;
 
 use self::journal::{Journal, Record};
-pub use self::prepare::may_be_linked;
+pub use self::prepare::{OPEN, may_be_linked};
 use super::{
     Target,
     files::{Heritage, Identity, Writers, rename_to_new},
+    inherit::Admission,
     shelf::Shelf,
     target::step,
 };
@@ -42,6 +43,9 @@ const NAMED_PATHS: usize = 20;
 
 /// The longest name that Linux's file systems take.
 const MAX_NAME_BYTES: usize = 255;
+
+/// A file in the state folder, from when replaced folders begin to lose their groups and lists.
+const RENEWING: &str = "renewing";
 
 /// A sentence for each path that is not as the job left it, or whose contents were moved aside.
 #[derive(Default)]
@@ -70,8 +74,12 @@ struct Commit<'a> {
     relinked: HashSet<PathBuf>,
     /// The changes whose drafts are the user's own files under a new name.
     moved: HashSet<usize>,
+    /// The files that the job has written to, and that the user may not write. They stay.
+    protected: HashSet<PathBuf>,
     /// Of the folders that the job has moved, by the numbers of their changes.
     heritage: HashMap<usize, Heritage>,
+    /// What the folders at and below moved or replaced ones are to get, by their paths.
+    admissions: Vec<(PathBuf, Admission)>,
     /// Where each of the job's files has been put.
     placed: HashMap<PathBuf, PathBuf>,
     /// What was at each written path just afterwards.
@@ -152,7 +160,9 @@ impl<'a> Commit<'a> {
             made: HashSet::new(),
             relinked: HashSet::new(),
             moved: HashSet::new(),
+            protected: HashSet::new(),
             heritage: HashMap::new(),
+            admissions: Vec::new(),
             placed: HashMap::new(),
             written: HashMap::new(),
             surviving: HashSet::new(),
@@ -167,6 +177,7 @@ impl<'a> Commit<'a> {
     ) -> Result<(), Error> {
         let target = self.target;
         let all = changes.iter().enumerate().filter(|it| !it.1.path.as_os_str().is_empty());
+        let all = all.filter(|it| !prepare::is_needless_cache(target, &it.1.path));
         let (allowed, refused): (Vec<_>, Vec<_>) = all.partition(|it| target.allows(&it.1.path));
         self.prepare(&allowed, download)?;
         for &(number, change) in &refused {
@@ -174,6 +185,7 @@ impl<'a> Commit<'a> {
         }
         self.apply(&allowed, are_saved)?;
         self.settle(&allowed, true).map_err(at(&target.root))?;
+        self.renew_folders().map_err(at(&target.root))?;
         self.finish_folders(&allowed).map_err(at(&target.root))
     }
 

@@ -23,7 +23,7 @@ type Packs = BTreeMap<Blob, Vec<(Extent, usize)>>;
 
 impl Client {
     /// `None` if the job has ended without saving its changes.
-    pub(super) async fn change_set(&self, id: &str) -> Result<Option<ChangeSet>, Error> {
+    pub(in crate::mpi) async fn change_set(&self, id: &str) -> Result<Option<ChangeSet>, Error> {
         let attempt = async || {
             let (mut connection, saved) = self.ask_for_changes(id, None).await?;
             let (Some(manifest), mut bytes) = (saved.manifest, Vec::new()) else { return Ok(None) };

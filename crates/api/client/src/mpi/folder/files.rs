@@ -16,14 +16,14 @@ use gridspan_model::folder::Entry;
 use gridspan_storage::exports;
 use rustix::{
     fs::{
-        AtFlags, CWD, FallocateFlags, RenameFlags, SeekFrom, Timespec, Timestamps, UTIME_OMIT,
-        XattrFlags,
+        Access, AtFlags, CWD, FallocateFlags, RenameFlags, SeekFrom, Timespec, Timestamps,
+        UTIME_OMIT, XattrFlags,
     },
     io::Errno,
 };
 
 /// Linux's limit for the value of an extended attribute, and for the list of their names.
-const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+pub const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// A file's device and inode.
 pub type Identity = (u64, u64);
@@ -34,6 +34,15 @@ pub fn identity(found: &Metadata) -> Identity {
 
 pub fn identity_at(path: &Path) -> Option<Identity> {
     path.symlink_metadata().ok().as_ref().map(identity)
+}
+
+/// Whether this is a file or a folder that the user may not write, nor make writable.
+pub fn is_protected(path: &Path) -> bool {
+    let is_own = |it: Metadata| it.uid() == rustix::process::geteuid().as_raw();
+    match rustix::fs::accessat(CWD, path, Access::WRITE_OK, AtFlags::EACCESS) {
+        Err(Errno::ACCESS) => !path.metadata().is_ok_and(is_own),
+        outcome => outcome == Err(Errno::ROFS),
+    }
 }
 
 /// A handle that needs no permission, and stays with its file whatever is renamed.

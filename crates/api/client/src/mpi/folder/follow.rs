@@ -17,14 +17,18 @@ use std::{
 use bytes::Bytes;
 use gridspan_model::{Peer, folder::RawPath, mpi::Incarnation};
 use gridspan_protocol::gang::{Console, GangId, Written, WrittenRange};
-use gridspan_storage::base::{Followed, original};
+use gridspan_storage::{
+    base::{Followed, original},
+    exports,
+};
 use tokio::{sync::watch, time::sleep};
 
 use super::{
     Target, claim,
-    files::{Heritage, Writers, identity, identity_at, rename_to_new},
-    shelf::Shelf,
-    target::make_private_folder,
+    files::{Heritage, Writers, identity, identity_at, is_protected, rename_to_new},
+    inherit::DefaultList,
+    shelf::{Fingerprint, Shelf},
+    target::{make_private_folder, step},
 };
 use crate::{Client, Error, JobStatus, gateways::Connection};
 
@@ -95,7 +99,9 @@ impl Client {
         let mut connection = self.open_console(gang, gateway, Console::Written).await?;
         loop {
             connection.send(&None::<WrittenRange>).await?;
-            for written in connection.answer::<Vec<Written>>().await? {
+            let listing = connection.answer::<Vec<Written>>().await?;
+            self.listings.note(gang, listing.iter().map(|it| it.path.clone()).collect());
+            for written in listing {
                 let Written { path, bytes, version, modes } = written;
                 let has_new_modes =
                     seen.modes.insert(path.clone(), modes.clone()).as_ref() != Some(&modes);
@@ -153,7 +159,10 @@ pub(super) fn write(
     (old, new): (&[u8], &[u8]),
 ) -> io::Result<bool> {
     let mut followed = Followed::load(&target.state);
-    let mode_of = |part: &Path| modes.get(part.iter().count() - 1).map_or(0, |it| it & 0o777);
+    let mode_of = |part: &Path| {
+        let most = DefaultList::above(target, part).map_or(0o777, |list| list.mode());
+        modes.get(part.iter().count() - 1).map_or(0, |it| it & most)
+    };
     // The folders on the way that may be all that hides the file from others.
     let mut closed = Vec::new();
     for above in target.folders_above(path).into_iter().skip(1) {
@@ -171,9 +180,21 @@ pub(super) fn write(
     }
     let place = target.place(path)?;
     let found = place.path.symlink_metadata().ok();
+    // A job that a rank has submitted may be reading the file, and would fail if it were replaced.
+    let is_as_long = |it: &fs::Metadata| it.is_file() && it.len() == new.len() as u64;
+    if start == 0
+        && followed.before(path).is_none()
+        && found.as_ref().is_some_and(is_as_long)
+        && fs::read(&place.path).is_ok_and(|it| it == new)
+    {
+        return Ok(true);
+    }
     // What that process writes would be lost, or be taken for part of the copy.
     if Writers::default().have(&place.path) {
         return Err(ErrorKind::ResourceBusy.into());
+    }
+    if is_protected(&place.path) {
+        return Err(ErrorKind::PermissionDenied.into());
     }
     // Keeping a file changes its stamp, which would show under its other names.
     let may_keep = |it: &fs::Metadata| it.is_file() && it.nlink() == 1;
@@ -183,12 +204,16 @@ pub(super) fn write(
         if modes.is_empty() && !closed.is_empty() {
             return Err(ErrorKind::Unsupported.into());
         }
+        fs::create_dir_all(&target.state)?;
         let makers = closed.iter().map(|like| |at: &Path| make_as_closed(at, &like.path));
+        File::create(target.sign_of_copying(path))?;
         followed.begin_hidden(path, &place.path, makers)?;
     }
     if !followed.is_untouched(path, original(&place.path).ok().flatten().as_ref()) {
         return Err(ErrorKind::AlreadyExists.into());
     }
+    // A full disk must not keep the copy from being signed.
+    let _ = File::create(target.sign_of_copying(path));
     let kept = followed.before(path).flatten().map(|(kept, _)| kept);
     let is_new = match place.path.symlink_metadata() {
         Ok(found) if found.nlink() == 1 => false,
@@ -213,10 +238,14 @@ pub(super) fn write(
         let at = start + old.len() as u64;
         file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64)).map(|()| true)
     };
+    step();
     let outcome = write();
+    step();
     // Also after an error. On a full disk the signature is all that marks the copy as no edit.
     let signed = followed.sign(path, &file);
-    followed.note_written(path, &place.path).and(signed).and(outcome)
+    let noted = followed.note_written(path, &place.path);
+    let _ = fs::remove_file(target.sign_of_copying(path));
+    noted.and(signed).and(outcome)
 }
 
 /// Makes a folder that admits those whom the folder `like` admits, such as the site's hosts.
@@ -234,7 +263,11 @@ fn make_as_closed(folder: &Path, like: &Path) -> io::Result<()> {
 /// Takes away the name of a file that is kept, but not that of one which has just replaced it.
 fn vacate(target: &Target, (path, place): (&Path, &Path), kept: &fs::Metadata) -> io::Result<()> {
     target.make_shelf()?;
-    let held = Shelf::of(target, "".as_ref())?.hold(path, place, None)?;
+    // If the command is killed, this name may go, as the file is kept under another.
+    let expected = original(place)?.filter(|it| it.stamp == exports::stamp(kept));
+    let expected = expected.as_ref().map(Fingerprint::of);
+    let held = Shelf::of(target, "".as_ref())?.hold(path, place, expected)?;
+    step();
     if identity_at(&held) == Some(identity(kept)) {
         return fs::remove_file(held);
     }

@@ -5,9 +5,11 @@ mod commit;
 mod download;
 mod files;
 mod follow;
+mod inherit;
 mod serve;
 mod shelf;
 mod target;
+mod tops;
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {
@@ -34,8 +36,11 @@ use gridspan_storage::{
 use tokio::sync::oneshot;
 
 pub use self::follow::live;
-use self::target::Target;
+use self::{target::Target, tops::Tops};
 use crate::{Client, Error, JobStatus, gateways::Gateways};
+
+/// Ranks have their node's if the job names none.
+const USUAL_UMASK: u32 = 0o022;
 
 /// Whether waiting for a job has brought its changes into its folder.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -80,7 +85,7 @@ impl Client {
     pub async fn deliver(&self, job: &JobStatus) -> Result<(), Error> {
         match &job.spec.work {
             Work::Mpi(work) if self.own_folder(job).is_some() => {
-                self.apply_changes(job, &work.directory, true).await?.into_result()
+                self.apply_changes(job, &work.directory, true).await
             }
             Work::Mpi(work) if work.folder.is_some() => {
                 Err(undelivered(job, &work.directory, Error::Invalid("it is gone".into())))
@@ -149,7 +154,7 @@ impl Client {
             .and_then(|()| folder.canonicalize())
             .map_err(|error| Error::in_file(folder, error))?;
         let is_own = self.own_folder(job).is_some_and(|(work, _)| work.directory == folder);
-        self.apply_changes(job, &folder, is_own).await?.into_result()
+        self.apply_changes(job, &folder, is_own).await
     }
 
     async fn apply_changes(
@@ -157,19 +162,29 @@ impl Client {
         job: &JobStatus,
         folder: &Path,
         is_own: bool,
-    ) -> Result<commit::Conflicts, Error> {
+    ) -> Result<(), Error> {
         let id = &job.spec.name;
         let undelivered = |error| undelivered(job, folder, error);
         let mut target = Target::new(folder, id, self.secrets());
         let mut changes = self.change_set(id).await.map_err(undelivered)?;
         match self.own_folder(job).filter(|_| is_own) {
-            Some((_, shared)) => target.shares.clone_from(&shared.shares),
+            Some((_, shared)) => {
+                target.shares.clone_from(&shared.shares);
+                target.was_copied = shared.is_copied();
+            }
             None => changes.iter_mut().for_each(move_shares_inside),
+        }
+        let _tops = is_own.then(|| Tops::open(&target, changes.as_mut()));
+        target.find_room_for_state();
+        if let (Work::Mpi(work), Some(changes)) = (&job.spec.work, &mut changes) {
+            inherit::note_folders(&mut target, changes);
+            inherit::adapt_modes(&target, changes, work.umask.unwrap_or(USUAL_UMASK) & 0o077);
         }
         let has_work =
             changes.as_ref().is_some_and(|it| !it.changes.is_empty()) || target.has_state();
         let marker = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0));
         let mut conflicts = commit::Conflicts::default();
+        let in_gaps = self.files_in_gaps(job, changes.as_ref());
         if has_work {
             conflicts = claim(&mut target, job).await.map_err(undelivered)?;
             let committed =
@@ -177,7 +192,23 @@ impl Client {
             conflicts.extend(committed.map_err(undelivered)?);
         }
         let _ = marker.map(fs::remove_file);
-        Ok(conflicts)
+        if in_gaps.is_empty() {
+            return conflicts.into_result();
+        }
+        let names = Vec::from_iter(in_gaps.iter().map(|it| it.display().to_string())).join(", ");
+        let also = conflicts.into_result().err().map(|it| format!(". Also, {it}"));
+        Err(Error::incomplete(format!(
+            "a restart has undone files that the ranks did not write again: {names}. Have each \
+             step write its restart file last{}",
+            also.unwrap_or_default()
+        )))
+    }
+
+    fn files_in_gaps(&self, job: &JobStatus, changes: Option<&ChangeSet>) -> Vec<RawPath> {
+        let incarnations = job.job_record.progress.mpi.iter().flat_map(|mpi| &mpi.incarnations);
+        let starts = Vec::from_iter(incarnations.map(|it| it.from_checkpoint));
+        let left = changes.iter().flat_map(|it| &it.changes).filter(|it| it.now.is_some());
+        self.listings.take_in_gaps(job.job, &starts, &Vec::from_iter(left.map(|it| &*it.path)))
     }
 
     /// A file that the job has only moved or linked is downloaded only if the commit asks for it.

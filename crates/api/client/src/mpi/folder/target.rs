@@ -2,12 +2,13 @@
 //! leads out of it, through a link or to a key.
 
 use std::{
+    collections::BTreeMap,
     collections::BTreeSet,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind},
     os::{
         fd::AsRawFd,
-        unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+        unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::{Component, Path, PathBuf},
     time::Duration,
@@ -16,9 +17,13 @@ use std::{
 use gridspan_model::{JobId, folder::Share};
 use gridspan_storage::base::{STATE_PREFIX, Secrets, Working, is_state};
 
+use super::{files::is_protected, shelf::key};
 use crate::Error;
 
 const LOCK_POLL: Duration = Duration::from_millis(100);
+
+/// For so long, the command that has made a lock may be yet to open it to other accounts.
+const NEW_LOCK_TIME: Duration = Duration::from_secs(5);
 
 pub const DRAFT_PREFIX: &str = "draft-";
 
@@ -28,6 +33,14 @@ pub struct Target {
     pub state: PathBuf,
     /// What else the job may write. Changes name those by absolute paths.
     pub shares: Vec<Share>,
+    /// The ranks worked in copies, so a file that they wrote to looks like one that they replaced.
+    pub was_copied: bool,
+    /// The user's folders that the job has moved: each new path, and the old one.
+    pub moved: BTreeMap<PathBuf, PathBuf>,
+    /// The paths at which the job has put a folder in place of one of the user's.
+    pub replaced: BTreeSet<PathBuf>,
+    /// The folders that the job has made. One that is at such a path now may be the user's.
+    pub made: BTreeSet<PathBuf>,
     secrets: Secrets,
     lock: Option<File>,
 }
@@ -48,7 +61,27 @@ impl From<PathBuf> for Place {
 impl Target {
     pub fn new(root: &Path, id: &str, secrets: Secrets) -> Self {
         let state = Working::of(root, Some(&format!("{STATE_PREFIX}{id}"))).state;
-        Self { root: root.into(), state, shares: Vec::new(), secrets, lock: None }
+        Self {
+            root: root.into(),
+            state,
+            shares: Vec::new(),
+            moved: <_>::default(),
+            replaced: <_>::default(),
+            made: <_>::default(),
+            was_copied: false,
+            secrets,
+            lock: None,
+        }
+    }
+
+    /// If the user may not write in the folder, the state goes into a share in which they may.
+    pub fn find_room_for_state(&mut self) {
+        let mut folders = [&*self.root].into_iter().chain(self.shares.iter().map(Share::folder));
+        if let Some((folder, name)) =
+            folders.find(|it| it.is_dir() && !is_protected(it)).zip(self.state.file_name())
+        {
+            self.state = folder.join(name);
+        }
     }
 
     pub fn has_state(&self) -> bool {
@@ -99,13 +132,15 @@ impl Target {
                 }
             };
             match lock {
-                // A share may be one that the user can only read.
-                Err(_) if !path.starts_with(&self.root) => {}
+                // Any other folder may be one that the user can only read.
+                Err(_) if path.parent() != self.state.parent() => {}
                 lock => held.push((path, lock?)),
             }
         }
         let outcome = work();
-        held.iter().try_for_each(|(path, _)| fs::remove_file(path)).map(|()| outcome)
+        // In a sticky folder, one that a colleague's killed command has left cannot be removed.
+        held.iter().for_each(|(path, _)| drop(fs::remove_file(path)));
+        Ok(outcome)
     }
 
     /// Where files wait that are on their way into the folder, or out of it. The site's hosts read
@@ -123,6 +158,11 @@ impl Target {
         self.shelf().join(format!("{DRAFT_PREFIX}{change}"))
     }
 
+    /// A file that exists from before a followed log is touched until its copy is recorded.
+    pub fn sign_of_copying(&self, path: &Path) -> PathBuf {
+        self.state.join(format!("copying-{}", key(path)))
+    }
+
     pub fn remove_drafts(&self) {
         remove_drafts_in(&self.shelf());
     }
@@ -135,6 +175,30 @@ impl Target {
             Vec::from_iter(path.ancestors().skip(1).take_while(|it| it.starts_with(top)));
         folders.reverse();
         folders
+    }
+
+    /// Whether this is, or lies in, a folder that the job has moved.
+    pub fn is_in_moved(&self, path: &Path) -> bool {
+        path.ancestors().any(|it| self.moved.contains_key(it))
+    }
+
+    /// Whether this is, or lies in, a folder that takes the place of one of the user's.
+    pub fn is_in_replaced(&self, path: &Path) -> bool {
+        path.ancestors().any(|it| self.replaced.contains(it))
+    }
+
+    /// The last folder on the way to `path` that exists, and is not just a namesake of the job's.
+    pub fn nearest_folder(&self, path: &Path) -> Option<Place> {
+        let before_move = |folder: &Path| {
+            let (new, old) = folder.ancestors().find_map(|it| self.moved.get_key_value(it))?;
+            self.folder(&PathBuf::from_iter(old.iter().chain(folder.strip_prefix(new).ok()?))).ok()
+        };
+        let may_be_namesake = |folder: &Path| {
+            self.made.contains(folder) && (self.is_in_replaced(folder) || self.is_in_moved(folder))
+        };
+        let mut above =
+            self.folders_above(path).into_iter().rev().filter(|it| !may_be_namesake(it));
+        above.find_map(|it| before_move(it).or_else(|| self.folder(it).ok()))
     }
 
     /// Whether a job may write at this path, which is relative or in a share.
@@ -200,8 +264,31 @@ pub fn step() {
 
 /// A file system that has no locks is used without. A holder removes the file before it lets go.
 fn try_lock(path: &Path) -> io::Result<Option<File>> {
-    let file = File::options().create(true).append(true).open(path)?;
+    let Some(file) = open_lock(path)? else { return Ok(None) };
     let is_held = !matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
         && path.metadata().ok().map(|it| it.ino()) == Some(file.metadata()?.ino());
     Ok(is_held.then_some(file))
+}
+
+/// All who work in the folder must be able to take its lock, for which NFS wants it open for
+/// writing. `None` asks for another try.
+fn open_lock(path: &Path) -> io::Result<Option<File>> {
+    match File::create_new(path) {
+        Ok(file) => {
+            let _ = file.set_permissions(Permissions::from_mode(0o666));
+            return Ok(Some(file));
+        }
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+        Err(_) => {}
+    }
+    let open = |write| {
+        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+        File::options().read(true).write(write).custom_flags(flags).open(path)
+    };
+    let age = || path.symlink_metadata().and_then(|it| it.modified()).ok()?.elapsed().ok();
+    match open(true).or_else(|_| open(false)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(_) if age().is_some_and(|it| it < NEW_LOCK_TIME) => Ok(None),
+        opened => opened.map(Some),
+    }
 }

@@ -1,11 +1,14 @@
 //! A site's side of the cross-check: it shows its outputs to `evidence`, and does what that orders.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use gridspan_model::{Chunk, Extent, HostId, PartialId, Time, status::NoteKind};
 use gridspan_protocol::message::{Hello, Specimen, ToNode};
 
-use super::{SiteJob, evidence::Output};
+use super::{
+    SiteJob,
+    evidence::{Output, Situation},
+};
 use crate::gateway::{context::Context, pace::PaceMeter};
 
 impl SiteJob {
@@ -20,9 +23,11 @@ impl SiteJob {
         // Costs that this job has learnt may come from a host that skips its work.
         let estimate = self.pace.estimate();
         let least_cost = if estimate.has_each_cost { 1e-6 } else { 1.0 };
-        let cost = estimate.costs.of(specimen.chunk).max(least_cost);
-        let pace = Duration::from_secs_f64(specimen.took.as_secs_f64() / cost);
-        let output = Output { host, specimen, pace, began, ended: cx.site.now };
+        let cost = estimate.costs.of(specimen.chunk);
+        let pace = specimen.took.div_f64(cost.max(1.0));
+        let pace_by_cost = specimen.took.div_f64(cost.max(least_cost));
+        let output = Output { host, specimen, pace, pace_by_cost, began, ended: cx.site.now };
+        self.first_outputs.note(cx.site.now);
         cx.site.has_news |= self.evidence.note_output(&output);
         self.follow_evidence(cx);
         output
@@ -48,15 +53,6 @@ impl SiteJob {
         }
     }
 
-    /// Whether the host's attempts must run on although another host has computed their chunks,
-    /// because only they can show that the kernel has something to write.
-    pub(super) fn is_awaited(&self, host: HostId) -> bool {
-        self.is_alone
-            && !self.is_stopped
-            && self.evidence.are_all_empty()
-            && !self.evidence.has_heard(host)
-    }
-
     /// The hosts that are computing the chunk.
     pub(super) fn hosts_at(&self, chunk: Chunk) -> BTreeSet<HostId> {
         self.attempts.live_at(chunk).map(|it| it.host).collect()
@@ -64,17 +60,26 @@ impl SiteJob {
 
     pub(super) fn review_evidence(&mut self, cx: &mut Context) {
         self.evidence.forget(
-            |chunk| self.partials.is_withheld(chunk) && !self.partials.delivered.contains(chunk),
-            |chunk| self.share.contains(chunk),
+            |chunk| self.partials.is_withheld(chunk),
+            |chunk| self.partials.delivered.contains(chunk) || self.saved.contains(chunk),
+            |chunk| {
+                let is_done = self.partials.covered().contains(chunk) || self.saved.contains(chunk);
+                self.share.contains(chunk) && !is_done
+            },
             |host| cx.node_table.on_host(host).next().is_some(),
         );
         let is_dry = self.share.clone().without(&self.saved).without(&self.started).is_empty();
-        let awaits_hosts = self.is_alone && self.evidence.are_all_empty() && {
-            let hosts = self.attempts.live_within(..).map(|(_, it)| it.host);
-            let awaited = BTreeSet::from_iter(hosts.filter(|&host| self.is_awaited(host)));
-            awaited.len() >= self.evidence.hosts_heard()
-        };
-        self.evidence.review(cx.site.now, is_dry, awaits_hosts);
+        let reference = self.evidence.reference_chunk();
+        let holder = reference.and_then(|it| cx.node_table.get(self.partials.holder_of(it)?));
+        self.evidence.review(&Situation {
+            now: cx.site.now,
+            is_dry,
+            checking: reference.map(|it| self.hosts_at(it)).unwrap_or_default(),
+            running: self.attempts.live_chunks(),
+            holder: holder.map(|node| node.hello.host),
+            has_one_node: self.counts.usable.nodes < 2,
+        });
+        self.review_first_outputs(cx.site.now);
         if self.is_stopped {
             self.evidence.stop();
             self.evidence.discard_withheld();

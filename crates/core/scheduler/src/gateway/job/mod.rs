@@ -8,6 +8,7 @@
 mod attempts;
 mod cross_check;
 mod evidence;
+mod first_outputs;
 mod health;
 mod margins;
 mod node_sets;
@@ -23,6 +24,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
 use evidence::Evidence;
+use first_outputs::FirstOutputs;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
     job::Growth,
@@ -97,6 +99,8 @@ pub struct SiteJob {
     started: ChunkSet,
     /// Whether no chunk was waiting after the last event.
     is_dry: bool,
+    /// Second attempts have kept other chunks from every slot. None begins until those have had one.
+    is_crowded: bool,
     /// Chunks have been taken from the share. Their new site gets them only after this one's next
     /// report, so that report is sent early.
     has_lost_chunks: bool,
@@ -121,6 +125,7 @@ pub struct SiteJob {
     margins: Margins,
     health: Health,
     evidence: Evidence,
+    first_outputs: FirstOutputs,
     /// No other site has given an output.
     is_alone: bool,
     prefetcher: Prefetcher,
@@ -165,6 +170,7 @@ impl SiteJob {
             unplaced: ChunkSet::default(),
             started: ChunkSet::default(),
             is_dry: true,
+            is_crowded: false,
             has_lost_chunks: false,
             repeats: BTreeSet::new(),
             runs: Runs::default(),
@@ -180,6 +186,7 @@ impl SiteJob {
             margins: Margins::new(now),
             health: Health::default(),
             evidence: Evidence::default(),
+            first_outputs: FirstOutputs::default(),
             is_alone: true,
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
@@ -201,6 +208,7 @@ impl SiteJob {
             let check = directive.check.filter(|check| check.chunk < self.tree.chunks());
             let reference = directive.reference.filter(|it| it.specimen.chunk < self.tree.chunks());
             self.evidence.apply_directive(directive.clearance, reference, check);
+            self.evidence.is_judged_whole = !directive.judges_hosts;
             self.is_alone = directive.is_alone;
         }
         self.status.computed.extend(directive.computed.ranges().take(SLICE));
@@ -262,9 +270,8 @@ impl SiteJob {
         self.unplaced = share.clone().without(&self.started);
         self.unplaced.extend(self.attempts.stragglers().map(single));
         self.unplaced = std::mem::take(&mut self.unplaced).without(&exhausted);
-        let to_check = self.evidence.chunk_to_check();
-        let to_check = to_check.filter(|&it| self.evidence.wants_check(&self.hosts_at(it)));
-        self.unplaced.extend(to_check.map(single));
+        let to_check = self.evidence.wanted_repeats(|chunk| self.hosts_at(chunk));
+        self.unplaced.extend(to_check.iter().copied().map(single));
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
@@ -314,6 +321,11 @@ impl SiteJob {
             has_files: self.hosts.any_ready(),
         };
         self.prefetcher.fetch(cx, &self.unplaced, demand);
+    }
+
+    pub fn has_unsaved_chunks(&self) -> bool {
+        let mut own = self.share.ranges().chain(self.started.ranges());
+        own.any(|range| !self.saved.covers(&range))
     }
 
     /// The scheduler's forecast, or zero once every chunk is saved.
@@ -373,6 +385,7 @@ impl SiteJob {
         };
         self.pace.report(now, &mut report);
         self.evidence.report(&mut report);
+        self.report_first_outputs(now, &mut report.findings);
         report
     }
 
@@ -454,8 +467,7 @@ impl SiteJob {
 
     pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
         self.prefetcher.fetched(cx.site.now, chunk, outcome.is_ok(), self.unplaced.contains(chunk));
-        let is_repeat =
-            self.attempts.is_repeat(chunk) || self.evidence.chunk_to_check() == Some(chunk);
+        let is_repeat = self.attempts.is_repeat(chunk) || self.evidence.is_to_repeat(chunk);
         if is_repeat && self.prefetcher.ready().contains(chunk) {
             self.prefetcher.claim(chunk..chunk + 1);
             self.repeats.insert(chunk);

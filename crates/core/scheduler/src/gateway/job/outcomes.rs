@@ -50,10 +50,9 @@ impl SiteJob {
     }
 
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
-        let to_check = self.evidence.chunk_to_check();
         let needless = self.attempts.live_within(chunks).filter(|&(chunk, it)| {
             let is_evidence = self.is_awaited(it.host) && !self.saved.contains(chunk);
-            Some(chunk) != to_check && !is_evidence
+            !self.evidence.is_to_repeat(chunk) && !is_evidence
         });
         let needless = needless.map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {
@@ -79,7 +78,8 @@ impl SiteJob {
         if attempt.state == State::Running {
             let took = cx.site.now - attempt.since;
             self.loading_time = took.min(self.loading_time + took / LOADING_INERTIA);
-            if self.attempts.live_at(chunk).count() == 1 && !self.unplaced.contains(chunk) {
+            let is_needed = self.unplaced.contains(chunk) || self.evidence.is_to_repeat(chunk);
+            if self.attempts.live_at(chunk).count() == 1 && !is_needed {
                 self.prefetcher.release(cx, chunk);
             }
         }
@@ -129,10 +129,13 @@ impl SiteJob {
             }
             // It had been recalled.
             (Err(_), None) => {}
-            (Err(ChunkFault::Kernel(_)), _) if self.evidence.chunk_to_check() == Some(chunk) => {
-                self.evidence.note_failure(hello.host);
+            (Err(ChunkFault::Kernel(_)), _) if self.evidence.is_to_repeat(chunk) => {
+                self.evidence.note_failure(hello.host, chunk);
                 self.follow_evidence(cx);
             }
+            // It was a repeat, and the first output has been released meanwhile.
+            (Err(ChunkFault::Kernel(_)), Some(attempt))
+                if self.partials.covered().contains(chunk) && !self.is_awaited(attempt.host) => {}
             (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
                 self.failed(cx, &hello, chunk, attempt, &why);
                 // Retries go to trusted nodes. If only the node that reported the failure lost its
@@ -157,10 +160,11 @@ impl SiteJob {
         computed: Computed,
         took: Duration,
     ) {
-        let is_check = self.evidence.chunk_to_check() == Some(chunk);
+        let is_check = self.evidence.is_to_repeat(chunk);
+        self.first_outputs.has_stderr |= !computed.stderr.is_empty();
         let began = Time(cx.site.now.0.saturating_sub(took));
         let output = self.witness(cx, hello.host, computed.specimen(chunk), began);
-        self.is_stale |= is_check;
+        self.is_stale |= is_check && self.evidence.is_cheap_to_review();
         let is_wanted = self.share.contains(chunk) || self.partials.covered().contains(chunk);
         if is_check && !is_wanted || self.evidence.is_set_aside(hello.host) {
             self.is_stale = true;

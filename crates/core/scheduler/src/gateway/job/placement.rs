@@ -76,7 +76,7 @@ impl SiteJob {
         self.hosts.any_ready() && !self.status.has_failed()
     }
 
-    fn first_ready(&self) -> Option<Chunk> {
+    pub(super) fn first_ready(&self) -> Option<Chunk> {
         let kept = || self.runs.chunks().ranges().next().map(|run| run.start);
         self.prefetcher.ready_in_order().next().or_else(kept)
     }
@@ -228,14 +228,22 @@ impl SiteJob {
             !self.is_too_slow(now, id, chunk)
                 && self.can_finish(now, node, || self.pace.expected(id, chunk))
         };
+        let is_suspended = self.evidence.is_suspended(node.hello.host);
         match kind {
+            Kind::First if is_suspended || self.must_leave_chunks(now, node.hello.host) => None,
             Kind::First => self.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time),
             Kind::Repeat => self.repeats.iter().copied().filter(is_in_time).find(|&chunk| {
-                if self.evidence.chunk_to_check() == Some(chunk) {
-                    return self.evidence.wants_check_on(node.hello.host, &self.hosts_at(chunk));
+                if self.evidence.is_to_repeat(chunk) {
+                    let (host, busy) = (node.hello.host, self.hosts_at(chunk));
+                    let is_holder = self.partials.holder_of(chunk) == Some(id);
+                    return self.evidence.wants_repeat_on(chunk, host, is_holder, &busy);
                 }
                 let wait = (now, self.retry_wait());
-                self.attempts.allows(wait, chunk, &node.hello, &self.health, self.counts.usable)
+                let usable = self.counts.usable;
+                // It may have been a sample, whose output has been released since.
+                self.attempts.is_repeat(chunk)
+                    && !is_suspended
+                    && self.attempts.allows(wait, chunk, &node.hello, &self.health, usable)
             }),
         }
     }

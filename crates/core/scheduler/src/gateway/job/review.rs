@@ -8,7 +8,7 @@ use gridspan_protocol::message::Straggler;
 
 use super::{
     SiteJob,
-    attempts::{Attempt, Attempts, State, UsableNodes},
+    attempts::{Attempt, Attempts, Loss, Place, State, UsableNodes},
     describe_job,
 };
 use crate::gateway::{
@@ -17,7 +17,7 @@ use crate::gateway::{
     pace::Ages,
     slices::{Budget, Slice, Walk},
 };
-use crate::tuning::{DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLOW};
+use crate::tuning::{DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLOW, SLOW_ROUND};
 
 /// Bounds a report, at about 8 kB.
 const MOST_LAGGING: usize = 512;
@@ -165,10 +165,12 @@ impl SiteJob {
 
     fn conclude_review(&mut self, cx: &mut Context, mut lagging: Vec<Straggler>) {
         lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
-        let to_check = self.evidence.chunk_to_check();
         let late = lagging.iter().filter(|it| self.is_long(it.chunk, it.left.unwrap_or(it.age)));
-        let late: Vec<Chunk> = late.map(|it| it.chunk).filter(|&it| Some(it) != to_check).collect();
-        self.attempts.set_stragglers(late.into_iter().filter(|_| self.counts.usable.nodes > 1));
+        let late: Vec<Chunk> =
+            late.map(|it| it.chunk).filter(|&it| !self.evidence.is_to_repeat(it)).collect();
+        self.make_way_for_first_attempts(cx);
+        let may_repeat = self.counts.usable.nodes > 1 && !self.is_crowded;
+        self.attempts.set_stragglers(late.into_iter().filter(|_| may_repeat));
         self.lagging = lagging;
 
         self.refresh(cx);
@@ -177,6 +179,25 @@ impl SiteJob {
 
         self.status.review(cx.site.now, self.attempts.live_count() > 0, self.counts.waiting > 0);
         self.is_reviewed = true;
+    }
+
+    /// Second attempts at a chunk that hangs come to fill every slot. A chunk that needs one after
+    /// that, as when its output is dropped, would wait for ever. So the latest of them is stopped.
+    fn make_way_for_first_attempts(&mut self, cx: &mut Context) {
+        let is_waiting = self.first_ready().is_some();
+        self.is_crowded &= is_waiting;
+        let latest = self.attempts.cheapest_first(None).next();
+        let Some(Place { loss: Loss::Speculation, since, chunk, node }) = latest else { return };
+        let quiet = cx.site.now - since.0.max(self.last_success);
+        let is_late = quiet > SLOW_ROUND && self.is_long(chunk, quiet / OUTLIER);
+        if is_waiting
+            && is_late
+            && self.counts.idle == 0
+            && self.attempts.live_at(chunk).count() > 1
+        {
+            self.is_crowded = true;
+            self.recall(cx, node, chunk);
+        }
     }
 
     fn count(&self, now: Time, node_table: &NodeTable, node: &Node, count: &mut CountInProgress) {
@@ -188,7 +209,11 @@ impl SiteJob {
         count.fitting_nodes += 1;
         count.nodes_with_time += usize::from(has_time);
         count.last_leaves_at = count.last_leaves_at.max(node.leaves_at);
-        if !self.is_usable(now, node) || node_table.is_barred_by_ranks(node, &self.request) {
+        let is_suspended = self.evidence.is_suspended(node.hello.host);
+        if !self.is_usable(now, node)
+            || is_suspended
+            || node_table.is_barred_by_ranks(node, &self.request)
+        {
             return;
         }
         count.slots_with_time += if has_time { slots } else { 0 };

@@ -123,6 +123,14 @@ fn a_random_kernels_output_is_judged_by_its_length() {
         fingerprint: Fingerprint::of(None, text.as_bytes()),
         build: 0,
     };
+    let dry = evidence::Situation {
+        now: Time::default(),
+        is_dry: true,
+        checking: BTreeSet::new(),
+        running: &ChunkSet::default(),
+        holder: None,
+        has_one_node: true,
+    };
     for (text, is_right) in [("made 12:00:07 row 0", true), ("made 12:00:07", false)] {
         let (mut evidence, host, least) = (Evidence::default(), HostId(1), Duration::from_secs(1));
         let original = specimen(0, 8000, "made 12:00:01 row 0");
@@ -133,15 +141,21 @@ fn a_random_kernels_output_is_judged_by_its_length() {
             host,
             specimen: specimen(chunk, 10, text),
             pace: Duration::from_millis(10),
+            pace_by_cost: Duration::from_millis(10),
             began: Time(Duration::from_secs(ended_s) - Duration::from_millis(10)),
             ended: Time(Duration::from_secs(ended_s)),
         };
         evidence.note_output(&output(5, 1));
         evidence.admit(output(5, 1));
-        evidence.review(Time::default(), true, false);
+        evidence.review(&dry);
         assert_eq!((evidence.chunk_to_check(), evidence.take_orders().release), (Some(0), vec![]));
-        evidence.note_output(&output(0, 2));
-        evidence.review(Time::default(), true, false);
+        for _ in 0..16 {
+            if evidence.chunk_to_check().is_some() {
+                evidence.note_output(&output(0, 2));
+            }
+        }
+        assert_eq!(evidence.chunk_to_check(), None);
+        evidence.review(&dry);
         assert_eq!(evidence.is_set_aside(host), !is_right);
         assert_eq!(evidence.take_orders().release, Vec::from_iter(is_right.then_some(5)));
     }

@@ -73,6 +73,17 @@ impl Leader {
         }
     }
 
+    /// Lets the job use the nodes of `parent`'s ranks, which have attached to it.
+    pub(super) fn lend_ranks_nodes(&mut self, job: JobId, parent: JobId) {
+        let Some(job) = self.jobs.get_mut(&job) else { return };
+        if job.request.parent.replace(parent) != Some(parent) {
+            let lent = self.node_table.by_host().filter(|node| node.ranks.is_some());
+            for host in Vec::from_iter(lent.map(|node| node.hello.host)) {
+                self.node_table.announce_host(host);
+            }
+        }
+    }
+
     pub(super) fn release(&mut self, node: NodeId, gang: GangId) {
         if self.node_table.get(node).and_then(|node| node.ranks).is_some_and(|it| it.gang == gang) {
             self.node_table.set_ranks(node, None);

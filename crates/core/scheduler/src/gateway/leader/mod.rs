@@ -60,6 +60,8 @@ pub struct Leader {
     touched: BTreeSet<JobId>,
     open: BTreeSet<JobId>,
     next_job: JobId,
+    /// No earlier leader of the site has had this job or any later one.
+    pub first_own_job: Option<JobId>,
     /// The jobs that verify their input because it has been touched.
     pub touched_inputs: BTreeSet<JobId>,
     /// The chunks that these jobs' results lack, and that are to be hashed.
@@ -91,6 +93,7 @@ impl Leader {
             touched: BTreeSet::new(),
             open: BTreeSet::new(),
             next_job: JobId(0),
+            first_own_job: None,
             touched_inputs: BTreeSet::new(),
             left_out: BTreeMap::new(),
         };
@@ -104,6 +107,13 @@ impl Leader {
 
     pub fn time_left(&self, job: JobId) -> Option<Duration> {
         self.jobs.get(&job).map(SiteJob::time_left)
+    }
+
+    /// Whether the site has chunks that are not saved. `None` until its nodes have said what they hold.
+    pub fn has_unsaved_chunks(&self) -> Option<bool> {
+        let has_any =
+            !self.holders.is_empty() || self.jobs.values().any(SiteJob::has_unsaved_chunks);
+        self.settling_until.is_none().then_some(has_any)
     }
 
     /// The nodes keep what they have, for the next leader.
@@ -209,6 +219,7 @@ impl Leader {
     }
 
     fn apply_directive(&mut self, site: &mut SiteContext, directive: Directive) {
+        self.first_own_job.get_or_insert(directive.next_job);
         let open = BTreeSet::from_iter(directive.open);
         if (&self.open, self.next_job) != (&open, directive.next_job) {
             (self.open, self.next_job) = (open, directive.next_job);
@@ -234,6 +245,9 @@ impl Leader {
                 }
                 // It is not reported on before its slots have been counted.
                 self.review_pause = Duration::ZERO;
+            }
+            if let Some(parent) = job_directive.parent {
+                self.lend_ranks_nodes(id, parent);
             }
             self.with_job(site, id, |job, _| job.apply_directive(job_directive));
         }
@@ -320,7 +334,12 @@ impl Leader {
             return;
         }
         match message {
-            FromNode::Inventory(..) | FromNode::Memory(_) => {}
+            FromNode::Inventory(..) => {}
+            FromNode::Usage(usage) => {
+                for job in usage.computing.into_iter().take(crate::tuning::SLICE) {
+                    self.with_job(site, job, |job, cx| job.note_computing(cx, node));
+                }
+            }
             FromNode::Heartbeat(time_left) => {
                 self.node_table.set_time_left(site.now, node, time_left)
             }

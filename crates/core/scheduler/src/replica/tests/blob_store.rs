@@ -85,3 +85,19 @@ fn an_upload_outlasts_its_job_until_its_user_has_run_several_more() {
     scrubber.follow(now, &catalog, 5);
     assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Drop(software)]);
 }
+
+#[test]
+fn the_list_of_a_jobs_inputs_is_spared_until_the_job_is_removed() {
+    let (mut catalog, list) = (Catalog::default(), Blob { digest: Digest([2; 32]), bytes: 9000 });
+    catalog.apply(Command::Submit(spec("night", |work| {
+        (work.survey.manifest.blob, work.survey.manifest.inline) = (list, None);
+    })));
+    let ending = Ending { outcome: Outcome::Saved(RESULT), job_record: Arc::default() };
+    catalog.apply(Command::End { job: JobId(1), ending });
+    for later in 1..=9 {
+        catalog.apply(Command::Submit(spec(&format!("later{later}"), |_| {})));
+    }
+    assert!(catalog.reusable_uploads().contains(&list));
+    catalog.apply(Command::Remove(JobId(1)));
+    assert!(!catalog.reusable_uploads().contains(&list));
+}

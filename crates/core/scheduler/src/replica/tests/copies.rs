@@ -20,6 +20,7 @@ use crate::{
         Event::{Found, Leased, Lost, Repaired, Scrubbed},
         UPLOAD_LEASE,
     },
+    replica::{Restocked, Stock},
 };
 
 const BLOB: Blob = Blob { digest: Digest([1; 32]), bytes: 1000 };
@@ -52,6 +53,27 @@ impl Cluster {
         cluster
     }
 
+    fn dismiss(&mut self, gone: Peer, sites: Vec<SiteConfig>) {
+        let membership = Arc::new(Membership {
+            dismissed: [gone].into(),
+            sites,
+            members: vec![Member { peer: gone, joined: Default::default() }],
+            ..empty_membership()
+        });
+        (0..3).for_each(|at| self.handle(at, Event::Membership(membership.clone())));
+        self.run(A_WHILE);
+    }
+
+    fn stop_a_job_with_kept_work(&mut self) -> JobId {
+        let job = JobId(1);
+        self.call("ada", Request::Submit(spec("night", |_| {})));
+        let cancel = Command::Cancel { jobs: [(job, <_>::default())].into(), why: String::new() };
+        for command in [cancel, Command::Salvaged { job, chunks: 1 }] {
+            self.replicas[self.leader].log.propose(&command).unwrap();
+        }
+        job
+    }
+
     fn was_told(&self, at: usize, effect: scrubber::Effect) -> bool {
         self.blob_store.contains(&(at, effect))
     }
@@ -59,8 +81,10 @@ impl Cluster {
     /// It gets the log from the others, and finds these in its blob store.
     fn restart_without_log(&mut self, at: usize, found: &[Blob]) {
         let (me, listed, seed) = (self.peers[at], self.peers.into(), 100 + at as u64);
-        self.replicas[at] =
-            Replica::new(self.now, Start { me, listed, disk: None, trust_disk: false, seed });
+        self.replicas[at] = Replica::new(
+            self.now,
+            Start { me, listed, disk: None, trust_disk: false, disk_current_at: None, seed },
+        );
         found.iter().for_each(|&blob| self.tell(at, Found(blob)));
         self.run(2 * A_WHILE);
         assert!(self.status().replicas.iter().filter(|it| it.voting).count() == 3);
@@ -222,23 +246,7 @@ fn a_dismissed_replica_is_waited_for_only_until_it_is_cut_off() {
     let gone = peer("d", Role::Replica, "r");
     let its_site = SiteConfig { name: gone.site, gateways: Vec::new(), replicas: vec![gone.name] };
     for (sites, lost_files) in [(vec![its_site], 0), (Vec::new(), 1)] {
-        let membership = Arc::new(Membership {
-            version: Default::default(),
-            certificate_life_s: 0,
-            draining: Default::default(),
-            authority: peer("a", Role::Gateway, "g"),
-            founders: Vec::new(),
-            dismissed: [gone].into(),
-            sites,
-            members: vec![Member { peer: gone, joined: Default::default() }],
-            revocations: Vec::new(),
-            root: None,
-            pins: Vec::new(),
-            retirements: Vec::new(),
-            founder_joinings: Default::default(),
-        });
-        (0..3).for_each(|at| cluster.handle(at, Event::Membership(membership.clone())));
-        cluster.run(A_WHILE);
+        cluster.dismiss(gone, sites);
         for at in 0..3 {
             cluster.tell(at, Lost(BLOB));
             cluster.tell(at, Repaired { blob: BLOB, sound: false });
@@ -246,4 +254,34 @@ fn a_dismissed_replica_is_waited_for_only_until_it_is_cut_off() {
         assert_eq!(cluster.has_recovered(cluster.leader), lost_files > 0);
         assert_eq!(cluster.status().lost_files, lost_files);
     }
+}
+
+#[test]
+fn a_replica_has_recovered_only_once_it_has_all_the_kept_work_that_is_left() {
+    for (stock, has_recovered) in [
+        (Stock::Short, false),
+        (Stock::Exhausted, true),
+        (Stock::Crowded, true),
+        (Stock::Whole, true),
+    ] {
+        let mut cluster = Cluster::new();
+        let job = cluster.stop_a_job_with_kept_work();
+        let [emptied, _] = cluster.followers();
+        cluster.restart_without_log(emptied, &[]);
+        assert!(!cluster.has_recovered(emptied));
+        cluster.handle(emptied, Event::Restocked(Restocked { job, held: None, stock }));
+        assert_eq!(cluster.has_recovered(emptied), has_recovered);
+    }
+}
+
+#[test]
+fn a_dismissed_replica_that_is_out_of_reach_is_not_waited_for_to_give_kept_work() {
+    let (mut cluster, gone) = (Cluster::new(), peer("d", Role::Replica, "r"));
+    let its_site = SiteConfig { name: gone.site, gateways: Vec::new(), replicas: vec![gone.name] };
+    cluster.dismiss(gone, vec![its_site]);
+    let (job, at) = (cluster.stop_a_job_with_kept_work(), cluster.leader);
+    cluster.run(A_WHILE);
+    let owed = cluster.replicas[at].kept_work.stocked_through();
+    cluster.handle(at, Event::Restocked(Restocked { job, held: None, stock: Stock::Exhausted }));
+    assert!(cluster.replicas[at].kept_work.stocked_through() > owed);
 }

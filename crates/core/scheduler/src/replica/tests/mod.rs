@@ -3,6 +3,8 @@
 mod blob_store;
 mod bounds;
 mod copies;
+mod fit;
+mod long_queue;
 mod requests;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -10,6 +12,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use gridspan_model::{
     Network, Peer, Role, Time,
     job::{Divisible, Input, JobSpec, Kernel, Output, Run, SiteFile, Survey, Work},
+    membership::Membership,
 };
 
 use super::{Durable, Effect, Event, Replica, Start, Ticket, scrubber};
@@ -33,6 +36,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         costs: None,
         crops: Vec::new(),
         series: None,
+        software_essence: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&[Input {
             file,
@@ -54,8 +58,27 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         parent: None,
         uploaded_from: Vec::new(),
         submission: Default::default(),
+        globs: Default::default(),
         work,
     })
+}
+
+fn empty_membership() -> Membership {
+    Membership {
+        version: Default::default(),
+        certificate_life_s: 0,
+        draining: Default::default(),
+        authority: peer("a", Role::Gateway, "g"),
+        founders: Vec::new(),
+        dismissed: Default::default(),
+        sites: Vec::new(),
+        members: Vec::new(),
+        revocations: Vec::new(),
+        root: None,
+        pins: Vec::new(),
+        retirements: Vec::new(),
+        founder_joinings: Default::default(),
+    }
 }
 
 /// Three replicas with instant links and disks, and no sites.
@@ -82,7 +105,17 @@ impl Cluster {
         let now = Time::default();
         let start = |(&me, seed)| {
             let disk = Durable::found(me, peers);
-            Replica::new(now, Start { me, listed: peers.into(), disk, trust_disk: false, seed })
+            Replica::new(
+                now,
+                Start {
+                    me,
+                    listed: peers.into(),
+                    disk,
+                    trust_disk: false,
+                    disk_current_at: None,
+                    seed,
+                },
+            )
         };
         let (replicas, responses) = (peers.iter().zip(0..).map(start).collect(), Vec::new());
         let mut cluster = Self {
@@ -181,5 +214,72 @@ fn work_that_was_found_wrong_is_not_offered_to_its_series() {
         let ending = Ending { outcome: Outcome::Failed(why.into()), job_record: Arc::default() };
         catalog.apply(Command::End { job, ending });
         assert_eq!(catalog.series(user("ada"), "night").len(), offered);
+    }
+}
+
+#[test]
+fn a_resumed_job_judges_no_host_by_a_chunk_that_may_have_been_repaired() {
+    use gridspan_model::{PartialId, status::Outcome};
+    use gridspan_protocol::{
+        message::{Precedent, Reference, Ruling, Specimen},
+        recovery::{Inheritance, Resumption},
+    };
+
+    use crate::catalog::{Catalog, Command, Ending};
+
+    for (kept_chunk, is_remembered) in [(0, true), (1, false)] {
+        let (mut catalog, spec) = (Catalog::default(), spec("night", |_| {}));
+        let job = catalog.next_job();
+        catalog.apply(Command::Submit(spec.clone()));
+        let (specimen, least) = (Specimen::default(), Default::default());
+        let reference = Reference { number: 1, specimen, least, ruling: Ruling::Open };
+        let reference = Some((spec.owner.site, reference));
+        let precedent = Some(Precedent { reference, ..Precedent::default() });
+        catalog.apply(Command::Skip { job, chunks: Default::default(), precedent });
+        let ending = Ending { outcome: Outcome::Cancelled, job_record: Arc::default() };
+        catalog.apply(Command::End { job, ending });
+
+        let partials = vec![(PartialId::leaf(kept_chunk), Default::default())];
+        let inheritance = Arc::new(Inheritance { from: job, partials });
+        let resumed = catalog.next_job();
+        catalog.apply(Command::Resume(Resumption { spec, inheritance }));
+        let precedent = &catalog.job(resumed).unwrap().kept.precedent;
+        assert_eq!(precedent.reference.is_some(), is_remembered);
+    }
+}
+
+#[test]
+fn nor_is_the_work_of_the_job_from_which_it_was_taken_over() {
+    use gridspan_model::{PartialId, status::Outcome};
+    use gridspan_protocol::{
+        message::TAINTED,
+        recovery::{Inheritance, Resumption},
+        series::{Keys, Reuse},
+    };
+
+    use crate::catalog::{Catalog, Command, Ending};
+
+    let spec = |name| spec(name, |work| work.series = Some("night".into()));
+    for (why, offered, resumed) in [("a chunk has failed", 2, 1), (TAINTED, 0, 0)] {
+        let mut catalog = Catalog::default();
+        let partials = vec![(PartialId::leaf(0), Default::default())];
+        let inheritance = Arc::new(Inheritance { from: catalog.next_job(), partials });
+        for (name, inheritance, outcome) in [
+            ("monday", None, Outcome::Cancelled),
+            ("tuesday", Some(inheritance.clone()), Outcome::Failed(why.into())),
+        ] {
+            let job = catalog.next_job();
+            let keys = Some(Arc::new(Keys { chunks: 10, blocks: Vec::new(), trusts_stamps: true }));
+            let reuse = Reuse { keys, inheritance, file_digests: Default::default() };
+            catalog.apply(Command::SubmitToSeries(spec(name), reuse));
+            let ending = Ending { outcome, job_record: Arc::default() };
+            catalog.apply(Command::End { job, ending });
+        }
+        assert_eq!(catalog.series(user("ada"), "night").len(), offered);
+
+        let job = catalog.next_job();
+        catalog.apply(Command::Resume(Resumption { spec: spec("monday"), inheritance }));
+        let inherited = catalog.job(job).and_then(|it| it.kept.inheritance.as_ref());
+        assert_eq!(inherited.map(|it| it.partials.len()), Some(resumed));
     }
 }

@@ -4,6 +4,7 @@ use gridspan_model::{
     Digest, FileId, JobId, PartialId, SubmissionId,
     cost::Measurements,
     job::{Cell, NamedFile, Operator, Origin, Program},
+    membership::{Member, Revocation, Version},
     status::{JobRecord, Outcome},
     version::Since,
 };
@@ -19,6 +20,24 @@ use gridspan_protocol::{
 fn job(response: Response) -> (u64, Option<Outcome>) {
     let Response::Job(status) = response else { panic!("{response:?}") };
     (status.job.0, status.outcome)
+}
+
+/// Her gateway may not have heard of the revocation.
+#[test]
+fn a_revoked_user_is_refused_until_she_has_joined_again() {
+    let mut cluster = Cluster::new();
+    let mut submit_after_joining_at = |version| {
+        let membership = Arc::new(Membership {
+            members: vec![Member { peer: user("ada"), joined: Version(version) }],
+            revocations: vec![Revocation { whom: user("ada").into(), before: Version(2) }],
+            ..empty_membership()
+        });
+        (0..3).for_each(|at| cluster.handle(at, Event::Membership(membership.clone())));
+        cluster.call("ada", Request::Submit(spec("night", |_| {})))
+    };
+    let refusal = submit_after_joining_at(1);
+    assert!(matches!(&refusal, Response::Unavailable { why, .. } if why.contains("revoked")));
+    assert_eq!(job(submit_after_joining_at(3)), (1, None));
 }
 
 #[test]
@@ -51,6 +70,16 @@ fn a_late_cancellation_or_removal_spares_the_next_job_of_that_name() {
     cluster.call("ada", Request::Cancel("night".into()));
     assert!(matches!(cluster.call("ada", remove), Response::Removed));
     assert_eq!(job(cluster.call("ada", Request::Status("night".into()))).0, 2);
+}
+
+#[test]
+fn a_job_with_another_priority_does_not_attach() {
+    let mut cluster = Cluster::new();
+    let first = spec("night", |_| {});
+    let urgent = Arc::new(JobSpec { priority: 8, ..JobSpec::clone(&first) });
+    cluster.call("ada", Request::Submit(first));
+    let response = cluster.call("ada", Request::Submit(urgent));
+    assert!(matches!(response, Response::Rejected(why) if why.contains("--priority")));
 }
 
 #[test]
@@ -243,6 +272,7 @@ fn learnt_costs_follow_a_survey_to_any_program_but_tasks_only_to_their_own() {
         let work = first.work.divisible().unwrap();
         let measurements = Some(Measurements {
             has_each_cost: false,
+            uncompared: None,
             survey: work.survey.manifest.blob.digest,
             program: work.program_digest(),
             costs: Default::default(),
@@ -296,4 +326,17 @@ fn replicas_that_are_all_at_one_site_refuse_a_job_that_they_could_never_save() {
         matches!(&response, Response::Rejected(why) if why.contains("two sites")),
         "{response:?}"
     );
+}
+
+#[test]
+fn a_sum_is_refused_if_two_sites_partials_would_leave_no_room_to_combine_them() {
+    let (operator, cell) = (Operator::Sum, Cell::F64);
+    let output = Output::Cells { operator, cell, cells: 100, windows: false };
+    let mut cluster = Cluster::new();
+    for (room, is_refused) in [(2399, true), (2400, false)] {
+        (0..3).for_each(|replica| cluster.handle(replica, Event::Room(room)));
+        let response =
+            cluster.call("ada", Request::Submit(spec("night", |it| it.output = output.clone())));
+        assert_eq!(matches!(response, Response::Rejected(_)), is_refused, "{response:?}");
+    }
 }

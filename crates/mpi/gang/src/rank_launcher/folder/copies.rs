@@ -11,6 +11,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
+    io,
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use fuser::Errno;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_executor::sandbox::Policy;
-use gridspan_folder::{Change, InodeId, Operation, Place};
+use gridspan_folder::{Change, InodeId, Operation, Place, Source, Store};
 use gridspan_model::{
     folder::{Kind, Original, RawPath},
     mpi::Rank,
@@ -33,11 +34,16 @@ use gridspan_storage::{
 };
 use rustix::fs::{SeekFrom, seek};
 use tokio::sync::Mutex;
-use walkdir::WalkDir;
 
-use super::{super::RankLauncher, Folder, Resolved, open_file::OpenFile, server::inode_in};
+use super::{
+    super::{RankLauncher, snapshots::print_note},
+    Folder, Resolved,
+    open_file::OpenFile,
+    server::inode_in,
+    unlocked::Unlocked,
+};
 use crate::{
-    folder_protocol::{BLOCK_BYTES, STAGED_PREFIX, is_staged},
+    folder_protocol::{BLOCK_BYTES, PAGE, STAGED_PREFIX, is_staged},
     lock,
     tasks::blocking,
 };
@@ -55,12 +61,18 @@ const RETURN_POLL: Duration = Duration::from_millis(100);
 /// No more are named, since the list goes into the log.
 const MAX_LOST: usize = 32;
 
+/// Python makes this folder again whenever it is missing, so it is neither copied nor returned.
+const COMPILED: &str = "__pycache__";
+
 /// One rank's copy of the working directory.
 pub struct RankCopy {
     root: PathBuf,
     /// By relative path: the inode that it was copied from or returned as, and its state here then.
     known: std::sync::Mutex<BTreeMap<PathBuf, (InodeId, Option<Original>)>>,
     conflicts: std::sync::Mutex<BTreeSet<PathBuf>>,
+    /// The files that other ranks had returned before this copy was made, as after a restart. To
+    /// change one is as much a conflict as if the copy had never had it.
+    of_others: std::sync::Mutex<BTreeSet<InodeId>>,
     /// The names of staged files, which a return that was cut short may have left.
     staged: std::sync::Mutex<BTreeSet<RawPath>>,
     /// The copies of files that have several hard links in the user's folder, as they were made.
@@ -85,6 +97,7 @@ impl RankCopy {
             root,
             known: <_>::default(),
             conflicts: <_>::default(),
+            of_others: <_>::default(),
             staged: <_>::default(),
             linked: <_>::default(),
             returning: <_>::default(),
@@ -92,29 +105,41 @@ impl RankCopy {
     }
 
     /// A folder comes before what is in it. Named pipes and sockets hold no data, and are left out.
-    async fn differences(&self) -> Result<Vec<Difference>> {
+    /// What differs can be read for as long as the second value is kept.
+    async fn differences(&self) -> Result<(Vec<Difference>, Unlocked)> {
         let (root, mut known) = (self.root.clone(), lock(&self.known).clone());
-        known.remove(Path::new(""));
         blocking(move || {
-            let mut found = BTreeMap::new();
-            let entries = WalkDir::new(&root).follow_root_links(false).min_depth(1).into_iter();
-            for entry in entries.filter_entry(|entry| entry.file_name() != "__pycache__") {
-                let path = match entry.map(|entry| entry.into_path()) {
-                    // It may go while it is looked at.
-                    Err(error) if error.path().is_some_and(|path| !path.exists()) => continue,
-                    path => path?,
+            let (mut found, mut unlocked) = (BTreeMap::new(), Unlocked::default());
+            let mut unseen = vec![PathBuf::new()];
+            while let Some(name) = unseen.pop() {
+                let path = PathBuf::from_iter(root.iter().chain(&name));
+                let context = || name.display().to_string();
+                let Some(Some(now)) = unless_gone(original(&path)).with_context(context)? else {
+                    continue;
                 };
-                let Ok(Some(now)) = original(&path) else { continue };
-                let name = path.strip_prefix(&root)?.to_owned();
                 let is_same = known.remove(&name).and_then(|(_, was)| was).is_some_and(|was| {
                     was == now
                         || (&was.kind, &now.kind, was.mode)
                             == (&Kind::Directory, &was.kind, now.mode)
                 });
+                let mut enter = || {
+                    if !is_same || now.kind == Kind::Directory {
+                        unlocked.add(&path, &now)?;
+                    }
+                    if now.kind == Kind::Directory {
+                        for entry in path.read_dir()? {
+                            let entry = entry?.file_name();
+                            unseen.extend((entry != COMPILED).then(|| name.join(entry)));
+                        }
+                    }
+                    Ok(())
+                };
+                unless_gone(enter()).with_context(context)?;
                 found.extend((!is_same).then_some((name, Some(now))));
             }
             found.extend(known.into_keys().map(|name| (name, None)));
-            Ok(found.into_iter().collect())
+            found.remove(Path::new(""));
+            Ok((found.into_iter().collect(), unlocked))
         })
         .await
     }
@@ -176,12 +201,12 @@ impl Folder {
         };
         let is_left_out = |name: &Path| {
             let path = work.directory.join(name);
-            name.ends_with("__pycache__")
+            name.ends_with(COMPILED)
                 || is_state(name.as_os_str())
                 || shared.copied_without.iter().flatten().any(|it| *it == path)
         };
-        for copy in folder.copies.values() {
-            folder.fill(copy, top, is_left_out).await?;
+        for (&rank, copy) in &folder.copies {
+            folder.fill(copy, rank, top, is_left_out).await?;
         }
         tokio::time::sleep(TICK).await;
         Ok(())
@@ -191,6 +216,7 @@ impl Folder {
     async fn fill(
         &self,
         copy: &RankCopy,
+        rank: Rank,
         top: InodeId,
         is_left_out: impl Fn(&Path) -> bool,
     ) -> Result<()> {
@@ -201,11 +227,9 @@ impl Folder {
                 entries => entries.map_err(failure)?,
             };
             fs::create_dir(copy.root.join(&name))?;
-            if inode != top {
-                // If a rank moves the folder, it comes back with the mode that it has here.
-                let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o700;
-                fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
-            }
+            // If a rank moves the folder, it comes back with the mode that it has here.
+            let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o700;
+            fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
             copy.note(&name, inode, original(&copy.root.join(&name))?);
             for (entry, inode, kind) in entries.into_iter().skip(2) {
                 match (name.join(&*entry), kind) {
@@ -217,10 +241,13 @@ impl Folder {
         }
         let each = |(name, inode, kind): (PathBuf, InodeId, Kind)| async move {
             let path = copy.root.join(&name);
+            let attributes = self.attributes(inode).await.map_err(failure)?;
+            if attributes.maker.is_some_and(|maker| maker != rank) {
+                lock(&copy.of_others).insert(inode);
+            }
             if let Kind::Link(target) = kind {
                 symlink(rebased(&target, &self.directory()?, &copy.root), &path)?;
             } else {
-                let attributes = self.attributes(inode).await.map_err(failure)?;
                 let mut file = File::create_new(&path)?;
                 match self.copy(inode, &mut file).await {
                     Err(error) if is_denied(&error) => return Ok(fs::remove_file(path)?),
@@ -241,29 +268,36 @@ impl Folder {
     }
 
     /// The ranks have ended. Does nothing for ranks that never started.
-    pub async fn return_copies(&self) -> Result<()> {
+    pub async fn return_copies(&self, is_cancelled: bool) -> Result<()> {
         let mut outcome = Ok(());
         for &rank in self.copies.keys() {
-            outcome = outcome.and(self.return_copy(rank).await);
+            outcome = outcome.and(self.return_copy(rank, is_cancelled).await);
         }
         outcome
     }
 
-    pub async fn return_copy(&self, rank: Rank) -> Result<()> {
+    /// A cancelled job gets no restart, so its files are returned as they are, and take no more room.
+    pub async fn return_copy(&self, rank: Rank, is_cancelled: bool) -> Result<()> {
         let has_started = self.started.borrow().values().any(|&started| started == rank);
         let Some(copy) = self.copies.get(&rank).filter(|_| has_started) else { return Ok(()) };
         let _alone = copy.returning.lock().await;
         self.drop_staged(copy, rank).await;
-        let differences = copy.differences().await?;
+        self.return_own_mode(copy, rank).await?;
+        let (differences, mut unlocked) = copy.differences().await?;
+        if is_cancelled {
+            unlocked.keep();
+        }
         let launcher = self.launcher.upgrade().context("the ranks have ended")?;
         // A program that does not check its writes has then left short files, and ended well.
         if !differences.is_empty() && launcher.node.services.is_disk_full(None).await {
-            return Err(std::io::Error::from_raw_os_error(libc::ENOSPC).into());
+            ensure!(is_cancelled, io::Error::from_raw_os_error(libc::ENOSPC));
+            let note = format!("rank {rank}'s disk is full, so its last files may be cut short");
+            print_note(&launcher, &note).await;
         }
         let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));
         let (files, others): (Vec<_>, Vec<_>) = made.partition(|(_, now)| now.kind == Kind::File);
         let stage = |(number, (name, now)): (usize, (PathBuf, Original))| async move {
-            let staged = self.stage(copy, rank, number, &name, now).await;
+            let staged = self.stage(copy, rank, number, &name, now, is_cancelled).await;
             staged.with_context(|| name.display().to_string()).map(|staged| (name, staged))
         };
         let staged = stream::iter(files.into_iter().enumerate()).map(stage);
@@ -312,6 +346,22 @@ impl Folder {
         outcomes.into_iter().chain([copy.check_linked()]).collect()
     }
 
+    /// The working directory itself has no name to be returned under.
+    async fn return_own_mode(&self, copy: &RankCopy, rank: Rank) -> Result<()> {
+        let known = lock(&copy.known).get(Path::new("")).cloned();
+        if let (Some((top, Some(was))), Ok(Some(now))) = (known, original(&copy.root))
+            && now.kind == Kind::Directory
+            && now.mode != was.mode
+        {
+            OpenFile::new(top)
+                .set(self, rank, None, Some(now.mode), None)
+                .await
+                .map_err(failure)?;
+            copy.note(Path::new(""), top, Some(now));
+        }
+        Ok(())
+    }
+
     /// A checkpoint that counts for all ranks would be skipped while another's copy is being returned.
     pub async fn wait_for_returns(&self, rank: Rank) {
         let top = self.copies.get(&rank).and_then(|it| Some(lock(&it.known).get(Path::new(""))?.0));
@@ -331,6 +381,7 @@ impl Folder {
         number: usize,
         name: &Path,
         now: Original,
+        is_final: bool,
     ) -> Result<Staged> {
         let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let own_name = format!("{STAGED_PREFIX}{rank}-{number}-{time}");
@@ -344,7 +395,8 @@ impl Folder {
         };
         let inode = self.operate(rank, make).await.and_then(inode_in).map_err(failure)?.0.id;
         let file = OpenFile::new(inode);
-        let is_open = self.write_file(&file, rank, &copy.root.join(name), now.bytes).await?;
+        let is_open =
+            self.write_file(&file, rank, &copy.root.join(name), now.bytes, is_final).await?;
         file.set(self, rank, Some(now.bytes), Some(now.mode), Some(now.modified))
             .await
             .map_err(failure)?;
@@ -367,15 +419,31 @@ impl Folder {
         let known = lock(&copy.known).get(name).cloned();
         let Some(((inode, was), at)) = known.zip(copy.place(name)) else { return };
         if was.is_none_or(|was| was.kind != Kind::Directory) {
-            self.record(rank, Change::Remove { inode, at });
+            if !lock(&copy.of_others).contains(&inode) {
+                self.record(rank, Change::Remove { inode, at });
+            }
         } else if now.is_some_and(|now| now.kind == Kind::Directory) {
             return;
-        } else if self.operate(rank, Operation::Remove { at, is_folder: true }).await.err()
-            == Some(Errno::ENOTEMPTY)
-        {
-            lock(&copy.conflicts).insert(name.into());
+        } else {
+            let _ = self.remove_bytecode(rank, inode).await;
+            let removal = self.operate(rank, Operation::Remove { at, is_folder: true }).await;
+            if removal.err() == Some(Errno::ENOTEMPTY) {
+                lock(&copy.conflicts).insert(name.into());
+            }
         }
         lock(&copy.known).remove(name);
+    }
+
+    /// Python's cache was in no copy, and goes with its folder. Nothing else that it holds does.
+    async fn remove_bytecode(&self, rank: Rank, folder: InodeId) -> Result<(), Errno> {
+        let at = Place { folder, name: RawPath::new(COMPILED) };
+        let cache = self.look_up(at.clone()).await?.id;
+        for (name, inode, kind) in self.entries(cache).await? {
+            if kind == Kind::File && name.extension().is_some_and(|it| it == "pyc") {
+                self.record(rank, Change::Remove { inode, at: Place { folder: cache, name } });
+            }
+        }
+        self.operate(rank, Operation::Remove { at, is_folder: true }).await.map(drop)
     }
 
     /// Returns a folder or a link.
@@ -457,19 +525,33 @@ impl Folder {
         Ok(self.launcher.upgrade().context("the ranks have ended")?.spec.work.directory.clone())
     }
 
-    /// Holes stay holes. Returns whether a rank may have the file open for writing.
+    /// Holes stay holes. Returns whether a rank may have the file open for writing. A file that
+    /// `is_final` need not be copied.
     async fn write_file(
         &self,
         to: &OpenFile,
         rank: Rank,
         path: &Path,
         length: u64,
+        is_final: bool,
     ) -> Result<bool> {
         let launcher = self.launcher.upgrade().context("the ranks have ended")?;
-        let (view, path) = (launcher.view()?.clone(), path.to_owned());
-        let from = Arc::new(blocking(move || view.open(&path)).await?);
+        let (view, name) = (launcher.view()?.clone(), path.to_owned());
+        let from = Arc::new(blocking(move || view.open(&name)).await?);
         ensure!(from.metadata()?.is_file(), "it is no longer a file");
         let is_open = has_writer(&from) != Some(false);
+        if is_final && !is_open && length > 0 {
+            let folder = launcher.folder.get().context("the job has no folder")?.clone();
+            let (from, path) = (from.clone(), path.to_owned());
+            let adopt = move || folder.pieces.adopt(rank, &path, &from, length);
+            if let Ok((piece, data)) = blocking(adopt).await {
+                let source = Some(Source::new(Store::Piece(piece), 0, 0));
+                for page in Vec::from_iter(data.into_iter().map(|it| (it, source))).chunks(PAGE) {
+                    self.record(rank, Change::Write { inode: to.id, stretches: page.to_vec() });
+                }
+                return Ok(false);
+            }
+        }
         let mut offset = 0;
         while offset < length {
             let start = match seek(&*from, SeekFrom::Data(offset)) {
@@ -495,9 +577,9 @@ impl Folder {
             if file_set != FileSet::Outputs
                 && launcher.spec.work.trigger.checkpointing_rank(rank) != rank
             {
-                lost.extend(
-                    copy.differences().await?.into_iter().map(|(name, _)| (Loss::Restart, name)),
-                );
+                let _alone = copy.returning.lock().await;
+                let (differences, _unlocked) = copy.differences().await?;
+                lost.extend(differences.into_iter().map(|(name, _)| (Loss::Restart, name)));
             }
         }
         lost.truncate(MAX_LOST);
@@ -510,10 +592,64 @@ fn rebased(target: &Path, from: &Path, to: &Path) -> PathBuf {
     target.strip_prefix(from).map_or(target.into(), |inside| to.iter().chain(inside).collect())
 }
 
-fn failure(errno: Errno) -> anyhow::Error {
-    anyhow!(std::io::Error::from_raw_os_error(errno.code()))
+/// A name may go while it is looked at. No other error means that it has gone.
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOTDIR | libc::ELOOP)) => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+pub(super) fn failure(errno: Errno) -> anyhow::Error {
+    let error = io::Error::from_raw_os_error(errno.code());
+    // The folder's `EIO` is about the user's file, and must not be taken for this node's disk's.
+    if errno == Errno::EIO { anyhow!("{error}") } else { anyhow!(error) }
 }
 
 fn is_denied(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|it: &std::io::Error| it.raw_os_error() == Some(libc::EACCES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Such a thread obeys modes even if the tests run as root.
+    fn become_ordinary() {
+        // SAFETY: the call takes no pointer, and changes only this thread.
+        unsafe { libc::setfsuid(65534) };
+    }
+
+    #[test]
+    fn what_a_rank_has_closed_to_its_owner_is_read_and_never_taken_for_removed() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.on_thread_start(become_ordinary).build().unwrap();
+        let check = move || {
+            become_ordinary();
+            let folder = tempfile::tempdir_in("/tmp").unwrap();
+            let root = folder.path().canonicalize().unwrap();
+            let copy = RankCopy::new(root.clone());
+            let set_mode =
+                |name, mode| fs::set_permissions(root.join(name), Permissions::from_mode(mode));
+            fs::create_dir(root.join("survey")).unwrap();
+            fs::write(root.join("survey/shot"), "").unwrap();
+            for name in ["survey", "survey/shot"] {
+                copy.note(name.as_ref(), InodeId(0), original(&root.join(name)).unwrap());
+            }
+            fs::write(root.join("lock"), "held").unwrap();
+            set_mode("survey", 0o644).and(set_mode("lock", 0)).unwrap();
+            let (differences, unlocked) = runtime.block_on(copy.differences()).unwrap();
+            let modes = differences.into_iter().map(|(name, now)| (name, now.map(|it| it.mode)));
+            assert_eq!(
+                Vec::from_iter(modes),
+                [("lock".into(), Some(0)), ("survey".into(), Some(0o644))]
+            );
+            assert_eq!(fs::read(root.join("lock")).unwrap(), b"held");
+            drop(unlocked);
+            assert_eq!(root.join("survey").metadata().unwrap().mode() & 0o777, 0o644);
+            set_mode("survey", 0o755).unwrap();
+        };
+        std::thread::spawn(check).join().unwrap();
+    }
 }

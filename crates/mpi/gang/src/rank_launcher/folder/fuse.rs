@@ -13,7 +13,7 @@ use fuser::*;
 use futures::FutureExt;
 use gridspan_folder::{InodeId, Lock, LockKind, Operation};
 use gridspan_model::folder::{Kind, RawPath};
-use gridspan_rank::protocol::ORIGINAL_STAMP_IOCTL;
+use gridspan_rank::protocol::{LOCK_FOLDER_IOCTL, ORIGINAL_STAMP_IOCTL};
 use tokio::runtime;
 use tokio_util::sync::CancellationToken;
 
@@ -43,7 +43,8 @@ pub fn serve(
     runtime: &runtime::Handle,
     ended: &CancellationToken,
 ) -> io::Result<()> {
-    let (kernel, drops_stale_pages, listings, waits) = Default::default();
+    let (kernel, drops_stale_pages, listings, aliases, waits) = Default::default();
+    let locked_folders = Default::default();
     let (folder, runtime, ended) = (folder.clone(), runtime.clone(), ended.clone());
     let mut config = Config::default();
     config.n_threads = Some(lock(&folder.points).len().min(MOST_THREADS));
@@ -55,6 +56,8 @@ pub fn serve(
         kernel,
         drops_stale_pages,
         listings,
+        locked_folders,
+        aliases,
         waits,
     });
     let session = Session::from_fd(Mount(server.clone()), device, SessionACL::Owner, config)?;
@@ -85,15 +88,30 @@ impl Mount {
         }
     }
 
+    /// Unlike other requests, this goes on when the ranks have been killed.
+    fn write_back(&self, handle: Outcome<Handle>, offset: u64, pages: Vec<u8>, reply: ReplyWrite) {
+        let (server, _entered) = (self.0.clone(), self.0.runtime.enter());
+        let mut request = Box::pin(async move {
+            match async { server.write_back(handle?, offset, &pages).await }.await {
+                Ok(()) => reply.written(pages.len() as u32),
+                Err(errno) => reply.error(errno),
+            }
+        });
+        if (&mut request).now_or_never().is_none() {
+            tokio::spawn(request);
+        }
+    }
+
     fn make(
         &self,
         request: &Request,
-        at: Outcome<gridspan_folder::Place>,
+        (parent, name): (INodeNo, &OsStr),
         kind: Kind,
         mode: Mode,
         reply: ReplyEntry,
     ) {
         let (thread, mode) = (request.pid(), mode.bits().into());
+        let at = place(self.0.id(parent), name);
         answer!(
             self,
             reply,
@@ -101,7 +119,7 @@ impl Mount {
                 let operation = Operation::Make { at: at?, kind, mode, is_exclusive: true };
                 inode_in(it.operate(thread, operation).await?)
             },
-            |(made, _)| it.entry(reply, &made)
+            |(made, _)| it.entry(reply, (parent, thread), &made)
         )
     }
 
@@ -150,8 +168,9 @@ impl Filesystem for Mount {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let at = place(self.0.id(parent), name);
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (thread, at) = (request.pid(), place(self.0.id(parent), name));
+        lock(&self.0.aliases).note_use(parent, thread);
         answer!(
             self,
             reply,
@@ -160,12 +179,13 @@ impl Filesystem for Mount {
                 Err(Errno::ENOENT) if it.folder.is_alone => Ok(super::names::stub(InodeId(0))),
                 found => found,
             },
-            |found| it.entry(reply, &found)
+            |found| it.entry(reply, (parent, thread), &found)
         )
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        answer!(self, reply, |it| it.folder.attributes(it.id(inode)).await, |found| reply
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let id = self.0.id_reached(request, inode);
+        answer!(self, reply, |it| it.folder.attributes(id).await, |found| reply
             .attr(&it.lease(&found), &file_attributes(&found)))
     }
 
@@ -173,12 +193,12 @@ impl Filesystem for Mount {
         &self, request: &Request, inode: INodeNo, set: SetAttr, _: Option<FileHandle>, _: bool,
         reply: ReplyAttr,
     ) {
-        let thread = request.pid();
+        let (thread, id) = (request.pid(), self.0.id_reached(request, inode));
         answer!(
             self,
             reply,
             |it| {
-                let (folder, id) = (&it.folder, it.id(inode));
+                let folder = &it.folder;
                 let present = folder.attributes(id).await?;
                 let FileAttr { uid, gid, .. } = file_attributes(&present);
                 if set.uid.is_some_and(|it| it != uid) || set.gid.is_some_and(|it| it != gid) {
@@ -202,11 +222,12 @@ impl Filesystem for Mount {
         )
     }
 
-    fn access(&self, _: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+    fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+        let id = self.0.id_reached(request, inode);
         answer!(
             self,
             reply,
-            |it| match it.folder.attributes(it.id(inode)).await? {
+            |it| match it.folder.attributes(id).await? {
                 found if wanted.contains(AccessFlags::W_OK) && !found.is_writable =>
                     Err(Errno::EROFS),
                 found if wanted.bits() as u32 & !(found.mode >> 6) & 0o3 != 0 => Err(Errno::EACCES),
@@ -240,14 +261,14 @@ impl Filesystem for Mount {
             );
             return reply.error(self.0.folder.refuse(Errno::EPERM, &why));
         }
-        self.make(request, place(self.0.id(parent), name), Kind::File, mode, reply)
+        self.make(request, (parent, name), Kind::File, mode, reply)
     }
 
     fn mkdir(
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        self.make(request, place(self.0.id(parent), name), Kind::Directory, mode, reply)
+        self.make(request, (parent, name), Kind::Directory, mode, reply)
     }
 
     fn symlink(
@@ -255,7 +276,7 @@ impl Filesystem for Mount {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (kind, mode) = (Kind::Link(RawPath::new(target)), Mode::from_bits_truncate(0o777));
-        self.make(request, place(self.0.id(parent), name), kind, mode, reply)
+        self.make(request, (parent, name), kind, mode, reply)
     }
 
     fn link(
@@ -269,7 +290,7 @@ impl Filesystem for Mount {
                 it.operate(thread, Operation::Link { inode: it.id(inode), at: at? }).await?;
                 it.folder.attributes(it.id(inode)).await
             },
-            |linked| it.entry(reply, &linked)
+            |linked| it.entry(reply, (parent, thread), &linked)
         )
     }
 
@@ -309,13 +330,14 @@ impl Filesystem for Mount {
                         "as on NFS, two names cannot be exchanged in one step",
                     ));
                 }
-                it.operate(
-                    thread,
-                    Operation::Move { from: from?, to: to?, may_replace: flags.is_empty() },
-                )
-                .await
+                let operation =
+                    Operation::Move { from: from?, to: to?, may_replace: flags.is_empty() };
+                if let Reply::Inode(moved, _) = it.operate(thread, operation).await? {
+                    lock(&it.aliases).note_move(moved.id, new_parent, thread);
+                }
+                Ok(())
             },
-            |_| reply.ok()
+            |()| reply.ok()
         )
     }
 
@@ -395,11 +417,14 @@ impl Filesystem for Mount {
         &self, _: &Request, _: INodeNo, number: FileHandle, offset: u64, bytes: &[u8],
         how: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (folder, is_mapped) = (&self.0.folder, how.contains(WriteFlags::FUSE_WRITE_CACHE));
-        let offset = (is_mapped || flags.0 & libc::O_APPEND == 0).then_some(offset);
+        let folder = &self.0.folder;
         let (handle, length) = (folder.handle(number.0), bytes.len() as u32);
+        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.write_back(handle, offset, bytes.to_vec(), reply);
+        }
+        let offset = (flags.0 & libc::O_APPEND == 0).then_some(offset);
         // The usual write waits for nothing, so its bytes need no copy.
-        let plain = handle.as_ref().ok().filter(|it| !is_mapped && !it.is_uncached());
+        let plain = handle.as_ref().ok().filter(|it| !it.is_uncached());
         let failure = match plain.and_then(|it| it.file.write_now(folder, it.rank, offset, bytes)) {
             Some(Ok(())) => return reply.written(length),
             outcome => outcome.and_then(Result::err),
@@ -410,7 +435,7 @@ impl Filesystem for Mount {
             reply,
             |it| match failure {
                 Some(error) => it.folder.halt(error, true).await,
-                None => it.write(handle?, offset, &bytes, is_mapped).await,
+                None => it.write(handle?, offset, &bytes, false).await,
             },
             |()| reply.written(length)
         )
@@ -437,6 +462,7 @@ impl Filesystem for Mount {
             |it| {
                 let handle = it.folder.handle(number.0)?;
                 handle.file.publish(&it.folder, None).await;
+                handle.file.recall_stores(&it.folder).await;
                 match handle.flags & libc::O_ACCMODE == libc::O_WRONLY || handle.is_uncached() {
                     true => Ok(()),
                     false => it.folder.revalidate(&handle.file).await,
@@ -487,7 +513,8 @@ impl Filesystem for Mount {
         )
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.0.id_reached(request, inode);
         let opened = &mut lock(&self.0.listings).0;
         *opened += 1;
         reply.opened(FileHandle(*opened), FopenFlags::empty());
@@ -520,10 +547,17 @@ impl Filesystem for Mount {
     }
 
     fn releasedir(
-        &self, _: &Request, _: INodeNo, number: FileHandle, _: OpenFlags, reply: ReplyEmpty,
+        &self, _: &Request, inode: INodeNo, number: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
         lock(&self.0.listings).1.remove(&number.0);
-        reply.ok();
+        let server = self.0.clone();
+        self.run(async move {
+            if lock(&server.locked_folders).contains(&number.0) {
+                let _ = server.lock_folder(inode, number, LockType::Unlock).await;
+                lock(&server.locked_folders).remove(&number.0);
+            }
+            reply.ok()
+        })
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -596,9 +630,19 @@ impl Filesystem for Mount {
     }
 
     fn ioctl(
-        &self, _: &Request, _: INodeNo, number: FileHandle, _: IoctlFlags, command: u32, _: &[u8],
-        _: u32, reply: ReplyIoctl,
+        &self, _: &Request, inode: INodeNo, number: FileHandle, flags: IoctlFlags, command: u32,
+        argument: &[u8], _: u32, reply: ReplyIoctl,
     ) {
+        if command == LOCK_FOLDER_IOCTL && flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+            let kind = match argument.try_into().map(i32::from_ne_bytes) {
+                Ok(libc::LOCK_SH) => LockType::Read,
+                Ok(libc::LOCK_EX) => LockType::Write,
+                Ok(libc::LOCK_UN) => LockType::Unlock,
+                _ => return reply.error(Errno::EINVAL),
+            };
+            return answer!(self, reply, |it| it.lock_folder(inode, number, kind).await, |()| reply
+                .ioctl(0, &[]));
+        }
         // Programs ask of every file whether it is a terminal.
         if command != ORIGINAL_STAMP_IOCTL {
             return reply.error(Errno::ENOTTY);

@@ -6,15 +6,20 @@ use std::{
 };
 
 use fuser::Errno;
-use gridspan_folder::{Freed, InodeId, Lock, LockOwner, Refusal, Stretch};
+use futures::future::join_all;
+use gridspan_folder::{Freed, InodeId, Lock, LockKind, LockOwner, Refusal, Stretch};
 use gridspan_model::mpi::Rank;
 use tokio_util::sync::CancellationToken;
 
 use super::{Folder, Outcome, open_file::OpenFile};
 use crate::{
-    folder_protocol::{Attributes, Request, Submission},
+    folder_protocol::{Attributes, Recall, Request, Submission},
     lock,
 };
+
+/// A file of at most this length is taken for a lock file, which guards other files. It may hold a
+/// process id and a host's name.
+const LOCK_FILE_BYTES: u64 = 256;
 
 /// A node's open files.
 #[derive(Default)]
@@ -51,6 +56,11 @@ impl Handle {
     }
 }
 
+/// The flags by which an open file is treated. One that no rank can change is never stale.
+pub fn effective(flags: i32, file: &Attributes) -> i32 {
+    if file.is_writable { flags } else { flags & !libc::O_DSYNC }
+}
+
 impl Handles {
     pub fn files(&self) -> Vec<Arc<OpenFile>> {
         self.files.values().map(|it| it.file.clone()).collect()
@@ -63,6 +73,12 @@ impl Handles {
     /// The file, if it is open more than once.
     pub fn shared_file(&self, id: InodeId) -> Option<Arc<OpenFile>> {
         Some(self.files.get(&id).filter(|it| it.handles.len() > 1)?.file.clone())
+    }
+
+    /// The file, if a rank here has it open for reading.
+    pub fn readable_file(&self, id: InodeId) -> Option<Arc<OpenFile>> {
+        let mut handles = self.files.get(&id)?.handles.iter().map(|number| &self.handles[number]);
+        Some(handles.find(|it| it.flags & libc::O_ACCMODE != libc::O_WRONLY)?.file.clone())
     }
 
     /// The ranks that may write to a file through a mapping.
@@ -125,10 +141,9 @@ impl Folder {
         match found.and_then(|it| self.admit(&it, flags, is_new).map(|()| it)) {
             Ok(attributes) => {
                 let version = attributes.version;
-                lock(&self.handles)
-                    .handles
-                    .entry(number)
-                    .and_modify(|it| it.version = Some(version));
+                lock(&self.handles).handles.entry(number).and_modify(|it| {
+                    (it.version, it.flags) = (Some(version), effective(flags, &attributes))
+                });
                 Ok((number, attributes, self.is_cached(id, version)))
             }
             Err(errno) => {
@@ -158,10 +173,20 @@ impl Folder {
         file.push_length(self).await
     }
 
+    /// Another node has changed these pages through a mapping.
+    pub async fn obey(&self, Recall { inode, range }: Recall) {
+        let file = lock(&self.handles).file(inode);
+        if let Some(file) = file.filter(|_| self.compares_pages_of(inode)) {
+            let _ = file.refresh(self).await;
+            file.drop_pages_in(Some(range)).await;
+        }
+    }
+
     /// A process has closed a descriptor, which ends its `fcntl` locks on the file.
     pub(super) async fn close(&self, number: u64, process: u64) -> Outcome<()> {
         let Handle { file, rank, .. } = self.handle(number)?;
         file.publish(self, Some(rank)).await;
+        file.recall_stores(self).await;
         self.unlock_where(file.id, |owner, _| owner.id == process && !owner.is_flock).await;
         Ok(())
     }
@@ -195,6 +220,9 @@ impl Folder {
             handles.files.entry(file.id).and_modify(|it| _ = it.lockers.insert(lock.owner, number));
         }
         self.publish_with_mappings(&file, rank).await;
+        if lock.kind != Some(LockKind::Exclusive) && file.bytes().await <= LOCK_FILE_BYTES {
+            self.publish_guarded(file.id).await;
+        }
         // Linux reports the end of an `flock` only some time after the holder's `close` returns.
         let waits = waiting.is_some() || lock.owner.is_flock;
         loop {
@@ -203,7 +231,13 @@ impl Folder {
                 .ask(Request::Submit(rank, Submission::Lock { lock: lock.clone(), waits }))
                 .await
             {
-                Ok(_) if is_taken => return self.revalidate(&file).await,
+                Ok(_) if is_taken => {
+                    self.revalidate(&file).await?;
+                    if file.bytes().await <= LOCK_FILE_BYTES {
+                        self.revalidate_guarded(file.id).await;
+                    }
+                    return Ok(());
+                }
                 Ok(_) => return Ok(()),
                 Err(Refusal::Locked) if waiting.as_ref().is_some_and(|it| it.is_cancelled()) => {
                     return Err(Errno::EINTR);
@@ -221,15 +255,46 @@ impl Folder {
         file.publish(self, Some(rank)).await;
     }
 
+    /// A lock on a folder or on a lock file is about to end, and may have guarded any other open file.
+    pub(super) async fn publish_guarded(&self, locked: InodeId) {
+        let others = self.open_files().into_iter().filter(|it| it.id != locked && !self.is_alone);
+        join_all(others.map(|file| async move {
+            if self.compares_pages_of(file.id) {
+                file.drop_pages().await;
+            }
+            file.publish(self, None).await;
+        }))
+        .await;
+    }
+
+    /// Such a lock has been taken.
+    pub(super) async fn revalidate_guarded(&self, locked: InodeId) {
+        let others = self.open_files().into_iter().filter(|it| it.id != locked && !self.is_alone);
+        let read = others.filter(|it| lock(&self.handles).readable_file(it.id).is_some());
+        // A file that has been removed says so when it is read.
+        join_all(read.map(|file| async move { _ = self.revalidate(&file).await })).await;
+    }
+
     async fn unlock_where(&self, inode: InodeId, is_ended: impl Fn(&LockOwner, u64) -> bool) {
         let ended = lock(&self.handles).files.get_mut(&inode).map(|file| {
             Vec::from_iter(file.lockers.extract_if(.., |owner, through| is_ended(owner, *through)))
         });
-        for (owner, _) in ended.into_iter().flatten() {
+        let (ended, file) = (ended.unwrap_or_default(), lock(&self.handles).file(inode));
+        if let Some(file) = file.filter(|_| !ended.is_empty())
+            && file.bytes().await <= LOCK_FILE_BYTES
+        {
+            self.publish_guarded(inode).await;
+        }
+        for (owner, _) in ended {
             let lock = Lock { inode, owner, range: 0..u64::MAX, kind: None };
             let _ =
                 self.proxy.ask(Request::Submit(0, Submission::Lock { lock, waits: false })).await;
         }
+    }
+
+    /// Whether Linux may write back pages of this file that hold bytes of other nodes'.
+    pub(super) fn compares_pages_of(&self, id: InodeId) -> bool {
+        !self.is_alone && lock(&self.handles).mappers(id).next().is_some()
     }
 
     fn is_cached(&self, id: InodeId, version: u64) -> bool {

@@ -4,6 +4,7 @@
 //! a rank writes goes to this node's disk, and is **published** to the mirror when the rank closes
 //! or syncs the file, unlocks it or takes a checkpoint, and otherwise once a second.
 
+mod aliases;
 mod copies;
 mod fuse;
 mod handles;
@@ -12,12 +13,16 @@ mod open_file;
 mod pieces;
 mod proxy;
 mod server;
+mod unlocked;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io,
     path::PathBuf,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -31,6 +36,7 @@ use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 pub use self::names::Resolved;
 use self::{handles::Handles, names::Stubs, open_file::OpenFile, pieces::Pieces, proxy::Proxy};
@@ -53,6 +59,11 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 /// Ranks are killed before their waiting calls fail, or they would print errors and act on them.
 const KILLING_TIME: Duration = Duration::from_secs(1);
 
+/// A killed rank's stores through mappings are written back as it dies. They are given up once none
+/// has arrived for this long. A cancelled job has only this long in all, since it would lose all of
+/// its files if its ranks took a minute to stop.
+const STORING_TIME: Duration = Duration::from_secs(30);
+
 /// A program that keeps trying must not flood the log.
 const MAX_NOTES: usize = 10;
 
@@ -73,8 +84,8 @@ pub struct Folder {
     handles: Mutex<Handles>,
     /// The version of each changed file that Linux may have pages of.
     cached: Mutex<HashMap<InodeId, u64>>,
-    /// The user's files of which the log knows that they have been read.
-    read: Mutex<BTreeSet<InodeId>>,
+    /// The user's files of which the log knows that they have been read, with their lengths.
+    read: Mutex<BTreeMap<InodeId, u64>>,
     stubs: Mutex<Stubs>,
     programs: SetOnce<Programs>,
     /// By the ids that they have in their sandbox.
@@ -83,6 +94,10 @@ pub struct Folder {
     points: Mutex<BTreeMap<Rank, u64>>,
     /// The points that may hold a rank's later writes to a mapping, counted as in `points`.
     blurred: Mutex<BTreeSet<u64>>,
+    /// Pages of a mapping have been written back since this was last cleared.
+    has_stored: AtomicBool,
+    /// The ranks have been stopped, and no more of their pages are waited for.
+    storing_ended: CancellationToken,
     notes: Mutex<BTreeSet<String>>,
     /// Each rank's own copy, if the folder is not mounted.
     copies: BTreeMap<Rank, copies::RankCopy>,
@@ -141,6 +156,8 @@ impl Folder {
             programs: SetOnce::new(),
             started: watch::Sender::default(),
             blurred: Mutex::default(),
+            has_stored: AtomicBool::new(false),
+            storing_ended: launcher.over.child_token(),
             notes: Mutex::default(),
             copies: (spec.ranks.keys().filter(|_| shared.is_copied()))
                 .map(|&rank| (rank, copies::RankCopy::new(launcher.scratch.directory(rank))))
@@ -174,6 +191,7 @@ impl Folder {
             sleep(KILLING_TIME).await;
             ending.cancel();
         });
+        launcher.spawn(folder.clone().end_storing(launcher.clone()));
         let serve = move |devices: Vec<_>, programs| {
             let _ = folder.programs.set(programs);
             let mut roots = folder.roots.iter().zip(devices);
@@ -182,6 +200,17 @@ impl Folder {
             })
         };
         Ok(Sandbox::start_served(policy, serve).await?)
+    }
+
+    async fn end_storing(self: Arc<Self>, launcher: Arc<RankLauncher>) {
+        launcher.stop.cancelled().await;
+        loop {
+            self.has_stored.store(false, Relaxed);
+            sleep(STORING_TIME).await;
+            if !self.has_stored.load(Relaxed) || launcher.is_cancelled().await {
+                return self.storing_ended.cancel();
+            }
+        }
     }
 
     /// A rank has been started as the sandbox's process of this id.
@@ -298,7 +327,7 @@ impl Folder {
             && notes.insert(why.into())
         {
             let bytes = format!("gridspan: {}: {why}\n", launcher.name(self.first_rank())).into();
-            let note = FromRankLauncher::Printed { stream: Stream::Error, bytes };
+            let note = FromRankLauncher::Printed { stream: Stream::Error, bytes, mark: None };
             launcher.clone().spawn(async move { launcher.say(note).await });
         }
         errno
@@ -313,6 +342,10 @@ impl Folder {
             Refusal::NotEmpty => Errno::ENOTEMPTY,
             Refusal::Loop => Errno::EINVAL,
             Refusal::Locked => Errno::EAGAIN,
+            // It has no variant of its own, which an older node could not read.
+            Refusal::Denied(why) if why == gridspan_folder::TOO_LONG => {
+                self.refuse(Errno::ENAMETOOLONG, &why)
+            }
             Refusal::Denied(_) => Errno::EACCES,
             Refusal::Stale | Refusal::Unlisted(_) => Errno::ESTALE,
             Refusal::ReadOnly => self.refuse(

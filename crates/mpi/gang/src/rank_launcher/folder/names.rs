@@ -5,17 +5,19 @@ use std::{
     ffi::OsStr,
     io::Write,
     path::{Component, Path, PathBuf},
+    sync::Arc,
 };
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use fuser::Errno;
 use gridspan_folder::{InodeId, Operation, Place, Refusal};
 use gridspan_model::{
     folder::{Kind, RawPath},
     mpi::Rank,
 };
+use tokio::task::spawn_blocking;
 
-use super::{Folder, Outcome, open_file::OpenFile};
+use super::{Folder, Outcome, copies::failure, open_file::OpenFile};
 use crate::{
     folder_protocol::{Attributes, BLOCK_BYTES, Reply, Request, Submission},
     lock,
@@ -106,6 +108,40 @@ impl Folder {
         self.ask(request).await.map_err(|it| self.errno(it))
     }
 
+    /// As `operate`, for a rank's own call: a file that it removes stays readable for those who have
+    /// it open on this node.
+    pub(super) async fn operate_for(
+        self: &Arc<Self>,
+        rank: Rank,
+        operation: Operation,
+    ) -> Outcome<Reply> {
+        let removed = match &operation {
+            Operation::Remove { at, is_folder: false }
+            | Operation::Move { to: at, may_replace: true, .. } => {
+                attributes_in(self.ask(|| Request::LookUp(at.clone())).await).ok()
+            }
+            _ => None,
+        };
+        let removed = removed.filter(|it| it.links == 1);
+        if let (Operation::Remove { .. }, Some(file)) = (&operation, &removed) {
+            self.look_for_copy(file).await;
+        }
+        match removed.and_then(|it| lock(&self.handles).readable_file(it.id)) {
+            Some(file) => file.outlast(self, rank, self.operate(rank, operation)).await,
+            None => self.operate(rank, operation).await,
+        }
+    }
+
+    /// A move to one of the node's folders shows here only as a read and a removal.
+    async fn look_for_copy(&self, removed: &Attributes) {
+        let original_bytes = lock(&self.read).get(&removed.id).copied();
+        let private = self.launcher.upgrade().and_then(|it| it.private.get().cloned());
+        if let Some((original_bytes, private)) = original_bytes.zip(private) {
+            let bytes = removed.bytes;
+            let _ = spawn_blocking(move || private.note_removal(bytes, original_bytes)).await;
+        }
+    }
+
     /// Makes sure that this node shows a folder at this path, by adding stubs where there is none.
     pub(super) async fn make_room_for(&self, path: &Path) {
         let Some((rest, mut folder)) = self.root_of(path) else { return };
@@ -165,15 +201,14 @@ impl Folder {
     pub async fn copy(&self, inode: InodeId, to: &mut impl Write) -> Result<()> {
         let open = lock(&self.handles).file(inode);
         let file = open.unwrap_or_else(|| OpenFile::new(inode).into());
-        let unreadable = |errno: Errno| anyhow!(std::io::Error::from_raw_os_error(errno.code()));
         let Attributes { kind: Kind::File, bytes, .. } =
-            file.refresh(self).await.map_err(unreadable)?
+            file.refresh(self).await.map_err(failure)?
         else {
             bail!("it is not a file")
         };
         for start in (0..bytes).step_by(BLOCK_BYTES as usize) {
             let part = file.read(self, start..start + BLOCK_BYTES, 0, false).await;
-            to.write_all(&part.map_err(unreadable)?)?;
+            to.write_all(&part.map_err(failure)?)?;
         }
         Ok(())
     }
@@ -199,6 +234,7 @@ pub fn stub(id: InodeId) -> Attributes {
         was_linked,
         parent,
         found,
+        maker: None,
     }
 }
 

@@ -1,11 +1,19 @@
 //! A file that ranks on this node have open: what they know of it, and what they have written to it.
 
-use std::{collections::BTreeMap, fs::File, io, ops::Range, sync::OnceLock};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io,
+    ops::Range,
+    slice,
+    sync::{Arc, OnceLock},
+};
 
 use fuser::{Errno, INodeNo, Notifier};
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream};
 use gridspan_folder::{
-    Change, Found, InodeId, Lock, LockKind, LockOwner, PieceId, Refusal, Source, Store, Stretch,
+    Change, Found, Freed, InodeId, Lock, LockKind, LockOwner, PieceId, Refusal, Source, Store,
+    Stretch,
 };
 use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
@@ -13,12 +21,17 @@ use tokio::sync::{Mutex, RwLock};
 
 use super::{Folder, Outcome};
 use crate::{
-    folder_protocol::{Attributes, PAGE, Reply, Request, Submission, blocks_of},
+    folder_protocol::{
+        Attributes, BLOCK_BYTES, PAGE, Recall, Reply, Request, Submission, blocks_of,
+    },
     lock,
 };
 
 /// Nearly every file is in fewer stretches. The rest of a file's are asked for when it is read.
 const FIRST_STRETCHES: usize = 256;
+
+/// Blocks of a file that is about to be removed, on their way from other nodes.
+const COPIED_AT_ONCE: usize = 16;
 
 const REMOVED: &str = "a file that is open here was removed on another node, and as on NFS it can \
                        no longer be read: close it on all ranks before one removes it";
@@ -32,6 +45,8 @@ pub struct OpenFile {
     /// Held by each read for Linux, which keeps a page locked meanwhile.
     pub reading: RwLock<()>,
     pub kernel: OnceLock<Notifier>,
+    /// Held during a recall, which a second rank's sync must wait for too.
+    recalling: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -43,6 +58,8 @@ struct State {
     layout: Layout,
     /// The sources of the pages that Linux has been given, for a file that may be mapped.
     served: Layout,
+    /// Encloses the stores through mappings of which other nodes may still have older pages.
+    unrecalled: Option<Range<u64>>,
     drafts: BTreeMap<Rank, Draft>,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
@@ -60,7 +77,8 @@ struct Draft {
 
 impl OpenFile {
     pub fn new(id: InodeId) -> Self {
-        Self { id, state: Mutex::default(), reading: RwLock::default(), kernel: OnceLock::new() }
+        let (state, reading, kernel, recalling) = Default::default();
+        Self { id, state, reading, kernel, recalling }
     }
 
     /// Takes in what other nodes have published.
@@ -68,6 +86,11 @@ impl OpenFile {
         let mut state = self.state.lock().await;
         state.refresh(folder, self.id).await?;
         state.attributes()
+    }
+
+    /// Its length, as this node last knew it.
+    pub async fn bytes(&self) -> u64 {
+        self.state.lock().await.bytes
     }
 
     /// The stamp of the user's file that this began as, unless the job has changed its contents.
@@ -103,8 +126,7 @@ impl OpenFile {
             let (pages, range) =
                 (range.clone(), range.start..range.end.min(state.bytes).max(range.start));
             let stretches = state.stretches(folder, self.id, range.clone()).await?;
-            let may_be_mapped = || lock(&folder.handles).mappers(self.id).next().is_some();
-            if fills_pages && !folder.is_alone && !pages.is_empty() && may_be_mapped() {
+            if fills_pages && !pages.is_empty() && folder.compares_pages_of(self.id) {
                 state.served.insert(pages, None);
                 state.served.extend(stretches.iter().cloned());
             }
@@ -173,7 +195,7 @@ impl OpenFile {
             given.extend(clipped(&state.served, range));
             let found = state.attributes()?.found;
             changed.clear();
-            for (range, source) in given {
+            for (range, source) in given.into_iter().flat_map(by_block) {
                 let (stretch, run) = ([(range.clone(), source)], range.end..range.end);
                 // What has been freed was overwritten by another rank, and so not by this one.
                 let Some(old) = self.load(folder, found.as_deref(), &stretch, run).await? else {
@@ -185,11 +207,21 @@ impl OpenFile {
                     &pages[(range.start - offset) as usize..],
                 ));
             }
+            let all = changed.iter().cloned().chain(state.unrecalled.take());
+            state.unrecalled = all.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
         }
         Ok(changed.into_iter().try_for_each(|run| {
             let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
             state.write(folder, self.id, rank, Some(run.start), bytes)
         }))
+    }
+
+    /// Returns once no other node has a page that is older than the stores which have been written back.
+    pub async fn recall_stores(&self, folder: &Folder) {
+        let _in_turn = self.recalling.lock().await;
+        let Some(range) = self.state.lock().await.unrecalled.take() else { return };
+        self.publish(folder, None).await;
+        let _ = folder.proxy.recall(Recall { inode: self.id, range }).await;
     }
 
     /// Changes the length, the mode or the time, after all that has been written.
@@ -226,6 +258,10 @@ impl OpenFile {
     pub async fn seek(&self, folder: &Folder, offset: u64, to_hole: bool) -> Outcome<u64> {
         let mut state = self.state.lock().await;
         let rest = Some(offset..state.bytes).filter(|it| !it.is_empty()).ok_or(Errno::ENXIO)?;
+        // Linux may hold stores through a mapping, in what is still a hole here.
+        if lock(&folder.handles).mappers(self.id).next().is_some() {
+            return Ok(if to_hole { rest.end } else { offset });
+        }
         let stretches = state.stretches(folder, self.id, rest.clone()).await?;
         let found = stretches.iter().find(|(_, source)| source.is_none() == to_hole);
         found.map(|(range, _)| range.start).or(to_hole.then_some(rest.end)).ok_or(Errno::ENXIO)
@@ -240,9 +276,64 @@ impl OpenFile {
     /// Nobody else can read a file that has no name, so its draft is written over in place.
     pub async fn publish_if_named(&self, folder: &Folder) {
         let mut state = self.state.lock().await;
-        if state.attributes.as_ref().is_some_and(|it| it.links > 0) {
+        if state.is_named() {
             state.publish(folder, self.id, None);
         }
+    }
+
+    /// Does a `removal` that takes the file's last name. The site then forgets where its bytes are,
+    /// and other nodes free theirs, so this node first learns the one and copies the other.
+    pub async fn outlast<T>(
+        &self,
+        folder: &Arc<Folder>,
+        rank: Rank,
+        removal: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<T> {
+        let mut state = self.state.lock().await;
+        // If another node has removed it first, the removal says so.
+        let _ = self.gather(folder, rank, &mut state).await;
+        removal.await
+    }
+
+    async fn gather(&self, folder: &Arc<Folder>, rank: Rank, state: &mut State) -> Outcome<()> {
+        state.refresh(folder, self.id).await?;
+        let mut foreign = state.stretches(folder, self.id, 0..state.bytes).await?;
+        foreign.retain(|(_, source)| {
+            matches!(source, Some(Source { store: Store::Piece(piece), .. })
+                if !lock(&folder.points).contains_key(&piece.rank))
+        });
+        if foreign.is_empty() {
+            return Ok(());
+        }
+        let (piece, file) = match folder.pieces.create(rank) {
+            Ok(made) => made,
+            Err(error) => folder.halt(error, true).await,
+        };
+        let parts = Vec::from_iter(foreign.into_iter().flat_map(|(range, source)| {
+            let starts = range.clone().step_by(BLOCK_BYTES as usize);
+            starts.map(move |start| (start..range.end.min(start + BLOCK_BYTES), source))
+        }));
+        let load = |part: Stretch| async move {
+            let bytes = self.load(folder, None, slice::from_ref(&part), 0..part.0.end).await;
+            (part, bytes)
+        };
+        let (mut loaded, mut position) =
+            (stream::iter(parts).map(load).buffered(COPIED_AT_ONCE), 0);
+        while let Some(((range, old), bytes)) = loaded.next().await {
+            // Another rank has just overwritten these.
+            let Ok(Some(bytes)) = bytes else { continue };
+            if let Err(error) = folder.pieces.write(piece, &file, position, &bytes) {
+                return folder.halt(error, true).await;
+            }
+            let copy = Some(Source::new(Store::Piece(piece), range.start, position));
+            let served = clipped(&state.served, range.clone()).filter(|it| it.1 == old);
+            let served = Vec::from_iter(served.map(|(part, _)| (part, copy)));
+            state.served.extend(served);
+            state.layout.insert(range, copy);
+            position += bytes.len() as u64;
+        }
+        folder.free(vec![Freed { piece, range: 0..position, removed: Some(self.id) }]);
+        Ok(())
     }
 
     /// Makes Linux learn that the file has grown. Linux asks for the length before a read, but
@@ -266,10 +357,18 @@ impl OpenFile {
 
     /// Has Linux write back the pages of mappings, and forget all that it has cached.
     pub async fn drop_pages(&self) {
+        self.drop_pages_in(None).await
+    }
+
+    /// The same, for the pages that hold a range.
+    pub async fn drop_pages_in(&self, range: Option<Range<u64>>) {
+        let (start, bytes) = range.map_or((0, 0), |it| (it.start, it.end.saturating_sub(it.start)));
         // Linux waits for locked pages, and a thread that waits so cannot be killed.
         drop(self.reading.write().await);
         let (Some(kernel), id) = (self.kernel.get().cloned(), INodeNo(self.id.0)) else { return };
-        let _ = tokio::task::spawn_blocking(move || kernel.inval_inode(id, 0, 0)).await;
+        let _ =
+            tokio::task::spawn_blocking(move || kernel.inval_inode(id, start as i64, bytes as i64))
+                .await;
     }
 
     /// `None` if some of the bytes have been freed.
@@ -312,7 +411,7 @@ impl OpenFile {
         match store {
             Store::Original(id) => {
                 let Found { path, original } = found.ok_or(Errno::EIO)?;
-                if lock(&folder.read).insert(id) {
+                if lock(&folder.read).insert(id, original.bytes).is_none() {
                     folder.record(0, Change::Read(path.clone()));
                 }
                 match folder.base.read(path, original, range).await {
@@ -348,6 +447,10 @@ impl OpenFile {
 }
 
 impl State {
+    fn is_named(&self) -> bool {
+        self.attributes.as_ref().is_some_and(|it| it.links > 0)
+    }
+
     fn attributes(&self) -> Outcome<Attributes> {
         let known = self.attributes.clone().ok_or(Errno::ESTALE)?;
         let stored_bytes =
@@ -447,9 +550,14 @@ impl State {
             draft.bytes += gap.end - gap.start;
             draft.extents.insert(gap, source);
         }
+        let may_be_mapped = folder.compares_pages_of(inode);
         for (part, source) in clipped(&draft.extents, range.clone()) {
             let bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
             folder.pieces.write(draft.piece, &draft.file, source.locate(&part).start, bytes)?;
+            // Linux keeps what is written through its cache, and may map those pages later.
+            if may_be_mapped {
+                self.served.insert(part.clone(), Some(source));
+            }
             self.put(part, Some(source));
         }
         self.bytes = self.bytes.max(range.end);
@@ -495,6 +603,18 @@ fn clipped<T: Copy + Eq>(
         .overlapping(range)
         .map(move |(it, &value)| (it.start.max(start)..it.end.min(end), value));
     parts.filter(|(part, _)| !part.is_empty())
+}
+
+/// Cuts a stretch where its store's blocks end, since each block is freed by itself.
+fn by_block((range, source): Stretch) -> Vec<Stretch> {
+    let Some(stored) = source.map(|it| it.locate(&range)) else { return vec![(range, source)] };
+    let mut end = range.start;
+    let cut = |(_, part): (u64, Range<usize>)| {
+        let start = end;
+        end += part.len() as u64;
+        (start..end, source)
+    };
+    blocks_of(stored).map(cut).collect()
 }
 
 /// Where the bytes that begin at this offset differ.

@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, RwLock,
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use gridspan_folder::PieceId;
 use gridspan_model::mpi::Rank;
 use rangemap::RangeSet;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 
 use crate::{
     folder_protocol::{BLOCK_BYTES, blocks_of},
@@ -42,6 +42,8 @@ struct Piece {
     bytes: u64,
     sums: Vec<u32>,
     freed: RangeSet<u64>,
+    /// Its file has other names, and must stay whole.
+    is_adopted: bool,
 }
 
 impl Pieces {
@@ -59,6 +61,44 @@ impl Pieces {
         let file = File::create_new(self.path(id))?;
         lock(&self.held).insert(id, Arc::default());
         Ok((id, file))
+    }
+
+    /// Makes a piece of the `file` at `path`, which nobody will write again, and takes no room for it.
+    /// Also returns the blocks that are not holes.
+    pub fn adopt(
+        &self,
+        rank: Rank,
+        path: &Path,
+        file: &File,
+        bytes: u64,
+    ) -> io::Result<(PieceId, RangeSet<u64>)> {
+        let id = PieceId { rank, number: self.made.fetch_add(1, Relaxed) };
+        fs::hard_link(path, self.path(id))?;
+        // A rank may have put a link anywhere in the path.
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        if identity(self.path(id).symlink_metadata()?) != identity(file.metadata()?) {
+            fs::remove_file(self.path(id))?;
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let mut piece = Piece { bytes, is_adopted: true, ..Piece::default() };
+        let mut data = RangeSet::new();
+        let mut end = 0;
+        while end < bytes {
+            let start = match seek(file, SeekFrom::Data(end)) {
+                Err(rustix::io::Errno::NXIO) => break,
+                Ok(start) if start >= bytes => break,
+                start => start? / BLOCK_BYTES * BLOCK_BYTES,
+            };
+            end = bytes.min(start + BLOCK_BYTES);
+            let mut block = vec![0; (end - start) as usize];
+            file.read_exact_at(&mut block, start)?;
+            piece.sums.resize((start / SUMMED_BYTES) as usize, 0);
+            piece.sums.extend(block.chunks(SUMMED_BYTES as usize).map(crc32fast::hash));
+            data.insert(start..end);
+        }
+        piece.sums.resize(bytes.div_ceil(SUMMED_BYTES) as usize, 0);
+        lock(&self.held).insert(id, Arc::new(RwLock::new(piece)));
+        Ok((id, data))
     }
 
     /// `position` is within the piece, or at its end.
@@ -126,6 +166,7 @@ impl Pieces {
         let start = around.start.next_multiple_of(BLOCK_BYTES).max(down(range.start));
         let end = down(around.end).min(range.end.next_multiple_of(BLOCK_BYTES));
         if start < end
+            && !piece.read().expect(UNPOISONED).is_adopted
             && let Ok(file) = File::options().write(true).open(self.path(id))
         {
             // A file system that cannot do this keeps the bytes until the whole piece goes.

@@ -9,11 +9,14 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{InodeId, Store};
+use gridspan_transport::wire;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
 use super::Folder;
 use crate::{
-    folder_protocol::{Answer, BlockWanted, Request, Submission, ToMount, exchange, receive_block},
+    folder_protocol::{
+        Answer, BlockWanted, Recall, Request, Submission, ToMount, exchange, receive_block,
+    },
     lock,
     mux::Mux,
     protocol::ChannelToProxy,
@@ -75,6 +78,11 @@ impl Proxy {
         let _ = unrecorded.wait_for(|it| it.first().is_none_or(|&oldest| oldest > made)).await;
     }
 
+    /// If this fails, the site proxy is gone or of an earlier build.
+    pub async fn recall(&self, recall: Recall) -> io::Result<()> {
+        wire::read(&mut self.mux.open(&ChannelToProxy::Recall(recall)).await?).await
+    }
+
     /// A block that another node has written. `run` is how far a rank has read without a jump.
     pub async fn block(
         &self,
@@ -108,7 +116,7 @@ pub async fn carry(folder: Arc<Folder>) {
             ToMount::Freed(freed) => folder.free(freed),
             ToMount::Answer(number, answer) => {
                 proxy.unrecorded.send_if_modified(|it| it.remove(&number));
-                lock(&proxy.calls).waiting.remove(&number).map(|caller| caller.send(answer));
+                lock(&proxy.calls).waiting.remove(&number).map(|caller| caller.send(answer).ok());
             }
         }
     };

@@ -1,7 +1,7 @@
 //! What the requests of one mount point share, and the folder's values as Linux wants them.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -15,9 +15,13 @@ use gridspan_model::folder::{Kind, RawPath};
 use tokio::runtime;
 use tokio_util::sync::CancellationToken;
 
-use super::{Folder, Outcome, handles::Handle};
+use super::{
+    Folder, Outcome,
+    aliases::Aliases,
+    handles::{Handle, effective},
+};
 use crate::{
-    folder_protocol::{Attributes, Reply},
+    folder_protocol::{self, Attributes, Reply, Submission},
     lock,
 };
 
@@ -41,13 +45,25 @@ pub struct Server {
     pub drops_stale_pages: AtomicBool,
     /// The folders that are being read, each as it was at the first read.
     pub listings: Mutex<(u64, HashMap<u64, Entries>)>,
+    /// The open folders through which a lock may be held.
+    pub locked_folders: Mutex<HashSet<u64>>,
+    pub aliases: Mutex<Aliases>,
     /// The requests that wait for a lock, which a signal ends.
     pub waits: Mutex<HashMap<RequestId, CancellationToken>>,
 }
 
 impl Server {
     pub fn id(&self, inode: INodeNo) -> InodeId {
-        if inode == INodeNo::ROOT { self.root } else { InodeId(inode.0) }
+        if inode == INodeNo::ROOT { self.root } else { lock(&self.aliases).inode(inode) }
+    }
+
+    /// As `id`, for the inode at which a call's path ends.
+    pub fn id_reached(&self, request: &Request, inode: INodeNo) -> InodeId {
+        let mut aliases = lock(&self.aliases);
+        aliases.note_use(inode, request.pid());
+        aliases.note_arrival(request.pid());
+        drop(aliases);
+        self.id(inode)
     }
 
     /// For how long Linux may keep an inode's name and attributes. Nothing else would tell it of
@@ -56,12 +72,23 @@ impl Server {
         if self.folder.is_alone || !inode.is_writable { FOREVER } else { Duration::ZERO }
     }
 
-    pub fn entry(&self, reply: ReplyEntry, attributes: &Attributes) {
-        reply.entry(&self.lease(attributes), &file_attributes(attributes), Generation(0));
+    /// A `stat` never shows an alias, since a folder that has one has no lease.
+    pub fn entry(
+        &self,
+        reply: ReplyEntry,
+        (parent, thread): (INodeNo, u32),
+        attributes: &Attributes,
+    ) {
+        let (lease, mut shown) = (self.lease(attributes), file_attributes(attributes));
+        if attributes.kind == Kind::Directory && lease.is_zero() {
+            shown.ino = lock(&self.aliases).number(attributes.id, parent, thread);
+        }
+        reply.entry(&lease, &shown, Generation(0));
     }
 
     pub async fn operate(&self, thread: u32, operation: Operation) -> Outcome<Reply> {
-        self.folder.operate(self.folder.rank_of(thread).await, operation).await
+        lock(&self.aliases).note_arrival(thread);
+        self.folder.operate_for(self.folder.rank_of(thread).await, operation).await
     }
 
     pub async fn open(
@@ -71,6 +98,7 @@ impl Server {
         flags: i32,
         made: Option<(Attributes, Vec<Stretch>)>,
     ) -> Outcome<(FileHandle, Attributes, FopenFlags)> {
+        lock(&self.aliases).note_arrival(thread);
         let (folder, access) = (&self.folder, flags & libc::O_ACCMODE);
         // Only writes need a rank, and a rank's program is opened before its start is known.
         let rank = if access == libc::O_RDONLY {
@@ -88,6 +116,7 @@ impl Server {
             FopenFlags::FOPEN_KEEP_CACHE,
             is_cached && (folder.is_alone || access != libc::O_RDWR),
         );
+        let flags = effective(flags, &attributes);
         let is_direct =
             bypasses_cache(flags, folder.is_alone, self.drops_stale_pages.load(Relaxed));
         how.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
@@ -121,6 +150,48 @@ impl Server {
         // No `close` need follow the end of a mapping.
         if is_mapped || handle.is_uncached() {
             file.publish(folder, Some(rank)).await;
+        }
+        Ok(())
+    }
+
+    /// Writes back pages of a mapping. Their rank was told of no failure when it stored to them, and
+    /// may be dead by now, so the job's log must tell of one.
+    pub async fn write_back(&self, handle: Handle, offset: u64, pages: &[u8]) -> Outcome<()> {
+        let (folder, write) = (&self.folder, self.write(handle, Some(offset), pages, true));
+        match folder.storing_ended.run_until_cancelled(write).await.unwrap_or(Err(Errno::EIO)) {
+            Ok(()) => {
+                folder.has_stored.store(true, Relaxed);
+                Ok(())
+            }
+            Err(errno) => Err(folder.refuse(
+                errno,
+                "some stores through a mapping could not be written back, so a mapped file may \
+                 be partly as it was before them",
+            )),
+        }
+    }
+
+    /// One attempt at `flock` on an open folder, of which Linux itself tells no mount.
+    pub async fn lock_folder(
+        &self,
+        inode: INodeNo,
+        handle: FileHandle,
+        kind: LockType,
+    ) -> Outcome<()> {
+        if self.folder.is_alone {
+            return Err(Errno::ENOTTY);
+        }
+        lock(&self.locked_folders).insert(handle.0);
+        let lock = self.lock_on(inode, LockOwner(handle.0), true, (0, u64::MAX), kind);
+        let (id, kind) = (lock.inode, lock.kind);
+        if kind != Some(LockKind::Exclusive) {
+            self.folder.publish_guarded(id).await;
+        }
+        // As for a file, the end of another's lock may be reported late.
+        let request = folder_protocol::Request::Submit(0, Submission::Lock { lock, waits: true });
+        self.folder.proxy.ask(request).await.map_err(|it| self.folder.errno(it))?;
+        if kind.is_some() {
+            self.folder.revalidate_guarded(id).await;
         }
         Ok(())
     }
@@ -176,13 +247,16 @@ pub fn file_attributes(it: &Attributes) -> FileAttr {
     FileAttr {
         ino: INodeNo(it.id.0),
         size: it.bytes,
-        blocks: it.stored_bytes.div_ceil(512),
+        // `tar` reads nothing of a file with no blocks, though a mapping may have filled it.
+        blocks: it.stored_bytes.div_ceil(512).max(it.bytes.min(1)),
         atime: time,
         mtime: time,
         ctime: time,
         crtime: time,
         kind: file_type(&it.kind),
-        perm: it.mode as u16 & 0o7777,
+        // An overlay would copy a setuid file, as the node's own, into any folder that is writable.
+        perm: it.mode as u16
+            & if file_type(&it.kind) == FileType::Directory { 0o7777 } else { 0o1777 },
         nlink: it.links,
         uid: OWNER.0,
         gid: OWNER.1,

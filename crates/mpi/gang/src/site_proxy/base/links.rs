@@ -6,7 +6,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,13 +22,23 @@ use gridspan_protocol::{
     gang::{BaseReader, BlockCall, GangCall},
 };
 use gridspan_transport::{Stream, rpc::Caller, wire};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::super::{Services, SiteProxy};
 use crate::{lock, redial::Redial};
 
 /// The pause before the submitter's site is asked again.
 const PAUSE: Duration = Duration::from_millis(200);
+
+/// For how long a cancelled job asks in vain. It outlasts the change of a site's leader.
+const LAST_PATIENCE: Duration = Duration::from_secs(20);
+
+/// And for how long it waits for any answer at all. A window of blocks crosses a thin link sooner.
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+const SILENT: &str = "the disk that has it does not answer";
 
 /// The ways to everybody who may have a block.
 pub struct Links {
@@ -39,6 +49,10 @@ pub struct Links {
     origin: Mutex<BTreeMap<(Peer, Route), Redial<Query, Reply>>>,
     /// 0 for the origin's leader. A client may be attached to another of its gateways alone.
     turn: AtomicUsize,
+    is_hurried: AtomicBool,
+    /// The first attempt that has failed since the job was cancelled, and since the last answer.
+    failing_since: Mutex<Option<Instant>>,
+    silent_since: Mutex<Option<Instant>>,
     sites: BTreeMap<Site, (Peer, Redial<BlockCall, Option<Bytes>>)>,
     pub demand: Mutex<Demand<oneshot::Sender<Site>>>,
 }
@@ -55,23 +69,56 @@ impl Links {
             call_on_sites: Call::Gang(proxy.gang, GangCall::Blocks),
             origin: Mutex::default(),
             turn: AtomicUsize::new(0),
+            is_hurried: AtomicBool::new(false),
+            failing_since: Mutex::default(),
+            silent_since: Mutex::default(),
             sites: others.map(|it| (it.site, (it, Redial::default()))).collect(),
             demand: Mutex::new(Demand::new(me, origin, &members)),
         }
     }
 
+    pub fn hurry(&self) {
+        self.is_hurried.store(true, Relaxed);
+    }
+
+    /// Returns once the job is cancelled, and no query has been answered for long.
+    async fn give_up_on_silence(&self) {
+        loop {
+            sleep(PAUSE).await;
+            let silence = || lock(&self.silent_since).get_or_insert_with(Instant::now).elapsed();
+            if self.is_hurried.load(Relaxed) && silence() > LONGEST_SILENCE {
+                return;
+            }
+        }
+    }
+
     /// Asks until the submitter's site answers, and tells `waiting` why each attempt has failed.
+    /// A cancelled job gives up after a while, and later on answers that may only be slow.
     pub async fn ask(&self, query: &Query, route: Route, waiting: impl Fn(&str)) -> Reply {
         loop {
             let turn = self.turn.load(Relaxed);
             let reply = match self.origin_caller(turn, route) {
-                Some(caller) => caller.call(query.clone()).await,
+                Some(caller) => tokio::select! {
+                    reply = caller.call(query.clone()) => reply,
+                    () = self.give_up_on_silence() => return Err(Refusal::Denied(SILENT.into())),
+                },
                 None => None,
             };
-            match reply {
-                Some(Err(Refusal::Unavailable(why))) => waiting(&why),
-                Some(reply) => return reply,
-                None => waiting(&format!("{} is out of reach", self.reader.folder.site)),
+            let why = match reply {
+                Some(Err(Refusal::Unavailable(why))) => why,
+                Some(reply) => {
+                    *lock(&self.failing_since) = None;
+                    *lock(&self.silent_since) = None;
+                    return reply;
+                }
+                None => format!("{} is out of reach", self.reader.folder.site),
+            };
+            waiting(&why);
+            if self.is_hurried.load(Relaxed)
+                && lock(&self.failing_since).get_or_insert_with(Instant::now).elapsed()
+                    > LAST_PATIENCE
+            {
+                return Err(Refusal::Denied(why));
             }
             let _ = self.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
             sleep(PAUSE).await;

@@ -1,5 +1,6 @@
 //! The base layer of a job's folder at one site: the user's unchanged files, and the exports of the
-//! submitter's site. Every call waits for as long as what it needs is out of reach.
+//! submitter's site. Until the job is cancelled, every call waits for as long as what it needs is
+//! out of reach.
 
 mod blocks;
 mod links;
@@ -226,6 +227,11 @@ impl Base {
             }
         };
         rpc::serve(stream, CALLS_AT_ONCE, answer).await
+    }
+
+    /// The job has been cancelled. What the submitter's site does not soon give counts as denied.
+    pub fn hurry(&self) {
+        self.get().iter().for_each(|base| base.links.hurry());
     }
 
     pub fn close(&self) {

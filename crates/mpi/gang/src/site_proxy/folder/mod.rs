@@ -6,6 +6,7 @@
 
 mod blocks;
 mod mounts;
+pub mod recall;
 mod saving;
 mod sequencer;
 pub mod written;
@@ -133,7 +134,7 @@ impl Folder {
         let mut state = self.state();
         match message {
             FromSequencer::Answer(ticket, answer) => {
-                state.waiting.remove(&ticket).map(|waiter| waiter.send(answer));
+                state.waiting.remove(&ticket).map(|waiter| waiter.send(answer).ok());
             }
             FromSequencer::Applied { site, ticket, logged } => {
                 let inode = logged.as_ref().and_then(|it| it.change.touches().0);
@@ -229,6 +230,7 @@ pub async fn serve_site(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) 
     match wire::read(&mut stream).await? {
         FolderCall::Log => proxy.lose_path(from, sequencer::serve(proxy, site, stream).await),
         FolderCall::Block(piece, block) => blocks::pass_on(proxy, piece, block, stream).await?,
+        FolderCall::Recall(recall, clock) => recall::serve(proxy, recall, &clock, stream).await?,
     }
     Ok(())
 }

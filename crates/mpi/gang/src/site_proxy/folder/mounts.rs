@@ -126,6 +126,7 @@ pub fn description(tree: &Tree, id: InodeId, inode: &Inode, from: u64, stretches
         is_writable: inode.is_writable,
         was_linked: tree.found(id).is_some_and(|it| it.original.is_linked),
         parent: inode.parent,
+        maker: inode.maker,
         found: tree.found(id).filter(|_| stretches > 0).cloned(),
     };
     Reply::Inode(attributes, inode.stretches(from..u64::MAX).take(stretches.min(PAGE)).collect())

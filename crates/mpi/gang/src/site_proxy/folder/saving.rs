@@ -7,7 +7,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Write},
-    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -20,8 +19,8 @@ use gridspan_model::{
     folder::{Change, ChangeSet, Content, Entry, Kind, RawPath, SavedChanges},
     job::Blob,
 };
-use gridspan_protocol::gang::{FileSet, Loss};
-use tempfile::{NamedTempFile, TempPath};
+use gridspan_protocol::gang::{Contents, FileSet, Loss};
+use tempfile::NamedTempFile;
 use tokio::{io::AsyncReadExt, sync::watch, task::spawn_blocking};
 
 use super::{Folder, blocks, sequencer};
@@ -64,37 +63,51 @@ pub struct Saving {
 #[derive(Clone)]
 enum Recipe {
     Pack(Vec<Span>),
-    Manifest(Arc<TempPath>),
+    Manifest(Bytes),
 }
 
 struct Collected {
     file_set: FileSet,
     packed: Packed,
     sites: BTreeSet<u16>,
+    has_strays: bool,
 }
 
 impl Saving {
-    pub fn collect(&self, site: u16, file_set: FileSet, packed: Packed, is_last: bool) {
+    pub fn collect(
+        &self,
+        site: u16,
+        file_set: FileSet,
+        packed: Packed,
+        is_last: bool,
+        has_strays: bool,
+    ) {
         self.collected.send_modify(|all| {
             let place = all.iter().position(|it| it.file_set == file_set).unwrap_or_else(|| {
-                all.push(Collected { file_set, packed: Packed::default(), sites: BTreeSet::new() });
+                all.push(Collected {
+                    file_set,
+                    packed: Packed::default(),
+                    sites: BTreeSet::new(),
+                    has_strays,
+                });
                 all.len() - 1
             });
             all[place].packed.extend(packed);
+            all[place].has_strays |= has_strays;
             all[place].sites.extend(is_last.then_some(site));
         });
     }
 
     /// Forgets the earlier file sets too, which the scheduler has passed over.
-    async fn of_all_sites(&self, file_set: FileSet, sites: usize) -> Packed {
+    async fn of_all_sites(&self, file_set: FileSet, sites: usize) -> Collected {
         let is_whole = |it: &Collected| it.file_set == file_set && it.sites.len() == sites;
         let _ = self.collected.subscribe().wait_for(|all| all.iter().any(is_whole)).await;
-        let mut packed = Packed::default();
+        let mut whole = None;
         self.collected.send_modify(|all| {
             let place = all.iter().position(is_whole).expect("one file set is listed at a time");
-            packed = all.drain(..=place).next_back().expect("it is there").packed;
+            whole = all.drain(..=place).next_back();
         });
-        packed
+        whole.expect("it is there")
     }
 }
 
@@ -135,12 +148,13 @@ pub async fn doubt(proxy: &SiteProxy, number: u64) -> Option<String> {
     }
 }
 
-/// Names the blobs that this site answers for in a file set, and adds to what it has `lost`.
+/// Names the blobs that this site answers for in a file set, and adds to what `contents` has lost.
 pub async fn list(
     proxy: &Arc<SiteProxy>,
     file_set: FileSet,
-    lost: &mut BTreeSet<(Loss, PathBuf)>,
+    contents: &mut Contents,
 ) -> io::Result<SavedChanges> {
+    let scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
     let mut own = tree.written();
@@ -151,10 +165,14 @@ pub async fn list(
     packed.compact(PACK_BYTES / 8);
     let lacking = own.iter().flat_map(|span| packed.lacking(span)).collect();
     pack(proxy, lacking, &mut packed).await?;
+    *contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
+        || tree.may_have_moved_away(&scratch_sizes);
+    let has_strays = contents.tells_of_strays();
+    let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
-        folder.submit(0, Submission::Packed { file_set, packed: packed.of(page), is_last: false });
+        folder.submit(0, part(packed.of(page), false));
     }
-    folder.submit(0, Submission::Packed { file_set, packed: Packed::default(), is_last: true });
+    folder.submit(0, part(Packed::default(), true));
     let packs = packed.packs();
     *lock(&folder.saving.packed) = packed;
     if folder.sequencer.is_none() {
@@ -172,15 +190,19 @@ pub async fn list(
         };
         // A checkpoint's inputs are checked again at the end.
         let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_UNCHECKED);
-        lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
+        contents.lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
     }
-    let mut packed = folder.saving.of_all_sites(file_set, proxy.launch.parts.len()).await;
+    let Collected { mut packed, has_strays, .. } =
+        folder.saving.of_all_sites(file_set, proxy.launch.parts.len()).await;
     if !matches!(file_set, FileSet::Checkpoint(_)) {
         tree = make_whole(proxy, folder, file_set, &mut packed).await?;
     }
     let (tree, (mut changes, left_out)) = spawn_blocking(move || {
         tree.relocate(&packed);
-        let changes = tree.change_set();
+        let mut changes = tree.change_set();
+        if has_strays {
+            tree.spare_read_files(&mut changes.0);
+        }
         (tree, changes)
     })
     .await?;
@@ -213,20 +235,25 @@ fn write_manifests(
     proxy: &SiteProxy,
     file_set: FileSet,
     tree: &Tree,
-    changes: ChangeSet,
+    mut changes: ChangeSet,
     mut left_out: Vec<RawPath>,
 ) -> io::Result<SavedChanges> {
     let keep = |bytes: Vec<u8>| {
         let blob = identify_bytes(&bytes[..])?;
-        let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
-        spool.write_all(&bytes)?;
-        let recipe = Recipe::Manifest(Arc::new(spool.into_temp_path()));
+        let recipe = Recipe::Manifest(bytes.into());
         lock(&proxy.shared_folder()?.saving.unstored).insert(blob, recipe);
         io::Result::Ok(blob)
     };
+    // Of a file that still rests on one of the user's, only what the job wrote is saved. An update in
+    // the middle of one cannot be made whole from that, so what the job made it of is kept too.
+    if changes.changes.iter().any(is_update) {
+        for change in changes.changes.iter_mut().filter(|change| !is_update(change)) {
+            change.was.take_if(|was| was.kind == Kind::File);
+        }
+    }
     if let FileSet::Checkpoint(_) = file_set {
         // It is the result of a job that cannot restart.
-        let manifest = left_out.is_empty().then(|| keep(codec::encode(&changes))).transpose()?;
+        let manifest = Some(keep(codec::encode(&changes))?);
         // The ranks may still have a file that this checkpoint lacks, and a later one will name it.
         let packs = &tree.packs() | &lock(&proxy.shared_folder()?.saving.restored);
         return Ok(SavedChanges { manifest, tree: Some(keep(codec::encode(tree))?), packs });
@@ -250,21 +277,26 @@ fn write_manifests(
     })
 }
 
+/// Whether only some bytes of the file are saved, and they do not just follow the original's.
+fn is_update(change: &Change) -> bool {
+    let Some(Entry { content: Content::Patch { start, .. }, .. }) = &change.now else {
+        return false;
+    };
+    change.was.as_ref().is_none_or(|was| *start < was.bytes)
+}
+
 /// Puts those of the listed blobs on the replicas that this site has made and not yet stored.
 pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) -> io::Result<()> {
     let Some(folder) = &proxy.folder else { return Ok(()) };
     let save = |blob| async move {
         let Some(recipe) = lock(&folder.saving.unstored).get(&blob).cloned() else { return Ok(()) };
         let _room = files::room_to_save(proxy, blob).await?;
-        let path = match recipe {
-            Recipe::Manifest(path) => path,
-            Recipe::Pack(spans) => {
-                let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
-                read(proxy, &spans, &mut spool).await?;
-                Arc::new(spool.into_temp_path())
-            }
-        };
-        files::save_file(proxy, blob, &path).await?;
+        let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
+        match recipe {
+            Recipe::Manifest(bytes) => spool.write_all(&bytes)?,
+            Recipe::Pack(spans) => read(proxy, &spans, &mut spool).await?,
+        }
+        files::save_file(proxy, blob, &spool.into_temp_path()).await?;
         lock(&folder.saving.unstored).remove(&blob);
         Ok(())
     };

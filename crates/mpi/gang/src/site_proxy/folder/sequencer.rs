@@ -109,8 +109,8 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
                 tree.inode(inode).map_or(Reply::Done, |it| description(tree, inode, it, 0, 2))
             })
         }
-        Submission::Packed { file_set, packed, is_last } => {
-            turn.folder.saving.collect(site, file_set, packed, is_last);
+        Submission::Packed { file_set, packed, is_last, has_strays } => {
+            turn.folder.saving.collect(site, file_set, packed, is_last, has_strays);
             Ok(Reply::Done)
         }
     };

@@ -19,13 +19,17 @@ use gridspan_rank::Rank;
 
 pub use self::order::Orders;
 use self::{
-    order::CombineOrder,
+    order::{CombineOrder, Groups},
     scan::Scan,
     stripes::{Striped, Stripes},
 };
 use crate::{
-    buffer::Buffer, call::Call, communicator::SiteCommunicator, inter_site::Stripe,
-    intra_site::LEADER, operator::Operator,
+    buffer::Buffer,
+    call::Call,
+    communicator::{Communicator, SiteCommunicator},
+    inter_site::Stripe,
+    intra_site::LEADER,
+    operator::{Operator, order_matters},
 };
 
 /// This rank's buffers and operator in a reduction.
@@ -85,9 +89,24 @@ impl Reduction {
         output.write(slots.last().expect("a recipient has a prefix"));
     }
 
-    /// Whether the order is the combine tree over all ranks, wherever they are.
-    fn is_by_rank(&self, call: &Call) -> bool {
-        call.communicator.process.world.reproducible || !self.operator.commutes()
+    /// Whether the ranks are at one site, and the order is the combine tree over all of them.
+    pub fn suits_one_site(&self, communicator: &Communicator) -> bool {
+        !communicator.spans_sites()
+            && (communicator.orders.began_at_one_site(communicator)
+                || self.groups(communicator) != Groups::FirstSites)
+    }
+
+    fn groups(&self, communicator: &Communicator) -> Groups {
+        let world = &communicator.process.world;
+        if world.reproducible || !self.operator.commutes() {
+            Groups::All
+        } else if world.first_site_of.is_some()
+            && order_matters(self.operator.handle, self.operator.datatype.handle)
+        {
+            Groups::FirstSites
+        } else {
+            Groups::Sites
+        }
     }
 }
 
@@ -101,8 +120,7 @@ struct Work<'a> {
 
 impl<'a> Work<'a> {
     fn new(call: &'a Call, task: &'a Reduction) -> Self {
-        let orders = &call.communicator.orders;
-        let order = if task.is_by_rank(call) { orders.by_rank(call) } else { orders.by_site(call) };
+        let order = call.communicator.orders.of_reduction(call, task.groups(call.communicator));
         Self { call, task, order, stripes: Stripes::new(task.input, order.inter_site.widths()) }
     }
 

@@ -2,11 +2,35 @@
 
 use std::{iter, ops::Range, sync::OnceLock};
 
-use gridspan_collective::reduce::{Grouping, Segments, Stage};
-use gridspan_model::{ChunkSet, Tree};
+use gridspan_collective::reduce::{GroupedTree, Grouping, Segments, Stage};
+use gridspan_model::ChunkSet;
 use gridspan_rank::Rank;
 
-use crate::call::Call;
+use crate::{call::Call, communicator::Communicator};
+
+/// Which ranks are combined with each other first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Groups {
+    /// None: the combine tree is over all ranks.
+    All,
+    /// Those that shared a site at the job's first start, so that no restart changes a bit.
+    FirstSites,
+    /// Those that share a site now, which costs least. It is for values that no order can change.
+    Sites,
+}
+
+impl Groups {
+    /// Each rank's group.
+    fn of_ranks(self, communicator: &Communicator) -> Vec<u16> {
+        let world = &communicator.process.world;
+        let site_of = match (self, &world.first_site_of) {
+            (Self::All, _) => return vec![0; communicator.size()],
+            (Self::FirstSites, Some(first)) => first,
+            _ => &world.site_of,
+        };
+        communicator.in_world.iter().map(|&rank| site_of[rank as usize]).collect()
+    }
+}
 
 /// The order in which this rank combines values, in each tier.
 pub struct CombineOrder {
@@ -28,54 +52,54 @@ pub struct ScanOrder {
 /// A communicator's orders, each worked out when it is first needed.
 #[derive(Default)]
 pub struct Orders {
-    by_site: OnceLock<CombineOrder>,
-    by_rank: OnceLock<CombineOrder>,
-    scans: [OnceLock<ScanOrder>; 2],
+    reductions: [OnceLock<CombineOrder>; 3],
+    scans: [OnceLock<ScanOrder>; 3],
+    began_at_one_site: OnceLock<bool>,
 }
 
 impl Orders {
-    /// The combine tree over each site's ranks, and then over the sites by their lowest ranks.
-    pub fn by_site(&self, call: &Call) -> &CombineOrder {
-        self.by_site.get_or_init(|| {
-            let set = |leaves: Range<usize>| ChunkSet::from(leaves.start as u64..leaves.end as u64);
-            let count = call.communicator.sites.len();
-            let sites: Vec<_> =
-                (0..count).map(|site_index| set(site_index..site_index + 1)).collect();
-            CombineOrder {
-                intra_site: Stage::new(
-                    Tree::new(call.intra_site.size as u64),
-                    &contributors(call, set),
-                ),
-                inter_site: Stage::new(Tree::new(count as u64), &sites),
-            }
+    pub fn began_at_one_site(&self, communicator: &Communicator) -> bool {
+        *self.began_at_one_site.get_or_init(|| {
+            Groups::FirstSites.of_ranks(communicator).windows(2).all(|two| two[0] == two[1])
         })
     }
 
-    /// The combine tree over all ranks. A site whose ranks are not neighbours sends many values.
-    pub fn by_rank(&self, call: &Call) -> &CombineOrder {
-        self.by_rank.get_or_init(|| {
+    /// The combine tree over each group's ranks, and then over the groups by their lowest ranks. A
+    /// site that has parts of groups sends many values.
+    pub fn of_reduction(&self, call: &Call, groups: Groups) -> &CombineOrder {
+        self.reductions[groups as usize].get_or_init(|| {
             let communicator = call.communicator;
-            let tree = Tree::new(communicator.size() as u64);
+            let GroupedTree { tree, gaps, leaves } =
+                GroupedTree::new(&groups.of_ranks(communicator));
+            let set = |ranks: &[Rank]| -> ChunkSet {
+                ranks.iter().map(|&rank| leaves[rank as usize]).map(|leaf| leaf..leaf + 1).collect()
+            };
             let within =
                 contributors(call, |indices| set(&communicator.site_communicator().ranks[indices]));
             let sites: Vec<_> =
                 communicator.sites.iter().map(|members| set(&members.ranks)).collect();
             CombineOrder {
-                intra_site: Stage::new(tree, &within),
-                inter_site: Stage::new(tree, &sites),
+                intra_site: Stage::with_gaps(tree, &within, &gaps),
+                inter_site: Stage::with_gaps(tree, &sites, &gaps),
             }
         })
     }
 
-    pub fn of_scan(&self, call: &Call, grouping: Grouping) -> &ScanOrder {
-        self.scans[grouping as usize].get_or_init(|| {
+    pub fn of_scan(&self, call: &Call, groups: Groups) -> &ScanOrder {
+        self.scans[groups as usize].get_or_init(|| {
+            let group_of = groups.of_ranks(call.communicator);
+            let cuts = (1..group_of.len()).filter(|&rank| group_of[rank] != group_of[rank - 1]);
+            let grouping = match groups {
+                Groups::Sites if call.communicator.spans_sites() => Grouping::ByRuns,
+                _ => Grouping::ByTrees(cuts.map(|rank| rank as u64).collect()),
+            };
             let Call { communicator, intra_site, .. } = call;
             let of =
-                |ranks: &[Rank]| Segments::of(&set(ranks), communicator.size() as u64, grouping);
+                |ranks: &[Rank]| Segments::of(&set(ranks), communicator.size() as u64, &grouping);
             let here = &communicator.site_communicator().ranks;
             let end = intra_site.subtrees().last().map_or(intra_site.me + 1, |last| last.end);
             ScanOrder {
-                grouping,
+                grouping: grouping.clone(),
                 subtree: of(&here[intra_site.me..end]),
                 children: intra_site.subtrees().map(|indices| of(&here[indices])).collect(),
                 sites: communicator.sites.iter().map(|members| of(&members.ranks)).collect(),

@@ -6,7 +6,7 @@
 use std::{cell::RefCell, collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
-use gridspan_collective::reduce::{Grouping, Member, Prefixes, Segments};
+use gridspan_collective::reduce::{Member, Prefixes, Segments};
 
 use super::{
     Reduction,
@@ -28,9 +28,7 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(call: &'a Call, task: &'a Reduction, inclusive: bool) -> Self {
-        let is_by_rank = task.is_by_rank(call) || !call.communicator.spans_sites();
-        let grouping = if is_by_rank { Grouping::ByTree } else { Grouping::ByRuns };
-        let order = call.communicator.orders.of_scan(call, grouping);
+        let order = call.communicator.orders.of_scan(call, task.groups(call.communicator));
         let widths = order.sites.iter().map(|site| site.brings.len().max(site.takes.len()));
         let stripes = Stripes::new(task.input, widths);
         Self { call, task, inclusive, order, stripes, under_way: RefCell::default() }
@@ -93,7 +91,7 @@ impl Striped for Scan<'_> {
 
     fn go_up(&self, stripe: Stripe) -> Option<Vec<u8>> {
         let (intra_site, me) = (&self.call.intra_site, u64::from(self.call.communicator.me));
-        let mut known = Prefixes::new(self.order.grouping);
+        let mut known = Prefixes::new(self.order.grouping.clone());
         let mine = self.task.input.slice(self.stripes.elements(stripe)).read();
         known.insert(me..me + 1, mine.into_owned().into());
         for (child, segments) in self.children() {
@@ -107,7 +105,7 @@ impl Striped for Scan<'_> {
     }
 
     fn shares(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> impl FnMut(usize) -> Bytes {
-        let mut known = Prefixes::new(self.order.grouping);
+        let mut known = Prefixes::new(self.order.grouping.clone());
         for (site, value) in self.order.sites.iter().zip(values).filter(|it| !it.1.is_empty()) {
             self.learn(&mut known, stripe, &site.brings, value.into());
         }

@@ -61,7 +61,9 @@ async fn begin(context: &Arc<Context>, key: Key) -> io::Result<SharedFile> {
     let mut stream =
         calls::call_member(&context.fabric, leader, Priority::Interactive, &call).await?;
     let carriage: Carriage = within(INTER_SITE_STALL, wire::read(&mut stream)).await?;
-    let download = Download::new(job, file, create(context, carriage.blocks).await?);
+    // It will hold only the blocks of its own rail, and those that it is asked for.
+    let blob = create(context, context.store.disk.allot(0), carriage.blocks).await?;
+    let download = Download::new(job, file, blob);
     download.assume_whole(Holder::Leader);
     let copy = SharedFile { download: download.clone(), carriage: Arc::new(carriage) };
     let context = context.clone();

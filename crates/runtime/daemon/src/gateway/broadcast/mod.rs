@@ -4,18 +4,19 @@
 mod cached;
 mod carrier;
 mod providers;
+mod room;
 mod serve;
 mod source;
 mod tiles;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use gridspan_blob::{Blob, Medium};
+use gridspan_blob::{Allotment, Blob, Medium};
 use gridspan_fetch::Holder;
 use gridspan_model::{
     FileId, Route, Site,
     blocks::Blocks,
-    job::{Divisible, Origin, Tiling},
+    job::{Divisible, Origin},
 };
 use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
@@ -24,6 +25,7 @@ use tokio::time::sleep;
 pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
+    room::Allotments,
     serve::{give, serve_carrier, serve_holdings},
     tiles::fetch_tiles,
 };
@@ -75,18 +77,19 @@ async fn join(
 ) -> SourceFault {
     let tiling = job.work.crop_of(&job.work.file(file_id).name).map(|crop| &crop.tiling);
     let whole = Blocks::of(job.work.file(file_id).origin.bytes());
-    let blob = match restored {
-        Some(blob) => blob,
-        None => {
-            create_when_possible(context, job, file_id, tiling.map_or(whole, Tiling::blocks)).await
-        }
+    let allotment = room::allotment(context, job, file_id);
+    let create = |allotment, blocks| create_when_possible(context, job, file_id, allotment, blocks);
+    let blob = match (restored, tiling) {
+        (Some(blob), _) => blob,
+        (None, Some(tiling)) => create(context.store.disk.allot(0), tiling.blocks()).await,
+        (None, None) => create(allotment.clone(), whole).await,
     };
     let mut array = None;
     if let Some(tiling) = tiling {
-        let blob = create_when_possible(context, job, file_id, Array::blocks(tiling)).await;
+        let blob = create(allotment, Array::blocks(tiling)).await;
         let download = Download::new(job.id, file_id, blob);
         download.assume_whole(Holder::Source);
-        array = Some(Array { context, job, tiling, download, terms: <_>::default() });
+        array = Some(Array { context, job, tiling, download, source: <_>::default() });
     }
     // Sites pass a whole file on to each other. Tiles go to one site each, by every route.
     let route = if tiling.is_some() { Route::Any } else { Route::Direct };
@@ -108,11 +111,14 @@ async fn join(
     let publish = || job.files.send_modify(|files| drop(files.insert(file_id, file.clone())));
     let sharing = async {
         if origin(&job.work, file_id) == context.fabric.peer().site {
-            let (download, terms) = match &array {
-                Some(array) => (&array.download, &array.terms),
-                None => (&file.download, &providers.terms),
+            let (download, source) = match &array {
+                Some(array) => (&array.download, &array.source),
+                None => (&file.download, &providers.source),
             };
-            source::read(context, job, download, terms, publish).await?;
+            tokio::try_join!(
+                source::read(context, job, download, source, publish),
+                source::recheck_if_touched(context, job, download, source),
+            )?;
         } else {
             file.download.want(file.download.blob.blocks().all().filter(|_| tiling.is_none()));
             publish();
@@ -140,6 +146,8 @@ async fn keep_fetching(
             Stop::Disk(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return changed_unseen(job, download.file);
             }
+            Stop::Disk(error)
+                if error.kind() == io::ErrorKind::StorageFull && room::evict_tiles(job).await => {}
             Stop::Disk(error) => wait_for_room(context, job, download.file, error).await,
         }
     }
@@ -149,10 +157,11 @@ async fn create_when_possible(
     context: &Context,
     job: &GatewayJob,
     file: FileId,
+    allotment: Allotment,
     blocks: Blocks,
 ) -> Arc<Blob> {
     loop {
-        match create(context, blocks).await {
+        match create(context, allotment.clone(), blocks).await {
             Ok(blob) => return blob,
             Err(error) => wait_for_room(context, job, file, error).await,
         }
@@ -160,13 +169,18 @@ async fn create_when_possible(
 }
 
 async fn empty_copy(context: &Context, job: &GatewayJob, file: FileId) -> io::Result<Arc<Blob>> {
-    create(context, Blocks::of(job.work.file(file).origin.bytes())).await
+    create(
+        context,
+        room::allotment(context, job, file),
+        Blocks::of(job.work.file(file).origin.bytes()),
+    )
+    .await
 }
 
 /// A large file goes to the disk, and leaves the memory to the chunks.
-async fn create(context: &Context, blocks: Blocks) -> io::Result<Arc<Blob>> {
+async fn create(context: &Context, allotment: Allotment, blocks: Blocks) -> io::Result<Arc<Blob>> {
     let medium = if blocks.bytes() <= SMALL_BYTES { Medium::Any } else { Medium::Disk };
-    context.store.create(blocks, medium).await
+    context.store.create_within(allotment, blocks, medium).await
 }
 
 async fn wait_for_room(context: &Context, job: &GatewayJob, file: FileId, error: io::Error) {

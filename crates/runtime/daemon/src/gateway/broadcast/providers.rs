@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Mutex, OnceLock},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -14,10 +14,7 @@ use gridspan_fetch::{
     providers::{STARVED, Swarm},
 };
 use gridspan_model::{Peer, Priority, Site, Time, blocks::Block, job::Origin};
-use gridspan_protocol::{
-    cache::Terms,
-    call::{Call, Machine},
-};
+use gridspan_protocol::call::{Call, Machine};
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::{sleep, timeout};
 
@@ -42,8 +39,7 @@ pub struct LeaderProviders<'a> {
     /// If the file is cropped: what its tiles are cut from.
     array: Option<&'a Array<'a>>,
     swarm: Swarm,
-    /// Those of the file's export, once this site has read from it.
-    pub terms: OnceLock<Terms>,
+    pub source: source::Source,
     bytes_from: Mutex<BTreeMap<Holder, u64>>,
 }
 
@@ -69,7 +65,7 @@ impl<'a> LeaderProviders<'a> {
             file,
             array,
             swarm,
-            terms: OnceLock::new(),
+            source: source::Source::default(),
             bytes_from: Mutex::default(),
         }
     }
@@ -156,7 +152,7 @@ impl Providers for LeaderProviders<'_> {
         let bytes = match provider.holder {
             Holder::Source => match self.array {
                 Some(array) => array.tile(block).await,
-                None => source::get(context, job, download.file, get.range, &self.terms).await?,
+                None => source::get(context, job, download.file, get.range, &self.source).await?,
             },
             Holder::Host(address) => {
                 context.connections.get_all(Machine::Node(address), Priority::Urgent, get).await?

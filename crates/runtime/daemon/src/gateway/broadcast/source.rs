@@ -1,22 +1,26 @@
 //! At a file's origin, the leader reads it from the site's exports or from the replicas.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
     time::Instant,
 };
 
 use bytes::Bytes;
 use gridspan_model::{
     Digest, FileId, JobId, Priority, Route,
-    job::{ChunkLocation, Origin},
+    export::{Access, OnTouch},
+    job::{ChunkLocation, Origin, SiteFile},
 };
-use gridspan_protocol::{cache::Terms, call::Read, request::Request};
+use gridspan_protocol::{cache::Terms, call::Read, recovery::TOUCHED, request::Request};
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::io::AsyncReadExt;
+use tokio_util::sync::CancellationToken;
 
 use super::{Context, GatewayJob, changed_unseen, report_obstacle};
 use crate::{
+    backoff::Backoff,
     blob_store,
     download::Download,
     gateway::{relay, verification},
@@ -24,13 +28,94 @@ use crate::{
     tasks::blocking,
 };
 
+/// What this leader has found in reading one exported file.
+#[derive(Default)]
+pub struct Source {
+    /// Those of its export.
+    terms: OnceLock<Terms>,
+    /// The hash of each block that has been read, by where it starts.
+    blocks: Mutex<BTreeMap<u64, blake3::Hash>>,
+    /// A read has found that the file was touched, as by `chmod`.
+    touched: CancellationToken,
+    /// It has since been shown to hold what had been read, and `blocks` has all the rest.
+    rechecked: CancellationToken,
+}
+
+impl Source {
+    /// An earlier leader may have handed out blocks with which nothing can be compared.
+    fn on_touch(&self, job: &GatewayJob) -> OnTouch {
+        match job.manifest.access.on_touch {
+            OnTouch::Fail if self.rechecked.is_cancelled() => OnTouch::Read,
+            OnTouch::Fail if !job.is_inherited => OnTouch::Wait,
+            other => other,
+        }
+    }
+
+    /// Fails unless the block is what it was at every earlier read.
+    async fn read_block(
+        &self,
+        context: &Context,
+        job: &GatewayJob,
+        (file, exported): (FileId, &SiteFile),
+        range: Range<u64>,
+        on_touch: OnTouch,
+    ) -> Result<Bytes, SourceFault> {
+        let (fabric, start, length) = (&context.fabric, range.start, range.end - range.start);
+        let chunk = ChunkLocation { file: exported.clone(), header_bytes: 0, range };
+        let access = Arc::new(Access { on_touch, ..Access::clone(&job.manifest.access) });
+        // The gateway asks itself, and so finds a host that sees the file as it does for a chunk.
+        let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
+        let mut answer = Answer::ask(stream, Read { chunk, access }.into()).await?;
+        answer.terms().inspect(|&found| _ = self.terms.get_or_init(|| found.clone()));
+        let bytes = answer.take(length).await?;
+        let (hash, bytes) = blocking(move || (blake3::hash(&bytes), bytes)).await;
+        let is_same = *self.blocks.lock().unwrap().entry(start).or_insert(hash) == hash;
+        if is_same { Ok(bytes) } else { Err(changed_unseen(job, file)) }
+    }
+}
+
+/// Once the file has been touched, shows that it is still in one state, and that the blocks which
+/// have left are of that state. No other block leaves meanwhile.
+pub async fn recheck_if_touched(
+    context: &Arc<Context>,
+    job: &GatewayJob,
+    download: &Download,
+    source: &Source,
+) -> Result<(), SourceFault> {
+    let (file, blocks) = (download.file, download.blob.blocks());
+    let Origin::Exported(exported) = &job.work.file(file).origin else { return Ok(()) };
+    source.touched.cancelled().await;
+    let expected =
+        verification::hash_file(context, job, exported).await.map_err(SourceFault::Fatal)?;
+    let mut hasher = Box::new(blake3::Hasher::new());
+    for block in blocks.all() {
+        let mut backoff = Backoff::default();
+        let bytes = loop {
+            let range = blocks.range(block);
+            match source.read_block(context, job, (file, exported), range, OnTouch::Read).await {
+                Err(SourceFault::OutOfReach(why)) => report_obstacle(context, job, why),
+                outcome => break outcome?,
+            }
+            backoff.pause().await;
+        };
+        hasher = update(hasher, bytes).await;
+    }
+    if Digest(hasher.finalize().into()) != expected {
+        return Err(changed_unseen(job, file));
+    }
+    // The log then shows if work that the job has taken over was done with other bytes.
+    record_digest(context.clone(), job.id, file, expected).await;
+    source.rechecked.cancel();
+    Ok(())
+}
+
 /// Reads the whole file, so that the job no longer depends on it, and works out its digest. Other
 /// sites and hosts are served once `publish` has been called, and what they ask for is read first.
 pub async fn read(
     context: &Arc<Context>,
     job: &GatewayJob,
     download: &Download,
-    terms: &OnceLock<Terms>,
+    source: &Source,
     publish: impl Fn(),
 ) -> Result<(), SourceFault> {
     let (named, began) = (job.work.file(download.file), Instant::now());
@@ -50,7 +135,7 @@ pub async fn read(
         return Err(changed_unseen(job, download.file));
     }
     publish();
-    if let Some(terms) = terms.get().cloned() {
+    if let Some(terms) = source.terms.get().cloned() {
         job.digests.send_modify(|all| drop(all.insert(download.file, (digest, terms))));
         tokio::spawn(record_digest(context.clone(), job.id, download.file, digest));
     }
@@ -63,14 +148,17 @@ pub async fn read(
 async fn digest_of(download: &Download) -> Digest {
     let mut hasher = Box::new(blake3::Hasher::new());
     for block in download.blob.blocks().all() {
-        let bytes = download.read(block).await;
-        hasher = blocking(move || {
-            hasher.update(&bytes);
-            hasher
-        })
-        .await;
+        hasher = update(hasher, download.read(block).await).await;
     }
     Digest(hasher.finalize().into())
+}
+
+async fn update(mut hasher: Box<blake3::Hasher>, bytes: Bytes) -> Box<blake3::Hasher> {
+    blocking(move || {
+        hasher.update(&bytes);
+        hasher
+    })
+    .await
 }
 
 /// Logs the digest, for a job that resumes this one. This may outlast the job, which can fail
@@ -79,29 +167,28 @@ async fn record_digest(context: Arc<Context>, job: JobId, file: FileId, digest: 
     relay::record(&context, Request::FileRead(job, file, digest)).await;
 }
 
-/// One range of the file. An export's `terms` are noted.
+/// One block of the file.
 pub async fn get(
     context: &Context,
     job: &GatewayJob,
     file: FileId,
     range: Range<u64>,
-    terms: &OnceLock<Terms>,
+    source: &Source,
 ) -> Result<Bytes, SourceFault> {
-    let (fabric, named, length) = (&context.fabric, job.work.file(file), range.end - range.start);
-    let outcome = match named.origin.clone() {
-        // The gateway asks itself, and so finds a host that sees the file as it does for a chunk.
-        Origin::Exported(file) => {
-            let chunk = ChunkLocation { file, header_bytes: 0, range };
-            let request = Read { chunk, access: job.manifest.access.clone() };
-            let stream = fabric.open(fabric.peer(), Priority::Urgent, Route::Any);
-            let reading = async {
-                let mut answer = Answer::ask(stream, request.into()).await?;
-                answer.terms().inspect(|&found| _ = terms.get_or_init(|| found.clone()));
-                answer.take(length).await
-            };
-            reading.await
+    let (fabric, named) = (&context.fabric, job.work.file(file));
+    let outcome = match &named.origin {
+        Origin::Exported(exported) => {
+            let on_touch = source.on_touch(job);
+            match source.read_block(context, job, (file, exported), range, on_touch).await {
+                Err(SourceFault::OutOfReach(why)) if why.ends_with(TOUCHED) => {
+                    source.touched.cancel();
+                    let why = format!("`{}` was touched, and is being hashed", named.name);
+                    Err(SourceFault::OutOfReach(why))
+                }
+                outcome => outcome,
+            }
         }
-        Origin::Uploaded(blob) => {
+        &Origin::Uploaded(blob) => {
             let (replicas, mut bytes) = (Vec::from_iter(fabric.config().replicas()), Vec::new());
             let mut saved =
                 blob_store::load_range(fabric, &replicas, blob, range, Priority::Urgent);

@@ -3,10 +3,7 @@
 //! The site that has the file reads it as it does any other, so that its digest is known and all
 //! tiles are of one version. It cuts each tile from that copy when the tile is first asked for.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_fetch::{Expectation, Fetcher, Holder, Provider};
@@ -15,7 +12,6 @@ use gridspan_model::{
     blocks::{Block, Blocks},
     job::{Boxes, Crop, Tiling},
 };
-use gridspan_protocol::cache::Terms;
 use gridspan_scheduler::gateway::SourceFault;
 
 use super::{Context, GatewayJob, source};
@@ -31,7 +27,7 @@ pub struct Array<'a> {
     pub job: &'a GatewayJob,
     pub tiling: &'a Tiling,
     pub download: Arc<Download>,
-    pub terms: OnceLock<Terms>,
+    pub source: source::Source,
 }
 
 impl Array<'_> {
@@ -69,11 +65,12 @@ impl Providers for Array<'_> {
 
     async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {
         let range = self.download.blob.blocks().range(block);
-        source::get(self.context, self.job, self.download.file, range, &self.terms).await
+        source::get(self.context, self.job, self.download.file, range, &self.source).await
     }
 }
 
-/// Returns once this gateway has all the tiles that the chunk reads.
+/// Returns once this gateway has had all the tiles that the chunk reads. If it is short of room it
+/// may have evicted some, which a node's request then fetches again.
 pub async fn fetch_tiles(job: &GatewayJob, chunk: Chunk) -> Result<(), SourceFault> {
     if job.work.crops.is_empty() {
         return Ok(());
@@ -90,7 +87,7 @@ pub async fn fetch_tiles(job: &GatewayJob, chunk: Chunk) -> Result<(), SourceFau
     }
     for (tiles, lacking) in wanted {
         for tile in lacking {
-            tiles.blob.arrival(tile).await;
+            tiles.blob.first_arrival(tile).await;
         }
     }
     Ok(())

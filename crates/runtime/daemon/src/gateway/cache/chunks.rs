@@ -275,6 +275,22 @@ impl SurveyCache {
         read: &Read,
         from: Peer,
     ) -> Result<Option<Found>, SourceFault> {
+        let found = self.confirm(context, chunk, read, from).await?;
+        if let Some(Found { host, .. }) = found {
+            self.directory.lock().unwrap().note_use(chunk, host);
+            context.metrics.cached_bytes.inc_by(read.bytes());
+        }
+        Ok(found)
+    }
+
+    /// As [`find`](Self::find), for a chunk that is not about to be read. A stale one is forgotten.
+    pub async fn confirm(
+        &self,
+        context: &Context,
+        chunk: Chunk,
+        read: &Read,
+        from: Peer,
+    ) -> Result<Option<Found>, SourceFault> {
         self.listed().await;
         let Some(Lookup { host, version }) = self.directory.lock().unwrap().look_up(chunk) else {
             return Ok(None);
@@ -289,8 +305,6 @@ impl SurveyCache {
             let (terms, digest) = reading::ask_digest(stream, read.clone(), told).await?;
             if terms.may_keep && digest == version.digest {
                 self.rename(context, (chunk, read), terms, Found { host, digest }).await;
-                self.directory.lock().unwrap().note_use(chunk, host);
-                context.metrics.cached_bytes.inc_by(read.bytes());
                 return Ok(Some(Found { host, digest }));
             }
         }

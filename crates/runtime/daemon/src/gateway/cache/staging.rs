@@ -44,6 +44,9 @@ use crate::{
 const WINDOW_BYTES: u64 = 64 << 20;
 const MOST_FETCHES: u64 = 256;
 
+/// Each takes a round trip, and has the exporting site hash a chunk.
+const CONFIRMATIONS_AT_ONCE: usize = 64;
+
 /// The waits after each attempt to warm a cache that finds the survey out of reach.
 const WARMING_RETRIES: [Duration; 4] =
     [Duration::from_secs(2), Duration::from_secs(20), Duration::from_secs(200), Duration::ZERO];
@@ -152,7 +155,7 @@ pub async fn stage_here(
             cache.listed().await;
             Offer {
                 slots: 0,
-                cached: cache.chunks(),
+                cached: current_chunks(context, &manifest, &cache).await,
                 room: cache.room_bytes() / cache::charge(chunk_bytes(&survey)),
             }
         };
@@ -227,6 +230,27 @@ pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
         () = work => {}
         never = cache.follow(context, &manifest, |_| async {}) => never,
     }
+}
+
+/// The cached chunks that a job would use. The cache lists them by path and range, which a survey
+/// keeps when it is rewritten. One that cannot be confirmed is left for its fetch to say why.
+async fn current_chunks(
+    context: &Context,
+    manifest: &ManifestReader,
+    cache: &SurveyCache,
+) -> ChunkSet {
+    let confirm = |chunk| async move {
+        let read = manifest.locate(&context.fabric, chunk).await.ok()?;
+        let from = context.leader_of(read.file.site)?;
+        cache.confirm(context, chunk, &read, from).await.ok()?.map(|_| chunk..chunk + 1)
+    };
+    let cached = stream::iter(Vec::from_iter(cache.chunks().ranges()).into_iter().flatten());
+    let mut answers = cached.map(confirm).buffered(CONFIRMATIONS_AT_ONCE).boxed();
+    let mut current = ChunkSet::default();
+    while let Some(answer) = answers.next().await {
+        current.extend(answer);
+    }
+    current
 }
 
 fn chunk_bytes(survey: &Survey) -> u64 {

@@ -44,11 +44,11 @@ pub async fn upload(
 
 fn find_room(context: &Context, bytes: u64) -> Result<Reservation, ApiError> {
     let (budget, me) = (&context.store.disk, context.fabric.peer());
-    if bytes > budget.total_bytes {
+    if bytes > budget.total_bytes() {
         return Err(ApiError::Invalid(format!(
             "a file of {bytes} bytes is too large to send through {me}, which has {} bytes of disk \
              for it: put it in a folder that the site exports",
-            budget.total_bytes
+            budget.total_bytes()
         )));
     }
     budget.reserve(bytes).map_err(|error| unavailable(format!("{me} has no room just now"), error))

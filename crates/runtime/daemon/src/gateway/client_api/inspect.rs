@@ -1,15 +1,23 @@
 //! Finds a job's files and divides them, at whichever site and host can see them.
 
-use std::{io, path::Path, sync::Mutex};
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
-    Digest, Peer, Priority, Route,
+    Digest, HostPart, Peer, Priority, Route,
+    export::Rules,
     job::{GatherKeys, Input, ListingWriter, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
-    client_api::{ApiError, HostQuery, Inspected, Inspection, Searched},
+    client_api::{ApiError, HostQuery, Inspected, Inspection, MAX_HASHED_CHUNKS, Searched},
 };
 use gridspan_storage::input;
 use gridspan_transport::{heartbeat, wire};
@@ -25,7 +33,7 @@ use super::{
 use crate::{
     gateway::{
         hosts,
-        peers::{ask_host, gateway_of},
+        peers::{ask_host, gateway_of, unless_hung},
     },
     tasks::blocking,
     transfer::within,
@@ -34,10 +42,6 @@ use crate::{
 /// Each question holds a connection, and each scan reads a whole file's headers.
 const HOSTS_AT_ONCE: usize = 64;
 const SCANS_AT_ONCE: usize = 16;
-
-/// The most chunks of one file that are hashed, so that their digests fit an answer. A job with
-/// more is resumed from nothing.
-const MAX_HASHED_CHUNKS: u64 = 1 << 23;
 
 pub async fn for_user(
     context: &Context,
@@ -93,15 +97,27 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     let listing_merge = find(context, &what).await?;
     let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
     duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
-    let rules = listing_merge.rules.clone();
-    let files = blocking(|| listing_merge.into_files()).await;
+    let mut rules = listing_merge.rules.clone();
+    let (outer_exports, files) =
+        blocking(|| (listing_merge.outer_exports(), listing_merge.into_files())).await;
+    for (folder, host) in outer_exports {
+        let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
+        let outer = Box::pin(ask_any(context, &[host], question, own)).await?;
+        rules = outer.into_iter().fold(rules, Rules::and);
+    }
+    let chunks = &AtomicU64::new(0);
+    let are_too_many = || what.hashes_tiles.is_none() && chunks.load(Relaxed) > MAX_HASHED_CHUNKS;
     let divisions = files.enumerate().map(|(turn, (file, mut hosts))| {
         let first = turn % hosts.len();
         hosts.rotate_left(first);
         let what = &what;
         async move {
             let (input, keys) = divide(context, file, &hosts, &what.split).await?;
-            let digests = hash_parts(context, &input, &hosts, what).await?;
+            chunks.fetch_add(input.chunks().min(MAX_HASHED_CHUNKS + 1), Relaxed);
+            let digests = match are_too_many() {
+                true => Vec::new(),
+                false => hash_parts(context, &input, &hosts, what).await?,
+            };
             Ok::<_, ApiError>((input, keys, digests))
         }
     });
@@ -115,6 +131,8 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
         // Division by size never waits, and the caller needs its heartbeats.
         consume_budget().await;
     }
+    // Those of only some files would be taken for other chunks'.
+    let digests = if are_too_many() { Vec::new() } else { digests };
     Ok(Inspected { listing: listing.finish(), digests, rules, keys })
 }
 
@@ -136,8 +154,13 @@ async fn find(context: &Context, what: &Inspection) -> Result<ListingMerge, ApiE
             None => hosts::registered(context).await?,
         };
         context.hosts.record_filled(&registered, &listing_merge.seen).await?;
-        let mut unseen =
-            unseen::places(pattern, first.as_deref(), &registered, &listing_merge.seen);
+        let mut unseen = unseen::places(
+            pattern,
+            first.as_deref(),
+            &listing_merge.linked,
+            &registered,
+            &listing_merge.seen,
+        );
         // If nothing matches at all, the user is told that, and not that a folder was emptied.
         unseen.retain(|place| {
             first.is_some() || !unseen::is_emptied(place, &registered, &listing_merge.seen)
@@ -178,7 +201,19 @@ async fn listing_merge(context: &Context, what: &Inspection) -> Result<ListingMe
     let questions = unanswered.iter().map(|&host| async move {
         let (pattern, searched) = (pattern.clone(), searched.lock().unwrap().clone());
         match host {
-            None => (host, context.file_lister.find(pattern, searched).await),
+            None => {
+                let me = Machine::Gateway(context.fabric.peer());
+                (
+                    host,
+                    unless_hung(
+                        context,
+                        me,
+                        &[HostPart::Mount],
+                        context.file_lister.find(pattern, searched),
+                    )
+                    .await,
+                )
+            }
             Some(other) => {
                 (host, ask_host(context, other, HostQuery::Find(pattern, searched)).await)
             }
@@ -259,7 +294,7 @@ async fn hash_parts(
         let own = context.file_lister.hash_tiles(input.file.clone(), tiling.clone());
         return Box::pin(ask_any(context, hosts, question, own)).await;
     }
-    if !what.hashes_chunks || input.chunks() > MAX_HASHED_CHUNKS {
+    if !what.hashes_chunks {
         return Ok(Vec::new());
     }
     let whole = Segment { offset: input.header_bytes, input: input.clone() };

@@ -36,12 +36,16 @@ pub struct ListingMerge {
     duplicates: BTreeMap<OsString, Vec<FileEntry>>,
     /// Each host that searched, once for each folder that the pattern was relative to there.
     searches: Vec<(Host, PathBuf)>,
+    /// The folders that each host that answered exports.
+    exporters: Vec<(Host, BTreeSet<PathBuf>)>,
     /// The exports of all who answered.
     pub seen: Exports,
     /// Those of the hosts that searched. The others found that the pattern begins outside theirs.
     searched: Exports,
     /// Links on the pattern's way that lead nowhere on some host.
     dead_links: BTreeSet<PathBuf>,
+    /// Where the other links on its way lead.
+    pub linked: BTreeSet<PathBuf>,
     pub is_exported: bool,
     /// What all the exports with a match allow.
     pub rules: Rules,
@@ -76,6 +80,8 @@ impl ListingMerge {
             searched,
             rules,
             dead_links,
+            exporters: Vec::new(),
+            linked: BTreeSet::new(),
             is_exported: false,
         }
     }
@@ -83,14 +89,16 @@ impl ListingMerge {
     pub fn note(
         &mut self,
         host: Host,
-        HostListing { files, rules, exports, dead_links, .. }: HostListing,
+        HostListing { files, rules, exports, dead_links, linked, .. }: HostListing,
     ) -> Result<(), Malformed> {
         self.rules = std::mem::take(&mut self.rules).and(rules);
         self.dead_links.extend(dead_links);
+        self.linked.extend(linked);
         if files.is_some() {
             self.is_exported = true;
             self.searched.extend(exports.clone());
         }
+        self.exporters.push((host, exports.keys().map(|it| it.folder.clone()).collect()));
         self.seen.extend(exports);
         for (root, listing) in files.into_iter().flatten() {
             let search = self.searches.len() as u32;
@@ -131,6 +139,25 @@ impl ListingMerge {
         let path = entry.root(&self.searches).join(name);
         let hosts = searches.iter().map(|&search| self.searches[search as usize].0).collect();
         (SiteFile { site: self.site, path, bytes, stamp }, hosts)
+    }
+
+    /// The exports above a match whose rules its finder may not know, since it has only a folder
+    /// within them. Each comes with a host that exports it.
+    pub fn outer_exports(&self) -> BTreeMap<PathBuf, Host> {
+        let mut all = BTreeMap::new();
+        for (host, folders) in self.exporters.iter().rev() {
+            all.extend(folders.iter().map(|folder| (folder.clone(), *host)));
+        }
+        all.retain(|outer, _| {
+            let lack_it = self.exporters.iter().filter(|(_, own)| !own.contains(outer));
+            let inner = lack_it.flat_map(|(_, own)| own).filter(|it| it.starts_with(outer));
+            BTreeSet::from_iter(inner).into_iter().any(|inner| {
+                let mut paths =
+                    self.found.iter().map(|(name, it)| it.root(&self.searches).join(name));
+                paths.any(|path| path.starts_with(inner))
+            })
+        });
+        all
     }
 
     /// One of the matches so far.
@@ -181,7 +208,7 @@ impl ListingMerge {
         if self.found.is_empty() || input::climbs(glob) {
             return None;
         }
-        let unsearched = unseen::places(glob, None, &self.seen, &self.searched);
+        let unsearched = unseen::places(glob, None, &BTreeSet::new(), &self.seen, &self.searched);
         let place =
             unsearched.into_iter().find(|it| self.seen[it].mount_state != MountState::Absent)?;
         Some(format!(
@@ -228,6 +255,7 @@ mod tests {
                         rules: Rules::default(),
                         exports,
                         searched: [].into(),
+                        linked: Vec::new(),
                     },
                 )
                 .unwrap();
@@ -237,6 +265,17 @@ mod tests {
 
     fn flaw(glob: &str, hosts: &[Answer]) -> Option<String> {
         listing_merge(hosts).flaw(Path::new(glob))
+    }
+
+    #[test]
+    fn a_match_is_under_an_export_that_only_another_host_has() {
+        let outer_exports = |inner: &str| {
+            let shot = format!("{inner}/shot");
+            let hosts = [("/surveys", None), (inner, Some(&[(shot.as_str(), 1)][..]))];
+            Vec::from_iter(listing_merge(&hosts).outer_exports().into_keys())
+        };
+        assert_eq!(outer_exports("/surveys/north"), [Path::new("/surveys")]);
+        assert!(outer_exports("/surveys").is_empty() && outer_exports("/models").is_empty());
     }
 
     #[test]

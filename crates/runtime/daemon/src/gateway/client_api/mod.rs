@@ -18,6 +18,8 @@ use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
     gang::GangCall,
+    reads::Present,
+    recovery::Installation,
     request::Response,
 };
 use gridspan_transport::{heartbeat, wire};
@@ -65,7 +67,13 @@ pub async fn serve(
             heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job)).await
         }
         ApiRequest::Installations(kernel) => {
-            let found = super::programs::installed_everywhere(context, user, kernel);
+            let call = Call::Program(user, kernel);
+            let found = super::programs::ask_everywhere::<Installation>(context, &call);
+            heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
+        }
+        ApiRequest::Present(kernel, uses) => {
+            let call = Call::Present(user, kernel, uses);
+            let found = super::programs::ask_everywhere::<Present>(context, &call);
             heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
         }
         ApiRequest::Thumbnail { job, grid, .. } => {

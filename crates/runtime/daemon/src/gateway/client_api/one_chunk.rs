@@ -4,7 +4,7 @@ use std::{io, ops::Range, path::PathBuf};
 
 use gridspan_model::{
     Chunk, Peer, Priority, Route,
-    export::Access,
+    export::{Access, OnTouch},
     job::{Blob, ChunkLocation, Divisible, Origin},
 };
 use gridspan_protocol::{
@@ -71,9 +71,11 @@ pub async fn file(
     }
 }
 
-/// The user's machine counts as one of this site.
+/// The user's machine counts as one of this site. No result is made from what it reads, so a file
+/// that has only been touched will do.
 fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
-    Access { sites: [context.fabric.peer().site].into(), ..Access::new(user.user(), &work.needs) }
+    let sites = [context.fabric.peer().site].into();
+    Access { sites, on_touch: OnTouch::Read, ..Access::new(user.user(), &work.needs) }
 }
 
 async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {

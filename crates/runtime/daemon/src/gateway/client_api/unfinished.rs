@@ -1,8 +1,8 @@
 //! Shows a user the work that the replicas hold of a job that has no result.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_model::{
     ChunkSet, InputDigest, PartialId, Peer, Priority,
     job::{Divisible, Work},
@@ -14,10 +14,17 @@ use gridspan_protocol::{
     thumbnail::{Grid, Subject},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
-use tokio::io::{AsyncReadExt, AsyncWrite, BufReader};
+use tokio::{
+    io::{AsyncReadExt, AsyncWrite, BufReader},
+    time::{Instant, timeout},
+};
 
 use super::{Context, no_result, relay, unavailable};
 use crate::{blob_store, calls, transfer::STEP_BYTES};
+
+/// Once a majority has answered, each further replica gets this long, and as long again as the
+/// majority took. One whose disk hangs would send heartbeats for ever.
+const WAIT_FOR_MINORITY: Duration = Duration::from_secs(5);
 
 type Inventory = Vec<(PartialId, InputDigest)>;
 
@@ -144,7 +151,7 @@ pub async fn look_up(
     Ok((job, work.clone(), status.outcome.and_then(|outcome| outcome.result()).is_some()))
 }
 
-/// Nearest first. A majority must answer, since a majority has every partial that was salvaged.
+/// Nearest first. A majority of the voters must answer, since it has every partial that was salvaged.
 async fn inventories(
     context: &Context,
     job: &UnfinishedJob,
@@ -157,10 +164,21 @@ async fn inventories(
             calls::call_member(fabric, replica, Priority::Interactive, &call).await.ok()?;
         Some((replica, heartbeat::listen_in_bulk(&mut stream).await.ok()?))
     };
-    let asking =
-        Vec::from_iter(blob_store::nearest_first(&context.fabric, &replicas).into_iter().map(ask));
-    let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
-    match answers.len() > replicas.len() / 2 {
+    let voters = context.voters();
+    let has_majority = |answers: &[(Peer, Inventory)]| {
+        answers.iter().filter(|(replica, _)| voters.contains(replica)).count() > voters.len() / 2
+    };
+    let order = blob_store::nearest_first(&context.fabric, &replicas);
+    let mut asking = FuturesUnordered::from_iter(order.iter().copied().map(ask));
+    let (began, mut answers, mut wait) = (Instant::now(), Vec::new(), Duration::MAX);
+    while let Ok(Some(answer)) = timeout(wait, asking.next()).await {
+        answers.extend(answer);
+        if has_majority(&answers) {
+            wait = wait.min(WAIT_FOR_MINORITY + began.elapsed());
+        }
+    }
+    answers.sort_by_key(|(replica, _)| order.iter().position(|it| it == replica));
+    match has_majority(&answers) {
         true => Ok(answers),
         false => Err(unavailable("the job's partials", "too few replicas answer")),
     }

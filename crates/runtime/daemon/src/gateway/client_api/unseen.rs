@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use gridspan_model::{Site, volume::MARKER};
@@ -15,10 +15,12 @@ use gridspan_storage::input;
 /// Enough to show whether it is one host or a rack.
 const HOSTS_NAMED: usize = 8;
 
-/// `found` is one of the pattern's matches so far. `seen` is what those who answered export.
+/// `found` is one of the pattern's matches so far, and `linked` has the folders that links on its
+/// way lead to. `seen` is what those who answered export.
 pub fn places<'a>(
     pattern: &Path,
     found: Option<&Path>,
+    linked: &BTreeSet<PathBuf>,
     registered: &'a Exports,
     seen: &Exports,
 ) -> Vec<&'a HostFolder> {
@@ -27,7 +29,14 @@ pub fn places<'a>(
     // By way of a link from outside the exports, it could lead into any of them.
     let is_oblique = found.is_some_and(|path| !is_exported(path));
     let is_reached = |place: &HostFolder| {
-        input::may_lead_into(pattern, &place.folder) && !is_covered(place, pattern, registered)
+        let leads_into = |pattern: &Path| {
+            input::may_lead_into(pattern, &place.folder) && !is_covered(place, pattern, registered)
+        };
+        let behind = |folder: &PathBuf| {
+            place.folder.starts_with(folder)
+                || folder.starts_with(&place.folder) && !is_covered(place, folder, registered)
+        };
+        leads_into(pattern) || linked.iter().any(behind)
     };
     let unseen = registered.iter().filter(|(place, volume)| {
         let has_answered = seen.get(place).is_some_and(|now| now.has_kept(**volume));
@@ -118,7 +127,8 @@ mod tests {
         let mut all = host("down", &[("/nfs", 1), ("/nfs/tmp", 5), ("/disk", 6), ("/disk/nfs", 4)]);
         all.extend(up.clone());
         let unseen = |pattern: &str, found: Option<&str>| {
-            let unseen = places(Path::new(pattern), found.map(Path::new), &all, &up);
+            let unseen =
+                places(Path::new(pattern), found.map(Path::new), &BTreeSet::new(), &all, &up);
             unseen.iter().map(|place| place.folder.to_str().unwrap()).collect::<Vec<_>>().join(" ")
         };
         for harmless in

@@ -16,6 +16,7 @@ use futures::{
 };
 use gridspan_model::{
     Chunk, ChunkSet, Digest, InputDigest,
+    export::{Access, OnTouch},
     job::{ChunkLocation, Input, Run, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
@@ -246,7 +247,8 @@ impl<'a> Verifier<'a> {
         own: impl Fn() -> Own,
     ) -> Result<T, String> {
         let chunk = ChunkLocation { file: file.clone(), header_bytes: 0, range: 0..0 };
-        let read = Read { chunk, access: self.job.manifest.access_to_chunks() };
+        let access = Access { on_touch: OnTouch::Read, ..Access::clone(&self.job.manifest.access) };
+        let read = Read { chunk, access: access.into() };
         retry(|| async {
             let answer = match find_reader(self.context, &read).await? {
                 Some(host) => ask_host(self.context, host, question.clone()).await,

@@ -6,9 +6,10 @@ mod tests;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use gridspan_model::{
@@ -18,7 +19,7 @@ use gridspan_model::{
 use gridspan_protocol::{message::CombineFault, recovery::Inheritance};
 use gridspan_scheduler::{
     reducer::{Effect, Event},
-    replica::Collection,
+    replica::{Collection, Restock},
 };
 use gridspan_storage::{
     blob_store::BlobStore,
@@ -27,12 +28,12 @@ use gridspan_storage::{
 use tokio::{sync::mpsc, task::AbortHandle};
 
 use super::{
-    Context, blobs,
+    Context, blobs, kept_work,
     partials::{check, partials_of, pull, sync_later},
 };
 use crate::{
     health,
-    tasks::{BackgroundDrop, blocking},
+    tasks::{BackgroundDrop, blocking, ticks},
     transfer::combine_fault,
 };
 
@@ -42,10 +43,14 @@ type SharedDraft = Arc<Mutex<Option<Draft>>>;
 /// With less room than this, a replica drops the partials that it keeps only for a series.
 const ROOM_BEFORE_REUSE_BYTES: u64 = 1 << 30;
 
+/// How often a folder is tried again that the disk has refused.
+const REOPEN_EVERY: Duration = Duration::from_secs(1);
+
 /// Work for the task that manages the partials on the disk.
 pub enum ReducerCommand {
     Collect(Collection),
     Reducer(Effect),
+    Restock(Restock),
 }
 
 /// Carries out commands in order. There are no more of them than there are partials.
@@ -54,18 +59,21 @@ pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let folder = context.data.join("partials");
     let mut finishing = context.finishing.subscribe();
     let mut reducer_io = {
-        let (pulls, drafts, sweep_all_but) = Default::default();
-        ReducerIo { context, folder, pulls, drafts, sweep_all_but }
+        let (pulls, drafts, restock, unopened, sweep_all_but) = Default::default();
+        ReducerIo { context, folder, pulls, drafts, restock, unopened, sweep_all_but }
     };
     tokio::spawn(async move {
+        let mut retries = ticks(REOPEN_EVERY);
         loop {
             let none_finishing = async { drop(finishing.wait_for(|&results| results == 0).await) };
             tokio::select! {
                 command = waiting.recv() => match command {
                     Some(ReducerCommand::Collect(jobs)) => reducer_io.collect(jobs).await,
                     Some(ReducerCommand::Reducer(effect)) => reducer_io.carry_out(effect).await,
+                    Some(ReducerCommand::Restock(order)) => reducer_io.restock(order),
                     None => return,
                 },
+                _ = retries.tick(), if reducer_io.unopened.is_some() => reducer_io.reopen().await,
                 () = none_finishing, if reducer_io.sweep_all_but.is_some() => reducer_io.sweep().await,
             }
         }
@@ -78,6 +86,9 @@ struct ReducerIo {
     folder: PathBuf,
     pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
     drafts: BTreeMap<JobId, SharedDraft>,
+    restock: Option<(JobId, AbortHandle)>,
+    /// The latest collection, if the disk has refused one of its folders.
+    unopened: Option<Collection>,
     /// The jobs to keep, while the others' folders wait for the results that are being made of
     /// them.
     sweep_all_but: Option<Collection>,
@@ -92,16 +103,36 @@ impl ReducerIo {
             .for_each(|(_, p)| p.abort());
         let ended = self.drafts.extract_if(.., |job, _| !jobs.contains_key(job));
         drop(BackgroundDrop::new(Vec::from_iter(ended)));
+        let is_stopped = |job: &_| collection.stopped.as_ref().is_some_and(|it| it.contains(job));
+        self.restock.take_if(|(job, _)| !is_stopped(job)).inspect(|(_, task)| task.abort());
+        let mut to_keep = collection.clone();
+        self.unopened = None;
         for (&job, work) in jobs {
             if !self.context.jobs.borrow().contains_key(&job) {
                 let inheritance = collection.inheritances.get(&job).cloned();
-                let is_stopped =
-                    |job| collection.stopped.as_ref().is_some_and(|it| it.contains(job));
                 let is_kept = inheritance.as_ref().is_some_and(|it| is_stopped(&it.from));
-                self.open(job, work.clone(), inheritance, is_kept).await;
+                let from = inheritance.as_ref().map(|it| it.from);
+                if let Err(error) = self.open(job, work.clone(), inheritance, is_kept).await {
+                    tracing::error!(%job, %error, "cannot keep the job's partials yet");
+                    self.unopened.get_or_insert_with(|| collection.clone());
+                    // What it has yet to inherit must not be swept away.
+                    to_keep.stopped.iter_mut().for_each(|stopped| stopped.extend(from));
+                }
             }
         }
-        self.sweep_all_but = Some(collection).filter(|it| it.stopped.is_some());
+        self.sweep_all_but = Some(to_keep).filter(|it| it.stopped.is_some());
+    }
+
+    async fn reopen(&mut self) {
+        if let Some(collection) = self.unopened.take() {
+            self.collect(collection).await;
+        }
+    }
+
+    fn restock(&mut self, order: Restock) {
+        let job = order.job;
+        let task = tokio::spawn(kept_work::restock(self.context.clone(), order));
+        self.restock = Some((job, task.abort_handle()));
     }
 
     /// The folders are renamed at once, since a job may be opened again. They are deleted in the
@@ -129,25 +160,22 @@ impl ReducerIo {
         work: Arc<Divisible>,
         inheritance: Option<Arc<Inheritance>>,
         is_kept: bool,
-    ) {
+    ) -> io::Result<()> {
         let (root, blob_store) = (self.folder.clone(), self.context.blob_store.clone());
         let opened = blocking(move || {
             let partials =
-                Partials::new(root.join(job.to_string()), job, work.tree(), work.output.clone())?;
+                Partials::new(root.join(job.to_string()), job, work.tree(), work.output.clone())?
+                    .within(blob_store.room());
             if let Some(Inheritance { from, partials: wanted }) = inheritance.as_deref() {
                 let folder = root.join(from.to_string());
-                let is_room = |bytes| blob_store.require_room(bytes).is_ok();
                 match is_kept {
-                    true => partials.inherit_copies(&folder, *from, wanted, is_room),
+                    true => partials.inherit_copies(&folder, *from, wanted),
                     false => partials.inherit(&folder, *from, wanted),
                 }
             }
             partials.list().map(|found| (partials, found))
         });
-        let (partials, found) = match opened.await {
-            Ok(opened) => opened,
-            Err(error) => return tracing::error!(%job, %error, "cannot keep the job's partials"),
-        };
+        let (partials, found) = opened.await?;
         self.context.jobs.send_modify(|open| drop(open.insert(job, partials.clone())));
         let context = self.context.clone();
         tokio::spawn(async move {
@@ -158,6 +186,7 @@ impl ReducerIo {
                 }
             }
         });
+        Ok(())
     }
 
     async fn carry_out(&mut self, effect: Effect) {

@@ -10,7 +10,7 @@ use gridspan_transport::{Authority, Fabric, Home};
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::metrics;
+use crate::{metrics, replica::partials::folder_of};
 
 async fn context(data: &Path) -> Arc<Context> {
     let (site, name) = ("north".parse().unwrap(), "one".parse().unwrap());
@@ -24,7 +24,7 @@ async fn context(data: &Path) -> Arc<Context> {
     let metrics = metrics::ReplicaMetrics::serve(&fabric, data).await.unwrap();
     let (blob_store, inputs) =
         (BlobStore::open(&data.join("blob_store")).unwrap(), mpsc::channel(1).0);
-    let ((jobs, finishing, tickets), data) = (Default::default(), data.into());
+    let ((jobs, finishing, tickets, misread_at), data) = (Default::default(), data.into());
     let waiting = Default::default();
     Arc::new(Context {
         fabric,
@@ -34,6 +34,7 @@ async fn context(data: &Path) -> Arc<Context> {
         jobs,
         finishing,
         tickets,
+        misread_at,
         waiting,
         inputs,
     })
@@ -48,6 +49,7 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         costs: None,
         crops: Vec::new(),
         series: None,
+        software_essence: Default::default(),
         survey,
         files: Vec::new(),
         kernel,
@@ -85,4 +87,19 @@ async fn a_job_that_is_opened_again_while_a_result_is_being_made_keeps_its_folde
     context.finishing.send_replace(0);
     until(|| fs::read_dir(&folder).unwrap().count() <= 2).await;
     assert_eq!([1, 2, 3].map(has_folder), [true, false, true]);
+}
+
+#[tokio::test]
+async fn a_folder_that_the_disk_has_refused_is_tried_again() {
+    let data = tempfile::tempdir().unwrap();
+    let context = context(data.path()).await;
+    let obstacle = folder_of(&context, JobId(1));
+    fs::create_dir(data.path().join("partials")).unwrap();
+    fs::write(&obstacle, "").unwrap();
+    let commands = start(context.clone());
+    commands.send(collect(&[1, 2])).unwrap();
+    until(|| partials_of(&context, JobId(2)).is_ok()).await;
+    assert!(partials_of(&context, JobId(1)).is_err());
+    fs::remove_file(obstacle).unwrap();
+    until(|| partials_of(&context, JobId(1)).is_ok()).await;
 }

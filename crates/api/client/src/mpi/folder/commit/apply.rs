@@ -19,6 +19,7 @@ use gridspan_storage::exports;
 use super::{
     super::{
         files::{Identity, Pinned, begins_with, copy_with_holes, identity, identity_at},
+        inherit::{Admission, pass_group_on},
         shelf::Fingerprint,
         target::make_private_folder,
     },
@@ -158,6 +159,11 @@ impl Commit<'_> {
             _ if is_same && look.found == Found::Foreign => {
                 return self.note(path, "was made by the job, and by somebody else meanwhile");
             }
+            // It may have been made for the copy of a log, which knew nothing of its origin.
+            Content::Directory if is_same && self.followed.before(path) == Some(None) => {
+                self.pass_heritage(number, entry, &place.path);
+                return Ok(());
+            }
             _ if is_same => return Ok(()),
             Content::Directory => {
                 if place.path.symlink_metadata().is_ok() {
@@ -166,7 +172,7 @@ impl Commit<'_> {
                 // It gets its own mode when all that is in it has.
                 make_private_folder(&place.path)?;
                 self.made.insert(number);
-                self.heritage.get(&number).inspect(|it| it.pass_to(&place.path));
+                self.pass_heritage(number, entry, &place.path);
                 return Ok(());
             }
             Content::Patch { start, .. } => {
@@ -174,6 +180,16 @@ impl Commit<'_> {
                     format!("changed meanwhile. What the job wrote from byte {start} on is in");
                 let what = |name: &Path| (path.into(), format!("{what} {}", name.display()));
                 return self.put_beside(&draft, (path, "from"), what).map(drop);
+            }
+            Content::File { .. } if self.protected.contains(path) => {
+                if !self.moved.contains(&number) {
+                    Pinned::open(&draft)?.set_attributes(entry)?;
+                }
+                let what = "was left alone, since you may not write to it. The job's file is";
+                let what = |name: &Path| (path.into(), format!("{what} {}", name.display()));
+                let beside = self.put_beside(&draft, (path, "from"), what)?;
+                self.placed.insert(path.into(), beside);
+                return Ok(());
             }
             Content::Link(to) => symlink(&**to, &draft)?,
             Content::HardLink(first) => {
@@ -188,9 +204,14 @@ impl Commit<'_> {
             Content::File { .. } | Content::Unchanged => {}
         }
         self.placed.insert(path.into(), path.into());
+        // The copy of a log was made in whatever folder had the path then.
+        let is_misplaced = (self.target.is_in_moved(path) || self.target.is_in_replaced(path))
+            && self.followed.before(path).is_some();
+        let admission = is_misplaced.then(|| Admission::of(&draft)).flatten();
         if identity_at(&draft) == identity_at(&place.path) {
             return fs::remove_file(draft);
         } else if self.complete(number, change, entry, &look)? {
+            admission.inspect(|it| it.impose_on(&place.path));
             return Ok(());
         }
         if matches!(entry.content, Content::File { .. }) && !self.moved.contains(&number) {
@@ -202,6 +223,13 @@ impl Commit<'_> {
             self.keep_beside(&place.path, path, "is now the job's")?;
         }
         shelf.install(&draft, (path, &place.path), look.dispensable())
+    }
+
+    fn pass_heritage(&self, number: usize, entry: &Entry, folder: &Path) {
+        self.heritage.get(&number).inspect(|it| it.pass_to(folder));
+        if entry.mode & libc::S_ISGID != 0 {
+            let _ = pass_group_on(folder);
+        }
     }
 
     fn make_folders_above(&self, path: &Path) -> io::Result<()> {

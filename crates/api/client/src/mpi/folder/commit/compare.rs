@@ -98,6 +98,7 @@ impl Commit<'_> {
                 Found::Foreign
             }
             None => Found::Expected,
+            Some(_) if self.protected.contains(&**path) => Found::Other,
             // Python makes its own again whenever they are missing, and any copy will do.
             Some(_) if path.iter().any(|part| part == "__pycache__") => Found::Expected,
             // The file whose place it took is on its own shelf, and is verified there.

@@ -17,11 +17,15 @@ use rustix::process::geteuid;
 use super::{
     super::{
         Target,
-        files::{Heritage, Pinned, copy_holes, copy_with_holes},
+        files::{
+            Heritage, Pinned, begins_with, copy_holes, copy_with_holes, identity, identity_at,
+            is_protected,
+        },
+        inherit::{Admission, DefaultList, is_new},
         shelf::{Fingerprint, Shelf, key},
         target::Place,
     },
-    Commit, Download, Numbered, at,
+    Commit, Download, Numbered, RENEWING, at,
     journal::Record,
 };
 use crate::Error;
@@ -36,6 +40,9 @@ impl Commit<'_> {
     pub(super) fn prepare(&mut self, all: &[Numbered], download: Download) -> Result<(), Error> {
         let target = self.target;
         target.make_shelf().map_err(at(&target.root))?;
+        for &(number, change) in all {
+            self.record_interrupted_copy(number, &change.path).map_err(at(&change.path))?;
+        }
         let followed = self.followed.paths();
         let renamed = all.iter().filter(|it| content(it.1) != Some(&Content::Unchanged));
         let renamed =
@@ -48,6 +55,7 @@ impl Commit<'_> {
         for path in renamed {
             self.find_shelf(path).and_then(|()| self.check_owner(path)).map_err(at(path))?;
         }
+        self.protected = self.find_protected(all);
         self.take_first_look(all).map_err(at(&target.root))?;
         let mut held = HashMap::<String, Vec<PathBuf>>::new();
         let shelves =
@@ -72,6 +80,27 @@ impl Commit<'_> {
             rewritten.extend(self.ready(number, change, &held).map_err(at(&change.path))?);
         }
         in_parallel(&rewritten, |it| File::open(it)?.sync_all()).map_err(at(&target.root))
+    }
+
+    /// A command that was killed while it copied a log has left no record of that. What it left is
+    /// no edit of the user's if it is nothing, the original, or the beginning of the job's file.
+    fn record_interrupted_copy(&self, number: usize, path: &Path) -> io::Result<()> {
+        let (sign, Some(before)) = (self.target.sign_of_copying(path), self.followed.before(path))
+        else {
+            return Ok(());
+        };
+        let Some(place) = self.target.place(path).ok().filter(|_| sign.exists()) else {
+            return Ok(());
+        };
+        let is_copy = place.path.symlink_metadata().ok().is_none_or(|found| {
+            before.is_some_and(|(kept, _)| identity_at(&kept) == Some(identity(&found)))
+                || found.is_file()
+                    && begins_with(&self.target.draft(number), &place.path, found.len())
+        });
+        if is_copy {
+            self.followed.note_written(path, &place.path)?;
+        }
+        fs::remove_file(sign)
     }
 
     /// A job may have opened a protected folder for a moment, or have written to a file in it.
@@ -118,6 +147,24 @@ impl Commit<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Ranks see every file as their own, so they can write to one that their user cannot. The
+    /// delivery must not do that for them by replacing it.
+    fn find_protected(&self, all: &[Numbered]) -> HashSet<PathBuf> {
+        let written =
+            all.iter().filter_map(|(_, change)| match (&change.origin, content(change)) {
+                (Some(origin), _) => (!origin.is_intact).then_some(&origin.path),
+                (None, Some(Content::File { .. })) => {
+                    self.target.was_copied.then_some(&change.path)
+                }
+                (None, _) => None,
+            });
+        let stays = |path: &&RawPath| {
+            self.there(path).is_some_and(|it| it.kind == Kind::File)
+                && self.target.place(path).is_ok_and(|it| is_protected(&it.path))
+        };
+        written.filter(stays).map(|it| it.to_path_buf()).collect()
     }
 
     /// In a folder such as /tmp, only a file's owner may replace it.
@@ -211,6 +258,13 @@ impl Commit<'_> {
         let source = origin.and_then(|it| self.locate(it, held));
         let heritage = source.as_ref().and_then(|it| Heritage::of(&it.path));
         let Some(entry) = &change.now else { return Ok(None) };
+        if entry.content == Content::Directory && self.is_to_be_renewed(number, &change.path) {
+            let admission = match change.origin {
+                Some(_) => source.as_ref().and_then(|it| Admission::of(&it.path)),
+                None => Admission::of_new_folder(self.target, &change.path),
+            };
+            self.admissions.extend(admission.map(|it| (change.path.to_path_buf(), it)));
+        }
         if !matches!(entry.content, Content::File { .. } | Content::Patch { .. }) {
             self.heritage.extend(heritage.map(|it| (number, it)));
             return Ok(None);
@@ -223,19 +277,32 @@ impl Commit<'_> {
         if draft != downloaded {
             copy_with_holes(&downloaded, &draft)?;
         }
-        let folder = self.target.folders_above(&change.path).into_iter().rev();
-        let folder = folder.flat_map(|it| self.target.folder(it)?.path.metadata()).next();
+        let folder =
+            self.target.nearest_folder(&change.path).and_then(|it| it.path.metadata().ok());
         match (&heritage, folder.filter(|it| it.mode() & libc::S_ISGID != 0)) {
             (Some(heritage), _) => heritage.pass_to(&draft),
             // As if it had been made there.
             (None, Some(folder)) => _ = lchown(&draft, None, Some(folder.gid())),
             (None, None) => {}
         }
-        let is_rewritten = draft != downloaded || heritage.is_some();
+        let list = DefaultList::above(self.target, &change.path);
+        let list = list.filter(|_| is_new(self.target, change)).inspect(|it| it.pass_to(&draft));
+        let is_rewritten = draft != downloaded || heritage.is_some() || list.is_some();
         if is_rewritten {
             set_draft_attributes(&draft, entry)?;
         }
         Ok(is_rewritten.then_some(draft))
+    }
+
+    /// Whether the job's folder could have the group and lists of one that it replaces, or has been
+    /// moved into. Once any has been renewed, a moved one's old path no longer tells what that had.
+    fn is_to_be_renewed(&self, number: usize, path: &Path) -> bool {
+        let has_origins = || self.is_first && !self.target.state.join(RENEWING).exists();
+        let is_wanted = match self.target.is_in_moved(path) {
+            true => has_origins(),
+            false => self.target.is_in_replaced(path),
+        };
+        is_wanted && !self.first_look().differing.contains(&number)
     }
 
     /// An origin is at its old path, unless it was followed or an earlier attempt has moved it.
@@ -253,6 +320,12 @@ impl Commit<'_> {
 
 pub fn content(change: &Change) -> Option<&Content> {
     change.now.as_ref().map(|it| &it.content)
+}
+
+/// Python compiles modules wherever it can, and does without where the user may not write.
+pub fn is_needless_cache(target: &Target, path: &Path) -> bool {
+    path.iter().any(|part| part == "__pycache__")
+        && target.nearest_folder(path).is_some_and(|it| is_protected(&it.path))
 }
 
 /// The user's file, if the change only gives it a new name.

@@ -17,7 +17,7 @@ use super::{
         shelf::{Fingerprint, Shelf, key},
         target::step,
     },
-    Commit, Numbered,
+    Commit, Numbered, RENEWING,
     apply::{KEPT, displaces, unless_another_owns_it},
     prepare::OPEN,
 };
@@ -110,6 +110,20 @@ impl Commit<'_> {
                 self.put_beside(file, (&beside, "before"), what).map(drop)
             }
         }
+    }
+
+    /// A folder that the job has replaced stays, for those who work in it, but must admit only whom the
+    /// job's does. It comes late, since what was moved out of its place inherits from it until then.
+    pub(super) fn renew_folders(&self) -> io::Result<()> {
+        if !self.admissions.is_empty() {
+            File::create(self.target.state.join(RENEWING))?;
+        }
+        for (folder, admission) in &self.admissions {
+            if let Ok(place) = self.target.folder(folder) {
+                admission.impose_on(&place.path.join("."));
+            }
+        }
+        Ok(())
     }
 
     /// Closes the folders that were opened, and gives the job's folders their modes and times. It

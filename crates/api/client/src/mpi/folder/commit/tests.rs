@@ -1,3 +1,4 @@
+mod colleagues;
 mod interrupted;
 
 use std::{
@@ -198,6 +199,17 @@ fn the_same_change_by_another_job_is_a_conflict_but_only_at_the_first_delivery()
     assert_eq!(scene.commit().len(), 4);
     assert_eq!([scene.text("table"), scene.text("table.before-j")], ["old row"; 2]);
     assert_eq!(scene.commit(), [""; 0]);
+}
+
+#[test]
+fn a_text_that_a_rank_has_written_again_as_it_was_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let (target, path) =
+        (Target::new(folder.path(), "job", Default::default()), folder.path().join("list"));
+    fs::write(&path, "old").unwrap();
+    let before = gridspan_storage::base::original(&path).unwrap();
+    assert!(follow::write(&target, ("list".as_ref(), &[0o644]), 0, (b"", b"old")).unwrap());
+    assert_eq!(gridspan_storage::base::original(&path).unwrap(), before);
 }
 
 #[test]

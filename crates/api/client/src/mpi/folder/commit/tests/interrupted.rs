@@ -39,7 +39,7 @@ fn kill() {
 }
 
 /// Root ignores modes. This thread, and those that it starts, no longer do.
-fn become_ordinary() {
+pub fn become_ordinary() {
     let mut sets = capabilities(None).unwrap();
     sets.effective = CapabilitySet::empty();
     set_capabilities(None, sets).unwrap();
@@ -184,6 +184,30 @@ fn what_the_user_writes_at_any_step_is_kept() {
         remove(scene);
         if !is_reached {
             break;
+        }
+    }
+}
+
+#[test]
+fn a_kill_at_any_step_of_copying_a_log_is_no_conflict_unless_the_user_then_edits_it() {
+    for (name, is_edited) in [("old", false), ("new", false), ("old", true), ("new", true)] {
+        for step in 0.. {
+            let mut scene = Scene::new(&["old"]);
+            scene.write(name, "one two");
+            symlink("ada", scene.at("../marker")).unwrap();
+            PLANNED.set(Some((step, Box::new(kill))));
+            let copy = panic::AssertUnwindSafe(|| scene.follow(name, &[0o644], "one").unwrap());
+            let was_killed = panic::catch_unwind(copy).is_err();
+            PLANNED.take();
+            if is_edited {
+                fs::write(scene.at(name), "mine").unwrap();
+            }
+            assert_eq!(scene.commit().is_empty(), !is_edited, "{name}, step {step}");
+            let texts = [name, &format!("{name}.before-j")].map(|it| scene.text(it));
+            assert_eq!(texts, ["one two", if is_edited { "mine" } else { "-" }], "step {step}");
+            if !was_killed {
+                break;
+            }
         }
     }
 }

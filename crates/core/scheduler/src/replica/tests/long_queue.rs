@@ -1,0 +1,51 @@
+//! What a long queue may cost.
+
+use gridspan_model::{Extent, JobId, PartialId};
+
+use super::*;
+use crate::{catalog::Command, reducer, replica::requests::MOST_OPEN_JOBS_A_USER};
+
+fn with_queue(jobs: usize) -> Cluster {
+    let mut cluster = Cluster::new();
+    for number in 0..jobs {
+        let command = Command::Submit(spec(&format!("job{number}"), |_| {}));
+        while cluster.replicas[cluster.leader].log.propose(&command).is_none() {
+            cluster.run(TICK);
+        }
+    }
+    cluster.run(Duration::from_secs(1));
+    cluster
+}
+
+#[test]
+fn a_burst_of_partials_is_announced_once_and_without_the_whole_queue() {
+    let mut cluster = with_queue(1000);
+    let replica = &mut cluster.replicas[cluster.leader];
+    for job in (901..=1000).map(JobId) {
+        let (partial, extent) = (PartialId::leaf(0), Extent::default());
+        let stored = reducer::Event::Stored { job, partial, extent };
+        replica.handle_one_of_many(cluster.now, Event::Reducer(stored));
+    }
+    replica.settle(cluster.now);
+    let effects = std::iter::from_fn(|| replica.poll());
+    let announced = Vec::from_iter(effects.filter_map(|effect| match effect {
+        Effect::Send(_, Message::Holdings(holdings)) => Some(holdings),
+        _ => None,
+    }));
+    assert_eq!(announced.len(), 2, "one for each other replica");
+    assert_eq!(announced[0].values().filter(|it| !it.partials.is_empty()).count(), 100);
+    assert!(announced[0].len() < 200);
+}
+
+#[test]
+fn a_user_with_the_most_open_jobs_is_refused_more_and_others_are_not() {
+    let mut cluster = with_queue(MOST_OPEN_JOBS_A_USER);
+    let more = spec("more", |_| {});
+    let response = cluster.call("ada", Request::Submit(more.clone()));
+    assert!(matches!(&response, Response::Rejected(why) if why.contains("open jobs")));
+    let again = cluster.call("ada", Request::Submit(spec("job0", |_| {})));
+    let others = Arc::new(JobSpec { owner: user("bob"), ..JobSpec::clone(&more) });
+    for response in [again, cluster.call("bob", Request::Submit(others))] {
+        assert!(matches!(response, Response::Job(_)), "{response:?}");
+    }
+}

@@ -1,0 +1,167 @@
+//! Ranks have the rights of the nodes' account, and a mark proves only that their user may write at
+//! the top of a folder. This finds what colleagues have opened to the nodes there, but not to that user.
+
+use std::{
+    collections::VecDeque,
+    fs::{self, Metadata},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use rustix::fs::{Access, access, lgetxattr};
+
+/// Each of a job's nodes makes the search, on a shared disk.
+const MOST_SEARCHED: usize = 20_000;
+
+const READ: u32 = 4;
+const WRITE: u32 = 2;
+const ENTER: u32 = 1;
+
+/// What the nodes may do with a file or folder, and the user may not.
+#[derive(Debug, PartialEq)]
+pub enum Excess {
+    /// The user may not enter this folder.
+    Entering,
+    /// The user may not read this file.
+    Reading,
+    /// The user may neither change nor replace it.
+    Writing,
+}
+
+/// The account that has marked a folder.
+pub struct Account {
+    id: u32,
+    groups: Vec<u32>,
+}
+
+impl Account {
+    /// Nodes need not know users' accounts, so the mark and its folder are evidence of groups too.
+    pub fn of(mark: &Metadata, folder: &Metadata) -> Self {
+        let id = mark.uid();
+        let listed = Command::new("id").args(["-G", &id.to_string()]).output();
+        let listed = listed.map(|it| it.stdout).unwrap_or_default();
+        let mut groups: Vec<u32> =
+            String::from_utf8_lossy(&listed).split_whitespace().flat_map(str::parse).collect();
+        if folder.mode() & 0o022 == 0o020 && (folder.uid() != id || groups.is_empty()) {
+            groups.push(folder.gid());
+        }
+        groups.extend(Some(mark.gid()).filter(|it| *it != folder.gid()));
+        Self { id, groups }
+    }
+
+    /// Its three permission bits for something, by the mode and the POSIX access list.
+    fn rights(&self, path: &Path, about: &Metadata) -> u32 {
+        const NAMED_USER: u8 = 2;
+        const OWNING_GROUP: u8 = 4;
+        const NAMED_GROUP: u8 = 8;
+        if about.uid() == self.id {
+            return READ | WRITE | ENTER;
+        }
+        // With a list, the group's bits are a mask.
+        let (mask, others) = (about.mode() >> 3 & 7, about.mode() & 7);
+        let mut list = [0; 8192];
+        let length = lgetxattr(path, "system.posix_acl_access", &mut list[..]).unwrap_or(0);
+        let Some(entries) = list.get(4..length) else {
+            return if self.groups.contains(&about.gid()) { mask } else { others };
+        };
+        let mut of_groups = None;
+        for &[tag, _, bits, _, id @ ..] in entries.as_chunks::<8>().0 {
+            let id = if tag == OWNING_GROUP { about.gid() } else { u32::from_le_bytes(id) };
+            match tag {
+                NAMED_USER if id == self.id => return u32::from(bits) & mask,
+                OWNING_GROUP | NAMED_GROUP if self.groups.contains(&id) => {
+                    *of_groups.get_or_insert(0) |= u32::from(bits) & mask
+                }
+                _ => {}
+            }
+        }
+        of_groups.unwrap_or(others)
+    }
+
+    /// Where this process may do more below `top` than the account, from the top down. What belongs
+    /// to `nodes` may be any job's output, and the site has decided about what is `listed`.
+    pub fn excesses(
+        &self,
+        top: &Path,
+        is_writable: bool,
+        nodes: u32,
+        listed: &[PathBuf],
+    ) -> Vec<(PathBuf, Excess)> {
+        const STICKY: u32 = 0o1000;
+        let (mut found, mut room) = (Vec::new(), MOST_SEARCHED);
+        let mut folders = VecDeque::from([(top.to_owned(), is_writable, true)]);
+        while let Some((folder, is_writable, may_replace)) =
+            folders.pop_front().filter(|_| room > 0)
+        {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten().take(room) {
+                room -= 1;
+                let (path, Ok(about)) = (entry.path(), entry.metadata()) else { continue };
+                let is_folder = about.is_dir();
+                if !(is_folder || about.is_file()) || listed.contains(&path) {
+                    continue;
+                }
+                let rights = if about.uid() == nodes { !0 } else { self.rights(&path, &about) };
+                let exceeds = |bit, right| rights & bit == 0 && access(&path, right).is_ok();
+                let excess = if is_folder && exceeds(ENTER, Access::EXEC_OK) {
+                    Some(Excess::Entering)
+                } else if !is_folder && exceeds(READ, Access::READ_OK) {
+                    Some(Excess::Reading)
+                } else {
+                    let matters = is_writable && (is_folder || !may_replace);
+                    (matters && exceeds(WRITE, Access::WRITE_OK)).then_some(Excess::Writing)
+                };
+                if is_folder && excess != Some(Excess::Entering) {
+                    let may_replace = rights & WRITE != 0 && about.mode() & STICKY == 0;
+                    folders.push_back((path.clone(), is_writable && excess.is_none(), may_replace));
+                }
+                found.extend(excess.map(|it| (path, it)));
+            }
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn what_a_colleague_has_opened_only_to_the_nodes_is_found() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().join(name);
+        for (name, mode) in [
+            ("closed/", 0o770),
+            ("closed/image", 0o660),
+            ("export/", 0o770),
+            ("open/", 0o777),
+            ("open/replaceable", 0o664),
+            ("shown/", 0o775),
+            ("shown/notes", 0o664),
+            ("shown/private", 0o660),
+        ] {
+            if name.ends_with('/') { fs::create_dir(at(name)) } else { fs::write(at(name), "") }
+                .unwrap();
+            fs::set_permissions(at(name), fs::Permissions::from_mode(mode)).unwrap();
+        }
+        let about = at("closed").metadata().unwrap();
+        let (colleague, user, nodes) = (about.uid(), about.uid() + 1, about.uid() + 2);
+        let found = |id, groups, nodes| {
+            let mut found =
+                Account { id, groups }.excesses(top.path(), true, nodes, &[at("export")]);
+            found.sort_by(|one, other| one.0.cmp(&other.0));
+            found
+        };
+        let expected = [
+            (at("closed"), Excess::Entering),
+            (at("shown"), Excess::Writing),
+            (at("shown/private"), Excess::Reading),
+        ];
+        assert_eq!(found(user, vec![], nodes), expected);
+        assert_eq!(found(user, vec![about.gid()], nodes), []);
+        assert_eq!(found(colleague, vec![], nodes), []);
+        assert_eq!(found(user, vec![], colleague), []);
+    }
+}

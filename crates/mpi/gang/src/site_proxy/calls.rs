@@ -1,0 +1,39 @@
+//! Compares the collective calls that ranks have made within this site. They report them when they
+//! have made none for a while, as when they wait for each other in different calls.
+
+use std::collections::BTreeMap;
+
+use gridspan_model::mpi::Rank;
+use gridspan_rank::protocol::{RECENT_CALLS, RecentCall};
+
+/// Bounds the memory to a few megabytes. A rank that keeps waiting reports again.
+const MAX_CALLS: usize = 1 << 14;
+
+/// Longer than any description of a communicator or of a call.
+const MAX_WORDS_BYTES: usize = 200;
+
+/// The first report of each call, by its communicator and its number.
+#[derive(Default)]
+pub struct Calls(BTreeMap<(String, u64), (Rank, String)>);
+
+impl Calls {
+    /// Describes the first of this rank's calls on which another rank disagrees.
+    pub fn compare(&mut self, rank: Rank, calls: Vec<RecentCall>) -> Option<String> {
+        if self.0.len() > MAX_CALLS {
+            self.0.clear();
+        }
+        calls.into_iter().take(RECENT_CALLS).find_map(
+            |RecentCall { communicator, number, what }| {
+                (communicator.len() + what.len() <= MAX_WORDS_BYTES).then_some(())?;
+                let own = (rank, what);
+                let other =
+                    self.0.entry((communicator.clone(), number)).or_insert_with(|| own.clone());
+                let ((first, one), (second, two)) = ((&own).min(other), (&own).max(other));
+                (one != two).then(|| format!(
+                "ranks disagree on collective call {number} on {communicator}: rank {first} called \
+                 {one}, but rank {second} called {two}"
+            ))
+            },
+        )
+    }
+}

@@ -1,0 +1,132 @@
+//! Notices ranks that disagree on a call whose communicator lies within one site.
+//!
+//! To exchange claims would take as long as such a call itself. So each rank only notes its calls.
+//! One that has made none for a while may be waiting for ever, and reports its latest to the site
+//! proxy, which compares them. `MPI_Finalize` compares a checksum of all calls.
+
+use std::{
+    collections::VecDeque,
+    ffi::c_int,
+    mem::MaybeUninit,
+    ptr::null_mut,
+    sync::{Mutex, MutexGuard},
+    thread,
+    time::Duration,
+};
+
+use gridspan_interpose::waiting;
+use gridspan_rank::protocol::{RECENT_CALLS, RecentCall, Request};
+
+use super::{Kind, Signature};
+use crate::{
+    communicator::{Communicator, CommunicatorId},
+    process::{self, Process},
+    vendor::*,
+};
+
+/// A rank reports once it has made no call for this long, and again as that time doubles.
+const QUIET: Duration = Duration::from_secs(3);
+
+/// How long the site proxy has to name the call, once the checksum has shown that there is one.
+const NAMING_TIME: Duration = Duration::from_secs(10);
+
+static NOTES: Mutex<Notes> = Mutex::new(Notes { count: 0, checksum: 0, recent: VecDeque::new() });
+
+struct Notes {
+    count: u64,
+    /// All members of a communicator add a hash of each call, and its rank 0 takes off as many as
+    /// there are members. So the site's checksums add up to 0 if all agree.
+    checksum: u64,
+    recent: VecDeque<(CommunicatorId, u64, Signature)>,
+}
+
+fn notes() -> MutexGuard<'static, Notes> {
+    NOTES.lock().expect("a panic aborts")
+}
+
+/// The checksum is itself a collective call, which ranks of an earlier build would not make.
+fn is_checked(process: &Process) -> bool {
+    process.world.first_site_of.is_some() && process.site_ranks.len() > 1
+}
+
+/// Notes a call, unless its communicator spans sites.
+pub fn note(on: &Communicator, signature: impl FnOnce() -> Signature) {
+    if on.spans_sites() || on.size() == 1 || !is_checked(on.process) {
+        return;
+    }
+    let (signature, number) = (signature(), on.next_noted_call());
+    let Signature { kind, root, bytes, .. } = signature;
+    let words = [number, kind as u64, root.map_or(u64::MAX, u64::from), bytes.unwrap_or(u64::MAX)];
+    let mix =
+        |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    let hash = words.into_iter().fold(u64::from(on.in_world[0]) << 32, mix);
+    let share =
+        if on.me == 0 { hash.wrapping_mul(1u64.wrapping_sub(on.size() as u64)) } else { hash };
+    let mut notes = notes();
+    notes.checksum = notes.checksum.wrapping_add(share);
+    notes.count += 1;
+    if notes.recent.len() == RECENT_CALLS {
+        notes.recent.pop_front();
+    }
+    notes.recent.extend(on.name.get().map(|&name| (name, number, signature)));
+    if notes.count == 1 {
+        watch(on.process);
+    }
+}
+
+/// Stops the job if the ranks at this site have disagreed on any call.
+pub fn finish(world: &Communicator) {
+    let process = world.process;
+    if !is_checked(process) {
+        return;
+    }
+    note(world, || Signature { kind: Kind::Finalize, root: None, bytes: None, counts: 0 });
+    let (mut own, mut sum) = (notes().checksum, 0u64);
+    // SAFETY: this is the function's signature, and each buffer holds one word.
+    must(waiting(|| unsafe {
+        let reduce = original!("Allreduce", (*mut u64, *mut u64, c_int, Handle, Handle, Handle));
+        reduce(&mut own, &mut sum, 1, MPI.word, MPI.sum, process.site)
+    }));
+    if sum != 0 {
+        report(process);
+        thread::sleep(NAMING_TIME);
+        process::stop(
+            "ranks disagree on the kind, root or size of a collective call within this site",
+        );
+    }
+}
+
+fn report(process: &Process) {
+    let recent = notes().recent.clone();
+    let calls = recent.iter().map(|(communicator, number, signature)| RecentCall {
+        communicator: communicator.to_string(),
+        number: *number,
+        what: signature.to_string(),
+    });
+    let _ = process.node.ask::<()>(&Request::Calls(calls.collect()));
+}
+
+/// Starts the thread that reports. It takes none of the program's signals. Without it the checksum
+/// still tells.
+fn watch(process: &'static Process) {
+    let watch = move || {
+        let (mut seen, mut quiet_turns) = (0, 0u64);
+        loop {
+            thread::sleep(QUIET);
+            let count = notes().count;
+            quiet_turns = if count == seen { quiet_turns + 1 } else { 0 };
+            seen = count;
+            if quiet_turns.is_power_of_two() {
+                report(process);
+            }
+        }
+    };
+    let [mut all, mut before] = [MaybeUninit::<libc::sigset_t>::uninit(); 2];
+    // SAFETY: each set is filled in before it is read.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), before.as_mut_ptr());
+        let _ = thread::Builder::new().name("gridspan-watch".to_owned()).spawn(watch);
+        libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), null_mut());
+    }
+}

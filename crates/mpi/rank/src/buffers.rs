@@ -1,0 +1,90 @@
+//! What a program has printed or written, but still holds in its buffers.
+//!
+//! A restart goes on after the checkpoint, so rows that had not left the process by then would be in
+//! no output.
+
+use std::ffi::{c_int, c_void};
+
+unsafe extern "C" {
+    fn _IO_list_lock();
+    fn _IO_list_unlock();
+    fn _IO_iter_begin() -> *mut c_void;
+    fn _IO_iter_end() -> *mut c_void;
+    fn _IO_iter_next(position: *mut c_void) -> *mut c_void;
+    fn _IO_iter_file(position: *mut c_void) -> *mut libc::FILE;
+    fn __fpending(stream: *mut libc::FILE) -> usize;
+    fn ftrylockfile(stream: *mut libc::FILE) -> c_int;
+    fn funlockfile(stream: *mut libc::FILE);
+}
+
+/// Flushes `std::cout`, Fortran's units, and C's and Python's streams to files and to the standard output.
+pub fn flush() {
+    type Flush = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+    // SAFETY: the symbol is `std::ostream::flush`, whose one argument is the stream.
+    unsafe {
+        let flush = libc::dlsym(libc::RTLD_DEFAULT, c"_ZNSo5flushEv".as_ptr());
+        if let Some(cout) = cout().filter(|_| !flush.is_null()) {
+            std::mem::transmute::<*mut c_void, Flush>(flush)(cout.cast());
+        }
+    }
+    flush_streams();
+    crate::fortran::flush_units();
+    crate::python::flush_files();
+}
+
+/// Has `std::cout` keep nothing back, for a rank that is not told when a checkpoint is taken. Only
+/// the launcher's terminal puts the pieces of a row together again: in a file, ranks' rows would mix.
+pub fn stop_buffering() {
+    /// `std::ios_base::unitbuf`.
+    const UNIT_BUFFER: c_int = 1 << 13;
+    // SAFETY: the call takes any descriptor.
+    let is_terminal = unsafe { libc::isatty(libc::STDOUT_FILENO) } == 1;
+    let Some(cout) = cout().filter(|_| is_terminal) else { return };
+    // SAFETY: in libstdc++'s ABI, the third word before the virtual table says where the stream's
+    // `ios_base` is, and that has its flags after three words.
+    unsafe {
+        let base = cout.byte_offset(*(*cout).sub(3));
+        *base.add(3).cast::<c_int>() |= UNIT_BUFFER;
+    }
+}
+
+/// libstdc++'s `std::cout`, if it has been constructed. It begins with its virtual table's address.
+fn cout() -> Option<*mut *const isize> {
+    // SAFETY: the name is a C string, and the object is all zeros until it is constructed.
+    unsafe {
+        let cout = libc::dlsym(libc::RTLD_DEFAULT, c"_ZSt4cout".as_ptr()).cast::<*const isize>();
+        (!cout.is_null() && !(*cout).is_null()).then_some(cout)
+    }
+}
+
+/// `fflush(NULL)` would wait for a thread that is reading a stream, or for the reader of a full pipe.
+fn flush_streams() {
+    // SAFETY: no stream is freed while the list is locked, and each is locked before it is used.
+    unsafe {
+        _IO_list_lock();
+        let mut position = _IO_iter_begin();
+        while position != _IO_iter_end() {
+            let stream = _IO_iter_file(position);
+            if ftrylockfile(stream) == 0 {
+                if __fpending(stream) > 0 && is_output(libc::fileno(stream)) {
+                    libc::fflush(stream);
+                }
+                funlockfile(stream);
+            }
+            position = _IO_iter_next(position);
+        }
+        _IO_list_unlock();
+    }
+}
+
+fn is_output(descriptor: c_int) -> bool {
+    descriptor == libc::STDOUT_FILENO || is_file(descriptor)
+}
+
+pub(crate) fn is_file(descriptor: c_int) -> bool {
+    // SAFETY: zeros are a valid `stat`, which the call only fills in.
+    unsafe {
+        let mut found: libc::stat = std::mem::zeroed();
+        libc::fstat(descriptor, &mut found) == 0 && found.st_mode & libc::S_IFMT == libc::S_IFREG
+    }
+}

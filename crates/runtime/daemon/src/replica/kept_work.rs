@@ -1,0 +1,231 @@
+//! Copies a stopped job's partials from the other replicas.
+
+use std::{
+    fs::File,
+    io,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use gridspan_model::{ChunkSet, InputDigest, PartialId, Peer, Priority};
+use gridspan_protocol::call::{Call, UnfinishedJob};
+use gridspan_scheduler::{
+    copies::is_saved,
+    replica::{Event, Restock, Restocked, Stock},
+};
+use gridspan_storage::{
+    create_synced_folder,
+    partial::{self, Partials},
+    sync_folder,
+};
+use gridspan_transport::heartbeat;
+use tokio::{task::JoinSet, time::timeout};
+
+use super::{Context, partials};
+use crate::{calls, health, tasks::blocking, transfer::within};
+
+/// A replica whose disk hangs sends heartbeats in place of its list, for ever.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Once enough chunks are here, a further list is worth only this wait.
+const WAIT_WHEN_WHOLE: Duration = Duration::from_secs(1);
+
+/// Enough to hide round trips when there are many small partials.
+const COPIES_AT_ONCE: usize = 8;
+
+/// Kept work can be computed again, so it leaves this much room for results, or half of a small disk.
+const SPARE_BYTES: u64 = 1 << 30;
+
+/// One attempt at a [`Restock`].
+struct Attempt<'a> {
+    context: &'a Arc<Context>,
+    order: &'a Restock,
+    partials: Partials,
+    held: ChunkSet,
+}
+
+pub async fn restock(context: Arc<Context>, order: Restock) {
+    let (job, folder) = (order.job, partials::folder_of(&context, order.job));
+    let attempt = async {
+        let (place, given) = (folder.clone(), order.clone());
+        let (partials, held) = blocking(move || open(&place, given)).await?;
+        let mut attempt = Attempt { context: &context, order: &order, partials, held };
+        let stock = attempt.copy_from_all().await?;
+        blocking(move || sync_folder(&folder)).await?;
+        io::Result::Ok((Some(attempt.held), stock))
+    };
+    let (held, stock) = attempt.await.unwrap_or_else(|error| {
+        tracing::warn!(%job, %error, "cannot keep a stopped job's work");
+        (None, Stock::Short)
+    });
+    context.tell(Event::Restocked(Restocked { job, held, stock })).await;
+}
+
+/// Also returns the chunks that are sound and synced here.
+fn open(
+    folder: &Path,
+    Restock { job, work, held, .. }: Restock,
+) -> io::Result<(Partials, ChunkSet)> {
+    let partials = Partials::new(folder.into(), job, work.tree(), work.output.clone())?;
+    if let Some(held) = held {
+        return Ok((partials, held));
+    }
+    create_synced_folder(folder)?;
+    let mut held = ChunkSet::default();
+    for id in partials.list()?.into_iter().filter(|&id| partials.check(id).is_ok()) {
+        File::open(partials.path(id))?.sync_all()?;
+        held.insert(work.tree().span(id));
+    }
+    Ok((partials, held))
+}
+
+impl Attempt<'_> {
+    async fn copy_from_all(&mut self) -> io::Result<Stock> {
+        let Restock { job, work, sources, .. } = self.order;
+        let job = UnfinishedJob { job: *job, chunks: work.chunks(), output: work.output.clone() };
+        let ask = |&source| list(self.context.clone(), source, job.clone());
+        let mut lists = JoinSet::from_iter(sources.iter().map(ask));
+        let (mut offers, mut exhausted) = (Vec::new(), 0);
+        let mut room =
+            self.room().await.map(|(room, spare)| Room::new(room.saturating_sub(spare)))?;
+        loop {
+            let wait = if self.is_whole() { WAIT_WHEN_WHOLE } else { Duration::MAX };
+            let Ok(Some(listed)) = timeout(wait, lists.join_next()).await else { break };
+            if let Ok(Ok((source, mut offered))) = listed {
+                offered.retain(|&id| work.tree().has(id));
+                exhausted += usize::from(self.copy_from(source, offered.clone(), &room).await);
+                offers.push((source, offered));
+            }
+        }
+        let mut elsewhere = ChunkSet::default();
+        if room.has_run_out() {
+            // Only what is not safe without this replica is worth the room that is kept for results.
+            (elsewhere, exhausted) = (self.saved_in(&offers), 0);
+            room = self.room().await.map(|(room, _)| Room::new(room))?;
+            for (source, mut offered) in offers {
+                offered.retain(|&id| !elsewhere.covers(&work.tree().span(id)));
+                exhausted += usize::from(self.copy_from(source, offered, &room).await);
+            }
+            let (job, is_safe) = (job.job, !room.has_run_out());
+            tracing::warn!(%job, is_safe, "there is no room here for all of a stopped job's work");
+        }
+        Ok(match exhausted == sources.len() {
+            _ if self.is_whole() => Stock::Whole,
+            _ if self.is_whole_with(&elsewhere) => Stock::Crowded,
+            true => Stock::Exhausted,
+            false => Stock::Short,
+        })
+    }
+
+    /// The room beyond that for the results which are lacking, and how much of it to leave for later ones.
+    async fn room(&self) -> io::Result<(u64, u64)> {
+        let (context, lacking_bytes) = (self.context.clone(), self.order.lacking_bytes);
+        blocking(move || {
+            let half = health::disk(&context.data).map_or(u64::MAX, |disk| disk.bytes / 2);
+            Ok((
+                context.blob_store.room().free_bytes()?.saturating_sub(lacking_bytes),
+                SPARE_BYTES.min(half),
+            ))
+        })
+        .await
+    }
+
+    /// The chunks that the others have as safely as a result.
+    fn saved_in(&self, offers: &[(Peer, Vec<PartialId>)]) -> ChunkSet {
+        let tree = self.order.work.tree();
+        let spans = |(source, ids): &(Peer, Vec<PartialId>)| {
+            let mut chunks = ChunkSet::default();
+            ids.iter().for_each(|&id| chunks.insert(tree.span(id)));
+            (*source, chunks)
+        };
+        let (holdings, mut saved) = (Vec::from_iter(offers.iter().map(spans)), ChunkSet::default());
+        for span in offers.iter().flat_map(|(_, ids)| ids).map(|&id| tree.span(id)) {
+            let holders = holdings.iter().filter(|(_, chunks)| chunks.covers(&span));
+            if is_saved(holders.map(|&(source, _)| source), &self.order.voters) {
+                saved.insert(span);
+            }
+        }
+        saved
+    }
+
+    fn is_whole(&self) -> bool {
+        self.is_whole_with(&ChunkSet::default())
+    }
+
+    fn is_whole_with(&self, more: &ChunkSet) -> bool {
+        self.held.clone().with(more).with(&self.order.skipped).count() >= self.order.chunks
+    }
+
+    /// Returns whether the source has nothing more to give. A damaged partial is nothing.
+    async fn copy_from(&mut self, source: Peer, mut offered: Vec<PartialId>, room: &Room) -> bool {
+        let (context, job, tree) = (self.context, self.order.job, self.order.work.tree());
+        offered.retain(|&id| !self.held.covers(&tree.span(id)));
+        let copy = |id| {
+            let (context, partials) = (context.clone(), self.partials.clone());
+            async move {
+                room.take(0)?;
+                let (priority, admit) =
+                    (Priority::Background, |bytes| room.take(bytes).map(|()| 0));
+                partials::fetch(&context, &partials, job, id, source, priority, admit).await?;
+                blocking(move || File::open(partials.path(id))?.sync_all()).await?;
+                Ok::<_, partial::Error>(id)
+            }
+        };
+        let mut copies = stream::iter(offered).map(copy).buffer_unordered(COPIES_AT_ONCE);
+        let mut has_given_all = true;
+        while let Some(copied) = copies.next().await {
+            match copied {
+                Ok(id) => self.held.insert(tree.span(id)),
+                Err(partial::Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                    room.run_out();
+                    has_given_all = false;
+                }
+                Err(partial::Error::Disk(error)) => {
+                    tracing::warn!(%job, %source, %error, "cannot copy a stopped job's work");
+                    return false;
+                }
+                Err(_) => {}
+            }
+        }
+        has_given_all
+    }
+}
+
+/// The bytes that copies may still take, or `None` once one has not fitted.
+struct Room(Mutex<Option<u64>>);
+
+impl Room {
+    fn new(bytes: u64) -> Self {
+        Self(Mutex::new(Some(bytes)))
+    }
+
+    fn take(&self, bytes: u64) -> io::Result<()> {
+        let mut left = self.0.lock().unwrap();
+        *left = left.and_then(|left| left.checked_sub(bytes));
+        left.map(drop).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+
+    fn run_out(&self) {
+        *self.0.lock().unwrap() = None;
+    }
+
+    fn has_run_out(&self) -> bool {
+        self.0.lock().unwrap().is_none()
+    }
+}
+
+async fn list(
+    context: Arc<Context>,
+    source: Peer,
+    job: UnfinishedJob,
+) -> io::Result<(Peer, Vec<PartialId>)> {
+    let asking = async {
+        let call = Call::ListPartials(job);
+        let stream = calls::call_member(&context.fabric, source, Priority::Interactive, &call);
+        heartbeat::listen_in_bulk(&mut stream.await?).await
+    };
+    let listed: Vec<(PartialId, InputDigest)> = within(LISTING_TIMEOUT, asking).await?;
+    Ok((source, listed.into_iter().map(|(id, _)| id).collect()))
+}

@@ -1,0 +1,5 @@
+# A model that was copied only if newer was stale
+
+**Found by** the review of the tracing of reads.
+
+It has the cause, the fix and the test of [a model that is linked into scratch](a-model-linked-into-scratch-is-stale.md).

@@ -1,0 +1,18 @@
+# A new folder took the group and the lists of the one that it replaced
+
+**Found by** the outside test of MPI jobs.
+
+**Seen.** A rank moved a project's `results` aside and made a private one. The project's group could read that, and write its files.
+
+**Cause.** A delivery keeps a folder that is there already, and new files inherited from whatever folder had their path.
+
+**Fix.** Nothing inherits from a replaced folder. At the end of the delivery it gets the group and the lists of the job's folder, and
+so do the copies of logs in it. A moved folder no longer gains its new parent's default list either.
+
+What remains: while the job runs, the copy of a log lies in the old folder and is open to its group. Under `--no-shared-folder`, a folder
+that was made again cannot be told from the old one. A moved folder that replaces another keeps that one's group after a `fetch` into
+another folder, or if the delivery is killed in the midst of this step, since its old path then no longer tells what it had.
+
+**Test.** `a_folder_takes_no_rules_from_the_one_that_it_replaces` in `testing/system/tests/mpi/deliveries.rs`.
+
+**Cost.** A few calls for each moved or replaced folder, and an empty file `renewing` in the job's state folder.

@@ -1,0 +1,13 @@
+# A thief of the root key stayed a user, unseen, after it was replaced
+
+**Found by** the outside test of the operator's tools.
+
+**Seen** The thief invited himself as an existing user. `doctor`, where the guide said to look, named nobody, and he fetched her result under the new root.
+
+**Cause** A gateway's certificate outlasts the root, and nothing recorded that the gateway had had only the root's word.
+
+**Fix** A gateway notes in its record each user's key that it certifies for the root's invitation, or in place of a certificate from the root or from an unlisted gateway. `doctor` and `init --new-root` name them. Such a certificate is not renewed if it is dated beyond every revocation, and a new root does not pin gateways that were never listed.
+
+**Test** `operator/keys.rs`, `users_who_came_in_on_the_roots_word_are_named_and_can_be_revoked`.
+
+**Cost** They are named, and not shut out: nothing tells the thief's invitations from the rightful holder's. Nodes are not named, so the guide says to revoke all. Nor are users whom an earlier build admitted. Every user from 0.3 is named.

@@ -1,0 +1,95 @@
+//! Jobs' files where room is short, or is taken away.
+
+use std::fs;
+
+use gridspan_lab::testing::{site, wait_until};
+use gridspan_model::Role;
+
+use crate::{ONE_BUSY_SITE, World, noise};
+
+/// On a disk of 128 MiB, a gateway's budget holds one of these and not two.
+const MODEL_BYTES: usize = 36_000_000;
+
+fn with_small_disks() -> World {
+    World::with_disks(ONE_BUSY_SITE, Some(128))
+}
+
+#[test]
+fn two_models_that_each_fit_a_gateways_budget_take_turns() {
+    let world = with_small_disks();
+    let submit = |at: &str| {
+        fs::write(world.lab.dir(site(at)).join("model"), noise(MODEL_BYTES)).unwrap();
+        let job = "--tasks 1 -b model=model --reduce concat -- sh -c 'wc -c <{model}'";
+        format!("gridspan submit --id {at} {job}")
+    };
+    let submissions = ["east", "west"].map(|at| (at, submit(at)));
+    std::thread::scope(|scope| {
+        for (at, submission) in &submissions {
+            scope.spawn(|| world.lab.run(at, submission));
+        }
+    });
+    for at in ["east", "west"] {
+        let script =
+            format!("timeout 120 gridspan wait {at} >&2 && gridspan fetch {at} -o size >&2");
+        assert_eq!(world.lab.run(at, &format!("{script} && cat size")), format!("{MODEL_BYTES}\n"));
+    }
+}
+
+/// Submits a job of twelve chunks that each get a twelfth of the model, and returns its result.
+fn submit_cropped(world: &World, model_bytes: usize, first: &str) -> Vec<u8> {
+    let (model, columns) = (noise(model_bytes), model_bytes / 4 / 120);
+    fs::write(world.exported("model"), &model).unwrap();
+    let boxes = (0..12).map(|chunk| format!("{}:{},0:{columns}\n", 10 * chunk, 10 * chunk + 10));
+    fs::write(world.exported("boxes"), String::from_iter(boxes)).unwrap();
+    let job = format!("--tasks 12 -b model=model --crop model=f32:120x{columns}:boxes");
+    world.submit(
+        "night",
+        &format!("{job} --reduce concat"),
+        &format!("{first} tail -c 99 {{model}}"),
+    );
+    model.chunks(model_bytes / 12).flat_map(|part| &part[part.len() - 99..]).copied().collect()
+}
+
+#[test]
+fn a_model_that_fits_a_gateways_budget_once_can_be_cropped() {
+    let world = with_small_disks();
+    let expected = submit_cropped(&world, MODEL_BYTES, "");
+    assert_eq!(world.result("night"), expected);
+}
+
+#[test]
+fn a_cropped_job_goes_on_when_its_hosts_memory_is_cleaned() {
+    let world = World::new(ONE_BUSY_SITE);
+    let gate = "touch $OUTSIDE/begun; until [ -e $OUTSIDE/gate ]; do sleep .05; done;";
+    let expected = submit_cropped(&world, 480_000, gate);
+    world.wait_for_word("begun");
+    for folder in fs::read_dir(world.lab.folder().host_memory()).unwrap() {
+        // The nodes may be writing there.
+        wait_until("it is gone", || fs::remove_dir_all(folder.as_ref().unwrap().path()).is_ok());
+    }
+    fs::write(world.outside("gate"), "").unwrap();
+    assert_eq!(world.result("night"), expected);
+}
+
+#[test]
+fn a_gateway_that_started_on_a_full_disk_uses_the_room_that_is_freed() {
+    let world = World::with(ONE_BUSY_SITE, |options| {
+        options.disk_mib = Some(128);
+        options.topology.gateways.count = 1;
+    });
+    let hosts = world.lab.options().hosts_at(site("north"));
+    let host = hosts.iter().find(|host| host.role == Role::Gateway).unwrap();
+    let on_its_disk = |script: &str| {
+        let mut shell = world.lab.exec_on(host.site, host.name, "sh");
+        let ballast = world.lab.folder().small_disk(host).join("ballast");
+        assert!(shell.args(["-c", script]).arg(ballast).status().unwrap().success());
+    };
+    let answers = || world.lab.attempt("north", "gridspan status").status.success();
+    on_its_disk("head -c 120M /dev/zero >$0");
+    world.lab.event("{ do = 'kill', what = 'gateway', site = 'north', for_s = 1 }");
+    wait_until("it has started again", answers);
+    on_its_disk("rm $0");
+    fs::write(world.exported("model"), noise(MODEL_BYTES)).unwrap();
+    world.submit("night", "--tasks 1 -b model=model --reduce concat", "wc -c <{model}");
+    assert_eq!(world.result("night"), format!("{MODEL_BYTES}\n").as_bytes());
+}
