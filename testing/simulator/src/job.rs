@@ -66,6 +66,7 @@ pub fn describe(
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&Vec::from_iter(inputs)),
         files: Vec::from_iter(model.map(|origin| NamedFile { name: "model".into(), origin })),

@@ -58,6 +58,9 @@ int gridspan_cancel(const char *id);
  * `skip_failed` leaves the job's --skip-failed as it was. */
 int gridspan_resume(const char *id, int64_t skip_failed);
 
+/* The same with the words that would follow `gridspan resume ID`, such as --allow-empty, and then NULL. */
+int gridspan_resume_with(const char *id, const char *const *options);
+
 /* Copies what has been saved so far, and returns GRIDSPAN_INCOMPLETE unless the job is done and whole.
  * `result_bytes` may be NULL, and is filled in even if the result does not fit. */
 int gridspan_fetch_partial(const char *id, void *result, size_t capacity, uint64_t *result_bytes);

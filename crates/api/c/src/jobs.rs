@@ -6,7 +6,7 @@ use std::{
     ptr, slice,
 };
 
-use gridspan_client::{Client, Error, JobOptions, JobStatus, ValidJob, find_result};
+use gridspan_client::{Client, Error, JobOptions, JobStatus, ResumeOptions, ValidJob, find_result};
 
 use crate::{code, failed, null, sigpipe};
 
@@ -132,8 +132,24 @@ pub unsafe extern "C" fn gridspan_fetch_partial(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn gridspan_resume(id: *const c_char, skip_failed: i64) -> c_int {
     with_client(async |client| {
+        let options =
+            ResumeOptions { skip_failed: skip_failed.try_into().ok(), ..Default::default() };
         // SAFETY: the header asks this of the caller.
-        client.resume(&unsafe { text(id) }?, skip_failed.try_into().ok()).await.map(drop)
+        client.resume(&unsafe { text(id) }?, options).await.map(drop)
+    })
+}
+
+/// # Safety
+/// The pointers are as `gridspan.h` says.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_resume_with(
+    id: *const c_char,
+    options: *const *const c_char,
+) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let (id, options) = unsafe { (text(id)?, words(options)?) };
+        client.resume(&id, ResumeOptions::from_words(options)?).await.map(drop)
     })
 }
 
@@ -181,14 +197,20 @@ fn with_client(call: impl AsyncFnOnce(Client) -> Result<(), Error>) -> c_int {
 /// # Safety
 /// `options` is null, or an array of C strings that ends with a null pointer.
 unsafe fn job(options: *const *const c_char) -> Result<ValidJob, Error> {
+    // SAFETY: the caller promises the same.
+    JobOptions::from_words(unsafe { words(options) }?)?.check()
+}
+
+/// # Safety
+/// `options` is null, or an array of C strings that ends with a null pointer.
+unsafe fn words(options: *const *const c_char) -> Result<Vec<String>, Error> {
     if options.is_null() {
         return Err(null("options"));
     }
     // SAFETY: the list holds strings, and ends with a null pointer.
     let words = (0..).map(|at| unsafe { *options.add(at) }).take_while(|word| !word.is_null());
     // SAFETY: each entry before the null pointer is a C string.
-    let words: Result<Vec<_>, _> = words.map(|word| unsafe { text(word) }).collect();
-    JobOptions::from_words(words?)?.check()
+    words.map(|word| unsafe { text(word) }).collect()
 }
 
 /// # Safety

@@ -55,7 +55,7 @@ pub use gridspan_protocol::{
 #[cfg(feature = "fuzzing")]
 pub use mpi::folder::fuzzing;
 pub use mpi::{Delivery, DirectoryMarker, MpiOptions, echo};
-pub use options::{JobOptions, Location, NeedsOptions, ValidJob};
+pub use options::{AllowanceOptions, JobOptions, Location, NeedsOptions, ResumeOptions, ValidJob};
 pub use output::OutputFile;
 pub use results::{ResultFiles, Splitter, find_result, output_kind};
 pub use submit::Submitted;

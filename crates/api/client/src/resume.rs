@@ -26,7 +26,7 @@ use gridspan_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Error, Submitted,
+    Client, Error, ResumeOptions, Submitted,
     client::job_in,
     installations::{Comparison, unconfirmed},
     submit::again_if_files_are_wanted,
@@ -42,23 +42,20 @@ const SALVAGE_POLL: Duration = Duration::from_millis(100);
 impl Client {
     /// Returns once the job runs again. One that is running is attached to, so a retry is safe.
     /// So is one that is done, unless its input has changed.
-    /// Without `skip_failed`, the job may skip as many chunks as it might before.
-    pub async fn resume(&self, id: &str, skip_failed: Option<u64>) -> Result<Submitted, Error> {
-        let resumed = again_if_files_are_wanted(|| self.resume_or_attach(id, skip_failed)).await?;
+    pub async fn resume(&self, id: &str, options: ResumeOptions) -> Result<Submitted, Error> {
+        let resumed = again_if_files_are_wanted(|| self.resume_or_attach(id, options)).await?;
         self.identities.adopt(&resumed.status);
         Ok(resumed)
     }
 
-    async fn resume_or_attach(
-        &self,
-        id: &str,
-        skip_failed: Option<u64>,
-    ) -> Result<Submitted, Error> {
+    async fn resume_or_attach(&self, id: &str, options: ResumeOptions) -> Result<Submitted, Error> {
         let status = self.salvaged(id).await?;
         let Work::Divisible(earlier) = &status.spec.work else {
             return Err(Error::Invalid(format!("job {id} is an MPI program: run it again")));
         };
-        let skip_failed = skip_failed.unwrap_or(earlier.skip_failed);
+        let skip_failed = options.skip_failed.unwrap_or(earlier.skip_failed);
+        let mut acceptance = earlier.acceptance.clone();
+        acceptance.allowed = acceptance.allowed.with(options.allowed.allowances());
         match &status.outcome {
             Some(Outcome::Failed(why)) if why.ends_with(TAINTED) => {
                 return Err(Error::Invalid(format!("job {id} may have kept wrong work: {why}")));
@@ -72,6 +69,10 @@ impl Client {
             }
             None if skip_failed != earlier.skip_failed => {
                 let why = format!("job {id} is running: cancel it first, to change --skip-failed");
+                return Err(Error::Invalid(why));
+            }
+            None if acceptance != earlier.acceptance => {
+                let why = format!("job {id} is running: cancel it first, to change what it allows");
                 return Err(Error::Invalid(why));
             }
             None => return Ok(Submitted::new(status, true)),
@@ -106,7 +107,8 @@ impl Client {
                  fits: run the job again under another id"
             )));
         }
-        let mut work = Divisible { survey, files, skip_failed, ..Divisible::clone(earlier) };
+        let mut work =
+            Divisible { survey, files, skip_failed, acceptance, ..Divisible::clone(earlier) };
         rules.and(now.rules).confine(&mut work.needs).map_err(Error::Forbidden)?;
         // Kernels are told how many chunks there are, so with another count all may differ.
         let digests = if work.chunks() == earlier.chunks() { &now.digests[..] } else { &[] };

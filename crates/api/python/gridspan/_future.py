@@ -91,10 +91,18 @@ class Future(concurrent.futures.Future[Any]):
         """What has been saved so far, and the numbers of the chunks that it lacks."""
         return preview(self._client("previewed"), self.id, self._layout)
 
-    def resume(self, skip_failed: int | None = None) -> "Future":
+    def resume(
+        self,
+        skip_failed: int | None = None,
+        *,
+        allow_empty: bool = False,
+        allow_missing_programs: bool = False,
+        site_builds: bool = False,
+    ) -> "Future":
         """Carries on the job after a failure or a cancellation, and returns its new future."""
         client = self._client("resumed")
-        return resume(client, self.id, self._layout, self._progress_bar, skip_failed)
+        allowed = allowances(allow_empty, allow_missing_programs, site_builds)
+        return resume(client, self.id, self._layout, self._progress_bar, skip_failed, allowed)
 
     def remove(self) -> None:
         """Frees the id of a job that has ended, and drops its result or its kept work."""
@@ -161,12 +169,18 @@ def preview(client: _native.Client, id: str, layout: Layout) -> tuple[Any, list[
     return array, output[1][1] if output[1] else []
 
 
+def allowances(empty: bool, missing_programs: bool, site_builds: bool) -> list[str]:
+    """The command line's options for what the user allows."""
+    options = {"--allow-empty": empty, "--allow-missing-programs": missing_programs, "--site-builds": site_builds}
+    return [option for option, is_given in options.items() if is_given]
+
+
 def resume(
-    client: _native.Client, id: str, layout: Layout, bar: bool | None, skip_failed: int | None
+    client: _native.Client, id: str, layout: Layout, bar: bool | None, skip_failed: int | None, allowed: list[str]
 ) -> Future:
     if skip_failed is not None and not (isinstance(skip_failed, int) and skip_failed >= 0):
         raise InvalidJob(f"skip_failed={skip_failed!r}: give a number of chunks, from 0")
-    client.resume(id, skip_failed)
+    client.resume(id, allowed if skip_failed is None else [*allowed, f"--skip-failed={skip_failed:d}"])
     return Future(id, client, layout, bar)
 
 

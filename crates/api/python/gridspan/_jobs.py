@@ -60,6 +60,12 @@ def submit(
     sites: str | Iterable[str] = (),
     require: str | Iterable[str] = (),
     skip_failed: int = 0,
+    allow_empty: bool = False,
+    allow_missing_programs: bool = False,
+    site_builds: bool = False,
+    check: str | None = None,
+    verify: float | Literal["all"] | None = None,
+    expect_chunks: int | None = None,
     accept_lost_files: bool = False,
     nodes: int = 1,
     software: PathName | bool | None = None,
@@ -104,6 +110,7 @@ def submit(
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
+    optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks})
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
@@ -117,6 +124,7 @@ def submit(
         *output_options,
         *(["--windows"] if windows else []),
         f"--skip-failed={skip_failed}",
+        *_future.allowances(allow_empty, allow_missing_programs, site_builds),
         *(["--accept-lost-files"] if accept_lost_files else []),
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
@@ -178,6 +186,9 @@ def resume(
     dtype: DTypeLike | None = None,
     shape: Shape | None = None,
     skip_failed: int | None = None,
+    allow_empty: bool = False,
+    allow_missing_programs: bool = False,
+    site_builds: bool = False,
     output: PathName | None = None,
     progress_bar: bool | None = None,
     home: PathName | Lab | None = None,
@@ -187,7 +198,8 @@ def resume(
     Chunks that were finished are not computed again, unless their input has changed.
     """
     layout = Layout.of(dtype, shape, output)
-    return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed)
+    allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds)
+    return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed, allowed)
 
 
 def fetch_partial(

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridspan_client::{
-    Error, JobOptions, JobStatus, Outcome, Progress, ValidJob, local, output_kind,
+    Error, JobOptions, JobStatus, Outcome, Progress, ResumeOptions, ValidJob, local, output_kind,
 };
 use pyo3::{exceptions::PyRuntimeWarning, prelude::*};
 use tempfile::TempDir;
@@ -67,8 +67,10 @@ impl Client {
         self.latest.lock().expect("no holder panics").clone()
     }
 
-    fn resume(&self, py: Python, id: &str, skip_failed: Option<u64>) -> PyResult<()> {
-        block_on(py, async || self.client.resume(id, skip_failed).await.map(drop))
+    fn resume(&self, py: Python, id: &str, options: Vec<String>) -> PyResult<()> {
+        block_on(py, async || {
+            self.client.resume(id, ResumeOptions::from_words(options.clone())?).await.map(drop)
+        })
     }
 
     fn result(&self, py: Python, id: &str, output: Option<PathBuf>) -> PyResult<Output> {

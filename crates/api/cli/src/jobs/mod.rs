@@ -12,7 +12,7 @@ mod text;
 
 use std::{num::NonZeroU32, path::PathBuf, process::ExitCode, time::Duration};
 
-use gridspan_client::{Client, Error, JobOptions, ResultFiles, output_kind};
+use gridspan_client::{Client, Error, JobOptions, ResultFiles, ResumeOptions, output_kind};
 use gridspan_model::job::Work;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -85,9 +85,8 @@ pub enum Command {
     Resume {
         #[command(flatten)]
         job: JobArguments,
-        /// Leave out up to N chunks that fail everywhere [default: as before]
-        #[arg(long, value_name = "N")]
-        skip_failed: Option<u64>,
+        #[command(flatten)]
+        options: ResumeOptions,
     },
     /// Print a job's faults, and what its ranks printed or its kernels wrote to standard error
     Logs {
@@ -223,9 +222,7 @@ impl Command {
             Self::Wait(job) => run::wait(&job.id, &job.common).await,
             Self::Fetch { job, output, partial: false } => fetch(&job, output).await,
             Self::Fetch { job, output, partial: true } => fetch_partial(&job, output).await,
-            Self::Resume { job, skip_failed } => {
-                run::resume(&job.id, skip_failed, &job.common).await
-            }
+            Self::Resume { job, options } => run::resume(&job.id, options, &job.common).await,
             Self::Logs { job, chunk: None } => logs(&job).await,
             Self::Logs { job, chunk: Some(chunk) } => chunk_logs(&job, chunk).await,
             Self::Debug { job, chunk, output } => {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_client::{
-    Client, Delivery, Error, JobStatus, ResultFiles, Submitted, ValidJob,
+    Client, Delivery, Error, JobStatus, ResultFiles, ResumeOptions, Submitted, ValidJob,
     local::{self, LocalJob},
 };
 use gridspan_model::job::{Blob, Output};
@@ -27,12 +27,8 @@ pub async fn submit(job: ValidJob, common: &CommonOptions) -> Result<(), Error> 
     report_submission(&job.id, submit_or_attach(&common.client()?, &job).await, common)
 }
 
-pub async fn resume(
-    id: &str,
-    skip_failed: Option<u64>,
-    common: &CommonOptions,
-) -> Result<(), Error> {
-    let outcome = common.client()?.resume(id, skip_failed).await;
+pub async fn resume(id: &str, options: ResumeOptions, common: &CommonOptions) -> Result<(), Error> {
+    let outcome = common.client()?.resume(id, options).await;
     if let Ok(Submitted { attached: true, status, .. }) = &outcome {
         eprintln!("Job {id} is {} already.", json::state(status.outcome.as_ref()));
     }

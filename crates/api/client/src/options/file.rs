@@ -8,7 +8,7 @@ use std::{
 
 use serde::Deserialize;
 
-use super::{JobOptions, NeedsOptions, values};
+use super::{AllowanceOptions, JobOptions, NeedsOptions, values};
 use crate::{Error, environment::NO_SOFTWARE};
 
 #[derive(Default, Deserialize)]
@@ -31,6 +31,12 @@ struct JobFile {
     id: Option<String>,
     chunk_timeout: Option<Time>,
     skip_failed: Option<u64>,
+    allow_empty: bool,
+    allow_missing_programs: bool,
+    site_builds: bool,
+    check: Option<String>,
+    verify: Option<Percent>,
+    expect_chunks: Option<u64>,
     accept_lost_files: bool,
     priority: Option<i8>,
     costs: Option<PathBuf>,
@@ -70,6 +76,13 @@ enum Amount {
 #[serde(untagged, expecting = "expected a list of numbers, or a string such as \"0-9,40\"")]
 enum Chunks {
     Numbers(Vec<u64>),
+    Text(String),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a percentage, or \"all\"")]
+enum Percent {
+    Number(f64),
     Text(String),
 }
 
@@ -152,6 +165,17 @@ impl JobFile {
                 Time::Text(text) => text,
             }),
             skip_failed: self.skip_failed,
+            allowed: AllowanceOptions {
+                allow_empty: self.allow_empty,
+                allow_missing_programs: self.allow_missing_programs,
+                site_builds: self.site_builds,
+            },
+            check: self.check,
+            verify: self.verify.map(|percent| match percent {
+                Percent::Number(number) => number.to_string(),
+                Percent::Text(text) => text,
+            }),
+            expect_chunks: self.expect_chunks,
             accept_lost_files: self.accept_lost_files,
             priority: self.priority,
             costs: self.costs.map(|path| folder.join(path)),

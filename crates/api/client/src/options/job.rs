@@ -10,12 +10,15 @@ use std::{
 use gridspan_model::{
     ChunkSet, Digest, Needs, Site,
     cost::Costs,
-    job::{Divisible, Kernel, NamedFile, NamedResult, Output, Program, Selection, Split, Survey},
+    job::{
+        Acceptance, Divisible, Kernel, NamedFile, NamedResult, Output, Program, Selection, Split,
+        Survey,
+    },
     version::{Requires, Since},
 };
 use rand::{TryRngCore, rngs::OsRng};
 
-use super::{JobOptions, Location, crop::WantedCrop, values};
+use super::{JobOptions, Location, acceptance::acceptance, crop::WantedCrop, values};
 use crate::{Error, environment::NO_SOFTWARE, replaced::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
@@ -49,6 +52,9 @@ pub struct ValidJob {
     pub needs: Needs,
     pub output: Output,
     pub skip_failed: u64,
+    pub acceptance: Acceptance,
+    /// With any other number of chunks, the job is refused.
+    pub expected_chunks: Option<u64>,
     pub accepts_lost_files: bool,
     pub output_path: Option<PathBuf>,
     /// What the user expects each chunk to cost.
@@ -99,6 +105,8 @@ impl ValidJob {
             chosen: chosen.map_err(|why| Error::Invalid(format!("--chunks: {why}")))?,
             output,
             kernel: kernel(&options, &mut files)?,
+            acceptance: acceptance(&options)?,
+            expected_chunks: options.expect_chunks,
             files,
             crops,
             series: series.map(|name| one("--incremental", name, values::word)).transpose()?,
@@ -173,6 +181,7 @@ impl ValidJob {
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
             software_essence: Since(self.software_essence),
+            acceptance: Since(self.acceptance.clone()),
         };
         self.check_program()?;
         Ok(work)

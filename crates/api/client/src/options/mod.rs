@@ -1,5 +1,6 @@
 //! A job as its user writes it: on the command line, in a TOML file, or from C or Python.
 
+mod acceptance;
 mod crop;
 mod file;
 mod job;
@@ -9,8 +10,9 @@ mod values;
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use clap::{Args, FromArgMatches};
+use clap::Args;
 
+pub use acceptance::{AllowanceOptions, ResumeOptions};
 pub use job::ValidJob;
 pub(crate) use job::{one, selection};
 pub use needs::NeedsOptions;
@@ -82,6 +84,17 @@ pub struct JobOptions {
     /// Leave out up to N chunks that fail everywhere. If any is left out, the exit code is 5
     #[arg(long, value_name = "N")]
     pub skip_failed: Option<u64>,
+    #[command(flatten)]
+    pub allowed: AllowanceOptions,
+    /// A shell command that reads each attempt's output. If it fails, the attempt has failed
+    #[arg(long, value_name = "COMMAND")]
+    pub check: Option<String>,
+    /// Compute this share of the chunks at two sites, and fail unless the outputs are the same
+    #[arg(long, value_name = "PERCENT|all")]
+    pub verify: Option<String>,
+    /// Refuse the job unless its input has this many chunks
+    #[arg(long, value_name = "N")]
+    pub expect_chunks: Option<u64>,
     /// Run although a glob has lost files since your last job on it
     #[arg(long)]
     pub accept_lost_files: bool,
@@ -110,12 +123,7 @@ pub struct JobOptions {
 impl JobOptions {
     /// From the words that would follow `gridspan submit`.
     pub fn from_words(words: impl IntoIterator<Item = String>) -> Result<Self, Error> {
-        let command = Self::augment_args(clap::Command::new("job").no_binary_name(true));
-        let parsed = command.try_get_matches_from(words).and_then(|it| Self::from_arg_matches(&it));
-        parsed.map_err(|error| {
-            let text = error.to_string();
-            Error::Invalid(text.lines().next().unwrap_or_default().replacen("error: ", "", 1))
-        })
+        from_words(words)
     }
 
     /// Checks all that can be checked without reading the job's files.
@@ -180,6 +188,10 @@ impl JobOptions {
             id: other.id.or(self.id),
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
             skip_failed: other.skip_failed.or(self.skip_failed),
+            allowed: self.allowed.with(other.allowed),
+            check: other.check.or(self.check),
+            verify: other.verify.or(self.verify),
+            expect_chunks: other.expect_chunks.or(self.expect_chunks),
             accept_lost_files: other.accept_lost_files || self.accept_lost_files,
             priority: other.priority.or(self.priority),
             costs: other.costs.or(self.costs),
@@ -190,6 +202,15 @@ impl JobOptions {
             kernel: either(self.kernel, other.kernel),
         }
     }
+}
+
+fn from_words<T: Args>(words: impl IntoIterator<Item = String>) -> Result<T, Error> {
+    let command = T::augment_args(clap::Command::new("job").no_binary_name(true));
+    let parsed = command.try_get_matches_from(words).and_then(|found| T::from_arg_matches(&found));
+    parsed.map_err(|error| {
+        let text = error.to_string();
+        Error::Invalid(text.lines().next().unwrap_or_default().replacen("error: ", "", 1))
+    })
 }
 
 /// Lists of `NAME=VALUE`, in which the later list wins.

@@ -1,5 +1,6 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
+mod acceptance;
 mod crop;
 mod gather_keys;
 mod growth;
@@ -10,6 +11,7 @@ mod survey;
 
 use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
+pub use acceptance::*;
 pub use crop::*;
 pub use gather_keys::GatherKeys;
 pub use growth::Growth;
@@ -80,6 +82,8 @@ pub struct Divisible {
     /// Stands for what its software computes. A retry may bring another archive of the same essence.
     #[serde(default)]
     pub software_essence: Ignorable<Option<Digest>>,
+    #[serde(default)]
+    pub acceptance: Since<5, Acceptance>,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.

@@ -103,6 +103,7 @@ mod tests {
             crops: Vec::new(),
             series: None,
             software_essence: Default::default(),
+            acceptance: Default::default(),
         };
         let of = |chunk, byte| InputDigest::of(chunk, Digest([byte; 32]));
         let [same, mixed] = [0, 1].map(|byte| [of(0, 0), of(1, byte)].into_iter().sum());

@@ -37,6 +37,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&[Input {
             file,

@@ -50,6 +50,7 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        acceptance: Default::default(),
         survey,
         files: Vec::new(),
         kernel,
