@@ -129,11 +129,15 @@ impl World {
                 let hear = move |world: &mut Self, response: Response| {
                     match &response {
                         // The checkers know of no refusal but for want of a majority.
-                        Response::Rejected(why) if *job.work.kernel.warm => {
+                        Response::Rejected(why)
+                            if *job.work.acceptance.allowed.missing_programs =>
+                        {
                             world.note_early_feature(asked_at, why);
                             return world.after(REJECTED_PAUSE, |it| record(it, Response::Unknown));
                         }
-                        Response::Job(_) if *job.work.kernel.warm => world.note_new_feature(),
+                        Response::Job(_) if *job.work.acceptance.allowed.missing_programs => {
+                            world.note_new_feature()
+                        }
                         _ => {}
                     }
                     record(world, response);

@@ -181,7 +181,7 @@ impl ValidJob {
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
             software_essence: Since(self.software_essence),
-            acceptance: Since(self.acceptance.clone()),
+            acceptance: self.acceptance.clone(),
         };
         self.check_program()?;
         Ok(work)

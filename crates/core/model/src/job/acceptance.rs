@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::Since;
+
 /// The options that decide whether an attempt's output counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
@@ -18,7 +20,7 @@ pub struct Allowances {
     /// The kernel may rightly write nothing.
     pub empty: bool,
     /// The kernel looks for programs that it can do without.
-    pub missing_programs: bool,
+    pub missing_programs: Since<5, bool>,
     /// The sites' own builds of the programs and libraries that it uses are equivalent.
     pub site_builds: bool,
 }
@@ -28,7 +30,7 @@ impl Allowances {
     pub fn with(self, other: Self) -> Self {
         Self {
             empty: self.empty || other.empty,
-            missing_programs: self.missing_programs || other.missing_programs,
+            missing_programs: self.missing_programs.max(other.missing_programs),
             site_builds: self.site_builds || other.site_builds,
         }
     }

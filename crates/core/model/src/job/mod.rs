@@ -83,7 +83,7 @@ pub struct Divisible {
     #[serde(default)]
     pub software_essence: Ignorable<Option<Digest>>,
     #[serde(default)]
-    pub acceptance: Since<5, Acceptance>,
+    pub acceptance: Acceptance,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.
