@@ -7,6 +7,7 @@
 mod globs;
 mod reads;
 mod series;
+mod takeover;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -49,8 +50,6 @@ pub(crate) const REMEMBERED_SUBMISSIONS: usize = 4096;
 /// have given out. It passes over up to nine times as many, at random, so that two refoundings of one
 /// log do not meet either.
 const REFOUNDING_GAP: u64 = 1_000_000_000;
-
-const DROPPED_BY_UPGRADE: &str = "the consortium was upgraded to Gridspan 0.4 before the job ended: remove it, and submit it again";
 
 /// An entry of the log. Applying one twice changes nothing, if it is of a kind that is proposed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,8 +100,7 @@ pub enum Command {
     RaiseVersion(InForce),
     /// These sites have had more nodes at once than ever before.
     CountNodes(Requires<3>, BTreeMap<Site, u64>),
-    /// Release 0.4 takes over the log of an earlier one, whose unfinished jobs cannot go on.
-    /// It lists the users that there are.
+    /// As `TakeOverAt`. Only release 0.4 wrote this.
     TakeOver(Requires<4>, Vec<User>),
     /// A node of the site has found this for the job's kernel, while the site also has those builds.
     Installed(JobId, Site, recovery::Installation, Option<BTreeSet<Digest>>),
@@ -114,6 +112,9 @@ pub enum Command {
     SubmitToSeries(Arc<JobSpec>, Reuse),
     /// Passes over so many job numbers. Never proposed: see [`Command::for_refounding`].
     SkipNumbers(u64),
+    /// A release that talks to no earlier one takes over the log, whose unfinished jobs cannot go on.
+    /// It lists the users that there are.
+    TakeOverAt(InForce, Vec<User>),
 }
 
 impl Command {
@@ -204,7 +205,7 @@ pub struct Catalog {
     /// Unused. It holds its place in the snapshots of release 0.3.
     #[serde(default)]
     is_counted_late: Since<3, bool>,
-    /// False in the log of a release before 0.4, until [`Command::TakeOver`].
+    /// Whether the log is past the break of release 0.4.
     #[serde(default)]
     is_taken_over: bool,
     /// Those of the jobs that were removed last, oldest first.
@@ -215,6 +216,9 @@ pub struct Catalog {
     globs: Ignorable<BTreeMap<User, VecDeque<Glob>>>,
     #[serde(default)]
     shared_reads: reads::SharedReads,
+    /// The version of the release that founded the log or last took it over, from 0.5 on.
+    #[serde(default)]
+    last_break: Option<ProtocolVersion>,
 }
 
 impl Default for Catalog {
@@ -232,7 +236,7 @@ impl gridspan_consensus::Machine for Catalog {
 
     fn admits(&self, command: &Command, needed: ProtocolVersion) -> bool {
         needed <= self.version()
-            || matches!(command, Command::RaiseVersion(_) | Command::TakeOver(..))
+            || matches!(command, Command::RaiseVersion(_) | Command::TakeOverAt(..))
     }
 }
 
@@ -252,6 +256,7 @@ impl Catalog {
             removed: Since::default(),
             globs: Since::default(),
             shared_reads: BTreeMap::new(),
+            last_break: Some(ProtocolVersion::OLDEST_PEER),
         }
     }
 
@@ -326,7 +331,8 @@ impl Catalog {
             Command::AmendExports(site, changes) => self.exports.amend(site, changes),
             Command::Credit(jobs) => jobs.into_iter().for_each(|(job, new)| self.credit(job, new)),
             Command::RaiseVersion(version) => self.version = self.version.max(version),
-            Command::TakeOver(_, users) => self.take_over(&users),
+            Command::TakeOver(_, users) => self.take_over(ProtocolVersion(4), &users),
+            Command::TakeOverAt(InForce(version), users) => self.take_over(version, &users),
             Command::CountNodes(_, sites) => {
                 for (site, nodes) in sites {
                     let most = nodes.max(self.most_nodes(site));
@@ -349,31 +355,6 @@ impl Catalog {
 
     pub(crate) fn has_removed(&self, submission: SubmissionId) -> bool {
         self.removed.contains(&submission)
-    }
-
-    fn take_over(&mut self, users: &[User]) {
-        if std::mem::replace(&mut self.is_taken_over, true) {
-            return;
-        }
-        self.version = InForce(ProtocolVersion::OLDEST_PEER);
-        let outcome = Outcome::Failed(DROPPED_BY_UPGRADE.into());
-        for job in Vec::from_iter(self.open_jobs().map(|(job, _)| job)) {
-            self.end(job, Ending { outcome: outcome.clone(), job_record: Arc::default() });
-        }
-        self.allowances.give_names_sites(users);
-        for entry in self.jobs.values_mut() {
-            entry.kept.is_salvaging = false;
-            // A name used to hold at every site, so its owner may have moved since.
-            let owner = entry.spec.owner.user();
-            let namesake = users.iter().find(|user| user.name == owner.name);
-            if let Some(namesake) = namesake.filter(|_| !users.contains(&owner)) {
-                Arc::make_mut(&mut entry.spec).owner = namesake.peer();
-            }
-        }
-    }
-
-    pub(crate) fn is_taken_over(&self) -> bool {
-        self.is_taken_over
     }
 
     fn open_mut(&mut self, job: JobId) -> Option<&mut Entry> {

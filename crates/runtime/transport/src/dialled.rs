@@ -97,7 +97,7 @@ fn admit(me: Peer, other: Peer) -> Admission {
 const NO_COMMON_VERSION: &str = concat!(
     "it has no version of the protocol in common with Gridspan ",
     env!("CARGO_PKG_VERSION"),
-    ". Release 0.4 does not work beside 0.3: upgrade all hosts and clients together"
+    ". Release 0.5 works beside no earlier one: upgrade all hosts and clients together"
 );
 
 fn explain(address: &str, error: io::Error) -> io::Error {

@@ -5,7 +5,7 @@ mod certificates;
 mod changes;
 mod clocks;
 mod doctor;
-mod from_0_3;
+mod earlier_releases;
 mod guide;
 mod hostile;
 mod invitations;

@@ -20,20 +20,17 @@ const BINARY: &str = env!("GRIDSPAN_PROGRAM");
 /// A build of Gridspan.
 #[derive(Clone, Copy, Debug)]
 pub enum Release {
-    Previous,
     Current,
     /// This code, numbered as the next release, so that it has a newer version of the protocol.
     Next,
 }
 
-static PREVIOUS: LazyLock<PathBuf> = LazyLock::new(|| build(&[]));
-static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build(&["--next"]));
+static NEXT: LazyLock<PathBuf> = LazyLock::new(build_next);
 
-fn build(arguments: &[&str]) -> PathBuf {
+fn build_next() -> PathBuf {
     let above = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();
-    let mut scripts = above.map(|it| it.join("scripts/build-previous-release"));
-    let built =
-        Command::new(scripts.find(|it| it.exists()).unwrap()).args(arguments).output().unwrap();
+    let mut scripts = above.map(|it| it.join("scripts/build-release"));
+    let built = Command::new(scripts.find(|it| it.exists()).unwrap()).arg("next").output().unwrap();
     assert!(built.status.success(), "{}", said(&built));
     String::from_utf8(built.stdout).unwrap().trim().into()
 }
@@ -41,13 +38,12 @@ fn build(arguments: &[&str]) -> PathBuf {
 impl Release {
     pub fn program(self) -> PathBuf {
         match self {
-            Self::Previous => PREVIOUS.join("gridspan"),
             Self::Current => BINARY.into(),
             Self::Next => NEXT.join("gridspan"),
         }
     }
 
-    /// Such as `0.4.0`, or `0.4.0-pre` for an earlier commit of this release.
+    /// Such as `0.5.0`.
     pub fn number(self) -> String {
         let printed = said(&Command::new(self.program()).arg("--version").output().unwrap());
         printed.split_whitespace().last().unwrap().into()

@@ -1,6 +1,5 @@
-//! The previous release, built from the history, is replaced by this one while it works.
+//! This release is replaced, while it works, by its own code under the next release's number.
 
-mod checkpoints;
 mod consortium;
 
 use std::fs;
@@ -87,96 +86,8 @@ impl Users<'_> {
 
 #[test]
 fn every_site_is_upgraded_and_one_rolled_back_under_a_running_night() {
-    upgrade(Previous, Current);
-}
-
-#[test]
-fn upgraded_nodes_behind_older_gateways_still_check_a_model_where_kernels_may_write() {
-    let consortium = Consortium::found(Previous, Current);
-    consortium.install("west", &[Role::Node], Current);
-    consortium.restart("west", "nodes");
-    consortium.lab.wait_until_whole().unwrap();
-    let model = consortium.lab.shared().join("model");
-    for version in ["1", "2"] {
-        fs::write(&model, version).unwrap();
-        let script = format!(
-            "gridspan run --incremental night --sites west --tasks 4 --software none \
-             --reduce concat -o /dev/stdout -- cat {}",
-            model.display()
-        );
-        assert_eq!(consortium.run("north", Current, &script), version.repeat(4));
-    }
-}
-
-#[test]
-fn a_series_reuses_no_work_of_nodes_that_did_not_trace_their_kernels() {
-    let consortium = Consortium::found(Previous, Current);
-    let shared = consortium.lab.shared();
-    for version in ["1", "2"] {
-        fs::write(shared.join("table"), version).unwrap();
-        let script = format!(
-            "gridspan run --incremental night --sites west --tasks 4 --software none \
-             --reduce concat -o /dev/stdout -- sh -c 'cd $0; cat table' {}",
-            shared.display()
-        );
-        assert_eq!(consortium.run("north", Current, &script), version.repeat(4));
-    }
-}
-
-/// West's chunks wait for the file `dawn`, so north's outputs are withheld, and it has none left to do.
-#[test]
-fn an_older_gateway_hands_over_the_outputs_that_it_finds_after_a_restart() {
-    let consortium = Consortium::found(Current, Current);
-    consortium.install("north", &[Role::Gateway], Previous);
-    for gateway in ["gateway", "leader"] {
-        consortium.restart("north", gateway);
-        consortium.lab.wait_until_whole().unwrap();
-    }
-    let dawn = consortium.lab.shared().join("dawn");
-    let job = format!(
-        "gridspan submit --id night --sites north,west --tasks 12 --reduce concat -- sh -c \
-         'until [ $GRIDSPAN_SITE = north -o -e {} ]; do sleep 1; done; sleep 2; echo $GRIDSPAN_CHUNK'",
-        dawn.display()
-    );
-    consortium.run("west", Current, &job);
-    wait_until("north has computed every chunk", || {
-        let status = consortium.run("west", Current, "gridspan status night --json");
-        let status: Value = serde_json::from_str(&status).unwrap();
-        status["sites"].as_array().is_some_and(|it| it.iter().any(|site| site["chunks"] == 12))
-    });
-    consortium.restart("north", "leader");
-    fs::write(dawn, "").unwrap();
-    let script = "timeout 120 gridspan wait night && gridspan fetch night -o out && cat out";
-    let rows = String::from_iter((0..12).map(|chunk| format!("{chunk}\n")));
-    assert_eq!(consortium.run("west", Current, script), rows);
-}
-
-/// The previous release may have this one's version of the protocol, and then there is none to raise.
-#[test]
-fn the_next_release_raises_the_version_and_then_shuts_this_one_out() {
-    assert_eq!(Next.version(), Current.version() + 1);
-    upgrade(Current, Next);
-}
-
-#[test]
-fn a_job_with_empty_outputs_ends_beside_a_site_of_the_previous_release() {
-    let consortium = Consortium::found(Previous, Current);
-    for at in SITES {
-        consortium.install(at, &[Role::Replica], Current);
-        consortium.restart(at, "replica");
-        consortium.operate(at, "upgrade wait --timeout 2m").unwrap();
-    }
-    consortium.replace("north", Current);
-    let script = "timeout 200 gridspan run --id j --tasks 96 --reduce concat -o out \
-        -- sh -c 'sleep 0.3; [ $((GRIDSPAN_CHUNK % 16)) -ge 4 ] || echo $GRIDSPAN_CHUNK' >&2 && cat out";
-    let rows = (0..96).filter(|chunk| chunk % 16 < 4).map(|chunk| format!("{chunk}\n"));
-    assert_eq!(consortium.run("north", Current, script), rows.collect::<String>());
-}
-
-fn upgrade(old: Release, new: Release) {
-    assert_ne!(old.number(), new.number());
-    // Between two builds of one release there is no version to raise.
-    let is_new_version = old.version() != new.version();
+    let (old, new) = (Current, Next);
+    assert_eq!(new.version(), old.version() + 1);
     let consortium = Consortium::found(old, new);
     let (lab, north) = (&consortium.lab, consortium.lab.dir(site("north")));
     fs::write(north.join("survey"), bytes(&survey().concat())).unwrap();
@@ -192,10 +103,8 @@ fn upgrade(old: Release, new: Release) {
     // The files are replaced some time before the daemons are restarted.
     consortium.install("east", &[Role::Node], new);
     for at in SITES {
-        if is_new_version {
-            let refusal = consortium.operate("north", "upgrade finish").unwrap_err();
-            assert!(refusal.contains("older release") && refusal.contains(at), "{refusal}");
-        }
+        let refusal = consortium.operate("north", "upgrade finish").unwrap_err();
+        assert!(refusal.contains("older release") && refusal.contains(at), "{refusal}");
         consortium.replace(at, new);
         users.work(at);
         if at == "north" {
@@ -215,18 +124,14 @@ fn upgrade(old: Release, new: Release) {
         assert!(!log.contains("as a new one") && !log.contains("cannot be read"), "{log}");
     }
 
-    if is_new_version {
-        raise_the_version(&consortium);
-    }
+    raise_the_version(&consortium);
     users.work("east");
     assert!(users.night_computed() < CHUNKS as u64, "the night ended before the upgrade");
     fs::write(lab.shared().join("dawn"), "").unwrap();
     lab.run("west", "timeout 600 gridspan wait night && gridspan fetch night -o image");
     assert!(fs::read(lab.dir(site("west")).join("image")).unwrap() == bytes(&image(survey())));
 
-    if is_new_version {
-        the_previous_release_is_shut_out(&consortium);
-    }
+    the_previous_release_is_shut_out(&consortium);
     consortium.run("west", new, "gridspan fetch job0 -o out");
 }
 

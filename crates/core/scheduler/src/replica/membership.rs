@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use gridspan_model::{Peer, Role, Time, version::Requires};
+use gridspan_model::{
+    Peer, Role, Time,
+    version::{InForce, ProtocolVersion},
+};
 
 use super::{Replica, operations::cancellation};
 use crate::catalog::Command;
@@ -31,7 +34,8 @@ impl Replica {
             let peers = membership.members.iter().map(|member| member.peer);
             let users =
                 peers.filter(|&peer| peer.role == Role::User && !membership.is_revoked(peer));
-            let command = Command::TakeOver(Requires, users.map(Peer::user).collect());
+            let version = InForce(ProtocolVersion::OLDEST_PEER);
+            let command = Command::TakeOverAt(version, users.map(Peer::user).collect());
             lead.has_proposed_takeover = self.log.propose(&command).is_some();
         }
     }

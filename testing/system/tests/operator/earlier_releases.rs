@@ -1,4 +1,4 @@
-//! A consortium of the real release 0.3.0 is upgraded with one stop.
+//! Consortia of the real earlier releases are upgraded with one stop.
 
 use std::{fs, process::Command};
 
@@ -14,17 +14,17 @@ const MOVED_FROM: &str = "c/user/mia";
 
 const JOB: &str = "-i a:input --split bytes:999 --reduce concat";
 
-/// Makes `gridspan` the old release for the rest of a script.
-pub fn with_old_release() -> String {
-    let mut build = Command::new(format!("{ROOT}/scripts/build-previous-release"));
-    let built = build.arg("packaging/release-before-break").output().unwrap();
+/// Makes `gridspan` that release for the rest of a script.
+pub fn with_release(version: &str) -> String {
+    let mut build = Command::new(format!("{ROOT}/scripts/build-release"));
+    let built = build.arg(version).output().unwrap();
     assert!(built.status.success(), "{}", said(&built));
     format!("PATH={}:$PATH;", String::from_utf8(built.stdout).unwrap().trim())
 }
 
 #[test]
-fn results_owners_members_and_revocations_survive_the_break() {
-    let old = with_old_release();
+fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
+    let old = with_release("0.3.0");
     let mut hosts = Hosts(World::empty(), Vec::new());
     let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
     let (world, first) = (&hosts.0, hosts.host("a"));
@@ -61,7 +61,7 @@ fn results_owners_members_and_revocations_survive_the_break() {
     world.run(USER, "gridspan fetch image -o image; cmp image export/input");
     let rerun = format!("gridspan run --id image {JOB} -o rerun -- cat");
     wait_until("the export is known", || {
-        let list = format!("gridspan run {JOB} -o listed -- true");
+        let list = format!("gridspan run {JOB} -o listed -- cat");
         world.shell(USER, &list).output().unwrap().status.success()
     });
     world.run(USER, &format!("{rerun}; cmp rerun export/input"));
@@ -73,7 +73,7 @@ fn results_owners_members_and_revocations_survive_the_break() {
     let fetch = |user, id| world.run(user, &format!("gridspan fetch {id} -o out; cat out"));
     assert_eq!([fetch(BOB, "image"), fetch(MOVED, "hers")], ["bob\n", "mia\n"]);
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
-    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.4");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.5");
     for revoked in [EVE, MOVED_FROM] {
         world.fails(revoked, "gridspan status", "revoked");
     }
@@ -102,12 +102,62 @@ fn results_owners_members_and_revocations_survive_the_break() {
         !world.shell("c/user/bob", "gridspan status").output().unwrap().status.success()
     });
 
-    // The old release can no longer harm the disk.
-    let listing = format!("find {third}/replica-data -type f -exec cksum {{}} + | sort");
-    world.run("", &format!("gridspan down --folder {third}"));
+    the_old_release_cannot_harm_the_disk(world, &old, third);
+}
+
+#[test]
+fn results_owners_members_and_revocations_of_0_4_survive_the_break() {
+    let old = with_release("0.4.0");
+    let mut hosts = Hosts(World::empty(), Vec::new());
+    let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+    let (world, third) = (&hosts.0, hosts.host("c"));
+    fs::write(world.path("consortium.toml"), file).unwrap();
+    let as_before = |who: &str, script: &str| world.run(who, &format!("{old} {script}"));
+    assert_eq!(as_before("", "gridspan --version"), "gridspan 0.4.0\n");
+    as_before("", "gridspan init --folder offline consortium.toml; mv offline/secrets .");
+    hosts.on_all(|site, host| format!("{old} {} --node", hosts.command(site, host)));
+    for user in [USER, BOB, EVE] {
+        let invite = hosts.order(&user[..1], &format!("invite {user}"));
+        as_before(user, &format!("{invite} | gridspan join -"));
+    }
+    let has_all_nodes = "gridspan status --json | jq -e '[.sites[].nodes] | add == 3'";
+    as_before(USER, &format!("until {has_all_nodes}; do sleep 0.2; done"));
+    as_before(
+        USER,
+        &format!("seq 9999 >export/input; gridspan run --id image {JOB} -o out -- cat"),
+    );
+    as_before(USER, "gridspan run --id sums --tasks 3 --result n=sum:u32 -o sums -- printf 1111");
+    as_before(
+        USER,
+        "mkdir ranks; cd ranks; gridspan mpirun --id ranks -n 1 --mpi mpich sh -c 'echo hello >said'",
+    );
+    as_before(BOB, "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob");
+    as_before(BOB, &format!("gridspan submit --id unfinished {JOB} -- sleep 600"));
+    as_before("", &hosts.order("c", "revoke c/user/eve"));
+
+    hosts.on_all(|_, host| format!("{old} gridspan down --folder {host}"));
+    world.run(USER, &format!("cp -a $GRIDSPAN_HOME old-user; cp -a {third}/replica old-replica"));
+    hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
+    hosts.wait_for_voters(3);
+    world.run(USER, "gridspan fetch image -o image; cmp image export/input");
+    world.run(USER, "gridspan fetch sums -o again; cmp again/n sums/n");
+    assert_eq!(world.run(USER, "gridspan fetch ranks -o fetched >&2; cat fetched/said"), "hello\n");
+    assert_eq!(world.run(BOB, "gridspan fetch image -o out; cat out"), "bob\n");
+    world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.5");
+    world.fails(EVE, "gridspan status", "revoked");
+    let old_client = format!("{old} gridspan status --home old-user");
+    world.fails(USER, &old_client, "no version of the protocol in common");
+    hosts.copy_input(BOB, "new", "");
+    the_old_release_cannot_harm_the_disk(world, &old, third);
+}
+
+fn the_old_release_cannot_harm_the_disk(world: &World, old: &str, host: &str) {
+    let listing = format!("find {host}/replica-data -type f -exec cksum {{}} + | sort");
+    world.run("", &format!("gridspan down --folder {host}"));
     let before = world.run("", &listing);
     let replica =
-        format!("{old} timeout 60 gridspan replica --home old-replica --data {third}/replica-data");
+        format!("{old} timeout 60 gridspan replica --home old-replica --data {host}/replica-data");
     world.fails("", &replica, "from a newer release");
     assert_eq!(world.run("", &listing), before);
 }
