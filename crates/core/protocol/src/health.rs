@@ -37,6 +37,8 @@ pub struct Health {
     /// From a site's leader: whether the site has ranks, or chunks that are not saved.
     #[serde(default)]
     pub is_site_busy: Option<bool>,
+    /// The gateways of its own site of which it has heard.
+    pub own_gateways: Vec<Peer>,
 }
 
 /// A daemon's answer when a gateway of its site examines it.

@@ -51,8 +51,15 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
         gateway: None,
         mount_failure: None,
         is_site_busy: None,
+        own_gateways: own_gateways(credentials),
         dial_failures: join_all(dialled.collect::<Vec<_>>()).await.into_iter().flatten().collect(),
     }
+}
+
+fn own_gateways(credentials: &Credentials) -> Vec<Peer> {
+    let Some(known) = credentials.membership() else { return Vec::new() };
+    let gateways = known.gateways().map(|(gateway, _)| gateway);
+    gateways.filter(|gateway| gateway.site == credentials.peer().site).collect()
 }
 
 /// `None` if the file system does not say.

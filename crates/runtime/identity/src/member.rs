@@ -165,8 +165,19 @@ pub async fn renew(credentials: &Credentials, retry_for: Duration) -> Result<()>
     let EnrolmentResponse::Certified { certificate, membership, .. } = response.await? else {
         bail!("the gateway sent no certificate");
     };
-    if Chain::from_pem(&certificate)?.holder.expires < SystemTime::now() {
+    let holder = Chain::from_pem(&certificate)?.holder;
+    if holder.expires < SystemTime::now() {
         bail!("the new certificate has expired already: the gateway's clock or this one is wrong");
+    }
+    // A gateway keeps a sponsor of whose dismissal it has not heard. No second renewal would follow,
+    // and that sponsor's revocation would end this member.
+    if let Some(known) = credentials.membership() {
+        let theirs = SignedMembership::open_own(&membership, known.root_pem())?;
+        for sponsor in holder.sponsors {
+            let is_unheard =
+                known.retired_at(sponsor).is_some() && theirs.retired_at(sponsor).is_none();
+            ensure!(!is_unheard, "the gateway has not yet heard that {} has left", sponsor.peer);
+        }
     }
     credentials.adopt_certificate(certificate)?;
     Ok(credentials.adopt_membership(&membership)?)

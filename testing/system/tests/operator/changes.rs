@@ -2,8 +2,9 @@
 
 use std::{
     fs,
-    io::copy,
+    io::{BufRead, BufReader, copy},
     net::{Shutdown, TcpListener, TcpStream},
+    process::Stdio,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -192,6 +193,53 @@ fn a_gateway_is_dismissed_only_once_its_nodes_have_joined_its_successor() {
     let sponsors = || world.credentials("b/node/n0").holder().sponsors;
     wait_until("the node has renewed", || sponsors()[0].peer == peer(new));
     assert_eq!(sponsors().len(), 1, "a revocation of the old gateway would end the node");
+}
+
+#[test]
+fn a_gateway_is_dismissed_only_once_its_replicas_have_heard_of_its_successor() {
+    let (mut world, replica, new) = (World::whole(""), "b/replica/r0", "b/gateway/g1");
+    world.kill(replica);
+    world.add(new);
+    let mut dismissal = world.shell(AUTHORITY, "gridspan dismiss b/gateway/g0");
+    let mut dismissal = dismissal.stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(dismissal.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("Waiting until b/replica/r0")), "it did not wait");
+    world.start(replica);
+    assert_eq!(Vec::from_iter(said), [""; 0]);
+    assert!(dismissal.wait().unwrap().success());
+    world.kill("b/gateway/g0");
+    wait_until("the replica has renewed", || {
+        world.credentials(replica).holder().sponsors[0].peer == peer(new)
+    });
+}
+
+#[test]
+fn a_node_that_hears_of_a_dismissal_before_the_successor_does_is_freed_of_the_old_gateway() {
+    let (mut world, node) = (World::founded(""), "b/node/n0");
+    let [old, new] = ["b/gateway/g0", "b/gateway/g1"];
+    [old, node, new].into_iter().for_each(|who| world.add(who));
+    let joinings =
+        |world: &World| world.log(node).matches(&format!(r#""joined","gateway":"{new}""#)).count();
+    wait_until("the node has joined the successor", || joinings(&world) > 0);
+    [node, new].into_iter().for_each(|who| world.kill(who));
+    world.run(AUTHORITY, &format!("gridspan dismiss {old}"));
+    [old, AUTHORITY].into_iter().for_each(|who| world.kill(who));
+    let dismissal = world.credentials(AUTHORITY).membership().unwrap();
+    world.credentials(node).adopt_membership(dismissal.text()).unwrap();
+
+    let earlier = joinings(&world);
+    [new, node].into_iter().for_each(|who| world.start(who));
+    let sponsors = |world: &World| {
+        Vec::from_iter(world.credentials(node).holder().sponsors.iter().map(|member| member.peer))
+    };
+    wait_until("the node has asked the successor", || {
+        let has_asked =
+            world.log(node).contains("not yet heard") || sponsors(&world)[0] == peer(new);
+        has_asked && joinings(&world) > earlier
+    });
+    world.start(AUTHORITY);
+    wait_until("it has renewed", || sponsors(&world)[0] == peer(new));
+    assert!(!sponsors(&world).contains(&peer(old)), "its revocation would end the node");
 }
 
 /// As a router that forwards a port does. Returns the count of connections.

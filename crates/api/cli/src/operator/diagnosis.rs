@@ -405,6 +405,7 @@ mod tests {
             dial_failures: Vec::new(),
             gateway: None,
             mount_failure: None,
+            own_gateways: Vec::new(),
             is_site_busy: None,
         };
         let mut nodes: Vec<_> = (0..500).map(node).collect();

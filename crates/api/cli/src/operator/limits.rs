@@ -140,6 +140,7 @@ mod tests {
             disk: None,
             unenforced: Vec::new(),
             mount_failure: None,
+            own_gateways: Vec::new(),
             is_site_busy: None,
             cgroup: None,
             dial_failures: Vec::new(),

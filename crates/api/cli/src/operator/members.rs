@@ -258,6 +258,7 @@ impl Dismiss {
             }
         }
         if let Some(gateway) = self.whom.peer().filter(|peer| peer.role == Role::Gateway) {
+            retire::wait_for_replicas(&home, gateway).await?;
             retire::wait_for_nodes(&home, gateway).await?;
         }
         if let MemberPattern { site, role: None, .. } = self.whom {

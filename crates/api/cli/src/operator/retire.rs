@@ -1,6 +1,6 @@
 //! The steps by which a replica leaves without putting a saved result at risk: first it loses its
 //! vote, then the others copy what they lack, and only then is it cut off. A gateway leaves once
-//! its nodes have joined the others.
+//! its replicas know the others, and its nodes have joined them.
 
 use std::time::Duration;
 
@@ -47,6 +47,47 @@ pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
         holders().count() == all.len() || is_saved(holders().map(|it| it.peer), &all)
     })
     .await
+}
+
+/// Returns once each replica of the site has heard of another of its gateways. A replica hears all
+/// through those, so it would be stranded when this one stops.
+pub async fn wait_for_replicas(home: &Home, gateway: Peer) -> Result<()> {
+    let known = home.credentials.membership();
+    let Some(site) = known.as_ref().and_then(|known| known.site(gateway.site)) else {
+        return Ok(());
+    };
+    let others = site.gateway_peers().map(|(peer, _)| peer).filter(|&peer| peer != gateway);
+    let others = Vec::from_iter(others);
+    let deadline = Instant::now() + JOINING_TIMEOUT;
+    let mut is_explained = false;
+    while !others.is_empty() {
+        let answers: Vec<Health> = query(home, Call::ClusterHealth).await?;
+        let answer_of = |peer: Peer| answers.iter().find(|health| health.peer == peer);
+        let knows_another =
+            |health: &Health| others.iter().any(|peer| health.own_gateways.contains(peer));
+        // One that has never joined will be told of the others when it does.
+        let has_joined =
+            |replica: &Peer| known.as_ref().is_some_and(|known| known.member(*replica).is_some());
+        let mut replicas = site.replica_peers().filter(has_joined);
+        let Some(replica) =
+            replicas.find(|&replica| !answer_of(replica).is_some_and(knows_another))
+        else {
+            break;
+        };
+        // Only the gateway that leaves could tell it, so there is nothing to wait for once that is gone.
+        if answer_of(gateway).is_none() || Instant::now() > deadline {
+            eprintln!(
+                "warning: {replica} may not have heard of its site's other gateways. If it stays out \
+                 of reach, run `gridspan up` on its host with the site's newest secret."
+            );
+            break;
+        }
+        if !std::mem::replace(&mut is_explained, true) {
+            eprintln!("Waiting until {replica} has heard of its site's other gateways.");
+        }
+        sleep(4 * POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Returns once the site's other gateways have as many nodes as this one. A node that comes to them

@@ -235,6 +235,7 @@ mod tests {
             dial_failures: Vec::new(),
             gateway: None,
             mount_failure: None,
+            own_gateways: Vec::new(),
             is_site_busy: None,
         };
         let members = ["a/gateway/g0", "a/node/shared"].map(upgraded);
