@@ -5,8 +5,8 @@ use std::{
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
-    sync::Mutex,
-    time::UNIX_EPOCH,
+    sync::{LazyLock, Mutex},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -14,6 +14,10 @@ use gridspan_checkers::{Call, History, Outage, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::job::TestJob;
+
+/// The wall clock is read once, so that a later jump of it lengthens no call.
+static START: LazyLock<(Duration, Instant)> =
+    LazyLock::new(|| (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()));
 
 /// One line of a record.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +46,8 @@ impl Record {
     }
 
     pub fn now_s(&self) -> f64 {
-        UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() + self.clock_offset_s
+        let (wall_clock, start) = *START;
+        (wall_clock + start.elapsed()).as_secs_f64() + self.clock_offset_s
     }
 
     pub(crate) fn add(&self, entry: &Entry) -> Result<()> {

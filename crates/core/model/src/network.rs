@@ -36,6 +36,8 @@ pub struct LinkTraffic {
     pub resent_bytes: u64,
     /// The other way: what has come from there only to measure the link.
     pub padding_received_bytes: u64,
+    /// And what has come from there in streams, for this site or beyond it, without any header.
+    pub payload_received_bytes: u64,
     /// How often a gateway there has been taken for silent.
     pub silences: u64,
     /// TCP is carrying bulk, where QUIC would if UDP got through.

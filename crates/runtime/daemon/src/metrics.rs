@@ -52,7 +52,7 @@ struct Page {
     certificate_expiry: Gauge,
     disk_free: Gauge,
     links: [(GaugeVec, Reading); 3],
-    traffic: [(IntCounterVec, Count); 4],
+    traffic: [(IntCounterVec, Count); 5],
     over_tcp: GaugeVec,
 }
 
@@ -167,6 +167,9 @@ impl Page {
                 total("link_resent_bytes_total", "Lost, and sent again", |link| link.resent_bytes)?,
                 total("link_padding_received_bytes_total", "Sent here by probes", |link| {
                     link.padding_received_bytes
+                })?,
+                total("link_payload_received_bytes_total", "Sent here in streams", |link| {
+                    link.payload_received_bytes
                 })?,
                 total("link_silences_total", "Times that a neighbour fell silent", |link| {
                     link.silences

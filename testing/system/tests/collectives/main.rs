@@ -165,15 +165,14 @@ fn a_large_broadcast_enters_each_site_once() {
     const BYTES: u64 = 100_000_000;
     let lab = lab();
     compile(&lab, "mpicc.openmpi", "../../../../examples/collectives/timed.c");
-    let entered = |name: &str| -> u64 {
-        let links = lab.bytes().unwrap();
-        links.iter().filter(|link| link.to == site(name)).map(|link| link.bytes).sum()
-    };
+    // Bytes on the wire also have headers, heartbeats and probes, which grow with the time taken.
+    let entered = |name| lab.metric(name, "gridspan_link_payload_received_bytes_total") as u64;
     let before = ["east", "west", "south"].map(|name| (name, entered(name)));
     lab.run("north", &mpirun(&format!("--map-by round-robin ./program Bcast {BYTES} 1")));
     for (name, before) in before {
         let copies = (entered(name) - before) as f64 / BYTES as f64;
-        assert!((1.0..=1.05).contains(&copies), "{copies} copies entered {name}");
+        // The rest is the program, and the ranks' own messages.
+        assert!((1.0..=1.005).contains(&copies), "{copies} copies entered {name}");
     }
 }
 

@@ -43,15 +43,16 @@ fn chunks_run_only_where_they_fit_and_are_told_what_they_have() {
         "cpus = 2\nmem = \"1GB\"\nsites = [\"west\", \"north\"]\nrequire = \"fast\"",
     );
     assert_eq!(told("job.toml"), ["west 2 2"]);
+    // Otherwise the plan would take the costs that it has learnt from the chunks above.
+    workstation.write("costs", "1 1 1 1 1 1 1 1");
     let plan = |options| {
-        workstation
-            .json(&format!("gridspan plan {EIGHT} {options} --chunk-seconds 100 --json -- cat"))
+        let job = format!("{EIGHT} {options} --costs costs --chunk-seconds 100");
+        workstation.json(&format!("gridspan plan {job} --json -- cat"))
     };
     let [one_slot, two_slots] = ["--gpus 2", "--gpus 1"].map(plan);
     assert_eq!(one_slot["shares"], serde_json::json!({ "east": 8 }));
-    assert!(
-        one_slot["forecast_s"].as_f64().unwrap() > 1.5 * two_slots["forecast_s"].as_f64().unwrap()
-    );
+    let [slow, quick] = [one_slot, two_slots].map(|plan| plan["forecast_s"].as_f64().unwrap());
+    assert!(slow > 1.5 * quick, "{slow} s on one slot, and {quick} s on two");
     workstation.fails(&format!("gridspan run {EIGHT} --cpus 5 -- cat"), 2, &["--cpus"]);
     workstation.fails(&format!("gridspan run {EIGHT} --sites south -- cat"), 2, &["south"]);
     workstation.fails(&format!("gridspan run {EIGHT} --mem 8 -- cat"), 2, &["--mem 8", "unit"]);

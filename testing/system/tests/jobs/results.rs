@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridspan_lab::testing::site;
+use gridspan_lab::testing::{site, wait_until};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{EIGHT, Workstation, traces::Kind};
@@ -162,16 +162,14 @@ fn files_that_only_one_host_can_see_are_found_and_read_there() {
     fs::write(workstation.lab.dir(site("east")).join("shared"), "+").unwrap();
     workstation.lab.event(r#"{ do = "pause", what = "nodes", site = "east", fraction = 0.5 }"#);
     let job = "--split file --reduce concat -o out -- cat";
-    workstation.fails(
-        &format!("gridspan run -i 'east:*.su' {job}"),
-        3,
-        &["does not say which inputs"],
-    );
-    workstation.fails(
-        &format!("gridspan run -i 'east:sh*' {job}"),
-        3,
-        &["does not say which inputs"],
-    );
+    for glob in ["*.su", "sh*"] {
+        // An election is another true reason for a refusal. Nothing is a reason to accept the job.
+        wait_until("the silent host is the reason for the refusal", || {
+            let refusal =
+                workstation.fails(&format!("gridspan run -i 'east:{glob}' {job}"), 3, &[]);
+            refusal.contains("does not say which inputs")
+        });
+    }
     let shared = format!("'east:{}/sh*'", workstation.lab.dir(site("east")).display());
     assert_eq!(workstation.run(&format!("gridspan run --id plus -i {shared} {job}; cat out")), "+");
 }

@@ -65,7 +65,7 @@ held = [socket.socket(socket.AF_UNIX) for _ in range(100)]
 for each in held: each.connect(chr(0) + os.environ['GRIDSPAN_RANK_SOCKET'])
 time.sleep(600)";
     user.fails(
-        &format!("-n 1 /usr/bin/python3 -c \"{hoard}\""),
+        &format!("-n 1 --sites north /usr/bin/python3 -c \"{hoard}\""),
         1,
         "the node has run out of file descriptors",
     );

@@ -58,7 +58,7 @@ fn a_programs_loader_cannot_read_the_nodes_key() {
            int main(void) {{ system("(ls {keys}; cat {keys}) >>{loot} 2>&1"); }}' > thief.c
            cc -static -o loader thief.c && cc -o thief thief.c -Wl,--dynamic-linker=$PWD/loader"#
     ));
-    user.lab.attempt("north", "timeout 120 gridspan mpirun -n 1 ./thief");
+    user.lab.attempt("north", "timeout 120 gridspan mpirun -n 1 --sites north ./thief");
     assert!(user.read("loot").contains("key.pem") && !user.read("loot").contains("PRIVATE KEY"));
 }
 

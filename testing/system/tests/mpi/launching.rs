@@ -73,7 +73,7 @@ fn ranks_get_input_variables_and_the_working_directory() {
     assert_eq!((user.run(script), user.read("errors").ends_with("oops\n")), ("123\n".into(), true));
 
     user.run("mkdir job; echo here > job/unsent");
-    let script = "cd job; gridspan mpirun --map-by site -n 3 sh -c 'echo $GRIDSPAN_SITE $(cat unsent)' | sort";
+    let script = "cd job; gridspan mpirun --map-by site -n 3 --sites north,east sh -c 'echo $GRIDSPAN_SITE $(cat unsent)' | sort";
     assert_eq!(user.run(script), "east here\nnorth here\nnorth here\n");
 
     let lines = user.mpirun("-n 6 sh -c 'seq -f $GRIDSPAN_RANK-%g 20000'");
@@ -169,7 +169,8 @@ fn ranks_start_only_once_their_nodes_have_finished_their_chunks() {
 #[test]
 fn the_tunnel_joins_only_the_ranks_of_one_job() {
     let user = User::at("north");
-    let knock = format!("-n 2 --map-by round-robin /usr/bin/python3 {SOURCES}/knock.py");
+    let knock =
+        format!("-n 2 {TWO_SITES} --map-by round-robin /usr/bin/python3 {SOURCES}/knock.py");
     let mut first = user.start("first", &format!("{knock} {}", user.gate()));
     first.wait_for_lines(1);
     let output = first.output();
@@ -198,8 +199,8 @@ fn the_tunnel_joins_only_the_ranks_of_one_job() {
 fn within_a_site_a_rank_reaches_its_own_job_and_not_another() {
     let user = User::at("north");
     let knock = format!("/usr/bin/python3 {SOURCES}/knock.py");
-    let mut first =
-        user.start("first", &format!("-n 2 --map-by round-robin {knock} {}", user.gate()));
+    let mut first = user
+        .start("first", &format!("-n 2 {TWO_SITES} --map-by round-robin {knock} {}", user.gate()));
     first.wait_for_lines(1);
     let output = first.output();
     let address = output.split_whitespace().nth(1).unwrap();

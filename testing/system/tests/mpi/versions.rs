@@ -87,9 +87,13 @@ fn sites_may_compile_one_version_for_themselves_but_other_mpis_are_refused_by_na
         ("openmpi-5", "mpich-5", "east has MPICH 5.0."),
     ] {
         let script = format!("[ $GRIDSPAN_SITE = east ] && exec ./{east} hello; ./{north} hello");
-        user.fails(&format!("-n 3 sh -c '{script}'"), 1, words);
+        user.fails(&format!("-n 3 --sites north,east sh -c '{script}'"), 1, words);
     }
-    user.fails("-n 1 ./openmpi-5 hello : -n 1 ./mpich-4 hello", 1, "north has MPICH 4.0.");
+    user.fails(
+        "--sites north -n 1 ./openmpi-5 hello : -n 1 ./mpich-4 hello",
+        1,
+        "north has MPICH 4.0.",
+    );
 }
 
 /// Connecting on first use hands MPICH false endpoints, which only the calls that Gridspan wraps can take.

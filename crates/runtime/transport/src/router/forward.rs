@@ -43,10 +43,14 @@ impl Router {
     ) {
         let Some(neighbour) = self.neighbour(session) else { return };
         neighbour.heard_at = now;
+        let from = neighbour.peer.site;
+        if from != self.me.site && matches!(header, Header::Routed(_, Body::Segment(_))) {
+            let traffic = self.link_measurement.traffic.entry(from).or_default();
+            traffic.payload_received_bytes += frame.payload.len() as u64;
+        }
         match header {
             Header::Heartbeat => {}
             Header::Padding => {
-                let from = neighbour.peer.site;
                 let traffic = self.link_measurement.traffic.entry(from).or_default();
                 traffic.padding_received_bytes += frame.payload.len() as u64;
             }
