@@ -138,7 +138,7 @@ async fn a_kernel_that_hangs_is_timed_out() {
 fn escape(test: u32) -> (String, String) {
     let mark = format!("1000.{}{test}", std::process::id());
     let script = format!(
-        "setsid sh -c 'sleep {mark} & until grep -q ^sleep /proc/$!/comm; do :; done; touch up; wait' & \
+        "setsid sh -c 'sleep {mark} & until grep -q ^sleep /proc/$!/comm; do :; done; touch up; wait' >log & \
          until [ -e up ]; do sleep 0.01; done"
     );
     (script, mark)
@@ -164,18 +164,61 @@ async fn a_filter_of_a_kernels_output_finishes() {
     }
 }
 
-#[tokio::test]
-async fn a_filter_that_a_leftover_feeds_is_not_waited_for() {
-    let script = "timeout 1000 sh -c 'touch up; exec yes' | grep -c y & \
-                  until [ -e up ]; do sleep 0.01; done; echo done";
-    assert_eq!(run(script).await.unwrap(), "done\n");
+/// Bash, with `later` for a command that runs once the kernel's first process has gone.
+fn leaving(folder: &Path, script: &str, isolation: Isolation) -> Runner {
+    let later = "export FIRST=$$; later() { while kill -0 $FIRST 2>/dev/null; do sleep 0.01; done; \
+                 sleep 0.1; \"$@\"; }; export -f later";
+    let mut setup = setup(folder, &format!("{later}\n{script}"));
+    setup.kernel.program = Program::Installed("bash".into());
+    setup.policy.isolation = isolation;
+    Runner::new(setup)
 }
 
 #[tokio::test]
-async fn a_watchdog_that_has_inherited_a_pipe_is_no_filter() {
-    let script =
-        "exec bash -c 'echo done | while read it; do (sleep 8; echo late) & echo $it; done'";
-    assert_eq!(run(script).await.unwrap(), "done\n");
+async fn an_output_is_complete_only_when_no_process_can_still_write_it() {
+    let mapping = "/usr/bin/python3 -c 'import ctypes, os, time
+os.ftruncate(1, 5); map = ctypes.CDLL(None).mmap; map.restype = ctypes.c_void_p
+place = map(None, 5, 3, 1, 1, 0); os.close(1)
+if os.fork() == 0: time.sleep(0.3); ctypes.memmove(place, b\"rows\\n\", 5)'";
+    let scripts = [
+        "echo rows > >(later cat)",
+        "timeout 600 bash -c 'echo rows > >(later cat)'; exit",
+        "echo rows > >(read it; exec <&-; later echo $it)",
+        "setsid bash -c 'later echo rows' &",
+        "hop() { if (($1)); then hop $(($1 - 1)) & else echo rows; fi; }; hop 200",
+        "(for ((i = 0; i < 20000; i++)); do : >/dev/null; done; echo rows) &",
+        mapping,
+        // These leave nothing that can write it.
+        "(sleep 600; echo late) & kill $!; echo rows",
+        "sleep 600 & echo rows",
+        "while :; do date; done >log & yes >/dev/null & echo rows",
+    ];
+    for isolation in isolations() {
+        for script in scripts {
+            let folder = folder();
+            let rows = output(&leaving(folder.path(), script, isolation), 0).await;
+            assert_eq!(rows.unwrap(), "rows\n", "{isolation:?}: {script}");
+        }
+        let folder = folder();
+        let script = "echo rows; exec >/dev/null 3>$FOLDER/open/rows; echo rows > >(later cat >&3)";
+        output(&leaving(folder.path(), script, isolation), 0).await.unwrap();
+        assert_eq!(fs::read(folder.path().join("open/rows")).unwrap(), b"rows\n", "{isolation:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_kernel_fails_if_it_leaves_an_idle_process_that_can_write_its_output() {
+    let folder = folder();
+    let fault = async |script| {
+        let runner = leaving(folder.path(), script, isolations()[0]);
+        output(&runner, 0).await.unwrap_err().to_string()
+    };
+    let (filter, watchdog) = tokio::join!(
+        fault("sleep 600 | grep -c y & echo rows"),
+        fault("echo rows | while read it; do (sleep 600; echo late) & echo $it; done"),
+    );
+    assert!(filter.contains("left `grep` behind"), "{filter}");
+    assert!(watchdog.contains("left `bash` behind"), "{watchdog}");
 }
 
 #[tokio::test]

@@ -75,3 +75,20 @@ fn a_node_does_not_wait_for_a_pipe_that_a_programs_loader_lists_as_a_library() {
     user.fails("-n 2 -N 1 --no-shared-folder ./piped", 1, "could not be started");
     assert_eq!(user.mpirun("-n 2 -N 1 echo ok"), ["ok", "ok"]);
 }
+
+#[test]
+fn a_rank_has_not_ended_while_its_filter_can_still_write() {
+    let user = User::at("north");
+    let script = "first=$$; later() { while kill -0 $first 2>/dev/null; do sleep .02; done; cat; }
+        sleep 600 &
+        yes >/dev/null 2>&1 &
+        [ $GRIDSPAN_RANK = 0 ] || exec >rows-$GRIDSPAN_RANK 2>&1
+        seq 3 > >(later)";
+    std::fs::write(user.path("rank.sh"), script).unwrap();
+    for (flag, last) in [("", 2), ("--no-shared-folder", 0)] {
+        assert_eq!(user.mpirun(&format!("{flag} -n {} bash rank.sh", last + 1)), ["1", "2", "3"]);
+        for rank in 1..=last {
+            assert_eq!(user.read(&format!("rows-{rank}")), "1\n2\n3\n", "rank {rank}");
+        }
+    }
+}

@@ -26,9 +26,9 @@ use rustix::{
 use super::{
     Cgroup, Excess, Folder, Isolation, Policy, View, account,
     exec::Launcher,
-    filters::Filters,
     forbidden, landlock,
     launching::LaunchingThread,
+    leftovers::{Finding, Outputs, Writers},
     mounts,
     protocol::{self, Command, Ending, Request, Started},
     seccomp, served,
@@ -44,6 +44,7 @@ struct Subreaper {
     calls: Option<OwnedFd>,
     has_firewall: bool,
     meter: Meter,
+    outputs: Outputs,
     programs: Vec<Program>,
     excess: Option<Excess>,
 }
@@ -57,8 +58,8 @@ struct Program {
     id: Pid,
     socket: UnixStream,
     is_killed: bool,
-    filters: Filters,
-    /// Its first process has exited with 0, and its filters are awaited.
+    writers: Writers,
+    /// Its first process has exited with 0, and what can still write its outputs is awaited.
     has_succeeded: bool,
 }
 
@@ -238,6 +239,7 @@ impl Subreaper {
             calls,
             has_firewall,
             meter,
+            outputs: Outputs::new(policy, folder, view),
             programs: Vec::new(),
             excess: None,
         })
@@ -252,7 +254,7 @@ impl Subreaper {
             watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)).collect();
         let due = self.meter.due().filter(|_| !self.programs.is_empty());
         let succeeded = self.programs.iter().filter(|program| program.has_succeeded);
-        let first_due = succeeded.map(|program| program.filters.due()).chain(due).min();
+        let first_due = succeeded.map(|program| program.writers.due()).chain(due).min();
         let timeout = first_due.map(|due| due.saturating_duration_since(Instant::now()));
         let _ = poll(&mut watched, timeout.and_then(|it| Timespec::try_from(it).ok()).as_ref());
         let ready: Vec<_> = watched.iter().map(|it| !it.revents().is_empty()).collect();
@@ -269,7 +271,7 @@ impl Subreaper {
             self.excess = Some(excess);
             self.programs.iter_mut().for_each(Program::kill);
         }
-        self.await_filters();
+        self.await_writers();
         if ready[0] {
             self.start(protocol::receive_descriptors(&self.control)?);
         }
@@ -286,8 +288,7 @@ impl Subreaper {
             // The firewall lets no UDP through, so have the C library look names up over TCP.
             command.environment.entry("RES_OPTIONS".into()).or_insert("use-vc".into());
         }
-        let input = numbers.iter().zip(&descriptors).find(|(number, _)| **number == 0);
-        let filters = Filters::new(input.map(|(_, it)| it));
+        let writers = self.outputs.writers(&command, &numbers, &descriptors);
         let launched = match &self.launcher {
             Starter::Itself(launcher) => launcher.launch(&command, &numbers, descriptors),
             Starter::Thread(thread) => {
@@ -298,7 +299,7 @@ impl Subreaper {
             Ok((id, outer_id)) => {
                 protocol::report(&socket, &Started::Ok((outer_id, id.as_raw_nonzero().get())));
                 let program =
-                    Program { id, socket, is_killed: false, filters, has_succeeded: false };
+                    Program { id, socket, is_killed: false, writers, has_succeeded: false };
                 return self.programs.push(program);
             }
             Err(error) => Err(error.raw_os_error().unwrap_or(libc::EINVAL)),
@@ -320,13 +321,22 @@ impl Subreaper {
         }
     }
 
-    fn await_filters(&mut self) {
+    fn await_writers(&mut self) {
+        let running = self.programs.iter().filter(|program| !program.has_succeeded);
+        let running = Vec::from_iter(running.map(|program| program.id));
         for place in (0..self.programs.len()).rev() {
             let program = &mut self.programs[place];
             if program.has_succeeded && program.is_killed {
                 self.end(place, libc::SIGKILL);
-            } else if program.has_succeeded && !program.filters.are_at_work(program.id) {
-                self.end(place, 0);
+            } else if program.has_succeeded {
+                match program.writers.look(&running) {
+                    Finding::Complete => self.end(place, 0),
+                    Finding::StillOpen => {}
+                    Finding::Stuck(name) => {
+                        self.excess = Some(Excess::IdleWriter(name));
+                        self.end(place, libc::SIGKILL);
+                    }
+                }
             }
         }
     }

@@ -16,7 +16,9 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Folder, Isolation, Limits, Policy, mounts::path_of, shared_memory};
+use super::{
+    Folder, Isolation, Limits, Policy, leftovers::ProcessName, mounts::path_of, shared_memory,
+};
 
 /// A program can touch a few hundred megabytes in this time.
 const MEMORY_EVERY: Duration = Duration::from_millis(50);
@@ -30,9 +32,18 @@ const IDLE_PER_BUSY: u32 = 100;
 /// A limit that a sandbox's programs went over.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Excess {
-    Memory { used_bytes: u64, limit_bytes: u64 },
-    Tasks { limit: u64 },
-    Scratch { limit_bytes: u64 },
+    Memory {
+        used_bytes: u64,
+        limit_bytes: u64,
+    },
+    Tasks {
+        limit: u64,
+    },
+    Scratch {
+        limit_bytes: u64,
+    },
+    /// A process that a program had left behind stayed idle, with an output open.
+    IdleWriter(ProcessName),
 }
 
 impl fmt::Display for Excess {
@@ -55,6 +66,12 @@ impl fmt::Display for Excess {
                     megabytes(limit_bytes)
                 )
             }
+            Self::IdleWriter(name) => write!(
+                f,
+                "left `{name}` behind, idle but still able to write an output, which may therefore \
+                 be incomplete. Before you exit, wait for it or kill it, or else start it with \
+                 `>/dev/null 2>&1`"
+            ),
         }
     }
 }
@@ -262,13 +279,24 @@ pub(super) fn descendants_of(ancestor: Pid) -> Vec<Pid> {
     found.split_off(1)
 }
 
-fn children_of(parent: Pid) -> Vec<Pid> {
+pub(super) fn children_of(parent: Pid) -> Vec<Pid> {
     let mut found = Vec::new();
-    let threads = entries(Path::new(&format!("/proc/{}/task", parent.as_raw_nonzero())));
-    for list in threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))) {
+    for list in threads_of(parent).flat_map(|thread| fs::read_to_string(thread.join("children"))) {
         found.extend(list.split(' ').filter_map(|word| Pid::from_raw(word.parse().ok()?)));
     }
     found
+}
+
+/// The folder of each in `/proc`.
+pub(super) fn threads_of(process: Pid) -> impl Iterator<Item = PathBuf> {
+    let threads = entries(Path::new(&format!("/proc/{}/task", process.as_raw_nonzero())));
+    threads.map(|thread| thread.path())
+}
+
+/// The letter that `ps` shows, for a folder in `/proc`.
+pub(super) fn state_of(thread: &Path) -> Option<char> {
+    let text = fs::read(thread.join("stat")).ok()?;
+    String::from_utf8_lossy(&text).rsplit_once(") ")?.1.chars().next()
 }
 
 /// In user mode and in Linux, with the children that it has waited for.
@@ -306,8 +334,7 @@ pub(super) fn are_children_stopped(ancestor: Pid) -> bool {
 
 /// Whether a signal has stopped it. One that a debugger holds has another state.
 fn is_stopped(process: Pid) -> bool {
-    let text = fs::read(format!("/proc/{}/stat", process.as_raw_nonzero())).unwrap_or_default();
-    String::from_utf8_lossy(&text).rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T'))
+    state_of(format!("/proc/{}", process.as_raw_nonzero()).as_ref()) == Some('T')
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {

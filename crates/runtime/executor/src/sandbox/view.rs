@@ -282,6 +282,19 @@ impl View {
         self.rule(path).1 == Access::Writable
     }
 
+    /// Whether what programs write at this real path is anybody's to read afterwards. `scratch` are
+    /// the folders that go with the sandbox or its job.
+    pub(super) fn outlasts_sandbox(&self, path: &Path, scratch: &[PathBuf]) -> bool {
+        let is_device = ["/dev", "/sys"].iter().any(|folder| path.starts_with(folder));
+        match self.rule(path).1 {
+            Access::Served => true,
+            Access::Readable | Access::Writable => {
+                !is_device && !scratch.iter().any(|folder| path.starts_with(folder))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether the path begins in a folder that stands in for one of the host's.
     pub(super) fn is_temporary(&self, path: &Path) -> bool {
         self.rule(path).1 == Access::Temporary
