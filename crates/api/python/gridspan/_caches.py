@@ -1,34 +1,35 @@
 """Reads and fills the caches of `functools`, which have no interface for that."""
 
-import copy
+import dis
 import functools
 import gc
+import inspect
+import itertools
 import weakref
 from collections.abc import Callable
-from contextlib import AbstractContextManager
-from typing import Any
+from typing import Any, NamedTuple
+
+from . import _absent
 
 CACHED = type(functools.cache(len))
 Entry = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...], Any]
 """A call's arguments, its named arguments, and its result."""
-Undone = Callable[[Any, Any], AbstractContextManager[None]]
-"""Takes back what a function does meanwhile to its arguments, and to the user's modules."""
 
 # In a key, it stands between the arguments and the named ones.
 _MARK = next(it for it in gc.get_referents(functools.cache(len)) if type(it) is object)
-_unfilled: list[tuple[Any, list[Entry], list[Any]]] = []
+_unfilled: list[tuple[Any, list[Entry]]] = []
+
+
+class Unsent(NamedTuple):
+    """In an entry, in place of its result. To run the call again could give another, so a kernel refuses it."""
+
+    why: str
+    is_any_call: bool = False
+    """Whether the arguments cannot be sent either, so that any call which the cache lacks could be this one."""
 
 
 class _Token:
-    """Is kept by a cache in place of entries that it has not been given, until the cache is cleared or evicts it."""
-
-
-def mark(cache: Any, target: Any) -> Any:
-    """Returns a weak reference to a new token in the cache. `target` is the `partial` that the cache calls."""
-    token = _Token()
-    target.__setstate__((lambda _: None, (), None, None))
-    cache(token)
-    return weakref.ref(token)
+    """Keeps an unsent entry's place in a cache, so it dies when that would be cleared or evicted."""
 
 
 def _insides(cache: Any) -> tuple[list[Any], dict[Any, Any], Any]:
@@ -76,6 +77,25 @@ def _call(key: Any, is_typed: bool) -> tuple[tuple[Any, ...], tuple[tuple[str, A
     return key[:count], tuple(zip(rest[::2], rest[1::2]))[:named]
 
 
+def is_set_up(cache: Any, entry: Entry) -> bool:
+    """Whether the call has no answer, so that it is cached for what it does, as one that prepares a library is.
+
+    What it did outside the user's modules cannot be sent, and to run it again would do the rest twice.
+    """
+    arguments, named, result = entry
+    if result is None and not (arguments or named):
+        return True
+    code = getattr(inspect.unwrap(function_of(cache)), "__code__", None)
+    if code is None or not (result is None or type(result) is bool):
+        return False
+    steps = list(dis.get_instructions(code))
+    for before, step in itertools.pairwise(steps):
+        given = step if step.opname == "RETURN_CONST" or step.is_jump_target else before
+        if step.opname.startswith("RETURN_") and not (given.opname.endswith("_CONST") and given.argval is result):
+            return False
+    return True
+
+
 # A job's pickle calls the next two.
 
 
@@ -83,55 +103,38 @@ def new(function: Callable[..., Any], options: dict[str, Any]) -> Any:
     return functools.lru_cache(**options)(functools.partial(function))
 
 
-def restore(cache: Any, state: tuple[Any, ...]) -> None:
+def restore(cache: Any, state: tuple[dict[str, Any], list[Entry]]) -> None:
     """The entries wait for `fill`, since their keys cannot be hashed until they are whole."""
-    attributes, calls, *checks = state
+    attributes, calls = state
     vars(cache).update(attributes)
-    _unfilled.append((cache, calls, checks))
+    _unfilled.append((cache, calls))
 
 
-def fill(undone: Undone) -> None:
-    """Repeats each call, with a function that only gives the result."""
+def fill() -> None:
+    """Gives the caches their entries. Each calls a `partial`, which is pointed at one result after another."""
     while _unfilled:
-        cache, calls, checks = _unfilled.pop()
+        cache, calls = _unfilled.pop()
         target = function_of(cache)
-        own = target.__reduce__()[2]
+        function = target.__reduce__()[2]
+        unsent: dict[Any, tuple[weakref.ref[_Token], str]] = {}
         cache.cache_clear()
-        runs = [check.begin(cache, target) for check in checks]
-        if calls and all(it is None or type(it) is bool and not (given or named) for given, named, it in calls):
-            made = {it[:2]: it[2] for it in calls}
-            target.__setstate__((_set_up, (own[0], made, mark(cache, target), undone), None, None))
-        else:
-            for arguments, named, result in calls:
-                target.__setstate__((_recall, (result,), None, None))
-                cache(*arguments, **dict(named))
-            target.__setstate__(own)
-        for run in runs:
-            target.__setstate__((run, (copy.copy(target),), None, None))
+        for arguments, named, result in calls:
+            if type(result) is Unsent:
+                token = _Token()
+                unsent[None if result.is_any_call else (arguments, named)] = weakref.ref(token), result.why
+                arguments, named = (token,), ()
+                del token
+            target.__setstate__((_recall, (result,), None, None))
+            cache(*arguments, **dict(named))
+        target.__setstate__((_unless_unsent, (function[0], unsent), None, None) if unsent else function)
 
 
 def _recall(result: Any, /, *_: Any, **__: Any) -> Any:
     return result
 
 
-def _set_up(function: Any, made: dict[Any, Any], token: Any, undone: Undone, /, *arguments: Any, **named: Any) -> Any:
-    """A function without a result is cached so that it runs once in each process, as one that prepares a library is.
-
-    So it runs here too. What it did to the user's objects has been sent, and must not happen twice.
-    """
-    key = arguments, tuple(named.items())
-    if token() is None or key not in made:
-        return function(*arguments, **named)
-    with undone(function, key):
-        try:
-            function(*arguments, **named)
-        except Exception as error:
-            raise RuntimeError(
-                f"{name_of(function)} is taken for a set-up, and failed as it ran again here ({error!r}): "
-                "if the nodes need not run it, let it return something other than `None` or a `bool`"
-            ) from error
-    return made.pop(key)
-
-
-def name_of(function: Any) -> str:
-    return f"the cached function {getattr(function, '__qualname__', function)}"
+def _unless_unsent(function: Any, unsent: dict[Any, Any], /, *arguments: Any, **named: Any) -> Any:
+    for call in (arguments, tuple(named.items())), None:
+        if call in unsent and unsent[call][0]() is not None:
+            _absent.refuse(unsent[call][1])
+    return function(*arguments, **named)

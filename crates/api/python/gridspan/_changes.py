@@ -3,11 +3,13 @@
 Each object here is paired with at most one of the same kind in the fresh import. A paired object is named
 to the nodes by its way, and edited there until its parts are the same. Every other object is sent. Whichever
 pairs are chosen, the nodes then have the same objects, referring to each other in the same manner.
+
+Two kinds of object cannot be paired or sent, and are absent on the nodes. One hides its state, so it may have
+changed. The other differs at every import, as a process id does: the function may mean the program's or its own.
 """
 
 import os
 import sys
-import threading
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection
@@ -17,10 +19,11 @@ from typing import Any
 
 import cloudpickle
 
+from . import _chance
+from ._absent import ADVICE, UNSTEADY
 from ._fresh import Import
-from ._graph import WEAK, Atom, Reader, Vertex, Way, counted, database_of, holds_rows, in_order, is_another_at
+from ._graph import HIDDEN, WEAK, Atom, Reader, Vertex, Way, in_order, is_another_at, name_of
 from ._restore import Edit
-from ._stale import is_telling
 
 
 @dataclass
@@ -28,16 +31,24 @@ class Changes:
     ways: dict[int, tuple[Any, Way]] = field(default_factory=dict)
     """By their ids, the objects that the nodes have already."""
     edits: list[Edit] = field(default_factory=list)
+    absent: dict[int, tuple[Any, str]] = field(default_factory=dict)
+    """By their ids, the objects that a kernel must not use, each with the refusal."""
     unsteady: list[Way] = field(default_factory=list)
-    """The values that differ at every import."""
-    unsteady_arrays: list[Way] = field(default_factory=list)
-    """The arrays that do. They are sent, since the program may have filled them."""
-    connections: list[tuple[Way, str, str]] = field(default_factory=list)
-    """Those that this thread has opened for itself, as a kernel's will. Each has its holder, key and database."""
+    """What differs at every import and is sent, as an array is: the program may have filled it."""
+    expected: _chance.Expected = field(default_factory=dict)
     shared_arrays: dict[int, Any] = field(default_factory=dict)
     """By their ids, the arrays that are sent along with views of them."""
-    settings: dict[Atom, list[tuple[Way, Any]]] = field(default_factory=dict)
-    """Those that a cached result may be older than, as in `_stale.Settings`."""
+
+    def leave_out(self, value: Any, why: str) -> Any:
+        self.absent.setdefault(id(value), (value, why))
+        return value
+
+
+class _Unsteady:
+    """Is left out in place of a number or a string, whose id other values share."""
+
+    def __eq__(self, other: object) -> bool:
+        return self is other
 
 
 @dataclass
@@ -56,77 +67,134 @@ class _Pair:
 
 def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
     """Of installed modules only the settings count whose names are in capitals, or among `names`."""
-    changes, pairs = Changes(), _pair(reader, fresh.vertices)
-
-    def differs(pair: _Pair, key: Any) -> bool:
-        part, theirs = pair.parts[key], pair.vertex.parts.get(key)
-        if isinstance(theirs, int):
-            return theirs not in pairs or pairs[theirs].value is not part
-        if theirs and theirs.value is None and theirs.type == type(part).__qualname__:
-            changes.unsteady.append((*pair.vertex.way, key)[:2])
-            return False
-        if theirs and theirs.value in (("sys", "stdout"), ("sys", "stderr")) and _is_former_console(part):
-            return False
-        return theirs is None or theirs != reader.atom(part, pair.vertex.way)
-
-    def is_changed(pair: _Pair) -> bool:
-        return list(pair.parts) != list(pair.vertex.parts) or any(differs(pair, key) for key in pair.parts)
-
-    # What cannot be edited is replaced if it has changed, which in turn changes whatever holds it.
-    holders = defaultdict(list)
-    for index, pair in pairs.items():
-        for part in pair.vertex.parts.values():
-            if isinstance(part, int):
-                holders[part].append(index)
-    pending = list(pairs)
-    while pending:
-        index = pending.pop()
-        if index in pairs and not _can_be_edited(pairs[index], differs) and is_changed(pairs[index]):
-            del pairs[index]
-            pending += holders[index]
-
-    changes.unsteady.clear()
-    for pair in pairs.values():
-        way, form, theirs = pair.vertex.way, pair.vertex.form, pair.vertex.parts
-        keys, gone = list(pair.parts), [key for key in theirs if key not in pair.parts]
-        is_own = reader.is_own(way[0])
+    comparison = _Comparison(reader, _pair(reader, fresh.vertices))
+    comparison.unpair()
+    changes = comparison.changes
+    for pair in comparison.pairs.values():
+        way, form = pair.vertex.way, pair.vertex.form
         if len(way) > 1:
             changes.ways[id(pair.value)] = pair.value, way
+        if form in ("attributes", "items"):
+            edit = comparison.edit_by_keys(pair, fresh, names)
+            if edit.new or edit.gone or edit.order:
+                changes.edits.append(edit)
+        elif comparison.is_changed(pair):
+            contents = pair.parts["position"] if form == "file" else _copy(pair.value)
+            changes.edits.append(Edit(way, form, {"contents": contents}, [], None))
+            if way in fresh.unsteady_arrays or _is_unsteady(pair.vertex):
+                changes.unsteady.append(way)
+    if fresh.has_drawn:
+        changes.expected = _expected(comparison, fresh)
+    return changes
+
+
+def _expected(comparison: "_Comparison", fresh: Import) -> _chance.Expected:
+    """What the nodes take from their own import. They do not read arrays, whose random cells never agree."""
+    return {
+        pair.vertex.way: {
+            key: _chance.part_of(pair.vertex, key, fresh.vertices)
+            for key, theirs in pair.vertex.parts.items()
+            if key in pair.parts and not _is_unsteady_atom(pair.parts[key], theirs)
+            if not comparison.differs(pair, key)
+        }
+        for pair in comparison.pairs.values()
+        if not pair.vertex.is_installed and pair.vertex.parts.keys() != {"cells"} and not _is_output(pair.vertex)
+    }
+
+
+@dataclass
+class _Comparison:
+    reader: Reader
+    pairs: dict[int, _Pair]
+    changes: Changes = field(default_factory=Changes)
+
+    def differs(self, pair: _Pair, key: Any) -> bool:
+        part, theirs = pair.parts[key], pair.vertex.parts.get(key)
+        if isinstance(theirs, int):
+            return theirs not in self.pairs or self.pairs[theirs].value is not part
+        if _is_unsteady_atom(part, theirs):
+            # An output's name often has the process's id.
+            return not (pair.vertex.is_installed or _is_output(pair.vertex))
+        if theirs and theirs.value in (("sys", "stdout"), ("sys", "stderr")) and _is_former_console(part):
+            return False
+        return theirs is None or theirs != self.reader.atom(part, pair.vertex.way)
+
+    def is_changed(self, pair: _Pair) -> bool:
+        if pair.vertex.is_installed and (pair.vertex.kind, pair.vertex.form) == ("weak", "whole"):
+            return False
+        return list(pair.parts) != list(pair.vertex.parts) or any(self.differs(pair, key) for key in pair.parts)
+
+    def unpair(self) -> None:
+        """What cannot be edited is replaced if it has changed, which in turn changes whatever holds it."""
+        holders = defaultdict(list)
+        for index, pair in self.pairs.items():
+            for part in pair.vertex.parts.values():
+                if isinstance(part, int):
+                    holders[part].append(index)
+        everything, pending = dict(self.pairs), list(self.pairs)
+        while pending:
+            index = pending.pop()
+            pair = everything[index]
+            if id(pair.value) in self.changes.absent or _can_be_edited(pair, self.differs):
+                continue
+            if why := self._why_absent(pair):
+                self.changes.leave_out(pair.value, why)
+            elif index not in self.pairs or not self.is_changed(pair):
+                continue
+            elif _is_unsteady(pair.vertex):
+                self.changes.unsteady.append(pair.vertex.way[:2])
+            self.pairs.pop(index, None)
+            pending += holders[index]
+
+    def _why_absent(self, pair: _Pair) -> str | None:
+        vertex, name = pair.vertex, name_of(pair.vertex.way)
+        if not vertex.is_installed and HIDDEN in pair.parts:
+            kind = type(pair.value).__name__
+            return f"{name} is a {kind}, which cannot be sent and does not show whether it has changed: {ADVICE}"
+        # Copies of an unseeded generator would draw the same numbers in every kernel.
+        if not vertex.is_installed and vertex.kind == "generator" and _is_unsteady(vertex):
+            return None if self.differs(pair, "is_unseeded") else f"{name} {UNSTEADY}"
+        # An object's own way to be unpickled may use any of its parts, where a container only holds them.
+        if vertex.form == "whole" and vertex.kind not in ("pairs", "set", "frozenset", "cache"):
+            absent = self.changes.absent
+            return next((absent[id(part)][1] for part in pair.parts.values() if id(part) in absent), None)
+        return None
+
+    def edit_by_keys(self, pair: _Pair, fresh: Import, names: Collection[str]) -> Edit:
+        way, form, theirs = pair.vertex.way, pair.vertex.form, pair.vertex.parts
+        keys, gone = list(pair.parts), [key for key in theirs if key not in pair.parts]
+        is_own = self.reader.is_own(way[0])
         if len(way) == 1:
             # Importing a submodule gives its package an attribute, which must not make the nodes import one that fails.
             keys = [key for key in keys if not _is_among(pair.parts[key], f"{way[0]}.{key}", fresh.failures)]
         if not is_own:
             keys, gone = [key for key in keys if key in theirs and (key.isupper() or key in names)], []
-        if form not in ("attributes", "items") and is_changed(pair):
-            changes.edits.append(Edit(way, form, {"contents": _copy(pair.value)}, [], None))
-            if way in fresh.unsteady_arrays:
-                changes.unsteady_arrays.append(way)
-        elif form in ("attributes", "items"):
-            is_unsure = is_own and not fresh.is_like_a_node and (len(way) == 1 or form == "items")
-            new = {
-                key: pair.parts[key]
-                for key in keys
-                if differs(pair, key) or is_unsure and _is_plain_value(key, theirs[key])
-            }
-            if is_own and issubclass(type(pair.value), threading.local):
-                changes.connections += [(way, *it) for it in _take_connections(new, theirs, reader)]
-            for key, value in new.items():
-                if isinstance(old := theirs.get(key), Atom) and is_telling(old) and reader.atom(value):
-                    changes.settings.setdefault(old, []).append(((*way, key), value))
-            order = keys if form == "items" and keys != list(theirs) else None
-            if new or gone or order:
-                changes.edits.append(Edit(way, form, new, gone, order))
-    return changes
+        is_unsure = is_own and not fresh.is_like_a_node and (len(way) == 1 or form == "items")
+        new = {
+            key: pair.parts[key]
+            for key in keys
+            if self.differs(pair, key) or is_unsure and _is_plain_value(key, theirs[key])
+        }
+        for key in [key for key, part in new.items() if _is_unsteady_atom(part, theirs.get(key))]:
+            if str(key).startswith("__"):
+                # Python takes no stand-in for such as a function's defaults.
+                self.changes.unsteady.append(way)
+            else:
+                new[key] = self.changes.leave_out(_Unsteady(), f"{name_of((*way, key))} {UNSTEADY}")
+        return Edit(way, form, new, gone, keys if form == "items" and keys != list(theirs) else None)
 
 
-def _take_connections(new: dict[Any, Any], theirs: dict[Any, Atom | int], reader: Reader) -> list[tuple[str, str]]:
-    """Removes those that the import does not open, and gives their keys and databases."""
-    unopened = None, reader.atom(None)
-    databases = [(key, database_of(it, reader.roots)) for key, it in new.items() if theirs.get(key) in unopened]
-    taken = [(key, database) for key, database in databases if database is not None and not holds_rows(new[key])]
-    for key, _ in taken:
-        del new[key]
-    return taken
+def _is_unsteady_atom(part: Any, theirs: Atom | int | None) -> bool:
+    """A value of another type than the import gives is the program's own doing."""
+    return isinstance(theirs, Atom) and theirs.value is None and theirs.type == type(part).__qualname__
+
+
+def _is_unsteady(vertex: Vertex) -> bool:
+    return any(isinstance(part, Atom) and part.value is None for part in vertex.parts.values())
+
+
+def _is_output(vertex: Vertex) -> bool:
+    return isinstance(vertex.kind, tuple) and vertex.kind[0] == "output"
 
 
 def _copy(value: Any) -> Any:
@@ -177,7 +245,7 @@ def _pair(reader: Reader, vertices: list[Vertex]) -> dict[int, _Pair]:
             continue
         kind, _, parts = reader.open(value)
         if kind == vertex.kind:
-            pairs[index] = _Pair(value, counted(vertex, parts), vertex)
+            pairs[index] = _Pair(value, parts, vertex)
             taken.add(id(value))
             for key, theirs in vertex.parts.items():
                 if isinstance(theirs, int) and key in parts and reader.atom(parts[key]) is None:

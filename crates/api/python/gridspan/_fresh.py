@@ -1,7 +1,7 @@
 """Learns what the nodes' modules will hold once they are imported, by importing the copies that are sent.
 
 Two new interpreters do so, with as little of the user's variables and files as a node has. What differs
-between those two, such as a process id, is left to each process. If the modules ask for a variable or a file
+between those two, such as a process id, cannot be sent: see `_changes`. If the modules ask for a variable or a file
 that was hidden, two more are shown everything, and what that changes is always sent.
 """
 
@@ -16,10 +16,10 @@ import tempfile
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from types import FrameType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-from . import _restore
+from . import _chance, _restore
 from ._errors import InvalidJob
 from ._graph import Atom, Reader, Vertex, Way
 
@@ -40,6 +40,8 @@ class Import:
     """Otherwise the modules needed the user's variables or files, and may hold other values on a node."""
     has_missed: bool
     """Whether they asked for a variable or a file that was hidden. Some kernels have it, as those of a local job do."""
+    has_drawn: bool
+    """Whether they drew random numbers."""
     unsteady_arrays: Collection[Way] = ()
 
 
@@ -92,7 +94,8 @@ def _import_twice(
             )
             for output in outputs
         ]
-        if any([child.wait() for child in children]):
+        codes = [child.wait() for child in children]
+        if any(codes):
             return None
         first, second = (pickle.loads(output.read_bytes()) for output in outputs)
     if not (isinstance(first, Import) and isinstance(second, Import)):
@@ -146,14 +149,36 @@ def _report(output: str) -> None:
     if is_like_a_node:
         _hide_files(copies, missed)
         _watch_variables(copies, hidden, missed)
+    has_drawn = _chance.watch(functools.partial(_is_asked_by_the_user, copies))
     reader, failures = Reader(own, [copies, os.path.realpath(copies)]), _restore.import_all(modules)
     found = list(reader.walk([it for it in modules if it not in failures]))
     installed = reader.installed_ways() if own else {}
-    vertices = [replace(vertex, installed_way=installed.get(id(value))) for value, vertex in found]
+    vertices: dict[Way, Vertex] = {}
+    for value, vertex in found:
+        holder = vertices.get(vertex.way[:-1])
+        is_inside = holder is not None and holder.is_installed and not reader.is_own(_module_of(value))
+        vertex.installed_way = installed.get(id(value))
+        vertex.is_installed = is_inside or id(value) in installed or _keeps_a_package_s_state(value, reader)
+        vertices[vertex.way] = vertex
     reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
-    Path(output).write_bytes(pickle.dumps(Import(vertices, reasons, is_like_a_node, bool(missed))))
+    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed), has_drawn())
+    Path(output).write_bytes(pickle.dumps(report))
+
+
+def _module_of(value: Any) -> str:
+    """The module that defines it, or its class."""
+    is_code = type(value) is FunctionType or issubclass(type(value), type)
+    return str((value if is_code else type(value)).__module__)
+
+
+def _keeps_a_package_s_state(value: Any, reader: Reader) -> bool:
+    """As an installed or a compiled module does, and a package's wrapper of code, such as Numba's."""
+    if issubclass(type(value), ModuleType):
+        return not reader.is_own(value.__name__) or str(vars(value).get("__file__")).endswith(".so")
+    package = _module_of(value).partition(".")[0]
+    return callable(value) and not reader.is_own(package) and package not in sys.stdlib_module_names
 
 
 def _is_asked_by_the_user(copies: str) -> bool:

@@ -8,9 +8,6 @@ import abc
 import ctypes
 import enum
 import functools
-import hashlib
-import importlib
-import io
 import itertools
 import marshal
 import os
@@ -27,33 +24,26 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import PurePath
-from types import (
-    CellType,
-    CodeType,
-    FunctionType,
-    GeneratorType,
-    GetSetDescriptorType,
-    MemberDescriptorType,
-    ModuleType,
-)
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal
 
 import cloudpickle
 import numpy
 
 from . import _caches
+from ._compiled import digest, is_closed_file, is_open_file, state_of
 
 Way = tuple[Any, ...]
 # How an object is given other parts. One that is "whole" cannot be, and is replaced.
-Form = Literal["attributes", "items", "list", "table", "cells", "tuple", "whole"]
+Form = Literal["attributes", "items", "list", "table", "cells", "file", "tuple", "whole"]
 
 _NUMBERS = frozenset({type(None), bool, int, float, complex})
 _PLAIN = _NUMBERS | {str, bytes}
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 # Python keeps these for itself, and they differ from process to process.
 _INTERNAL = frozenset(
-    "__builtins__ __cached__ __dict__ __file__ __firstlineno__ __loader__ __path__ __slotnames__ __spec__ "
-    "__warningregistry__ __weakref__ _abc_impl".split()
+    {"__builtins__", "__cached__", "__dict__", "__file__", "__firstlineno__", "__loader__", "__path__"}
+    | {"__slotnames__", "__spec__", "__warningregistry__", "__weakref__", "_abc_impl"}
 )
 WEAK = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
 # An object may make up new parts for ever as it is pickled.
@@ -66,7 +56,8 @@ REGISTERED = "__registered__"
 _ENCODING = re.compile(r" encoding='[^']*'")
 _HEAP_TYPE = 1 << 9
 _BASE = vars(numpy.ndarray)["base"]
-_NO_ROWS = b"BEGIN TRANSACTION;\nCOMMIT;"
+# The key of a part that says that an object has more state than it shows.
+HIDDEN = "hidden state"
 # From this length, a list or a dictionary of plain values is compared in one piece, which is far quicker.
 _TABLE_LENGTH = 1000
 
@@ -88,6 +79,8 @@ class Vertex:
     parts: dict[Any, Atom | int] = field(default_factory=dict)
     installed_way: Way | None = None
     """Where an installed module holds it too."""
+    is_installed: bool = False
+    """Whether it lies within an installed package's own state, which each process makes afresh."""
 
 
 @dataclass(frozen=True)
@@ -106,13 +99,8 @@ class Reader:
 
     def walk(self, modules: Sequence[str]) -> Iterator[tuple[Any, Vertex]]:
         """Each object that the modules hold, the modules first."""
-        return self.walk_from([(sys.modules[name], (name,)) for name in modules], {})
-
-    def walk_from(
-        self, starts: Sequence[tuple[Any, Way]], seen: dict[int, tuple[int, Any]]
-    ) -> Iterator[tuple[Any, Vertex]]:
-        """Leaves out what has been `seen`, and adds to that."""
-        pending = deque[tuple[Any, Way, bool]]((value, way, True) for value, way in starts)
+        seen: dict[int, tuple[int, Any]] = {}
+        pending = deque[tuple[Any, Way, bool]]((sys.modules[name], (name,), True) for name in modules)
         while pending:
             value, way, is_held = pending.popleft()
             kind, form, parts = self.open(value)
@@ -121,11 +109,10 @@ class Reader:
             is_users = form == "attributes" and (is_code or self.is_own(type(value).__module__))
             is_view = issubclass(type(value), numpy.ndarray) and "base" in parts
             vertex = Vertex(way, kind, form if is_held or is_users else "whole")
-            parts = counted(vertex, parts)
             for key, part in parts.items() if len(way) < _LONGEST_WAY else ():
                 atom = self.atom(part, way)
                 if atom is None and id(part) not in seen:
-                    seen[id(part)] = len(starts) + len(seen), part
+                    seen[id(part)] = len(modules) + len(seen), part
                     pending.append((part, (*way, key), vertex.form != "whole" or is_held and is_view))
                 vertex.parts[key] = atom or seen[id(part)][0]
             yield value, vertex
@@ -158,7 +145,7 @@ class Reader:
             root = next((it for it in self.roots if f"{text}/".startswith(f"{it}/")), None)
             return ("within", text[len(root) :]) if root else text
         if kind in _PLAIN:
-            return _digest(value) if kind is bytes else hex(value) if kind is int else repr(value)
+            return digest(value) if kind is bytes else hex(value) if kind is int else repr(value)
         if kind is tuple:
             atoms = tuple(map(self.atom, value))
             return atoms if all(atoms) else None
@@ -186,6 +173,9 @@ class Reader:
                 parts[REGISTERED] = tuple(sorted((it for it in registered if it is not None), key=_text))
             return ("class", str(value.__module__), value.__qualname__, kind.__qualname__), "attributes", parts
         if kind is FunctionType:
+            if value.__globals__ is vars(functools) and "_clear_cache" in vars(value):
+                # What `singledispatch` has looked up follows from its registry.
+                getattr(value, "_clear_cache")()
             parts = {name: getattr(value, name) for name in ("__defaults__", "__kwdefaults__", "__name__", "__doc__")}
             parts.update(vars(value), __closure__=value.__closure__)
             return ("function", value.__globals__.get("__name__"), _code(value.__code__)), "attributes", parts
@@ -204,8 +194,8 @@ class Reader:
             return ("thread's", kind.__qualname__), "attributes", {**_instance(value), **own}
         if issubclass(kind, WEAK):
             return "weak", "table", {"__class__": kind, **dict(enumerate(_weak_entries(value)))}
-        if kind in (dict, list) and (digest := self._table_digest(value)):
-            return ("table", kind.__name__), "table" if kind is dict else "list", {"numbers": digest}
+        if kind in (dict, list) and (numbers := self._table_digest(value)):
+            return ("table", kind.__name__), "table" if kind is dict else "list", {"numbers": numbers}
         if kind is dict:
             if all(type(key) in (str, int) for key in value):
                 return "dict", "items", dict(value)
@@ -223,14 +213,14 @@ class Reader:
                 return (layout, value.strides, offset), "whole", {"base": base_of(value)}
             cells = numpy.ascontiguousarray(value if self.reads_cells else []).reshape(-1).view("u1")
             form: Form = "cells" if value.flags.owndata and value.flags.writeable else "whole"
-            return (layout, value.strides, form), form, {"cells": _digest(cells.data)}
+            return (layout, value.strides, form), form, {"cells": digest(cells.data)}
         if self.is_view_with_attributes(value):
             place = repr(value.dtype), value.shape, value.flags.writeable, value.strides, offset_in_base(value)
             return ("view", place), "whole", {**_instance(value), "base": base_of(value)}
         if issubclass(kind, enum.Enum):
             return ("member", kind.__qualname__, _text(value)), "attributes", _instance(value)
         if is_generator(kind):
-            return _open_generator(value)
+            return "generator", "whole", {"state": pickle.dumps(value), "is_unseeded": _is_unseeded(value)}
         return _open_instance(value, self)
 
     def is_view_with_attributes(self, value: Any) -> bool:
@@ -258,35 +248,17 @@ class Reader:
             level = list(itertools.chain.from_iterable(it for it in level if type(it) is tuple))
         # This version of the format does not tell shared values from equal ones.
         contents = marshal.dumps(table, 2)
-        return None if any(os.fsencode(it) in contents for it in self.roots) else _digest(contents)
+        return None if any(os.fsencode(it) in contents for it in self.roots) else digest(contents)
 
 
-def counted(vertex: Vertex, parts: dict[Any, Any]) -> dict[Any, Any]:
-    """A weak collection within a whole object is that object's cache, and its entries are no change."""
-    return {} if (vertex.kind, vertex.form) == ("weak", "whole") else parts
+def name_of(way: Way) -> str:
+    return ".".join(map(str, way))
 
 
 def _weak_entries(table: Any) -> list[Any]:
     if isinstance(table, weakref.WeakSet):
         return in_order(list(table))
-    pairs = list(table.items())
-    # One whose keys are classes is a cache, such as that of `functools.singledispatch`.
-    is_cache = isinstance(table, weakref.WeakKeyDictionary) and all(isinstance(key, type) for key, _ in pairs)
-    return [] if is_cache else [it for pair in pairs for it in pair]
-
-
-def is_closed_file(value: Any) -> bool:
-    """A `with` block leaves one behind."""
-    with suppress(Exception):
-        if str(type(value).__module__).startswith("h5py._hl."):
-            return not value.id.valid
-        return issubclass(type(value), io.IOBase) and value.closed is True
-    return False
-
-
-def _open_generator(value: Any) -> tuple[object, Form, dict[Any, Any]]:
-    """Its state is one part, so that an unseeded one stays each kernel's own, though it has been used here."""
-    return type(value).__qualname__, "whole", {"state": pickle.dumps(value), "is_unseeded": _is_unseeded(value)}
+    return [part for pair in list(table.items()) for part in pair]
 
 
 def is_generator(kind: type) -> bool:
@@ -299,7 +271,7 @@ def _is_unseeded(generator: Any) -> bool:
 
 
 def belongs_to_process(value: Any) -> bool:
-    """Whether it can be pickled, but a copy would serve a kernel worse than one that the kernel has made."""
+    """Whether it can be pickled, but a copy would not be the same thing in another process."""
     if is_generator(type(value)):
         # Only NumPy's newer ones show whether they were given a seed.
         return _is_unseeded(value) or not hasattr(value, "bit_generator")
@@ -311,34 +283,19 @@ def belongs_to_process(value: Any) -> bool:
     return has_library or issubclass(type(value), (numpy.memmap, tempfile.TemporaryDirectory))
 
 
-def database_of(value: Any, roots: Sequence[str]) -> str | None:
-    """If it is a connection, what it is connected to."""
-    with suppress(Exception):
-        if issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ())):
-            return _placeless(tuple(value.execute("PRAGMA database_list").fetchone())[-1], roots)
-        if hasattr(value, "cursor") and isinstance(value.dsn, str):
-            return value.dsn
-    return None
-
-
-def holds_rows(connection: Any) -> bool:
-    """Whether another connection to the same database would lack some."""
-    data = _data_within(connection)
-    has_own = "other rows" in data or data.get("rows") not in (None, _digest(_NO_ROWS))
-    return has_own or bool(getattr(connection, "in_transaction", False))
-
-
 def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, Any]]:
     kind = type(value)
     name = str(kind.__module__), kind.__qualname__
-    if not issubclass(kind, io.IOBase) and is_closed_file(value):
+    if is_closed_file(value):
         return name, "whole", {}
+    if is_open_file(value):
+        return _open_file(value, reader)
     if issubclass(kind, ctypes.CDLL):
         # It gains an attribute for each function that is called.
         calls = {key: (it.argtypes, it.restype) for key, it in vars(value).items() if isinstance(it, value._FuncPtr)}
         declared = {key: repr(it) for key, it in sorted(calls.items()) if it != (None, ctypes.c_int)}
         return name, "whole", {"_name": value._name, **declared}
-    try:
+    with suppress(Exception):
         reducer = cloudpickle.Pickler.dispatch_table.get(kind)
         reduced = reducer(value) if reducer else value.__reduce_ex__(4)
         if isinstance(reduced, str):
@@ -352,86 +309,24 @@ def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, 
         left_out = _instance(value) if issubclass(kind, numpy.ndarray) and reader.is_own(kind.__module__) else {}
         pickled = [make, arguments, state, list(items or ()), list(pairs or ())]
         return name, "whole", {**dict(enumerate(pickled)), **left_out}
-    except Exception:
-        pass
-    # What cannot be pickled is known by all that it shows of itself.
     parts = _instance(value)
-    with suppress(Exception), memoryview(value) as contents:
-        parts["contents"] = _digest(contents if contents.c_contiguous else contents.tobytes())
-    if kind is GeneratorType and value.gi_frame:
-        parts.update(value.gi_frame.f_locals, position=value.gi_frame.f_lasti)
-    is_python = bool(parts.keys() - {"__class__"}) and getattr(kind, "__new__") is object.__new__
-    if is_python:
+    if parts.keys() - {"__class__"} and getattr(kind, "__new__") is object.__new__:
         return name, "attributes", parts
-    data = _data_within(value) if reader.reads_cells else {}
-    return name, "whole", {**parts, **data, "text": _placeless(value, reader.roots)}
+    state = state_of(value)
+    shown = {HIDDEN: True} if state is None else {**state, "text": _placeless(value, reader.roots)}
+    return name, "whole", {**parts, **shown}
 
 
-def _data_within(value: Any) -> dict[str, bytes]:
-    """Digests of what a compiled object shows of its data: a factorisation's arrays, a database's rows in memory,
-    or what a hash or a compressor would give if it were finished now.
-    """
-    digests: dict[str, bytes] = {}
-    for name, attribute in vars(type(value)).items():
-        if isinstance(attribute, (GetSetDescriptorType, MemberDescriptorType)) and not name.startswith("_"):
-            with suppress(Exception):
-                part = getattr(value, name)
-                is_sparse = type(part).__module__.startswith("scipy.sparse")
-                for array in (part.data, part.indices, part.indptr) if is_sparse else (part,):
-                    if type(array) is numpy.ndarray and not array.dtype.hasobject:
-                        digests[name] = _digest(digests.get(name, b"") + array.tobytes())
-    if type(value).__module__ == "sqlite3":
-        with suppress(Exception):
-            if not tuple(value.execute("PRAGMA database_list").fetchone())[-1]:
-                digests["rows"] = _digest("\n".join(value.iterdump()).encode())
-        with suppress(Exception):
-            if rows := _temporary_rows(value):
-                digests["other rows"] = _digest(repr(rows).encode())
-    if fed := bytes_fed(value):
-        digests["fed"] = str(fed).encode()
-    with suppress(Exception):
-        if hasattr(value, "hexdigest"):
-            copy = value.copy() if hasattr(value, "copy") else value
-            digests["hash"] = copy.digest() if value.digest_size else copy.digest(64)
-        elif type(value).__module__ == "zlib":
-            digests["rest"] = _digest(value.copy().flush())
-    return digests
-
-
-def bytes_fed(value: Any) -> int:
-    """To a compressor or a decompressor of `bz2` or `lzma`, which can be neither copied nor asked."""
-    kind: Any = type(value)
-    if getattr(kind, "__module__", None) not in ("_bz2", "_lzma") or not kind.__name__.endswith("ompressor"):
-        return 0
-    place = _place_of_count(kind)
-    return 0 if place is None else _words(value)[place]
-
-
-@functools.cache
-def _place_of_count(kind: Any) -> int | None:
-    """The library's count of its input lies within the object. Two that are fed here show where."""
-    library, found = importlib.import_module(kind.__module__[1:]), []
-    for length in 300, 700:
-        probe, data = kind(), hashlib.shake_128().digest(length)
-        data = data if hasattr(probe, "compress") else library.compress(data)
-        (getattr(probe, "compress", None) or probe.decompress)(data)
-        found.append({place for place, word in enumerate(_words(probe)) if word == len(data)})
-    return min(found[0] & found[1], default=None)
-
-
-def _words(value: Any) -> Sequence[int]:
-    return memoryview(ctypes.string_at(id(value), type(value).__basicsize__ // 4 * 4)).cast("I")
-
-
-def _temporary_rows(connection: Any) -> list[tuple[Any, ...]]:
-    """Those of SQLite's temporary tables, and of attached databases that have no file."""
-    cursor, rows = connection.cursor(), []
-    cursor.row_factory = None
-    for number, database, file in cursor.execute("PRAGMA database_list").fetchall():
-        query = f"SELECT name FROM `{database}`.sqlite_master WHERE type = 'table'"
-        for (table,) in cursor.execute(query).fetchall() if number and not file else ():
-            rows += [(database, table, *it) for it in cursor.execute(f"SELECT * FROM `{database}`.`{table}`")]
-    return rows
+def _open_file(file: Any, reader: Reader) -> tuple[object, Form, dict[Any, Any]]:
+    """What is written to one that cannot be read is output, and no state: each process has its own."""
+    kind = str(type(file).__module__), type(file).__qualname__
+    text = _placeless(getattr(file, "name", None), reader.roots)
+    if not file.readable():
+        return ("output", kind), "whole", {"name": text}
+    if not file.writable():
+        with suppress(OSError):
+            return (kind, text), "file", {"position": file.tell()}
+    return kind, "whole", {HIDDEN: True}
 
 
 def _placeless(value: Any, roots: Sequence[str]) -> str:
@@ -516,7 +411,8 @@ def has_steady_hash(value: Any) -> bool:
     """Whether it is the same in every process."""
     if type(value) is tuple:
         return all(map(has_steady_hash, value))
-    return (type(value) in (bool, int, float, complex) or isinstance(value, numpy.number)) and bool(value == value)
+    is_number = type(value) in (bool, int, float, complex) or isinstance(value, numpy.number)
+    return is_number and bool(value == value)  # noqa: PLR0124 (the hash of a NaN is its address)
 
 
 def _order(value: Any) -> str:
@@ -536,16 +432,12 @@ def without_addresses(text: str) -> str:
     return _ADDRESS.sub("", text)
 
 
-def _digest(contents: bytes | memoryview) -> bytes:
-    return hashlib.blake2b(contents).digest()
-
-
 def _code(code: CodeType) -> object:
     """What the code does, wherever it stands in whichever file."""
     constants = [_code(it) if isinstance(it, CodeType) else _order(it) for it in code.co_consts]
     arguments = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
     steps = code.co_code, getattr(code, "co_exceptiontable", None)
-    return _digest(repr((steps, constants, arguments, code.co_names, code.co_varnames, code.co_freevars)).encode())
+    return digest(repr((steps, constants, arguments, code.co_names, code.co_varnames, code.co_freevars)).encode())
 
 
 def _is_importable(value: Any) -> bool:

@@ -31,6 +31,7 @@ _UNSTEADY = (
     "order of a loop over a set: use `zeros` and `sorted`. A `functools.cache` may hold other results too: call "
     "`cache_clear()` before each job. `gridspan.attach` gives the earlier job as it is"
 )
+_MOST_NAMED = 20
 
 
 def submit(
@@ -49,6 +50,7 @@ def submit(
     crop: Mapping[str, _crop.Crop | Iterable[_crop.Box] | PathName] | None = None,
     incremental: str | None = None,
     modules: str | Iterable[str] = (),
+    initializer: Callable[[], object] | None = None,
     output: PathName | None = None,
     id: str | None = None,
     env: Mapping[str, str] | None = None,
@@ -83,6 +85,9 @@ def submit(
     those of your own modules that it imports; `modules` names any others. Values that you have changed in
     them go too. Your virtual environment is sent as the job's `software`. With `software=False`, or
     outside one, the nodes need this package under the same version of Python.
+
+    A value that cannot be sent exactly, such as a connection, is refused by name. Make it in `initializer`,
+    which each kernel calls once for the job, before its first chunk.
 
     In place of `dtype`, `shape` and `reduce`, `results` names several arrays, each with a `Result`.
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
@@ -138,8 +143,9 @@ def submit(
         options += crop_options
         files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
         whole = tuple(name for name in arrays if name not in cropped)
-        task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"))
-        temporary = {**arrays, **_code_files(task, _words("modules", modules), env or {}, folder, id is not None)}
+        task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"), initializer)
+        code, changed = _code_files(task, _words("modules", modules), env or {}, folder, id is not None)
+        temporary = {**arrays, **code}
         files.update(temporary)
         if costs is not None:
             with argument("costs", "give a number for each chunk"):
@@ -161,7 +167,8 @@ def submit(
         except InvalidJob as refusal:
             if not any(f"the file `{name}` is new or has changed" in str(refusal) for name in (TASK, MODULES)):
                 raise
-            raise InvalidJob(f"{refusal}. {_UNSTEADY}") from None
+            sent = f". Of your modules' values, this job sends {', '.join(changed[:_MOST_NAMED])}" if changed else ""
+            raise InvalidJob(f"{refusal}{sent}. {_UNSTEADY}") from None
 
 
 def attach(
@@ -278,13 +285,17 @@ def _broadcast_files(
     return files, arrays
 
 
-def _code_files(task: Task, modules: list[str], env: Mapping[str, str], folder: Path, has_id: bool) -> dict[str, str]:
-    """Writes the function and the user's own modules to `folder`."""
+def _code_files(
+    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, has_id: bool
+) -> tuple[dict[str, str], list[str]]:
+    """Writes the function and the user's own modules to `folder`. Returns those files, and what has changed."""
+    if task.initializer is not None and not callable(task.initializer):
+        raise InvalidJob(f"initializer: {type(task.initializer).__name__} cannot be called; give a function")
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-    _pickling.write(task, modules, env, folder, has_id)
-    return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}
+    changed = _pickling.write(task, modules, env, folder, has_id)
+    return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}, changed
 
 
 def _outputs(

@@ -2,8 +2,8 @@
 
 import functools
 import math
-import operator
 import mmap
+import operator
 import os
 import struct
 import sys
@@ -15,7 +15,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _crop, _native, _restore
+from . import _absent, _crop, _native
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -136,15 +136,21 @@ class Task:
     cropped: Mapping[str, str]
     """The names and the dtypes of those that are cropped."""
     is_concatenated: bool = False
+    initializer: Callable[[], object] | None = None
+    argv: tuple[str, ...] | None = None
+    """The program's `sys.argv`, if the user's code can read it."""
 
     def serve(self, files: Mapping[str, Path]) -> None:
+        sys.argv[:] = self.argv or sys.argv[:1]
+        if self.initializer is not None:
+            self.initializer()
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}
         for chunk in chunks(files, arrays):
             if self.is_concatenated and _is_big_endian(self.results[None][0]):
                 chunk = replace(chunk, _byte_order=">")
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
-            _restore.check_connections()
+            _absent.check()
             if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
                 continue
             if output is None:
@@ -160,6 +166,8 @@ class Task:
                 self._write(chunk, output, dtype, shape, 0)
             else:
                 self._write_named(chunk, output)
+            # A generator of windows has run only now.
+            _absent.check()
 
     def _write_named(self, chunk: Chunk, output: Any) -> None:
         if not isinstance(output, Mapping) or output.keys() != self.results.keys():

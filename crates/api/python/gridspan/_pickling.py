@@ -1,25 +1,20 @@
-"""Pickles a job's function with the state of the user's own modules, and finds the modules that it needs.
+"""Pickles a job's function with the state of the user's own modules, or names what cannot be sent."""
 
-Those are sent as source files, and imported on the nodes. The environment's packages are not sent.
-"""
-
-import ast
 import copyreg
 import dataclasses
 import dis
-import importlib.util
+import importlib
 import inspect
 import io
 import os
 import pickle
 import re
-import shutil
-import site
 import sys
-import sysconfig
 import tempfile
+import threading
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path, PurePath
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
@@ -27,15 +22,11 @@ from typing import Any
 import cloudpickle
 import numpy
 
-from . import _caches, _changes, _fresh, _graph, _restore, _stale
+from . import _absent, _caches, _changes, _compiled, _fresh, _graph, _restore, _sources, _views
 from ._errors import InvalidJob, argument
-from ._kernel import CHANGES, MODULES, TASK
+from ._kernel import CHANGES, MODULES, TASK, Task
 
 _TAG = re.compile("[0-9a-f]{32}")
-# A package's tables and templates go with its code. A larger file is data, to be broadcast.
-_LARGEST_DATA_BYTES = 1 << 20
-# The date of a source file is part of its archive, and touching it must not make another job.
-_FIXED_DATE_S = 1_000_000_000
 
 
 class _Call:
@@ -59,6 +50,15 @@ def _set_in_order(members: Any) -> _Call:
     return call
 
 
+def _in_place_of(value: Any, why: str) -> _Call:
+    # With an address in it, a retry would be another job.
+    return _Call(_absent.Absent if _is_only_itself(value) else _absent.AbsentValue, _graph.without_addresses(why))
+
+
+def _is_only_itself(value: Any) -> bool:
+    return getattr(type(value), "__eq__") is object.__eq__
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Notes the modules that the pickle refers to or imports."""
 
@@ -69,8 +69,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.modules: set[str] = set()
         self.names: set[str] = set()
         self.calls: dict[int, tuple[Any, _Call]] = {}
-        self.recomputed: dict[str, str] = {}
-        """The cached functions of which some result is not sent, each with the reason."""
         self.arrays: dict[int, Any] = {}
         """Those that were pickled with their cells, by their ids."""
 
@@ -78,7 +76,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """For a second pickle, which refers to this one's objects in place of copying them."""
         sequel, memo = _Pickler(self.reader, self.changes), self.memo.copy()
         sequel.modules, sequel.names, sequel.globals_ref = self.modules, self.names, self.globals_ref
-        sequel.recomputed, sequel.arrays = self.recomputed, self.arrays
+        sequel.arrays = self.arrays
         stood_for = {id(call): value for value, call in self.calls.values()}
         for number, pickled in memo.values():
             value = stood_for.get(id(pickled), pickled)
@@ -87,10 +85,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, value: Any) -> _Call | None:
         """Unlike `reducer_override`, this is also asked about sets, lists and dictionaries."""
-        if type(value) in (str, bytes, int, float, tuple):
+        if type(value) in (str, bytes, int, float):
             return None
         if id(value) not in self.calls:
-            if id(value) in self.changes.ways:
+            if id(value) in self.changes.absent:
+                call = _in_place_of(*self.changes.absent[id(value)])
+            elif type(value) is tuple:
+                return None
+            elif id(value) in self.changes.ways:
                 call = _Call(_restore.at, self.changes.ways[id(value)][1])
             elif type(value) in (set, frozenset) and not all(map(_graph.has_steady_hash, value)):
                 call = _set_in_order(value)
@@ -111,24 +113,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif type(value) is _changes.WeakEntries:
             rows = [tuple(map(self._or_absent, row)) for row in value.rows]
             return list, ([row[0] if len(row) == 1 else row for row in rows],)
-        elif _graph.is_closed_file(value):
+        elif _compiled.is_closed_file(value):
             return _restore.closed_file, (getattr(value, "name", None) if isinstance(value, io.IOBase) else None,)
-        elif _graph.bytes_fed(value):
-            return self._stand_in(value)
         elif type(value) is numpy.ndarray and not value.dtype.hasobject:
             base = _graph.base_of(value)
             has_base = id(base) in self.changes.ways or id(base) in self.changes.shared_arrays
             if has_base and (offset := _graph.offset_in_base(value)) is not None:
                 layout = value.shape, value.dtype, offset, value.strides
                 return _restore.view, (base, *layout, value.flags.writeable)
-            self.arrays[id(value)] = value
         elif self.reader.is_view_with_attributes(value):
             # NumPy imports some of its modules late, and until then their classes would be sent as copies.
             if type(value).__module__.startswith("numpy."):
                 importlib.import_module(type(value).__module__)
             arguments = type(value), _graph.plain_view(value)
             return _restore.view_as, arguments, getattr(value, "__dict__", {}), None, None, _restore.fill_view
-        elif self._would_lose_attributes(value):
+        if issubclass(type(value), numpy.ndarray):
+            self.arrays[id(value)] = value
+        if self._would_lose_attributes(value):
             make, arguments, cells = value.__reduce__()
             return make, arguments, (cells, _graph.left_out_of_pickle(value)), None, None, _restore.fill_array
         reduced = self._by_value(value) or super().reducer_override(value)
@@ -177,35 +178,45 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is _caches.CACHED and (value.__module__ == "__main__" or self.reader.is_own(value.__module__)):
             attributes = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
             making = _caches.function_of(value), value.cache_parameters()
-            return _caches.new, making, (attributes, *self._entries(value)), None, None, _caches.restore
+            return _caches.new, making, (attributes, self._entries(value)), None, None, _caches.restore
         return None
 
-    def _entries(self, cache: Any) -> tuple[Any, ...]:
-        """Those of the cache's that can be sent, and a check if one of the others may be stale."""
+    def _entries(self, cache: Any) -> list[_caches.Entry]:
+        """The cache's entries, with a refusal in place of each that cannot be sent."""
         entries, sent = _caches.entries(cache), []
-        if _ResultTrial(self.reader, self.changes).objection(entries) is None:
-            return (entries,)
-        name = f"{cache.__module__}.{getattr(cache, '__qualname__', '')}"
-        check = _stale.Check(name, sorted(self.reader.own), [])
+        are_sound = _ResultTrial(self.reader, self.changes).objection(entries) is None
+        name = f"{cache.__module__}.{getattr(cache, '__qualname__', '')}".removeprefix("__main__.")
         for entry in entries:
-            if why := _ResultTrial(self.reader, self.changes).objection(entry):
-                self.recomputed[name] = why
-                check.suspicions += _stale.suspicions(entry, self.changes.settings, self.reader)
+            if _caches.is_set_up(cache, entry):
+                why = (
+                    f"{name} is cached for what it does, and this program has called it, which cannot be sent: call "
+                    "it in an `initializer=` and not before the job, or keep a flag in place of the cache"
+                )
+            elif not are_sound and (objection := _ResultTrial(self.reader, self.changes).objection(entry)):
+                why = (
+                    f"{name} has a cached result that cannot be sent ({_graph.without_addresses(objection)}): call "
+                    f"`{name}.cache_clear()` before the job or in an `initializer=`, or pass an argument in its place"
+                )
             else:
                 sent.append(entry)
-        return (sent, check) if check.suspicions else (sent,)
+                continue
+            sent += self._refusal_of_call(entry, why)
+        return sent
 
-    def _stand_in(self, value: Any) -> Any:
-        """For a compressor that the program has fed, and that the function may never use."""
-        why = f"this {type(value).__name__} was fed before the job, and cannot be sent: make it in the function"
-        return _restore.Absent, (why,)
+    def _refusal_of_call(self, entry: _caches.Entry, why: str) -> list[_caches.Entry]:
+        arguments, named, _ = entry
+        given = [*arguments, *dict(named).values()]
+        unsent = [value for value in given if _Trial(self.reader, self.changes).objection(value)]
+        if any(map(_is_only_itself, unsent)):
+            # No kernel has that object, so none can make this call.
+            return []
+        return [((), (), _caches.Unsent(why, True)) if unsent else (arguments, named, _caches.Unsent(why))]
 
     def _or_absent(self, member: Any) -> Any:
         """A weak collection lists objects that others own, and that the function may never use."""
-        kind = type(member)
-        if getattr(kind, "__eq__") is object.__eq__ and (why := _Trial(self.reader, self.changes).objection(member)):
-            why = f"this {kind.__qualname__} could not be sent to the nodes ({why}): make it in the function"
-            return _Call(_restore.Absent, _graph.without_addresses(why))
+        if _is_only_itself(member) and (why := _Trial(self.reader, self.changes).objection(member)):
+            name = type(member).__qualname__
+            return _in_place_of(member, f"this {name} could not be sent to the nodes ({why}): {_absent.ADVICE}")
         return member
 
 
@@ -219,15 +230,27 @@ class _Trial(_Pickler):
             return str(error) or type(error).__name__
         return None
 
-    def _entries(self, cache: Any) -> tuple[Any, ...]:
-        return ([],)
+    def _entries(self, cache: Any) -> list[_caches.Entry]:
+        return []
 
-    def _stand_in(self, value: Any) -> Any:
-        return NotImplemented
+
+class _ShallowTrial(_Trial):
+    """Lists the functions that would be sent as code, in place of trying what they refer to."""
+
+    def __init__(self, reader: _graph.Reader, changes: _changes.Changes) -> None:
+        super().__init__(reader, changes)
+        self.functions: list[FunctionType] = []
+
+    def reducer_override(self, value: Any) -> Any:
+        reduced = super().reducer_override(value)
+        if type(value) is not FunctionType or reduced is NotImplemented:
+            return reduced
+        self.functions.append(value)
+        return tuple, ()
 
 
 class _ResultTrial(_Trial):
-    """Also objects to a cached result that each kernel must make for itself."""
+    """Also objects to a cached result whose copy would not be the same thing on a node."""
 
     def __init__(self, reader: _graph.Reader, changes: _changes.Changes) -> None:
         super().__init__(reader, changes)
@@ -241,7 +264,7 @@ class _ResultTrial(_Trial):
         if is_path and f"{value}/".startswith(self.local_folders):
             raise ValueError(f"the nodes have no {value}")
         if id(value) not in self.changes.ways and _graph.belongs_to_process(value):
-            raise ValueError(f"each process needs its own {type(value).__name__}")
+            raise ValueError(f"a {type(value).__name__} belongs to its process")
         if id(value) not in self.changes.ways and (_would_not_load(type(value)) or _lacks_arguments(value)):
             raise ValueError(f"a {type(value).__name__} cannot be unpickled")
         return super().persistent_id(value)
@@ -285,14 +308,14 @@ def _lacks_arguments(value: Any) -> bool:
     return False
 
 
-def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path, has_id: bool) -> None:
-    """Writes the task and the user's own modules to `folder`.
+def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path, has_id: bool) -> list[str]:
+    """Writes the task and the user's own modules to `folder`. Returns the names of the changed values that it sends.
 
     The edits go beside the modules, so that kernels are not kept warm for a job with other values.
     """
     if _fresh.FRESH in os.environ:
         raise InvalidJob("a job is submitted as its module is imported: put it under `if __name__ == ...`")
-    copies, reader, changes = _Copies(folder / MODULES, named, env), _graph.Reader(()), _changes.Changes()
+    copies, reader, changes = _sources.Copies(folder / MODULES, named, env), _graph.Reader(()), _changes.Changes()
     loaded: list[str] = []
     names: set[str] = set()
     unknown: dict[str, str] = {}
@@ -301,7 +324,10 @@ def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path,
         edits, pickler = _pickle(task, reader, changes)
         with argument("modules", "make its files readable"):
             has_grown = copies.add(pickler.modules)
-        if not has_grown and (pickler.names <= names or not loaded):
+        reads_arguments = copies.reads_arguments or any(map(_sources.ARGUMENT_READERS.fullmatch, pickler.names))
+        if reads_arguments and task.argv is None:
+            task = dataclasses.replace(task, argv=tuple(sys.argv))
+        elif not has_grown and (pickler.names <= names or not loaded):
             break
         names |= pickler.names
         reader = _graph.Reader(set(copies.own), sorted(copies.roots, key=len, reverse=True))
@@ -309,23 +335,27 @@ def write(task: Any, named: Iterable[str], env: Mapping[str, str], folder: Path,
         if loaded:
             fresh = _fresh.imported(loaded, copies.own, copies.folder, env)
             changes, unknown = _changes.find(reader, fresh, names), fresh.failures
-    for way in dict.fromkeys(changes.unsteady):
-        warnings.warn(f"{_name(way)} differs at every import, so each node has its own", stacklevel=4)
-    for name, why in pickler.recomputed.items():
-        warnings.warn(f"{name} has a result that cannot be sent ({why}), so each node computes its own", stacklevel=4)
-    for way in changes.unsteady_arrays if has_id else ():
+    if pair := _views.parted(pickler.arrays.values(), (value for value, _ in changes.ways.values())):
+        one, other = (f"a {type(array).__name__} of the shape {array.shape}" for array in pair)
+        raise InvalidJob(
+            f"{one} shares cells with {other}, which cannot be sent unless a plain array owns them: "
+            "pass a copy as an argument, or make the view in an `initializer=`"
+        )
+    for way in dict.fromkeys(changes.unsteady) if has_id else ():
         warnings.warn(
-            f"{_name(way)} differs at every import and is sent, so this program cannot attach to its job if it is "
-            "run again: use `zeros` in place of `empty`, or a seed",
+            f"{_graph.name_of(way)} differs at every import and is sent, so this program cannot attach to its job "
+            "if it is run again: use `zeros` in place of `empty`, a seed, or an `initializer=`",
             stacklevel=4,
         )
     (folder / TASK).write_bytes(pickler.file.getvalue())
     edited = {edit.way[0] for edit in changes.edits}
     if imported := [name for name in loaded if reader.is_own(name) or name in edited]:
         copies.folder.mkdir(exist_ok=True)
-        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.connections)
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected)
         (copies.folder / CHANGES).write_bytes(pickle.dumps(modules))
-        os.utime(copies.folder / CHANGES, (_FIXED_DATE_S, _FIXED_DATE_S))
+        os.utime(copies.folder / CHANGES, (_sources.FIXED_DATE_S, _sources.FIXED_DATE_S))
+    changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
+    return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
 
 
 def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str]) -> bool:
@@ -334,152 +364,72 @@ def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str
     return module.__name__ == name and bool(reader.is_own(name) or reader.open(module)[2])
 
 
-def _pickle(task: Any, reader: _graph.Reader, changes: _changes.Changes) -> tuple[bytes, _Pickler]:
+def _pickle(task: Task, reader: _graph.Reader, changes: _changes.Changes) -> tuple[bytes, _Pickler]:
     """The pickle of the edits, and the pickler of the task."""
-    first = _Pickler(reader, changes)
-    try:
-        # Numbers and arrays first, since an object may read them as it is unpickled.
-        edits = sorted(changes.edits, key=lambda it: it.form != "cells" and not all(map(reader.atom, it.new.values())))
-        first.dump([_Call(_restore.apply, edit) for edit in edits])
-    except Exception:
-        for edit, key in ((edit, key) for edit in changes.edits for key in edit.new):
-            try:
-                _Pickler(reader, changes).dump(edit.new[key])
-            except Exception as error:
-                raise InvalidJob(
-                    f"{_name((*edit.way, key))} has changed since its module was imported, and cannot be sent to "
-                    f"the nodes ({error}): set it in the function, or in the module's source"
-                ) from error
-        raise
-    second = first.sequel()
+    with suppress(Exception):
+        return _dump(task, reader, changes)
+    for name, value, why, may_be_unused in list(_unsendable(task, reader, changes)):
+        if value is task.function or value is task.initializer:
+            raise InvalidJob(f"{name}: {why}; give a function that refers to no open file, lock or connection")
+        refusal = f"{name} cannot be sent to the nodes ({why}): {_absent.ADVICE}"
+        if task.initializer is None and not may_be_unused:
+            raise InvalidJob(refusal)
+        changes.leave_out(value, refusal)
     with argument("function", "give a function that refers to no open file, lock or connection"):
-        second.dump(task)
-    bases = _shared_bases(second.arrays.values())
+        return _dump(task, reader, changes)
+
+
+def _unsendable(task: Task, reader: _graph.Reader, changes: _changes.Changes) -> Iterator[tuple[str, Any, str, bool]]:
+    """The name, the value and the reason of each, and whether it is one that each thread makes as it needs it."""
+    pending: list[tuple[str, Any, bool]] = [("initializer", task.initializer, False)]
+    pending.append(("function", task.function, False))
+    holders = {way: holder for holder, way in changes.ways.values()}
+    for edit in changes.edits:
+        is_local = issubclass(type(holders.get(edit.way)), threading.local)
+        for key, value in edit.new.items():
+            name = _graph.name_of((*edit.way, key) if edit.form in ("attributes", "items") else edit.way)
+            pending.append((f"{name} has changed since its module was imported, and", value, is_local))
+    seen: dict[int, Any] = {}
+    while pending:
+        name, value, is_local = pending.pop()
+        if id(value) in seen or type(value) in (str, int, float):
+            continue
+        seen[id(value)] = value
+        trial = _ShallowTrial(reader, changes)
+        if (why := trial.objection(value)) is None:
+            for function in trial.functions:
+                held = _held_by(function, reader).items()
+                pending += [(f"`{key}` of {function.__qualname__}", part, False) for key, part in held]
+        elif type(value) in (tuple, list, dict):
+            parts = [*value, *value.values()] if type(value) is dict else value
+            pending += [(name, part, is_local) for part in parts]
+        else:
+            yield name, value, why, is_local
+
+
+def _held_by(function: FunctionType, reader: _graph.Reader) -> dict[str, Any]:
+    """What travels with a function's code, by name."""
+    held = {"__defaults__": function.__defaults__, "__kwdefaults__": function.__kwdefaults__, **vars(function)}
+    if not reader.is_own(function.__globals__.get("__name__")):
+        names = sys.modules[cloudpickle.Pickler.__module__]._extract_code_globals(function.__code__)
+        held.update({name: function.__globals__[name] for name in names if name in function.__globals__})
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with suppress(ValueError):
+            held[name] = cell.cell_contents
+    return held
+
+
+def _dump(task: Task, reader: _graph.Reader, changes: _changes.Changes) -> tuple[bytes, _Pickler]:
+    first = _Pickler(reader, changes)
+    # Numbers and arrays first, since an object may read them as it is unpickled.
+    edits = sorted(
+        changes.edits, key=lambda edit: edit.form != "cells" and not all(map(reader.atom, edit.new.values()))
+    )
+    first.dump([_Call(_restore.apply, edit) for edit in edits])
+    second = first.sequel()
+    second.dump(task)
+    bases = _views.shared_bases(second.arrays.values())
     if bases and not changes.shared_arrays:
         # Only now is it known that a view would be parted from its array.
-        return _pickle(task, reader, dataclasses.replace(changes, shared_arrays={id(it): it for it in bases}))
+        return _dump(task, reader, dataclasses.replace(changes, shared_arrays={id(it): it for it in bases}))
     return first.file.getvalue(), second
-
-
-def _shared_bases(sent: Iterable[Any]) -> list[Any]:
-    """The arrays that several of these show, one of them in full. To send those in their place costs nothing."""
-    groups: dict[int, tuple[Any, list[Any]]] = {}
-    for array in sent:
-        base = array if _graph.offset_in_base(array) is None else _graph.base_of(array)
-        groups.setdefault(id(base), (base, []))[1].append(array)
-    return [
-        base
-        for base, arrays in groups.values()
-        if len(arrays) > 1 and base.dtype.isnative and base.flags.writeable and not base.dtype.hasobject
-        if any(it.nbytes == base.nbytes and it.flags.forc for it in arrays)
-    ]
-
-
-def _name(way: _graph.Way) -> str:
-    return ".".join(map(str, way))
-
-
-class _Copies:
-    """The packages that are sent as files: the user's own, and any that lie outside the environment."""
-
-    def __init__(self, folder: Path, named: Iterable[str], env: Mapping[str, str]) -> None:
-        self.folder = folder
-        self.own: set[str] = set()
-        self.installed: set[str] = set()
-        self.roots: set[str] = set()
-        self._named = sorted({name.partition(".")[0] for name in named})
-        self._seen = {"", "__main__", "gridspan"}
-        library = sysconfig.get_path("stdlib")
-        folders = [library, f"{library}/lib-dynload", *site.getsitepackages(), site.getusersitepackages()]
-        folders += filter(os.path.isabs, str(env.get("PYTHONPATH", "")).split(os.pathsep))
-        self._library = {Path(library), Path(library, "lib-dynload")}
-        self._on_nodes = {Path(it).resolve() for it in folders}
-
-    def add(self, needed: Iterable[str]) -> bool:
-        """Copies those that the nodes lack, and those that these import. Returns whether any has state."""
-        known, pending = len(self.own) + len(self.installed), [*needed, *self._named]
-        while pending:
-            name = pending.pop().partition(".")[0]
-            if name in self._seen:
-                continue
-            self._seen.add(name)
-            places = _places(name)
-            if name in self._named and not places:
-                raise InvalidJob(f"modules: there is no module `{name}` here; put its folder in sys.path")
-            for place in places:
-                if name in self._named or not (place.parent in self._library or _is_installed(place)):
-                    self.own.add(name)
-                    self.roots.update([str(place.parent), str(place.parent.resolve())])
-                    pending += self._copy(_files(place, _LARGEST_DATA_BYTES))
-                elif place.parent.resolve() not in self._on_nodes:
-                    # Beside a package lie its libraries and the record of its version.
-                    beside = [*place.parent.glob(f"{name}.libs"), *place.parent.glob(f"{name}-*.dist-info")]
-                    pending += self._copy(file for it in [place, *beside] for file in _files(it, None))
-            # NumPy has no settings, and nearly every job would wait for its import.
-            if name not in self.own and name not in {*sys.stdlib_module_names, "numpy", "cloudpickle"}:
-                self.installed.add(name)
-        return len(self.own) + len(self.installed) > known
-
-    def _copy(self, files: Iterable[tuple[Path, Path]]) -> Iterator[str]:
-        """Yields what the files import."""
-        for source, relative in files:
-            copy = self.folder / relative
-            if not copy.exists():
-                copy.parent.mkdir(parents=True, exist_ok=True)
-                shutil.copy(source, copy)
-                os.utime(copy, (_FIXED_DATE_S, _FIXED_DATE_S))
-                yield from _imports(copy)
-
-
-def _places(name: str) -> list[Path]:
-    """The file of a top-level module, or the folders of a package."""
-    try:
-        spec = importlib.util.find_spec(name)
-    except (ImportError, ValueError):
-        return []
-    if spec is None or spec.origin in ("built-in", "frozen"):
-        return []
-    places = spec.submodule_search_locations or ([spec.origin] if spec.origin else [])
-    return [Path(place).absolute() for place in places if os.path.exists(place)]
-
-
-def _is_installed(place: Path) -> bool:
-    return (
-        place.parent.name in ("site-packages", "dist-packages")
-        # As after `pip install --target`.
-        or any(_records(info, place.name) for info in place.parent.glob("*.dist-info/RECORD"))
-    )
-
-
-def _records(record: Path, name: str) -> bool:
-    return any(line.startswith((f"{name}/", f"{name},")) for line in record.read_text().splitlines())
-
-
-def _files(place: Path, largest_data_bytes: int | None) -> Iterator[tuple[Path, Path]]:
-    """Each file of a module or a package, and its path in the folder that is sent."""
-    if place.is_file():
-        yield place, Path(place.name)
-    # A folder that merely has the name of an import may hold anything.
-    has_data = (place / "__init__.py").exists()
-    for parent, folders, names in os.walk(place, followlinks=True):
-        folders[:] = [it for it in folders if it != "__pycache__" and not it.startswith(".")]
-        for file in (Path(parent, name) for name in names if not name.startswith(".")):
-            is_code = file.suffix == ".py" or ".so" in file.suffixes
-            if not file.is_file():
-                continue
-            if is_code or largest_data_bytes is None or has_data and file.stat().st_size <= largest_data_bytes:
-                yield file, file.relative_to(place.parent)
-
-
-def _imports(file: Path) -> Iterator[str]:
-    """Every absolute import in a source file, even within a function."""
-    try:
-        nodes = ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else ""))
-    except (SyntaxError, ValueError):
-        # A file that cannot be parsed cannot import anything either.
-        return
-    for node in nodes:
-        if isinstance(node, ast.Import):
-            yield from (alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom) and node.level == 0 and node.module:
-            yield node.module

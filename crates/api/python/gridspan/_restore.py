@@ -1,28 +1,21 @@
 """On a node: gives the user's modules the state that they had at the submission, and loads the function."""
 
 import abc
-import functools
 import importlib
 import io
-import mmap
-import operator
 import pickle
-import random
 import sys
-import threading
-import weakref
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable
+from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType
 from typing import Any, NamedTuple
 
 import numpy
 
-from . import _caches
-from ._graph import REGISTERED, Form, Reader, Way, base_of, database_of, is_generator, offset_in_base, plain_view
+from . import _absent, _caches, _chance
+from ._graph import REGISTERED, Form, Reader, Way, name_of
 
 
 class Edit(NamedTuple):
@@ -44,90 +37,15 @@ class Modules(NamedTuple):
     """Those whose changes could not be found, each with the reason. A kernel must not use them."""
     edits: bytes
     """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
-    connections: list[tuple[Way, str, str]]
-    """As in `Changes`."""
+    expected: _chance.Expected
 
 
-class Absent:
-    """Takes the place, in a weak collection, of an object that could not be sent. Any use of it fails."""
-
-    def __init__(self, why: str) -> None:
-        object.__setattr__(self, "why", why)
-
-    def __getattribute__(self, name: str) -> Any:
-        if name == "__dict__":
-            raise AttributeError(name)
-        raise RuntimeError(object.__getattribute__(self, "why"))
-
-    def __setattr__(self, name: str, value: Any) -> None:
-        getattr(self, name)
-
-    def __repr__(self) -> str:
-        return str(self.why)
-
-    def __bool__(self) -> bool:
-        return bool(self.why)
-
-
-class _Holders:
-    """The objects of the modules that a class's hooks or a set-up could change. Each is looked for only once."""
-
-    def __init__(self, follows_script: bool = False) -> None:
-        self.unvisited: list[tuple[Any, Way]] = [(sys.modules[it], (it,)) for it in _imported if it in sys.modules]
-        self._follows_script = follows_script
-        self._seen: dict[int, tuple[int, Any]] = {}
-        self._found: list[Any] = []
-        self.others: list[Any] = []
-        """Those that are no plain containers, and do not have their parts as attributes."""
-
-    def all(self) -> list[Any]:
-        while self.unvisited:
-            self._visit()
-        return self._found
-
-    def _follow(self, value: Any) -> None:
-        """The script is no module here, so only its functions lead to what it holds."""
-        if type(value) is FunctionType and value.__globals__.get("__name__") == "__main__":
-            held: Any = value.__globals__
-        elif type(value) is _caches.CACHED and value.__module__ == "__main__":
-            held = _caches.entries(value)
-        else:
-            return
-        if id(held) not in self._seen:
-            self._seen[id(held)] = -1, held
-            self.unvisited.append((held, ("__main__", None)))
-
-    def _visit(self) -> None:
-        starts, self.unvisited = self.unvisited, []
-        for value, vertex in Reader(_own, reads_cells=False).walk_from(starts, self._seen):
-            kind = type(value)
-            if self._follows_script:
-                self._follow(value)
-            if issubclass(kind, (*_MAPPINGS, *_COLLECTIONS)):
-                self._found.append(value)
-            elif vertex.form in ("cells", "whole"):
-                self.others.append(value)
-            elif vertex.form == "attributes":
-                # A dictionary is far quicker to copy and to compare than its object.
-                has_more = issubclass(kind, threading.local) or any(vars(it).get("__slots__") for it in kind.__mro__)
-                is_plain = "__class__" in vertex.parts and kind.__dictoffset__ and not has_more
-                self._found.append(object.__getattribute__(value, "__dict__") if is_plain else value)
-
-
-_MAPPINGS = dict, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
-_COLLECTIONS = list, set, weakref.WeakSet
+_METACLASS_HOOKS = "__prepare__", "__new__", "__init__"
 
 _objects: dict[Way, Any] = {}
-_imported: list[str] = []
-_own: set[str] = set()
-_roots: list[str] = []
+_own = {"__main__"}
 _sent: dict[int, Any] = {}
 _failures: dict[str, BaseException] = {}
-_connections: list[tuple[Way, str, str]] = []
-# A library may have been given their addresses.
-_displaced: list[Any] = []
-# While a pickle is being loaded.
-_holders: list[_Holders] = []
 
 
 def import_all(names: Iterable[str]) -> dict[str, BaseException]:
@@ -155,31 +73,21 @@ def start(modules: Modules, folder: Path) -> None:
     """Notes where every object is before any is edited. A module that fails matters only if it is used."""
     sys.meta_path.insert(0, _Refuser(modules.unknown))
     _failures.update(import_all(modules.names))
-    _imported.extend(name for name in modules.names if name not in _failures)
     _own.update(modules.own)
-    _roots.extend([str(folder), str(folder.resolve())])
-    found = list(Reader(_own, reads_cells=False).walk(_imported))
+    imported = [name for name in modules.names if name not in _failures]
+    found = list(Reader(modules.own, [str(folder), str(folder.resolve())], reads_cells=False).walk(imported))
     _objects.update((vertex.way, value) for value, vertex in found)
     # This node's import may have met an object first by another way.
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
+    for vertex, key in _chance.surprises(modules.expected, [vertex for _, vertex in found]):
+        why = f"{name_of((*vertex.way, key))} {_absent.UNSTEADY}"
+        if vertex.form not in ("attributes", "items") or str(key).startswith("__"):
+            _absent.refuse(why)
+        apply(Edit(vertex.way, vertex.form, {key: _absent.AbsentValue(why)}, [], None))
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
-    _connections.extend(it for it in modules.connections if it[0] in _objects)
-
-
-def check_connections() -> None:
-    """Fails if this thread has opened another database than the program's thread had."""
-    for way, key, wanted in list(_connections):
-        if (opened := vars(at(way)).get(key)) is None:
-            continue
-        if database_of(opened, _roots) not in (None, wanted):
-            raise RuntimeError(
-                f"{'.'.join(map(str, way))}.{key} is a connection to {wanted} where the job was submitted, which "
-                "cannot be sent, and this kernel has opened another: open the right one in the function"
-            )
-        _connections.remove((way, key, wanted))
 
 
 class _Unpickler(pickle.Unpickler):
@@ -187,10 +95,8 @@ class _Unpickler(pickle.Unpickler):
         return value
 
     def load(self) -> Any:
-        _holders[:] = [_Holders()]
         loaded = super().load()
-        _holders.clear()
-        _caches.fill(_undone)
+        _caches.fill()
         return loaded
 
 
@@ -203,8 +109,9 @@ def apply(edit: Edit) -> None:
     if edit.way[0] in _failures:
         return
     holder = at(edit.way)
-    _holders[0].unvisited.append((edit.new, (*edit.way, None)))
-    if edit.form in ("list", "cells"):
+    if edit.form == "file":
+        holder.seek(edit.new["contents"])
+    elif edit.form in ("list", "cells"):
         holder[... if edit.form == "cells" else slice(None)] = edit.new["contents"]
     elif edit.form == "table":
         holder.clear()
@@ -225,7 +132,7 @@ def apply(edit: Edit) -> None:
 
 
 def _is_in_dict(holder: Any, key: str) -> bool:
-    is_slot = isinstance(getattr(type(holder), key, None), (MemberDescriptorType, GetSetDescriptorType))
+    is_slot = type(getattr(type(holder), key, None)) in (MemberDescriptorType, GetSetDescriptorType)
     return not is_slot and not isinstance(holder, type)
 
 
@@ -249,88 +156,6 @@ def _delete(holder: Any, key: str) -> None:
         (type if isinstance(holder, type) else object).__delattr__(holder, key)
 
 
-def _contents(holder: Any) -> Any:
-    if type(holder) is dict:
-        return holder.copy()
-    if isinstance(holder, _MAPPINGS):
-        return dict(holder.items())
-    if isinstance(holder, _COLLECTIONS):
-        return list(holder)
-    return dict(vars(holder)) if isinstance(holder, ModuleType) else Reader(()).open(holder)[2]
-
-
-def _put_back(holder: Any, before: Any) -> None:
-    if type(holder) is dict and len(holder) == len(before):
-        if all(map(operator.is_, (*holder, *holder.values()), (*before, *before.values()))):
-            return
-    now = _contents(holder)
-    if isinstance(holder, _COLLECTIONS):
-        if list(map(id, now)) != list(map(id, before)):
-            holder.clear()
-            (holder.extend if isinstance(holder, list) else holder.update)(before)
-        return
-    is_mapping = isinstance(holder, _MAPPINGS)
-    for key in now.keys() - before.keys():
-        (operator.delitem if is_mapping else _delete)(holder, key)
-    for key, value in before.items():
-        if key not in now or now[key] is not value:
-            (operator.setitem if is_mapping else _set)(holder, key, value)
-
-
-def _saved(value: Any) -> Callable[[], Any] | None:
-    """Returns what gives an array, a queue or a generator its present contents again."""
-    kind = type(value)
-    if issubclass(kind, numpy.ndarray):
-        cells = plain_view(value)
-        # A view is put back with its array, and a mapped file may have other writers.
-        is_kept = cells.flags.writeable and type(base_of(cells)) is not mmap.mmap
-        is_kept = is_kept and not (type(value) is numpy.ndarray and offset_in_base(value) is not None)
-        return functools.partial(numpy.copyto, cells, cells.copy()) if is_kept else None
-    if issubclass(kind, deque):
-        return functools.partial(deque.__init__, value, list(value), value.maxlen)
-    if kind is random.Random:
-        return functools.partial(value.setstate, value.getstate())
-    if is_generator(kind) and hasattr(value, "bit_generator"):
-        return functools.partial(setattr, value.bit_generator, "state", value.bit_generator.state)
-    if is_generator(kind):
-        return functools.partial(value.set_state, value.get_state(legacy=False))
-    return None
-
-
-def _states(values: list[Any], left_out: list[Any]) -> list[tuple[object, dict[Any, Any]]]:
-    starts, seen = [(it, ("__main__", None)) for it in values], {id(it): (-1, it) for it in left_out}
-    return [(vertex.kind, vertex.parts) for _, vertex in Reader(_own, reads_cells=False).walk_from(starts, seen)]
-
-
-@contextmanager
-def _undone(function: Any, arguments: Any) -> Iterator[None]:
-    """Fails if the function has changed something that cannot be put back."""
-    search = _Holders(follows_script=True)
-    search.unvisited += [(it, ("__main__", None)) for it in (function, arguments)]
-    holders, imported = search.all(), set(map(id, _objects.values()))
-    others: list[Any] = []
-    left_out: list[Any] = []
-    for it in search.others:
-        # A cache may gain entries. A generator that was not sent is this kernel's own, and may need its seed.
-        is_free = type(it) is _caches.CACHED or is_generator(type(it)) and id(it) in imported
-        (left_out if is_free else others).append(it)
-    before, states = [(it, _contents(it)) for it in holders], _states(others, left_out)
-    saved = [it for it in map(_saved, others) if it]
-    try:
-        yield
-    finally:
-        _displaced.append([_contents(it) for it, _ in before])
-        for holder, contents in before:
-            _put_back(holder, contents)
-        for put_back in saved:
-            put_back()
-    if _states(others, left_out) != states:
-        raise RuntimeError(
-            f"{_caches.name_of(function)} is taken for a set-up, and has changed an object for the second time as it "
-            "ran again here: if the nodes need not run it, let it return something other than `None` or a `bool`"
-        )
-
-
 # A job's pickle calls the functions below.
 
 
@@ -339,7 +164,7 @@ def at(way: Way) -> Any:
         raise _failures[way[0]]
     if way not in _objects:
         raise LookupError(
-            f"{'.'.join(map(str, way))} is not made when its module is imported on this node, as it is "
+            f"{name_of(way)} is not made when its module is imported on this node, as it is "
             "where the job was submitted: make it in the function"
         )
     return _objects[way]
@@ -358,19 +183,17 @@ def function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) 
 
 
 def new_class(make: Any, *arguments: Any) -> Any:
-    """Undoes what hooks such as `__init_subclass__` do to the modules.
-
-    They see the class while it is still empty, and what they did in the program has been sent.
-    """
-    bases = [base for it in arguments if type(it) is tuple for base in it if isinstance(base, type)]
-    scripts = [it for base in bases for it in base.__mro__ if it.__module__ == "__main__"]
-    _holders[0].unvisited += [(it, ("__main__", None)) for it in scripts]
-    holders = _holders[0].all()
-    before = list(map(_contents, holders))
-    made = make(*arguments)
-    for holder, contents in zip(holders, before):
-        _put_back(holder, contents)
-    return made
+    """Without the user's hooks, such as `__init_subclass__`: they ran in the program, and their work has been sent."""
+    bases = [base for given in arguments if type(given) is tuple for base in given if isinstance(base, type)]
+    metaclasses = [*map(type, bases), *(given for given in arguments if isinstance(given, type))]
+    hooks = [(parent, "__init_subclass__") for base in bases for parent in base.__mro__]
+    hooks += [(parent, name) for kind in metaclasses for parent in kind.__mro__ for name in _METACLASS_HOOKS]
+    with ExitStack() as restoring:
+        for owner, name in hooks:
+            if name in vars(owner) and owner.__module__.partition(".")[0] in _own:
+                restoring.callback(type.__setattr__, owner, name, vars(owner)[name])
+                type.__delattr__(owner, name)
+        return make(*arguments)
 
 
 def closed_file(name: Any) -> Any:

@@ -150,6 +150,7 @@ def test_waiting_with_a_bar_still_times_out(capsys):
     [
         (dict(function=3), "function: int cannot be called"),
         (dict(function=threading.Lock().acquire), "function: .*lock"),
+        (dict(initializer=3), "initializer: int cannot be called"),
         (dict(input="absent.bin"), "absent.bin"),
         (dict(input=3), "input: .*list of strings"),
         (dict(split="shots"), "segy:KEY"),

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import subprocess
 import sys
 
@@ -22,7 +23,7 @@ def run(folder, script, files, **variables):
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text)
     command = [sys.executable, folder / "main.py"]
-    return subprocess.run(command, env={**os.environ, **variables}, capture_output=True, text=True)
+    return subprocess.run(command, env={**os.environ, **variables}, capture_output=True, text=True, check=False)
 
 
 PRELUDE = """
@@ -130,7 +131,7 @@ def program(seed):
     return "\n".join(lines), files
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("GRIDSPAN_PROGRAMS", 12))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("GRIDSPAN_PROGRAMS", "12"))))
 def test_a_generated_program(seed, tmp_path):
     done = run(tmp_path, *program(seed))
     assert done.returncode == 0, done.stderr
@@ -226,6 +227,10 @@ PROGRAMS = {
             "solver.py": "import calendar, errno\nCODES, DAYS = errno.errorcode, calendar.mdays\n"
             "look = lambda: (CODES, DAYS, errno.errorcode[1], calendar.mdays)"
         },
+    ),
+    "an ordinary module that also draws random numbers": (
+        "from solver import look\nlook()",
+        {"solver/__init__.py": ORDINARY + "import random\nrandom.seed(1)\nX = random.random()", "solver/table": "1"},
     ),
     "a random table": (
         "from table import look",
@@ -327,10 +332,6 @@ PROGRAMS = {
         "look = lambda: (len(wells.ALL), list(wells.KNOWN), wells.DEPTHS[wells.KNOWN['well']])",
         {"wells.py": WELLS},
     ),
-    "a connection that the thread has opened": (
-        "import solver\nsolver.OWN.v = 2\nsolver.ask()\nlook = lambda: (solver.ask(), solver.OWN.v)",
-        {"solver.py": CONNECTING},
-    ),
     "cached results that are older than a setting, or were changed": (
         "import solver\nsolver.look()\nsolver.V = 2\nsolver.settings()['v'] = 3\nsolver.kept(5)\n"
         "look = lambda: (solver.look(), solver.kept(6), solver.kept.cache_info().currsize, solver.kept.__name__)",
@@ -347,57 +348,6 @@ PROGRAMS = {
         "@dataclasses.dataclass(frozen=True)\nclass Grid:\n    n: int\n    @functools.cache\n"
         "    def size(self): return v\nGrid(1).size(), steps(3)\nv = 2\nlook = lambda: (steps(4), Grid(1).size())",
         {},
-    ),
-    "a cached set-up, with effects within the modules and outside them": (
-        "import solver\nsolver.set_up()\nsolver.TABLE[0] = 7\n"
-        "look = lambda: (solver.set_up(), solver.set_up(), solver.STEPS, solver.TABLE, "
-        "solver.decimal.getcontext().prec)",
-        {
-            "solver.py": "import decimal, functools, numpy\nSTEPS, TABLE = [], numpy.ones(2)\n@functools.cache\n"
-            "def set_up():\n    decimal.getcontext().prec = 5\n    STEPS.append(1)\n    TABLE[:] *= 2"
-        },
-    ),
-    "a cached set-up of the script's": (
-        "import decimal, functools\nsteps = []\n@functools.cache\n"
-        "def set_up():\n    decimal.getcontext().prec = 5\n    steps.append(1)\n"
-        "set_up()\nlook = lambda: (set_up(), steps, decimal.getcontext().prec)",
-        {},
-    ),
-    "a cached set-up of an object": (
-        "import solver\nmodel = solver.Model()\nmodel.to_metres()\n"
-        "look = lambda: (model.to_metres(), model.v, model.top, solver.decimal.getcontext().prec)",
-        {
-            "solver.py": "import decimal, functools, numpy\nclass Model:\n"
-            "    def __init__(self): self.v, self.top = numpy.ones(2), 2\n    @functools.cache\n"
-            "    def to_metres(self): self.v *= 1000; self.top *= 1000; decimal.getcontext().prec = 5"
-        },
-    ),
-    "a cached set-up that changes the script's arrays through another": (
-        "import functools, numpy, solver\nv, masked = numpy.ones(2), numpy.ma.array([1, 2], mask=[0, 1])\n"
-        "def scale(): v[:] *= 10; masked[0] += 1\n@functools.cache\ndef inner(): scale()\n"
-        "solver.set_up(inner)\nlook = lambda: (solver.set_up(inner), inner(), v, masked.tolist())",
-        {"solver.py": "import functools\n@functools.cache\ndef set_up(step): step()"},
-    ),
-    "a cached set-up that changes a cached result of the script's": (
-        "import functools, numpy, types\n@functools.cache\ndef model(): return types.SimpleNamespace(v=numpy.ones(2))\n"
-        "@functools.cache\ndef set_up(): model().v *= 1000\nset_up()\nlook = lambda: (set_up(), model())",
-        {},
-    ),
-    "a cached set-up that draws from generators and a queue": (
-        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.draw(), solver.ROWS)",
-        {
-            "solver.py": "import collections, copy, functools, numpy, random\nROWS = collections.deque([1, 2, 3], 5)\n"
-            "ALL = [numpy.random.default_rng(1), numpy.random.RandomState(1), random.Random(1)]\n"
-            "def draw(): return [it.random() for it in copy.deepcopy(ALL)]\n@functools.cache\n"
-            "def set_up(): ROWS.popleft(), [it.random() for it in ALL]"
-        },
-    ),
-    "a cached set-up that seeds the process's generator": (
-        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.random.random())",
-        {
-            "solver.py": "import functools, random, warnings\nfrom random import seed\n"
-            "warnings.warn = lambda *_, **__: None\n@functools.cache\ndef set_up(): seed(1)"
-        },
     ),
     "a cached set-up that the function clears": (
         "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up.cache_clear(), solver.set_up(), solver.STEPS)",
@@ -476,6 +426,25 @@ PROGRAMS = {
         "import grids\ngrids.Grid.register(list)\nlook = lambda: isinstance([], grids.Grid)",
         {"grids.py": "import abc\nclass Grid(abc.ABC): pass"},
     ),
+    "the script's arguments": ("import sys\nsys.argv[1:] = ['30']\nlook = lambda: sys.argv[1:]", {}),
+    "the script's arguments, which a module parses": (
+        "import sys\nsys.argv[1:] = ['30']\nfrom solver import look",
+        {"solver.py": "import argparse\ndef look(): return argparse.ArgumentParser().parse_known_args()"},
+    ),
+    "values that cannot be sent, and are not used": (
+        "import solver\nsolver.ask(), solver.guard(), solver.set_up()\n"
+        "look = lambda: (solver.guard(2)[0], len(solver.ALL))",
+        {
+            "solver.py": CONNECTING + "import bz2, functools, os, random\n"
+            "ALL = os.urandom(8), bz2.BZ2Compressor(), random.Random()\nBORN = os.getpid()\n@functools.cache\n"
+            "def guard(n=1): return n, threading.Lock()\n@functools.cache\ndef set_up(): pass"
+        },
+    ),
+    "views that overlap, and are sent without their array": (
+        "import numpy\ngrid = numpy.zeros((3, 4))\nrow, column = grid[1], grid[:, 2]\ndel grid\n"
+        "def look():\n    row[:] += 1\n    return column",
+        {},
+    ),
     "a newer package on PYTHONPATH": (
         "import tqdm\nlook = lambda: tqdm.__version__",
         {"site-packages/tqdm/__init__.py": "__version__ = '99'"},
@@ -490,10 +459,118 @@ PROGRAMS = {
 
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_a_written_program(name, tmp_path):
-    variables = dict(HOME=str(tmp_path), PYTHONPATH=str(tmp_path / "site-packages"), OMP_NUM_THREADS="1", W="w")
+    variables = {"HOME": str(tmp_path), "PYTHONPATH": str(tmp_path / "site-packages"), "OMP_NUM_THREADS": "1", "W": "w"}
     # A local job would inherit these, and a node does not.
     script = PROGRAMS[name][0] + "\nimport os\ndel os.environ['PYTHONPATH'], os.environ['W']"
     done = run(tmp_path, script, PROGRAMS[name][1], **variables)
+    assert done.returncode == 0, done.stderr
+
+
+SET_UPS = {
+    "a cached set-up, with effects within the modules and outside them": (
+        "import solver\nsolver.set_up()\nsolver.TABLE[0] = 7\n"
+        "look = lambda: (solver.set_up(), solver.set_up(), solver.STEPS, solver.TABLE, "
+        "solver.decimal.getcontext().prec)",
+        {
+            "solver.py": "import decimal, functools, numpy\nSTEPS, TABLE = [], numpy.ones(2)\n@functools.cache\n"
+            "def set_up():\n    decimal.getcontext().prec = 5\n    STEPS.append(1)\n    TABLE[:] *= 2"
+        },
+    ),
+    "a cached set-up of the script's": (
+        "import decimal, functools\nsteps = []\n@functools.cache\n"
+        "def set_up():\n    decimal.getcontext().prec = 5\n    steps.append(1)\n"
+        "set_up()\nlook = lambda: (set_up(), steps, decimal.getcontext().prec)",
+        {},
+    ),
+    "a cached set-up of an object": (
+        "import solver\nmodel = solver.Model()\nmodel.to_metres()\n"
+        "look = lambda: (model.to_metres(), model.v, model.top, solver.decimal.getcontext().prec)",
+        {
+            "solver.py": "import decimal, functools, numpy\nclass Model:\n"
+            "    def __init__(self): self.v, self.top = numpy.ones(2), 2\n    @functools.cache\n"
+            "    def to_metres(self): self.v *= 1000; self.top *= 1000; decimal.getcontext().prec = 5"
+        },
+    ),
+    "a cached set-up that changes the script's arrays through another": (
+        "import functools, numpy, solver\nv, masked = numpy.ones(2), numpy.ma.array([1, 2], mask=[0, 1])\n"
+        "def scale(): v[:] *= 10; masked[0] += 1\n@functools.cache\ndef inner(): scale()\n"
+        "solver.set_up(inner)\nlook = lambda: (solver.set_up(inner), inner(), v, masked.tolist())",
+        {"solver.py": "import functools\n@functools.cache\ndef set_up(step): step()"},
+    ),
+    "a cached set-up that changes a cached result of the script's": (
+        "import functools, numpy, types\n@functools.cache\ndef model(): return types.SimpleNamespace(v=numpy.ones(2))\n"
+        "@functools.cache\ndef set_up(): model().v *= 1000\nset_up()\nlook = lambda: (set_up(), model())",
+        {},
+    ),
+    "a cached set-up that draws from generators and a queue": (
+        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.draw(), solver.ROWS)",
+        {
+            "solver.py": "import collections, copy, functools, numpy, random\nROWS = collections.deque([1, 2, 3], 5)\n"
+            "ALL = [numpy.random.default_rng(1), numpy.random.RandomState(1), random.Random(1)]\n"
+            "def draw(): return [it.random() for it in copy.deepcopy(ALL)]\n@functools.cache\n"
+            "def set_up(): ROWS.popleft(), [it.random() for it in ALL]"
+        },
+    ),
+    "a cached set-up that seeds the process's generator": (
+        "import solver\nsolver.set_up()\nlook = lambda: (solver.set_up(), solver.random.random())",
+        {
+            "solver.py": "import functools, random\nfrom random import seed\n"
+            "@functools.cache\ndef set_up(): seed(1)"
+        },
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SET_UPS)
+def test_a_cached_set_up_that_the_program_has_called_is_refused(name, tmp_path):
+    said = run(tmp_path, *SET_UPS[name]).stderr
+    assert re.search(r"JobFailed.*(set_up|to_metres) is cached for what it does.*initializer=", said, re.DOTALL), said
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_an_initializer_runs_once_in_each_kernel_after_the_modules_have_their_values(local, tmp_path, monkeypatch):
+    name = f"initialised_{local}"
+    (tmp_path / f"{name}.py").write_text(
+        "import decimal, functools, sqlite3\nDIGITS, CALLS, DB = 1, [], None\n@functools.cache\ndef set_up():\n"
+        "    global DB\n    DB, decimal.getcontext().prec = sqlite3.connect(':memory:'), DIGITS\n    CALLS.append(1)\n"
+        "def shot(_): return [len(CALLS), decimal.getcontext().prec, *DB.execute('select 7').fetchone()]"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    solver, job = __import__(name), {"tasks": 9, "dtype": "i8", "shape": 3, "local": local}
+    solver.DIGITS, solver.DB = 5, solver.sqlite3.connect(":memory:")
+    with pytest.raises(gridspan.InvalidJob, match=f"{name}.DB has changed.*initializer=.*argument"):
+        gridspan.submit(solver.shot, **job)
+    assert gridspan.submit(solver.shot, initializer=solver.set_up, **job).result().tolist() == [9, 45, 63]
+    with pytest.raises(gridspan.JobFailed, match=f"{name}.DB has changed"):
+        gridspan.submit(solver.shot, initializer=lambda: None, **job).result()
+
+
+@pytest.mark.parametrize("made", ["frombuffer(bytearray(32))", "matrix([0.0] * 4).T.copy()", "zeros(4, '>f8')"])
+def test_views_that_would_be_parted_are_refused(made, tmp_path):
+    script = f"import numpy\ngrid = numpy.{made}\ngrid[:] = 0\nlook = lambda: (top.fill(1), low.tolist())\n"
+    assert "InvalidJob: a " in (said := run(tmp_path, script + "top, low = grid[:3], grid[2:]", {}).stderr), said
+    assert "shares cells" in said
+    done = run(tmp_path, script + "top, low = grid[::2], grid[1::2]", {})
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("draw", ["random.random()", "numpy.random.rand()", "numpy.random.default_rng()"])
+def test_a_value_that_only_a_node_draws_otherwise_is_refused(draw, tmp_path):
+    # Only a kernel has this option. It stands for the luck by which all other processes draw the same.
+    files = {"solver.py": f"import random, sys, numpy\n{draw}\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2"}
+    said = run(tmp_path, "import solver\nlook = lambda: solver.SIGN", files).stderr
+    assert "solver.SIGN differs at every import" in said, said
+    done = run(tmp_path, "import solver\nlook = lambda: solver.STEP", files)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_value_of_the_script_s_is_named_and_an_initializer_may_make_it(tmp_path):
+    script = (
+        "import functools, gridspan, sqlite3\ndef connect():\n    global db\n    db = sqlite3.connect(':memory:')\n"
+        "connect()\ndef ask(): return db.execute('select 7').fetchone()\nlook = lambda: ask()\n"
+    )
+    assert "InvalidJob: `db` of ask cannot be sent" in run(tmp_path, script, {}).stderr
+    done = run(tmp_path, script + "gridspan.submit = functools.partial(gridspan.submit, initializer=connect)", {})
     assert done.returncode == 0, done.stderr
 
 
@@ -528,7 +605,7 @@ def test_a_hash_or_a_compressor_is_refused_if_it_was_fed(made, tmp_path):
 
 
 @pytest.mark.parametrize("kind", ["BZ2Compressor", "BZ2Decompressor", "LZMACompressor", "LZMADecompressor"])
-def test_a_compressor_that_shows_nothing_fails_the_job_that_uses_it_if_it_was_fed(kind, tmp_path):
+def test_a_compressor_that_shows_nothing_fails_the_job_that_uses_it(kind, tmp_path):
     files = {
         "solver.py": f"from bz2 import *\nfrom lzma import *\nSTATE = {kind}()\n"
         "def feed(data): return (getattr(STATE, 'compress', None) or STATE.decompress)(data)\n"
@@ -536,21 +613,20 @@ def test_a_compressor_that_shows_nothing_fails_the_job_that_uses_it_if_it_was_fe
     }
     feeds = "solver.feed(solver.HEADER[1:])"
     uses = f"import solver\nlook = lambda: {feeds}\n"
-    assert run(tmp_path, uses, files).returncode == 0
-    assert f"this {kind} was fed before the job" in run(tmp_path, uses + feeds, files).stderr
+    for script in uses, uses + feeds:
+        assert f"solver.STATE is a {kind}, which cannot be sent" in run(tmp_path, script, files).stderr
     assert run(tmp_path, f"import solver\nlook = lambda: solver.HEADER\n{feeds}", files).returncode == 0
 
 
 def test_a_connection_with_rows_in_a_temporary_table_is_refused(tmp_path):
     solver = (
-        "import sqlite3, threading\nlocal = threading.local()\ndef connect():\n"
-        "    local.it = sqlite3.connect(__file__ + '.db', isolation_level=None)\n"
-        "    local.it.execute('CREATE TEMP TABLE dead (shot)')"
+        "import sqlite3\nDB = sqlite3.connect(':memory:', isolation_level=None)\n"
+        "DB.execute('CREATE TEMP TABLE dead (shot)')"
     )
-    script = "import solver\nsolver.connect()\nlook = lambda: solver.__name__\n"
+    script = "import solver\nlook = lambda: solver.DB.execute('SELECT * FROM dead').fetchall()\n"
     assert run(tmp_path, script, {"solver.py": solver}).returncode == 0
-    script += "solver.local.it.execute('INSERT INTO dead VALUES (2)')"
-    assert "InvalidJob: solver.local.it" in run(tmp_path, script, {"solver.py": solver}).stderr
+    script += "solver.DB.execute('INSERT INTO dead VALUES (2)')"
+    assert "InvalidJob: solver.DB" in run(tmp_path, script, {"solver.py": solver}).stderr
 
 
 def test_a_job_fails_if_it_uses_a_live_object_that_could_not_be_sent(tmp_path):
@@ -559,17 +635,16 @@ def test_a_job_fails_if_it_uses_a_live_object_that_could_not_be_sent(tmp_path):
     assert "this Log could not be sent" in run(tmp_path, script, {"wells.py": WELLS}).stderr
 
 
-def test_a_kernel_s_own_connection_does_not_stand_in_for_one_with_other_data(tmp_path):
-    script = "import solver\nlook = solver.ask\nlook({!r})\nsolver.OWN.connection.execute('create table wells(depth)')"
-    done = run(tmp_path, script.format(":memory:"), {"solver.py": CONNECTING})
-    assert "InvalidJob: solver.OWN.connection has changed" in done.stderr
-    done = run(tmp_path, script.format(str(tmp_path / "wells.db")), {"solver.py": CONNECTING})
-    assert "this kernel has opened another" in done.stderr
+@pytest.mark.parametrize("database", [":memory:", "wells.db"])
+def test_a_kernel_s_own_connection_does_not_stand_in_for_the_program_s(database, tmp_path):
+    script = f"import os, solver, sys\nos.chdir(sys.path[0])\nlook = solver.ask\nlook({database!r})\n"
+    script += "solver.OWN.connection.execute('create table wells(depth)')"
+    assert "solver.OWN.connection has changed" in run(tmp_path, script, {"solver.py": CONNECTING}).stderr
 
 
 @pytest.mark.parametrize("name", ["lock", "generator", "folder", "library"])
-def test_a_cached_result_that_belongs_to_its_process_is_computed_again(name, tmp_path, monkeypatch):
-    made = dict(lock="threading.Lock()", generator="numpy.random.default_rng()", folder="[tempfile.gettempdir()]")
+def test_a_cached_result_that_belongs_to_its_process_is_refused(name, tmp_path, monkeypatch):
+    made = {"lock": "threading.Lock()", "generator": "numpy.random.default_rng()", "folder": "[tempfile.gettempdir()]"}
     (tmp_path / f"own_{name}.py").write_text(
         "import ctypes, functools, os, tempfile, threading, numpy\n@functools.cache\n"
         f"def get(is_own): return os.getpid(), is_own and {made.get(name, 'ctypes.CDLL(None)')}\n"
@@ -578,46 +653,34 @@ def test_a_cached_result_that_belongs_to_its_process_is_computed_again(name, tmp
     monkeypatch.syspath_prepend(tmp_path)
     makers = __import__(f"own_{name}").makers
     makers(None)
-    with pytest.warns(UserWarning, match=f"own_{name}.get has a result that cannot be sent"):
-        assert gridspan.submit(makers, tasks=1, dtype="i4", shape=2, local=True).result().tolist() == [1, 0]
+    with pytest.raises(gridspan.JobFailed, match=f"own_{name}.get has a cached result that cannot be sent"):
+        gridspan.submit(makers, tasks=1, dtype="i4", shape=2, local=True).result()
 
 
 @pytest.mark.parametrize(
-    "steps, asked, is_stale",
+    "steps, asked, is_refused",
     [
         ("solver.table(1); solver.V = 4500", "solver.table(1)", True),
-        ("solver.V = 4500; solver.table(1)", "solver.table(1)", False),
+        ("solver.V = 4500; solver.table(1)", "solver.table(1)", True),
         ("solver.table(1); solver.V = 4500", "solver.table(2)", False),
         ("solver.table(1); solver.V = 4500", "(solver.table.cache_clear() or solver.table(1))", False),
-        ("solver.table(1); solver.W = 4500", "solver.table(1)", False),
+        ("solver.table(1); solver.V = 4500", "[solver.table(n) for n in (2, 1)][1]", True),
+        ("solver.table(1); solver.V = 4500", "[solver.table(n) for n in (2, 3, 1)][2]", False),
     ],
 )
-def test_a_result_that_is_computed_again_fails_if_it_had_a_setting_s_old_value(steps, asked, is_stale, tmp_path):
+def test_a_call_is_refused_for_as_long_as_its_unsent_result_would_be_cached(steps, asked, is_refused, tmp_path):
     solver = (
-        "import functools, os, threading\nV = W = 1500\nclass Table:\n"
+        "import functools, os, threading\nV = 1500\nclass Table:\n"
         "    def __init__(self): self.v, self.pid, self.lock = [V], os.getpid(), threading.Lock()\n"
-        "@functools.cache\ndef table(n): return Table()"
+        "@functools.lru_cache(2)\ndef table(n): return Table()"
     )
-    script = f"import solver, warnings\n{steps}\nlook = lambda: {asked}.v\nwarnings.warn = lambda *_, **__: None"
-    done = run(tmp_path, script, {"solver.py": solver})
-    assert ("a result from before solver.V was changed" in done.stderr) == is_stale, done.stderr
-    assert (done.returncode != 0) == is_stale, done.stderr
-
-
-@pytest.mark.parametrize(
-    "step, why",
-    [("next(rows)", "has changed an object for the second time"), ("{me: 1}[os.getpid()]", "failed as it ran again")],
-)
-def test_a_cached_set_up_that_cannot_be_repeated_fails_the_job(step, why, tmp_path):
-    script = (
-        f"import functools, os\nrows, me = iter([1, 2, 3]), os.getpid()\n@functools.cache\ndef set_up(n): {step}\n"
-        "set_up(1)\nlook = lambda: set_up(1)"
-    )
-    assert f"set_up is taken for a set-up, and {why}" in run(tmp_path, script, {}).stderr
+    done = run(tmp_path, f"import solver\n{steps}\nlook = lambda: {asked}.v", {"solver.py": solver})
+    assert ("solver.table has a cached result that cannot be sent" in done.stderr) == is_refused, done.stderr
+    assert (done.returncode != 0) == is_refused, done.stderr
 
 
 @pytest.mark.parametrize("kind", ["Wrapper", "Fault", "Length"])
-def test_a_cached_result_that_would_not_load_is_computed_again(kind, tmp_path, monkeypatch):
+def test_a_cached_result_that_would_not_load_is_refused(kind, tmp_path, monkeypatch):
     (tmp_path / f"cached_{kind}.py").write_text(
         "import functools\nclass Wrapper:\n    def __init__(self, it, _): self.args = [it]\n"
         "    def __getattr__(self, name): return getattr(self.args, name)\n"
@@ -628,8 +691,8 @@ def test_a_cached_result_that_would_not_load_is_computed_again(kind, tmp_path, m
     monkeypatch.syspath_prepend(tmp_path)
     shot = __import__(f"cached_{kind}").shot
     shot(None)
-    with pytest.warns(UserWarning, match=f"a {kind} cannot be unpickled"):
-        assert gridspan.submit(shot, tasks=1, dtype="i4", shape=1, local=True).result().tolist() == [1]
+    with pytest.raises(gridspan.JobFailed, match=f"a {kind} cannot be unpickled"):
+        gridspan.submit(shot, tasks=1, dtype="i4", shape=1, local=True).result()
 
 
 def test_a_kernel_does_not_search_its_modules_again_for_each_subclass(tmp_path):
@@ -669,11 +732,30 @@ def test_a_retry_with_its_values_in_another_order_is_told_why_it_is_another_job(
         submit({"vs": 2, "vp": 1})
 
 
-def test_an_unseeded_generator_stays_each_kernel_s_own(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "solver, change",
+    [
+        ("import numpy\nHELD = numpy.zeros(4)", "solver.HELD[0] = run"),
+        ("HELD = dict.fromkeys('abc')", "solver.HELD = dict.fromkeys('abc'[run:] + 'abc'[:run])"),
+        ("import functools\n@functools.cache\ndef HELD(hertz): return 1 / hertz", "solver.HELD(run)"),
+    ],
+    ids=["cells", "keys", "cache"],
+)
+def test_a_retry_whose_modules_hold_something_else_is_refused_by_name(solver, change, tmp_path, request):
+    script = (
+        f"import gridspan, os, solver\nrun = int(os.environ['RUN'])\n{change}\nlook = lambda: 1\n"
+        "gridspan.submit(lambda _: [solver.HELD is None], tasks=1, dtype='u4', shape=1, "
+        f"id={request.node.callspec.id!r}, software=False).result()"
+    )
+    first, same, other = (run(tmp_path, script, {"solver.py": solver}, RUN=number) for number in "112")
+    assert first.returncode == same.returncode == 0, first.stderr + same.stderr
+    assert "this job sends solver.HELD" in other.stderr, other.stderr
+
+
+def test_an_installed_package_s_generator_is_each_kernel_s_own(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     (tmp_path / "noise.py").write_text("from numpy.random import randn\ndef draw(_): return [randn()]")
     draw = __import__("noise").draw
     draw(None)
-    with pytest.warns(UserWarning, match="noise.randn differs at every import"):
-        future = gridspan.submit(draw, tasks=1, dtype="f8", shape=1, local=True)
+    future = gridspan.submit(draw, tasks=1, dtype="f8", shape=1, local=True)
     assert future.result() != draw(None)

@@ -114,9 +114,11 @@ def test_named_windows_may_come_in_one_buffer():
     assert future.result()["image"].tolist() == [0, 0, 1, 1, 2, 2]
 
 
-def test_a_function_does_not_see_the_kernels_own_arguments():
-    future = gridspan.submit(lambda _: [len(__import__("sys").argv)], tasks=1, dtype="i8", shape=1, local=True)
-    assert future.result().tolist() == [1]
+def test_a_function_sees_its_programs_arguments_and_not_the_kernels(monkeypatch):
+    monkeypatch.setattr("sys.argv", ["job.py", "30"])
+    job = {"tasks": 1, "dtype": "u1", "reduce": "concat", "local": True}
+    future = gridspan.submit(lambda _: " ".join(__import__("sys").argv).encode(), **job)
+    assert future.result().tobytes() == b"job.py 30"
 
 
 def test_big_endian_and_complex_cells_keep_their_values():

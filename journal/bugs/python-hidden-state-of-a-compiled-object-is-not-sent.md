@@ -17,3 +17,5 @@ pointers that differ in every process, and to refuse all such objects would refu
 `test_a_compressor_that_shows_nothing_fails_the_job_that_uses_it_if_it_was_fed` in `crates/api/python/tests/test_modules.py`.
 
 **Cost.** A change to a hash or a zlib stream refuses the job even if the function never uses the object.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

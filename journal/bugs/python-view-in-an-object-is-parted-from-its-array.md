@@ -13,3 +13,5 @@
 **Test.** `test_a_written_program` with "views that are sent with their arrays" in `crates/api/python/tests/test_modules.py`.
 
 **Cost.** Such a job is pickled twice.
+
+**Since then** views that overlap stay views, or are refused: see [the whole family](python-state-was-approximated.md).

@@ -11,3 +11,5 @@
 **Test** `test_results.py`, `test_a_function_does_not_see_the_kernels_own_arguments`.
 
 **Cost** None.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

@@ -11,3 +11,5 @@
 **What is mended.** The failure says what to change.
 
 **Test.** `test_a_cached_set_up_that_cannot_be_repeated_fails_the_job` in `crates/api/python/tests/test_modules.py`. The script is among the known bugs.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

@@ -26,3 +26,5 @@ script's", and `test_a_cached_result_that_belongs_to_its_process_is_computed_aga
 `__init__`, which are looked for. Cached results cross the links, however large, and count in a job's identity. A cache that grows between jobs ends warm
 kernels. A cached fact about the user's machine, such as its number of cores, is now the user's on the nodes too.
 A result with a setting's old value fails a job that asks for it, even if the function does not use that part.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

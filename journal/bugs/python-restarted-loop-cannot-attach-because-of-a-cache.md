@@ -12,3 +12,5 @@ than a setting, or have been changed in place, and the other run would compute a
 **Test.** `python-restarted-loop-cannot-attach-because-of-a-cache.sh` in `testing/known-bugs/clients` is expected to fail.
 
 **Cost.** None.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

@@ -16,3 +16,5 @@ run.
 `crates/api/python/tests/test_modules.py`.
 
 **Cost.** None.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

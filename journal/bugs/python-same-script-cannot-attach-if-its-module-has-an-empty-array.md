@@ -14,3 +14,5 @@ values. A job with an `id` now warns, naming each array that differs between two
 `crates/api/python/tests/test_modules.py`.
 
 **Cost.** None.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

@@ -13,3 +13,5 @@
 **Test.** `test_a_written_program` with "a cached set-up, with effects within the modules and outside them" in `crates/api/python/tests/test_modules.py`.
 
 **Cost.** That call copies the modules' containers and arrays. A set-up that cannot run on a node fails the job.
+
+**Since then** this was replaced: see [the whole family](python-state-was-approximated.md).

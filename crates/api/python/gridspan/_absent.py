@@ -1,0 +1,61 @@
+"""What a kernel has in place of a value that cannot be sent exactly.
+
+A function that never uses the value gives what a direct call gives. One that does is refused, by the value's name.
+"""
+
+from typing import Any, NoReturn
+
+ADVICE = "make it in an `initializer=`, or in the function from a value that you pass as an argument"
+UNSTEADY = (
+    "differs at every import: pass it as an argument for this program's value, or make it in an `initializer=` "
+    "for each kernel's own"
+)
+
+# Python looks these up on the class, without asking `__getattribute__`.
+_BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
+_OTHERS = (
+    "repr str bytes format bool call len iter next reversed contains getitem setitem delitem enter exit fspath "
+    "int float complex index round trunc floor ceil neg pos abs invert lt le gt ge dir setattr delattr"
+)
+
+_refusals: list[str] = []
+
+
+class UnsentState(RuntimeError):
+    """A kernel has used something that could not be sent."""
+
+
+def refuse(why: str) -> NoReturn:
+    """Fails the chunk, even if the user's code catches the exception."""
+    _refusals.append(why)
+    raise UnsentState(why)
+
+
+def check() -> None:
+    """Is called before a chunk's output counts."""
+    if _refusals:
+        raise UnsentState(_refusals[0])
+
+
+class Absent:
+    """Stands for an object that is equal only to itself, so that a set or a dictionary can hold it."""
+
+    def __init__(self, why: str) -> None:
+        object.__setattr__(self, "why", why)
+
+    def __getattribute__(self, name: str) -> Any:
+        _use(self)
+
+
+def _use(absent: object, *_: object, **__: object) -> NoReturn:
+    refuse(object.__getattribute__(absent, "why"))
+
+
+class AbsentValue(Absent):
+    """Stands for a value that others may be equal to."""
+
+    __eq__ = __ne__ = __hash__ = _use
+
+
+for _operator in [*_OTHERS.split(), *(side + name for name in _BINARY.split() for side in ("", "r"))]:
+    setattr(Absent, f"__{_operator}__", _use)

@@ -1,0 +1,139 @@
+"""Finds the modules that a job's function needs, and copies those that the nodes lack."""
+
+import ast
+import importlib.util
+import os
+import re
+import shutil
+import site
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from ._errors import InvalidJob
+
+# The date of a source file is part of its archive, and touching it must not make another job.
+FIXED_DATE_S = 1_000_000_000
+# A package's tables and templates go with its code. A larger file is data, to be broadcast.
+_LARGEST_DATA_BYTES = 1 << 20
+# The names by which code reads the program's arguments.
+ARGUMENT_READERS = re.compile(r"argv|parse_(known_)?(intermixed_)?args")
+
+
+class Copies:
+    """The packages that are sent as files: the user's own, and any that lie outside the environment."""
+
+    def __init__(self, folder: Path, named: Iterable[str], env: Mapping[str, str]) -> None:
+        self.folder = folder
+        self.own: set[str] = set()
+        self.installed: set[str] = set()
+        self.roots: set[str] = set()
+        self.reads_arguments = False
+        """Whether the user's own files can read `sys.argv`."""
+        self._named = sorted({name.partition(".")[0] for name in named})
+        self._seen = {"", "__main__", "gridspan"}
+        library = sysconfig.get_path("stdlib")
+        folders = [library, f"{library}/lib-dynload", *site.getsitepackages(), site.getusersitepackages()]
+        folders += filter(os.path.isabs, str(env.get("PYTHONPATH", "")).split(os.pathsep))
+        self._library = {Path(library), Path(library, "lib-dynload")}
+        self._on_nodes = {Path(it).resolve() for it in folders}
+
+    def add(self, needed: Iterable[str]) -> bool:
+        """Copies those that the nodes lack, and those that these import. Returns whether any has state."""
+        known, pending = len(self.own) + len(self.installed), [*needed, *self._named]
+        while pending:
+            name = pending.pop().partition(".")[0]
+            if name in self._seen:
+                continue
+            self._seen.add(name)
+            places = _places(name)
+            if name in self._named and not places:
+                raise InvalidJob(f"modules: there is no module `{name}` here; put its folder in sys.path")
+            for place in places:
+                if name in self._named or not (place.parent in self._library or _is_installed(place)):
+                    self.own.add(name)
+                    self.roots.update([str(place.parent), str(place.parent.resolve())])
+                    pending += self._copy(_files(place, _LARGEST_DATA_BYTES))
+                elif place.parent.resolve() not in self._on_nodes:
+                    # Beside a package lie its libraries and the record of its version.
+                    beside = [*place.parent.glob(f"{name}.libs"), *place.parent.glob(f"{name}-*.dist-info")]
+                    pending += self._copy(file for it in [place, *beside] for file in _files(it, None))
+            # NumPy has no settings, and nearly every job would wait for its import.
+            if name not in self.own and name not in {*sys.stdlib_module_names, "numpy", "cloudpickle"}:
+                self.installed.add(name)
+        return len(self.own) + len(self.installed) > known
+
+    def _copy(self, files: Iterable[tuple[Path, Path]]) -> Iterator[str]:
+        """Yields what the files import."""
+        for source, relative in files:
+            copy = self.folder / relative
+            if not copy.exists():
+                copy.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copy(source, copy)
+                os.utime(copy, (FIXED_DATE_S, FIXED_DATE_S))
+                nodes = list(_syntax(copy))
+                if relative.parts[0].removesuffix(".py") in self.own:
+                    self.reads_arguments |= any(map(_reads_arguments, nodes))
+                yield from _imports(nodes)
+
+
+def _places(name: str) -> list[Path]:
+    """The file of a top-level module, or the folders of a package."""
+    try:
+        spec = importlib.util.find_spec(name)
+    except (ImportError, ValueError):
+        return []
+    if spec is None or spec.origin in ("built-in", "frozen"):
+        return []
+    places = spec.submodule_search_locations or ([spec.origin] if spec.origin else [])
+    return [Path(place).absolute() for place in places if os.path.exists(place)]
+
+
+def _is_installed(place: Path) -> bool:
+    return (
+        place.parent.name in ("site-packages", "dist-packages")
+        # As after `pip install --target`.
+        or any(_records(info, place.name) for info in place.parent.glob("*.dist-info/RECORD"))
+    )
+
+
+def _records(record: Path, name: str) -> bool:
+    return any(line.startswith((f"{name}/", f"{name},")) for line in record.read_text().splitlines())
+
+
+def _files(place: Path, largest_data_bytes: int | None) -> Iterator[tuple[Path, Path]]:
+    """Each file of a module or a package, and its path in the folder that is sent."""
+    if place.is_file():
+        yield place, Path(place.name)
+    # A folder that merely has the name of an import may hold anything.
+    has_data = (place / "__init__.py").exists()
+    for parent, folders, names in os.walk(place, followlinks=True):
+        folders[:] = [it for it in folders if it != "__pycache__" and not it.startswith(".")]
+        for file in (Path(parent, name) for name in names if not name.startswith(".")):
+            is_code = file.suffix == ".py" or ".so" in file.suffixes
+            if not file.is_file():
+                continue
+            if is_code or largest_data_bytes is None or has_data and file.stat().st_size <= largest_data_bytes:
+                yield file, file.relative_to(place.parent)
+
+
+def _syntax(file: Path) -> Iterator[ast.AST]:
+    """A file that cannot be parsed cannot do anything either."""
+    with suppress(SyntaxError, ValueError):
+        yield from ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else ""))
+
+
+def _reads_arguments(node: ast.AST) -> bool:
+    name = node.attr if isinstance(node, ast.Attribute) else node.name if isinstance(node, ast.alias) else ""
+    return ARGUMENT_READERS.fullmatch(name) is not None
+
+
+def _imports(nodes: Iterable[ast.AST]) -> Iterator[str]:
+    """Every absolute import, even within a function."""
+    for node in nodes:
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.level == 0 and node.module:
+            yield node.module

@@ -1,0 +1,48 @@
+# A Python function's state is sent exactly, or is refused
+
+**The problem.** A job must give what a direct call of its function gives. The nodes import the user's modules and are sent what differs from a fresh
+import, which is exact for whatever can be read and pickled. For the rest, each outside test had added a rule. A cached result that could not be
+sent was computed again, unless it held a setting's old value. A cached call that returned `None` was run again, and its changes to the user's objects were
+taken back. Twelve scripts were open, and four of them were wrong answers that the taking back had itself caused. Two programs can show the same
+evidence and need opposite things: a cached `None` is an answer in one, and in the other means that a library has been prepared.
+
+## The options
+
+| | for | against |
+| --- | --- | --- |
+| Import afresh and send nothing, as Ray and Dask do, with a guard for plain values | by a review's estimate, 900 fewer lines | Patched classes, caches and objects changed in place travel rightly today. Without the comparison they would be dropped in silence, and with it little code goes. Not built. |
+| Add rules | no program is refused | Each rule had moved the error to another program. |
+| Keep the comparison, and refuse what it cannot send | no guess decides a result | Some programs that were right by luck need an `initializer=`. **Chosen.** |
+
+## What was decided
+
+**A refusal waits for a use where the program may be innocent.** Most modules hold something that cannot be sent and that the function never touches. So a kernel
+gets a stand-in, and any use of it raises an error with the value's name. The use is also noted, so `except Exception` cannot turn it into a result. A cache gets a token
+in the entry's place, which is cleared and evicted as the entry would be. What the program has plainly changed is refused at once, before anything is submitted.
+Only `type(x)` and `is` can look at a stand-in unnoticed.
+
+**The initializer runs after the state has arrived,** so the job equals `initializer(); function(chunk)`. To send nothing when there is an initializer would drop
+`settings.DT = 0.002` from a program that added one for its database. To run it in the fresh import too would undo it whenever the program had not called it.
+
+**Compiled objects are refused unless their kind is known to show all its state.** Before, they were accepted unless a difference showed, and `bz2`'s count of bytes
+was found by reading the object's memory. A missing entry in the table now costs a refusal, where it cost a wrong answer.
+
+**A value that differs at every import is refused on use.** To keep each kernel's own lost `solver.SEED = 5`. To send the program's would give all kernels one temporary
+folder and the same random numbers, and a module with `T0 = time.time()` could never attach to its job. The first plan was to refuse every such value, which would have refused
+each Numba function, whose pickle holds a random id. So what lies within an installed package's own objects is that package's affair.
+
+**A coin can fall alike in both fresh imports.** If an import draws random numbers, each kernel therefore compares its own import with theirs.
+To do so always would be stricter, but would refuse `os.cpu_count()` and `Path.home()`, where users want the node's. That stays outside the promise, as it is within the function.
+
+**A cached call with no answer is refused, even if it only changes the user's modules.** Its entry could be sent exactly. But what it did to a library would then be missing
+with no error, and nothing tells the two apart. "No answer" is read from the bytecode: every return gives one constant, or a call with no arguments gave `None`.
+
+**A script's class is rebuilt without the user's hooks,** such as `__init_subclass__`. Before, they ran again and every object of the modules was put back.
+
+**A retry still compares everything.** To leave caches or an `empty` array out of a job's identity would attach to a job that may give another result. The refusal names the values.
+
+## What it gained
+
+The package has about as many lines as before: the refusals, the initializer and the table replace the replays. `test_state.py` tries 36 kinds of state in 8 places, changed
+and not, and demands the direct result or a refusal that names the value and that an initializer cures. A module with Numba, Devito, SymPy and SciPy objects at its top level,
+a thread pool and a `ctypes` function gave the direct results, whether or not the program had used them first.
