@@ -1,8 +1,8 @@
 //! Timeouts, from measured round trips.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Network, Peer, Time};
+use gridspan_model::{Network, Peer, Site, Time};
 
 /// Heartbeats are a few dozen bytes on the control connections, so they can be frequent.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -21,6 +21,9 @@ const WORTH_A_HANDOVER: Duration = Duration::from_millis(20);
 
 /// A sick voter is ranked as if it were this much further away, so it leads only if all are sick.
 const SICK_HANDICAP: Duration = Duration::from_secs(2);
+
+/// A route that is this much longer than the quickest may be the one that messages take.
+const ROUTE_NOISE: Duration = Duration::from_millis(4);
 
 /// One stall adds at most this to the patience, so that a replica that was frozen soon has its usual timeouts again.
 const MOST_A_STALL: Duration = Duration::from_millis(500);
@@ -57,6 +60,10 @@ impl SchedulingLag {
 pub struct Timing {
     /// The longest round trip between two voters.
     widest: Duration,
+    /// The sites through which the voters' messages pass, their own included.
+    on_routes: BTreeSet<Site>,
+    /// The longest queue between two of those.
+    queue: Duration,
     /// The reachable voters, with the time in which each hears a majority, quickest first.
     ranking: Vec<(Duration, Peer)>,
 }
@@ -67,8 +74,17 @@ impl Timing {
         let mut timing = Self::default();
         let has_healthy_voter =
             voters.iter().filter(is_up).any(|&voter| !network.sick.is_sick(voter));
-        for &voter in voters.iter().filter(is_up) {
-            let from_voter = network.round_trips(voter.site);
+        let round_trips: Vec<_> =
+            voters.iter().filter(is_up).map(|&up| (up, network.round_trips(up.site))).collect();
+        for &(voter, ref from_voter) in &round_trips {
+            for (other, from_other) in &round_trips {
+                let Some(&quickest) = from_voter.get(&other.site) else { continue };
+                let is_on_route = |site: &&Site| {
+                    let through = from_other.get(site).map(|&rest| from_voter[site] + rest);
+                    through.is_some_and(|through| through <= quickest + ROUTE_NOISE)
+                };
+                timing.on_routes.extend(from_voter.keys().filter(is_on_route));
+            }
             let to = |other: &Peer| from_voter.get(&other.site).copied().unwrap_or(UNMEASURED);
             let mut trips: Vec<Duration> = voters.iter().filter(is_up).map(to).collect();
             trips.sort();
@@ -81,9 +97,18 @@ impl Timing {
         timing
     }
 
+    /// Called at every tick, since a queue can outgrow the timeouts in less time than they last.
+    pub fn note_queues(&mut self, network: &Network) {
+        let is_on_route = |(from, to): &(Site, Site)| {
+            self.on_routes.contains(from) && self.on_routes.contains(to)
+        };
+        let queues = network.queues.iter().filter(|(link, _)| is_on_route(link));
+        self.queue = queues.map(|(_, &queue)| queue).max().unwrap_or_default();
+    }
+
     /// The silence after which a peer is taken for dead: time to send a lost packet again, twice.
     pub fn silence(&self) -> Duration {
-        PATIENCE + 3 * self.widest
+        PATIENCE + 3 * (self.widest + self.queue)
     }
 
     /// The same, once the fabric has lost the peer too.

@@ -117,6 +117,9 @@ pub struct Network {
     /// As the members in reach have found them.
     #[serde(default)]
     pub sick: SickParts,
+    /// How long control messages have lately waited between two sites, where that is unusually long.
+    #[serde(skip)]
+    pub queues: BTreeMap<(Site, Site), Duration>,
 }
 
 impl Network {

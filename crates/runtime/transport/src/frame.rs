@@ -95,6 +95,8 @@ pub struct LinkReport {
     /// For each priority, the bytes that a new segment would wait behind.
     pub ahead_bytes: [u64; PRIORITIES.len()],
     pub probed: bool,
+    /// How long control frames have lately waited, either way, if that is unusually long.
+    pub control_delay: Duration,
 }
 
 /// Names a stream between two members, from the point of view of the member that sends the id.

@@ -103,6 +103,7 @@ impl World {
             reachable: members.filter(|member| includes(member.site)).map(|m| m.peer).collect(),
             measured: true,
             sick,
+            ..Network::default()
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Links that lose packets, block UDP or nearly stop, and what an operator is told of them.
 
-use std::fs;
+use std::{fs, thread};
 
 use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
@@ -79,20 +79,53 @@ fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
     copy(&lab, 5_000_000);
 }
 
+/// How often a daemon has logged that it lost its leader or a neighbour.
+fn alarms(lab: &TestLab) -> usize {
+    let logs = fs::read_dir(lab.folder().logs()).unwrap();
+    let logs = logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap());
+    let alarms = ["lost the leading replica", "a neighbour has gone silent"];
+    logs.map(|log| alarms.iter().map(|it| log.matches(it).count()).sum::<usize>()).sum()
+}
+
+fn slow_all_links(lab: &TestLab, mbit: u32) {
+    for pair in [r#""north", "east""#, r#""north", "west""#, r#""east", "west""#] {
+        lab.event(&format!(r#"{{ do = "link", between = [{pair}], mbit = {mbit} }}"#));
+    }
+}
+
 #[test]
 fn links_full_at_4_mbit_cost_no_election_and_no_neighbour() {
     let lab = TestLab::up(BINARY, THREE_SITES);
-    let alarms = || -> usize {
-        let logs = fs::read_dir(lab.folder().logs()).unwrap();
-        let logs = logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap());
-        let alarms = ["lost the leading replica", "a neighbour has gone silent"];
-        logs.map(|log| alarms.iter().map(|it| log.matches(it).count()).sum::<usize>()).sum()
-    };
     copy(&lab, 1000);
-    let before = alarms();
-    for pair in [r#""north", "east""#, r#""north", "west""#, r#""east", "west""#] {
-        lab.event(&format!(r#"{{ do = "link", between = [{pair}], mbit = 4 }}"#));
-    }
+    let before = alarms(&lab);
+    slow_all_links(&lab, 4);
     copy(&lab, 6_000_000);
-    assert_eq!(alarms(), before);
+    assert_eq!(alarms(&lab), before);
+}
+
+/// Each fall fills a buffer that takes 360 ms to drain, before any sender can know of it.
+#[test]
+fn busy_links_that_keep_falling_to_1_mbit_cost_no_election_and_no_neighbour() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    copy(&lab, 1000);
+    let before = alarms(&lab);
+    let let_cross = |bytes: u64| {
+        let crossed = || lab.bytes().unwrap().iter().map(|link| link.bytes).sum::<u64>();
+        let start = crossed();
+        wait_until("more bytes have crossed", || crossed() > start + bytes);
+    };
+    thread::scope(|scope| {
+        let falls = scope.spawn(|| {
+            for _ in 0..5 {
+                let_cross(10_000_000);
+                slow_all_links(&lab, 1);
+                let_cross(1_000_000);
+                lab.event(r#"{ do = "heal" }"#);
+            }
+        });
+        while !falls.is_finished() {
+            copy(&lab, 20_000_000);
+        }
+    });
+    assert_eq!(alarms(&lab), before);
 }

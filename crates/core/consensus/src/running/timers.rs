@@ -42,7 +42,8 @@ pub struct Timers {
     leader: (Option<Peer>, Time),
     /// An election is under way, and gets until then.
     no_campaign_before: Time,
-    next_quorum_check: Option<Time>,
+    /// While it leads. The next check follows by the patience of that time, and not of this.
+    quorum_checked: Option<Time>,
     committed_at_check: Index,
     snapshots_due: BTreeMap<Identity, Time>,
 }
@@ -56,7 +57,7 @@ impl Timers {
             next_beat: now,
             leader: (None, now),
             no_campaign_before: now,
-            next_quorum_check: None,
+            quorum_checked: None,
             committed_at_check: 0,
             snapshots_due: BTreeMap::new(),
         }
@@ -101,6 +102,7 @@ impl<M: Machine> Running<M> {
             let voters: Vec<Peer> = self.members.voting_peers().collect();
             self.timers.timing = Timing::new(&context.network, &voters);
         }
+        self.timers.timing.note_queues(&context.network);
         match self.is_leader() {
             true => self.tick_as_leader(context),
             false => self.tick_as_follower(context),
@@ -117,7 +119,7 @@ impl<M: Machine> Running<M> {
 
     fn tick_as_follower(&mut self, context: &mut Context) {
         let (now, timers) = (context.now, &mut self.timers);
-        timers.next_quorum_check = None;
+        timers.quorum_checked = None;
         let lease_end = timers.lease_end(context);
         if now < lease_end {
             return;
@@ -159,7 +161,9 @@ impl<M: Machine> Running<M> {
             self.promote_learner(now);
         }
         let period = 2 * self.timers.silence();
-        if due(self.timers.next_quorum_check.get_or_insert(now + period), now, period) {
+        let checked = self.timers.quorum_checked.get_or_insert(now);
+        if now - *checked >= period {
+            *checked = now;
             self.review_leadership(context);
         }
     }

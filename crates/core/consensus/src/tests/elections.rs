@@ -25,6 +25,29 @@ fn a_dead_or_frozen_leader_is_replaced_within_a_second_and_a_half() {
 }
 
 #[test]
+fn a_queue_between_voters_costs_no_election_and_one_elsewhere_delays_none() {
+    const NO_VOTER: usize = 5;
+    for seed in 0..20 {
+        let mut world = settled(5, seed);
+        let (leader, terms) = (world.leader().unwrap(), world.leaders.len());
+        world.partition(&[leader]);
+        // The queue is reported as it grows.
+        for queue_ms in (0..2500).step_by(100) {
+            world.report_queue((leader, all_but(&world, leader)[0]), queue_ms.min(1000));
+            world.run(100);
+        }
+        world.cut.clear();
+        world.commit(2);
+        assert_eq!((world.leader(), world.leaders.len()), (Some(leader), terms), "seed {seed}");
+
+        world.report_queue((leader, NO_VOTER), 1000);
+        world.hosts[leader].paused = true;
+        let took_ms = world.until(|world| world.leader().is_some());
+        assert!(took_ms < 1500, "seed {seed}: {took_ms} ms");
+    }
+}
+
+#[test]
 fn a_far_leader_hands_over_to_a_well_connected_one() {
     let mut world = settled(5, 0);
     // Only the far replica can reach everyone, so it must lead.

@@ -170,6 +170,12 @@ impl World {
         self.cut = pairs.filter(|(from, to)| side.contains(from) != side.contains(to)).collect();
     }
 
+    /// Has the fabric report a queue between two hosts' sites.
+    pub fn report_queue(&mut self, (from, to): (usize, usize), queue_ms: u64) {
+        let link = (peer(from).site, peer(to).site);
+        Arc::make_mut(&mut self.network).queues = [(link, Duration::from_millis(queue_ms))].into();
+    }
+
     pub fn process(&self, host: usize) -> &Consensus<List> {
         self.hosts[host].process.as_ref().unwrap()
     }

@@ -23,6 +23,8 @@ pub struct Sample {
     /// All that QUIC has sent, with its acknowledgements and headers. Zero over TCP.
     pub datagram_bytes: u64,
     pub packet_bytes: u64,
+    /// The other way: the pieces of frames that have come by QUIC.
+    pub received_pieces: u64,
     /// The least since the previous sample, if anything was acknowledged.
     pub round_trip: Option<Duration>,
     /// The controller makes bytes wait, and not a cap, the kernel or a busy processor.

@@ -1,6 +1,7 @@
 //! How fast to send on each link and how much it carries, from counters that the caller supplies.
 
 mod competition;
+pub mod control_delay;
 mod controller;
 mod headroom;
 mod history;
@@ -13,8 +14,7 @@ mod uplink;
 
 pub use controller::{Allowance, Controller, LinkContext, MOST_WINDOW_BYTES};
 use gridspan_model::Rate;
-use history::History;
-pub use history::Sample;
+pub use history::{History, Sample};
 pub use meter::{IDLE_RATE, Meter};
 pub use probe::{ProbeTarget, Prober};
 pub use share::Siblings;

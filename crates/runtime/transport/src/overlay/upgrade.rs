@@ -188,7 +188,7 @@ impl Overlay {
             for (channel, header, frame) in quic.take_frames() {
                 router.receive(now, session, channel, header, frame);
             }
-            router.begin_turn((session, channel), sample, quic.takes_control(), &waker)
+            router.begin_turn((session, channel), now, sample, quic.takes_control(), &waker)
         });
         let turn = turn.ok_or_else(|| io::Error::other("the session is over"))?;
         quic.send(context, turn, || {

@@ -189,11 +189,12 @@ impl Connection {
 
     /// The round trip is the least since the last call.
     pub fn take_sample(&mut self) -> Sample {
-        let mut acks = self.recorder.0.lock();
+        let (mut acks, stats) = (self.recorder.0.lock(), self.quic.stats());
         Sample {
             delivered_bytes: acks.payload_bytes,
             lost_bytes: acks.lost_bytes,
-            datagram_bytes: self.quic.stats().udp_tx.bytes,
+            datagram_bytes: stats.udp_tx.bytes,
+            received_pieces: stats.frame_rx.stream,
             packet_bytes: self.quic.current_mtu().into(),
             round_trip: acks.least_round_trip.take(),
             held_back: self.held_back,

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     frame::{Adjacency, Advert, Frame, Header, Incarnation},
-    measure::Meter,
+    measure::{History, Meter},
     route::Topology,
     socket::TcpMonitor,
 };
@@ -88,6 +88,11 @@ impl Router {
             part_of_least_pace: 1.0,
             heard_at: now,
             sent_control_at: now,
+            busy_until: now,
+            control_delay: Default::default(),
+            link_delay: Duration::ZERO,
+            control_pace: Default::default(),
+            control_history: History::new(now),
             delivered: (0, now),
             suspected: false,
             generation: self.generation,

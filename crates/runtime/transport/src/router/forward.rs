@@ -14,6 +14,9 @@ use crate::{
 /// A control connection this far behind takes no more messages or segments.
 const MAX_CONTROL_BYTES: u64 = 16 << 20;
 
+/// One this far behind takes no reports. The next says more, and consensus would wait behind them.
+const REPORT_ROOM_BYTES: u64 = 32 << 10;
+
 /// However little memory is configured, relays must hold the queues that sources aim for.
 const MIN_RELAY_BYTES: u64 = 64 << 20;
 
@@ -43,6 +46,10 @@ impl Router {
     ) {
         let Some(neighbour) = self.neighbour(session) else { return };
         neighbour.heard_at = now;
+        match channel {
+            Channel::Control => neighbour.control_delay.note_control(now),
+            Channel::Bulk => neighbour.control_delay.note_bulk(now),
+        }
         let from = neighbour.peer.site;
         if from != self.me.site && matches!(header, Header::Routed(_, Body::Segment(_))) {
             let traffic = self.link_measurement.traffic.entry(from).or_default();
@@ -120,6 +127,7 @@ impl Router {
             return;
         };
         match (channel, body) {
+            (_, Body::Report(_)) if neighbour.send_queue.control_bytes() > REPORT_ROOM_BYTES => {}
             (Channel::Control, _) if neighbour.send_queue.control_bytes() < MAX_CONTROL_BYTES => {
                 neighbour.send_queue.push_control(frame);
             }
@@ -152,11 +160,18 @@ impl Router {
     pub fn begin_turn(
         &mut self,
         (session, channel): (Session, Channel),
+        now: Time,
         mut sample: Sample,
         takes_control: bool,
         waker: &Waker,
     ) -> Option<Turn> {
         let neighbour = self.neighbour(session)?;
+        // On a slow link, whole frames of bulk come too seldom to go by.
+        let pieces = neighbour.quic.unwrap_or_default().received_pieces;
+        if channel == Channel::Bulk && sample.received_pieces > pieces {
+            neighbour.control_delay.note_bulk(now);
+            neighbour.heard_at = now;
+        }
         let latest = neighbour.quic_for(channel);
         sample.note_round_trip(latest.and_then(|earlier| earlier.round_trip));
         *latest = Some(sample);

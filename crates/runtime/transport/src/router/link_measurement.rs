@@ -27,6 +27,9 @@ const MAX_SUBSCRIBERS: usize = 1024;
 pub const BUSY_REPORTS: Duration = Duration::from_millis(250);
 const IDLE_REPORTS: Duration = Duration::from_secs(2);
 
+/// Everybody gets one at once when the delay of control frames has grown by this factor.
+const URGENT_GROWTH: f64 = 1.5;
+
 /// The span over which a link's use is reported.
 const USE_WINDOW: Duration = Duration::from_millis(500);
 
@@ -41,6 +44,8 @@ pub struct LinkMeasurement {
     subscribers: BTreeMap<Incarnation, Time>,
     broadcast: Timer,
     broadcast_period: Duration,
+    /// The longest delay of control frames in the last report to all.
+    broadcast_delay: Duration,
 }
 
 impl LinkMeasurement {
@@ -88,6 +93,7 @@ impl Router {
             {
                 neighbour.meter.raise(inherited);
             }
+            neighbour.link_delay = self.view.control_delay(&self.topology, sites);
             let policy = LinkPolicy::of(&self.config.caps, sites.1, self.local_time);
             let context = LinkContext {
                 siblings: self.view.siblings(
@@ -160,12 +166,19 @@ impl Router {
         let report = Arc::new(self.write_report(links));
         let link_measurement = &mut self.link_measurement;
         link_measurement.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
-        let busy = report.links.iter().any(|link| link.used > IDLE_RATE);
+        let busy =
+            report.links.iter().any(|link| link.used > IDLE_RATE || !link.control_delay.is_zero());
         if busy {
             link_measurement.report_soon();
         }
-        let to_all = link_measurement.broadcast.fires(now, link_measurement.broadcast_period)
-            && !links.is_empty();
+        // News of a growing queue must arrive before the timeouts that it lengthens have passed.
+        let delay = report.links.iter().map(|link| link.control_delay).max().unwrap_or_default();
+        let is_urgent = delay > link_measurement.broadcast_delay.mul_f64(URGENT_GROWTH);
+        let period = if is_urgent { Duration::ZERO } else { link_measurement.broadcast_period };
+        let to_all = link_measurement.broadcast.fires(now, period) && !links.is_empty();
+        if to_all {
+            link_measurement.broadcast_delay = delay;
+        }
         if to_all && !busy {
             link_measurement.broadcast_period = IDLE_REPORTS;
         }
@@ -196,6 +209,7 @@ impl Router {
             sent: neighbour.meter.sent(),
             used: neighbour.meter.link_rate_over(USE_WINDOW),
             ahead_bytes: PRIORITIES.map(|priority| neighbour.send_queue.ahead_bytes(priority)),
+            control_delay: neighbour.control_delay.get(),
             probed: self.link_measurement.prober.has_probed(neighbour.session.incarnation),
         };
         Report {

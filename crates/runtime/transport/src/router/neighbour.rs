@@ -7,10 +7,14 @@ use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Rate, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
-use super::{Channel, HEARTBEAT, lanes::Lanes, send_queue::SendQueue};
+use super::{Channel, HEARTBEAT, TICK, lanes::Lanes, send_queue::SendQueue};
 use crate::{
     frame::{Frame, Header, Incarnation},
-    measure::{Allowance, LinkContext, Meter, Sample, faster, scaled, share, slower, total},
+    measure::{
+        Allowance, History, LinkContext, Meter, Sample,
+        control_delay::{BUSY_HEARTBEAT, ControlDelay},
+        faster, scaled, share, slower, total,
+    },
     socket::TcpMonitor,
 };
 
@@ -25,6 +29,14 @@ const CLOSE_FACTOR: u32 = 3;
 /// Whatever the cap or the window, consensus and heartbeats get through: 0.5 Mb/s. Any one pair of
 /// gateways may carry all of those, but the pairs of a link divide this pace for their bulk.
 const LEAST_PACE: Rate = Rate { bytes_per_second: 62_500.0 };
+
+/// Control may go at twice the rate that it has had for this long and a round trip, whatever has
+/// become of the bulk's pace, unless this part of it is being lost.
+const CONTROL_SPAN: Duration = Duration::from_millis(100);
+const MOST_CONTROL_LOSS: f64 = 0.1;
+
+/// Bulk may be on its way for this long after its last frame was taken.
+const BUSY_AFTER_BULK: Duration = Duration::from_secs(1);
 
 /// Names a session to the tasks that serve it.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +61,14 @@ pub struct Neighbour {
     pub part_of_least_pace: f64,
     pub heard_at: Time,
     pub sent_control_at: Time,
+    /// Until then heartbeats are frequent, for the neighbour's [`ControlDelay`].
+    pub busy_until: Time,
+    pub control_delay: ControlDelay,
+    /// The longest that any gateway on the same link reports.
+    pub link_delay: Duration,
+    /// Of the QUIC connection for control alone.
+    pub control_history: History,
+    pub control_pace: Rate,
     /// What the control frames' connection has delivered, and when that last grew.
     pub delivered: (u64, Time),
     pub suspected: bool,
@@ -94,7 +114,11 @@ impl Neighbour {
     /// Any control frame serves as a heartbeat, so only a quiet connection is sent one.
     /// Called every tick.
     pub fn keep_alive(&mut self, now: Time) {
-        if now - self.sent_control_at >= HEARTBEAT {
+        if self.send_queue.take_sent_bulk() {
+            self.busy_until = now + BUSY_AFTER_BULK;
+        }
+        let period = if now < self.busy_until { BUSY_HEARTBEAT - TICK / 2 } else { HEARTBEAT };
+        if now - self.sent_control_at >= period {
             self.send_queue.push_control(Frame::new(&Header::Heartbeat, Bytes::new()));
         }
         if self.send_queue.take_sent_control() {
@@ -104,7 +128,9 @@ impl Neighbour {
 
     /// A heartbeat waits in the link's queue like any other packet.
     pub fn suspect_after(&self) -> Duration {
-        SUSPECT_AFTER + (self.round_trip + self.meter.controller.queue().min(SUSPECT_AFTER)) * 2
+        let queue =
+            self.link_delay.max(self.control_delay.get()).max(self.meter.controller.queue());
+        SUSPECT_AFTER + (self.round_trip + queue.min(SUSPECT_AFTER)) * 2
     }
 
     pub fn close_after(&self) -> Duration {
@@ -114,12 +140,22 @@ impl Neighbour {
     pub fn allowance(&self, channel: Channel) -> Allowance {
         let yields = self.policy.yields || self.has_only_spare();
         let allowance = self.meter.controller.allowance(yields);
-        let pace = slower(allowance.pace, self.policy.cap.unwrap_or(allowance.pace));
-        let part = match channel {
-            Channel::Control => 1.0,
-            Channel::Bulk => self.part_of_least_pace,
+        let (pace, part) = match channel {
+            Channel::Control => (faster(allowance.pace, self.control_pace), 1.0),
+            Channel::Bulk => (allowance.pace, self.part_of_least_pace),
         };
+        let pace = slower(pace, self.policy.cap.unwrap_or(pace));
         Allowance { pace: faster(pace, scaled(LEAST_PACE, part)), ..allowance }
+    }
+
+    fn measure_control(&mut self, now: Time) {
+        let sample = Sample { at: now, ..self.quic_control.unwrap_or_default() };
+        self.control_history.push(sample, Rate::default());
+        let span = CONTROL_SPAN + self.round_trip;
+        let is_lossy = self.control_history.loss_over(span * 4) > MOST_CONTROL_LOSS;
+        let gain = if is_lossy { 0.0 } else { 2.0 };
+        self.control_pace = scaled(self.control_history.rate_over(span), gain);
+        self.control_delay.update(now, self.round_trip, self.meter.controller.queue());
     }
 
     fn has_only_spare(&self) -> bool {
@@ -141,6 +177,7 @@ impl Neighbour {
         self.part_of_least_pace = share::part(own, siblings, LEAST_PACE);
         sample.held_back &= cap.is_none_or(|cap| self.allowance(Channel::Bulk).pace < cap);
         self.meter.record(Sample { at: now, only_spare: self.has_only_spare(), ..sample }, context);
+        self.measure_control(now);
         // The kernel's windows cannot be set, so TCP is given one window each round trip.
         let (before, after) = self.meter.last_step();
         let resent_bytes = after.lost_bytes - before.lost_bytes;
@@ -161,6 +198,8 @@ impl Neighbour {
             lost_kb = sample.lost_bytes / 1000,
             packet = sample.packet_bytes,
             competing = window_bytes(false) > window_bytes(true),
+            control_delay_ms = self.control_delay.get().as_millis(),
+            control_kb = self.send_queue.control_bytes() / 1000,
             late_ms = context.lateness.as_millis(),
             held_back = sample.held_back,
         );

@@ -55,6 +55,8 @@ pub struct SendQueue {
     control_writer: Option<Waker>,
     /// A control frame has been queued since this was last asked.
     sent_control: bool,
+    /// Likewise, a frame of bulk has been taken.
+    sent_bulk: bool,
     bulk: [Queue; PRIORITIES.len()],
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
@@ -78,6 +80,10 @@ impl SendQueue {
 
     pub fn take_sent_control(&mut self) -> bool {
         std::mem::take(&mut self.sent_control)
+    }
+
+    pub fn take_sent_bulk(&mut self) -> bool {
+        std::mem::take(&mut self.sent_bulk)
     }
 
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
@@ -137,7 +143,9 @@ impl SendQueue {
         let next = queues.find_map(|(priority, queue)| Some((priority, queue.pop()?)));
         self.taken = next.as_ref().map(|(priority, _)| *priority);
         let padding = || Frame::new(&Header::Padding, Bytes::from_static(&PADDING));
-        next.map(|(_, frame)| frame).or_else(|| self.filling.then(padding))
+        let frame = next.map(|(_, frame)| frame).or_else(|| self.filling.then(padding));
+        self.sent_bulk |= frame.is_some();
+        frame
     }
 
     /// Makes this the only task that is woken for the channel's next frame.

@@ -14,7 +14,7 @@ use gridspan_model::{
 use super::{Router, link_measurement::BUSY_REPORTS};
 use crate::{
     frame::{Incarnation, PRIORITIES, Report},
-    measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, scaled, share},
+    measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, control_delay, scaled, share},
     route::{Edge, Forecast, Topology},
 };
 
@@ -63,6 +63,7 @@ struct LinkEstimate {
 #[derive(Clone, Copy, Default)]
 struct Pair {
     sent: Rate,
+    control_delay: Duration,
     /// The part of the link that it may take.
     part: Option<f64>,
     /// Its queues by its last two reports, for each priority with all the higher ones.
@@ -119,6 +120,7 @@ impl View {
             if edge.is_wide() {
                 let pair = self.pairs.entry(edge.incarnations).or_default();
                 pair.sent = sane_or_zero(link.sent);
+                pair.control_delay = link.control_delay.min(control_delay::LONGEST);
                 pair.ahead_bytes = [link.ahead_bytes, pair.ahead_bytes[0]];
                 self.probed.extend(link.probed.then_some(edge.incarnations));
             }
@@ -169,6 +171,12 @@ impl View {
         let others = || pairs.clone().filter(|edge| edge.incarnations != pair);
         let rate = measure::total(others().map(|edge| self.pair(edge.incarnations).sent));
         Siblings { rate, count: others().count() }
+    }
+
+    /// The longest that any gateway at either end of the link has reported.
+    pub fn control_delay(&self, topology: &Topology, (from, to): (Site, Site)) -> Duration {
+        let pairs = topology.pairs((from, to)).chain(topology.pairs((to, from)));
+        pairs.map(|edge| self.pair(edge.incarnations).control_delay).max().unwrap_or_default()
     }
 
     /// The rate at which an edge's queue drains: its part of what its link has available.
@@ -378,7 +386,12 @@ impl View {
             }
         }
         let reachable = topology.reachable().map(|member| member.peer).collect();
+        let queue = |link: &Link| {
+            let delay = self.control_delay(topology, (link.from, link.to));
+            (!delay.is_zero()).then_some(((link.from, link.to), delay))
+        };
         Network {
+            queues: links.iter().filter_map(queue).collect(),
             links,
             uplinks,
             reachable,
