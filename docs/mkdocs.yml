@@ -21,6 +21,7 @@ nav:
   - Guides:
       - Using:
           - docs/guide/running-jobs.md
+          - docs/guide/seismic-files.md
           - docs/guide/large-models.md
           - docs/guide/watching.md
           - docs/guide/programming.md

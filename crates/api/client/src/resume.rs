@@ -385,7 +385,8 @@ mod tests {
         };
         let split = Split::Gathers(TraceFormat::Su, "cdp".into());
         let wanted = WantedInput::whole(Selection { patterns: Vec::new(), split });
-        let keys = ["one", "two"].map(|path| (path.into(), GatherKeys::of(&[7]).unwrap())).to_vec();
+        let keys =
+            ["one", "two"].map(|path| (path.into(), GatherKeys::of(&[vec![7]]).unwrap())).to_vec();
         let now = Inspected { listing: listing([1, 2]), keys, ..Inspected::default() };
         let warning = require_no_new_cut("night", &wanted, &listing([1, 2]), &now).unwrap();
         assert!(warning.unwrap().contains("cdp 7 is in both one and two"));

@@ -71,16 +71,16 @@ impl WantedInput {
         }
     }
 
-    /// Refuses a gather that has traces in two files, since no chunk would have all of it.
+    /// Refuses a key that tells no gathers apart, and a gather that has traces in two files, since no
+    /// chunk would have all of it.
     pub fn require_whole_gathers(
         &self,
         listing: &Listing,
         files: &[(PathBuf, GatherKeys)],
     ) -> Result<(), Error> {
-        let (Some(cut), Split::Gathers(_, key)) = (self.cut_gather(files), &self.selection.split)
-        else {
-            return Ok(());
-        };
+        let Split::Gathers(_, key) = &self.selection.split else { return Ok(()) };
+        require_set(key, files)?;
+        let Some(cut) = self.cut_gather(files) else { return Ok(()) };
         // A file that is named twice has its values twice, and is refused in plainer words.
         require_sound_files(listing, &self.replaced)?;
         Err(Error::Invalid(format!(
@@ -96,6 +96,7 @@ impl WantedInput {
             Ok(By::Key(key)) if key.names_shots() => cut_shot(files),
             _ => shared_value(files),
         }?;
+        let value = Vec::from_iter(value.iter().map(i64::to_string)).join(",");
         Some(format!("{key} {value} is in both {} and {}", one.display(), other.display()))
     }
 
@@ -110,8 +111,34 @@ impl WantedInput {
     }
 }
 
+/// Refuses a key with a word that is 0 in the whole input, or one that is 0 in a whole file. The
+/// exception is a survey of one gather a file, which is numbered from 0.
+fn require_set(key: &str, files: &[(PathBuf, GatherKeys)]) -> Result<(), Error> {
+    let Some((first, _)) = files.first() else { return Ok(()) };
+    let refuse = |path, word: &str, place| {
+        let why = format!(
+            "{word} is never set: it is 0 in every trace of {place}. Split by the key that tells \
+             its gathers apart, or use --split file if each file is one gather. If 0 is a gather's \
+             number, write `{key}:unsorted`"
+        );
+        Err(Error::in_file(path, why))
+    };
+    let words = || key.split(',').enumerate();
+    if let Some((_, word)) = words().find(|(at, _)| !files.iter().any(|(_, keys)| keys.sets(*at))) {
+        return refuse(first, word.trim(), "the input");
+    }
+    let (set, unset): (Vec<_>, Vec<_>) =
+        files.iter().partition(|(_, keys)| words().any(|(at, _)| keys.sets(at)));
+    match unset.first() {
+        Some((path, _)) if set.iter().any(|(_, keys)| keys.first != keys.last) => {
+            refuse(path, key, "this file")
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A value that two of the files have, and those files.
-fn shared_value(files: &[(PathBuf, GatherKeys)]) -> Option<(i64, [&PathBuf; 2])> {
+fn shared_value(files: &[(PathBuf, GatherKeys)]) -> Option<(Vec<i64>, [&PathBuf; 2])> {
     let mut seen = files.first()?.1.clone();
     for (path, keys) in &files[1..] {
         if keys.shared_with(&seen).is_some() {
@@ -127,10 +154,12 @@ fn shared_value(files: &[(PathBuf, GatherKeys)]) -> Option<(i64, [&PathBuf; 2])>
 /// comes again is a new shot's, since many recorders begin to count anew in each file.
 ///
 /// The files may be in any order: a glob puts `line-10` before `line-9`.
-fn cut_shot(files: &[(PathBuf, GatherKeys)]) -> Option<(i64, [&PathBuf; 2])> {
+fn cut_shot(files: &[(PathBuf, GatherKeys)]) -> Option<(Vec<i64>, [&PathBuf; 2])> {
     let several = files.iter().filter(|(_, keys)| keys.first != keys.last);
-    let ends: HashMap<_, _> = several.map(|(path, keys)| (keys.last, path)).collect();
-    files.iter().find_map(|(path, keys)| Some((keys.first, [*ends.get(&keys.first)?, path])))
+    let ends: HashMap<_, _> = several.map(|(path, keys)| (&keys.last, path)).collect();
+    files
+        .iter()
+        .find_map(|(path, keys)| Some((keys.first.clone(), [*ends.get(&keys.first)?, path])))
 }
 
 fn require_sound_files(listing: &Listing, replaced: &Replaced) -> Result<(), Error> {
@@ -165,5 +194,44 @@ fn require_sound_files(listing: &Listing, replaced: &Replaced) -> Result<(), Err
 impl From<Malformed> for Error {
     fn from(error: Malformed) -> Self {
         Self::Invalid(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::job::TraceFormat;
+
+    use super::*;
+
+    /// Each file is its gathers' values, such as `1,1 1,2`.
+    fn refusal(key: &str, files: &[&str]) -> String {
+        let split = Split::Gathers(TraceFormat::Segy, key.into());
+        let wanted = WantedInput::whole(Selection { patterns: Vec::new(), split });
+        let value = |text: &str| text.split(',').map(|number| number.parse().unwrap()).collect();
+        let keys =
+            |file: &str| GatherKeys::of(&Vec::from_iter(file.split(' ').map(value))).unwrap();
+        let files = files.iter().zip(1..).map(|(file, at)| (format!("f{at}").into(), keys(file)));
+        let checked = wanted.require_whole_gathers(&Listing::default(), &Vec::from_iter(files));
+        checked.err().map(|error| error.to_string()).unwrap_or_default()
+    }
+
+    #[test]
+    fn a_key_must_be_set_and_no_gather_may_lie_in_two_files() {
+        let cases: [(_, &[_], _); 9] = [
+            ("fldr", &["0"], "f1: fldr is never set"),
+            ("cdp", &["0", "0"], "f1: cdp is never set"),
+            ("fldr", &["1 2", "0"], "f2: fldr is never set"),
+            ("iline,xline", &["1,0 2,0", "3,0"], "f1: xline is never set"),
+            ("iline,xline", &["0,1 0,2"], "f1: iline is never set"),
+            ("iline,xline", &["1,1 1,2", "2,1 1,2"], "iline,xline 1,2 is in both f1 and f2"),
+            ("iline,xline", &["1,1 1,2", "2,1 2,2"], ""),
+            ("fldr", &["0", "1", "2"], ""),
+            ("sx,sy", &["0,0 25,0", "0,50 25,50"], ""),
+        ];
+        for (key, files, expected) in cases {
+            let said = refusal(key, files);
+            let is_right = said.starts_with(expected) && said.is_empty() == expected.is_empty();
+            assert!(is_right, "{key} {files:?}: {said}");
+        }
     }
 }

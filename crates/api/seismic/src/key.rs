@@ -2,27 +2,39 @@
 
 use crate::{
     Error,
+    meaning::Word,
     order::{ByteOrder, Field},
 };
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
-/// The bytes of a trace's headers that tell one gather from the next.
+/// An inline, a crossline, an offset and an azimuth.
+const MAX_WORDS: usize = 4;
+
+/// The words that tell shots apart.
+pub(crate) const SHOT_WORDS: [&str; 5] = ["fldr", "ep", "sp", "sx", "sy"];
+
+/// The words of a trace's headers that tell one gather from the next, parted by commas.
 ///
-/// Parsed from a name in SU or segyio (`fldr`, `FieldRecord`; case is ignored), the first byte of a
+/// Each is a name in SU or segyio (`fldr`, `FieldRecord`; case is ignored), the first byte of a
 /// standard field counted from 1 (`9`), or any byte and a width of up to 8 (`11:3`). Bytes from 241
 /// on lie in revision 2's additional trace headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Key(Field);
+pub struct Key([Option<Word>; MAX_WORDS]);
+
+/// The numbers that a trace has in a [`Key`]'s words. It is shown as a key is written, with commas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Value([Option<i64>; MAX_WORDS]);
 
 impl Key {
     /// Whether it tells shots apart. Different shots in different files often have the same value.
     pub fn names_shots(self) -> bool {
-        ["fldr", "ep", "sp", "sx", "sy"].map(named).contains(&Some(self.0))
+        self.0.iter().flatten().any(|word| SHOT_WORDS.map(named).contains(&Some(word.field)))
     }
 
     /// `None` if the key lies beyond the headers.
-    pub(crate) fn value(self, order: ByteOrder, headers: &[u8]) -> Option<i64> {
-        headers.get(self.0.range()).map(|_| order.signed(headers, self.0))
+    pub(crate) fn value(self, order: ByteOrder, headers: &[u8]) -> Option<Value> {
+        let is_within = self.0.iter().flatten().all(|word| word.field.range().end <= headers.len());
+        is_within.then(|| Value(self.0.map(|word| Some(word?.whole(order, headers)))))
     }
 }
 
@@ -30,8 +42,26 @@ impl FromStr for Key {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let field = named(text).or_else(|| positioned(text));
-        field.map(Self).ok_or_else(|| Error::UnknownKey(text.to_owned()))
+        let mut words = [None; MAX_WORDS];
+        for (place, name) in text.split(',').map(str::trim).enumerate() {
+            let word = named(name).map(Word::counter).or_else(|| positioned(name).map(Word::bare));
+            let word = word.ok_or_else(|| Error::UnknownKey(name.to_owned()))?;
+            *words.get_mut(place).ok_or_else(|| Error::UnknownKey(text.to_owned()))? = Some(word);
+        }
+        Ok(Self(words))
+    }
+}
+
+impl Value {
+    pub fn numbers(self) -> impl Iterator<Item = i64> {
+        self.0.into_iter().flatten()
+    }
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let numbers = Vec::from_iter(self.numbers().map(|number| number.to_string()));
+        formatter.write_str(&numbers.join(","))
     }
 }
 

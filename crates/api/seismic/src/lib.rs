@@ -3,7 +3,7 @@
 //! - [`scan`] divides a survey into chunks of whole traces without rewriting it. A chunk is a byte
 //!   range; with [`chunk_headers`] in front of it, it is a valid file.
 //! - [`separate`] splits a file's samples from everything else, so that they can be summed as a
-//!   plain array, and [`join`] puts the two together again.
+//!   plain array, and [`join`] puts the two together again. [`revive`] keeps a sum's live traces live.
 //! - [`positions`] and [`body`] tell whether two files can be summed, or made into one.
 //!
 //! Everything streams, and no input causes a panic.
@@ -12,17 +12,20 @@ mod error;
 mod ibm;
 mod key;
 mod likeness;
+mod meaning;
 mod order;
+mod reading;
 mod samples;
 mod scan;
 mod segy;
 mod su;
+mod text;
 mod traces;
 
 pub use error::Error;
-pub use key::Key;
+pub use key::{Key, Value};
 pub use likeness::{Body, begins_as_segy, body, positions};
-pub use samples::{Separated, join, separate};
+pub use samples::{Separated, has_dead_traces, join, revive, separate};
 pub use scan::{By, Layout, Run, first_key, scan, scan_with_keys};
 pub use segy::chunk_headers;
 pub use traces::Format;

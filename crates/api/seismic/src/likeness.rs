@@ -6,56 +6,108 @@
 use std::io::{Read, Seek};
 use std::ops::Range;
 
-use crate::order::{ByteOrder, Field};
+use crate::meaning::Meaning;
 use crate::traces::{Shape, Traces};
 use crate::{Error, Format};
 
-const CDP: Field = Field::at(21, 4);
-const INTERVAL: Field = Field::at(117, 2);
-/// cdp, delrt and dt, and then cdpx, cdpy, iline and xline, which in SU are d1, f1, d2 and f2.
-const POSITION: [Field; 7] = [
-    CDP,
-    Field::at(109, 2),
-    INTERVAL,
-    Field::at(181, 4),
-    Field::at(185, 4),
-    Field::at(189, 4),
-    Field::at(193, 4),
-];
-/// gx and gy. A migration leaves those of its shot's last trace in the whole image, so they count
-/// only in a file with no cdps.
-const RECEIVER: [Field; 2] = [Field::at(81, 4), Field::at(85, 4)];
+/// What may say where a trace lies, in the order in which they are asked.
+const PLACES: [&str; 4] = ["bins", "receivers", "sources", "offsets"];
+
+/// One of [`PLACES`], over a file's traces.
+///
+/// A migration leaves its shot's receiver, source and offset in the whole image, where they mean
+/// nothing. So these count only if nothing earlier is set, or if they alone tell neighbours apart.
+#[derive(Default)]
+struct Place {
+    hasher: blake3::Hasher,
+    first: Vec<f64>,
+    latest: Vec<f64>,
+    is_set: bool,
+    tells_apart: bool,
+}
+
+impl Place {
+    /// Returns whether it has moved. Only the first `lateral` numbers place a trace by themselves.
+    fn note(&mut self, numbers: &[f64], lateral: usize) -> bool {
+        numbers.iter().for_each(|number| _ = self.hasher.update(&number.to_le_bytes()));
+        if self.first.is_empty() {
+            self.first = numbers.to_vec();
+            self.latest = numbers.to_vec();
+        }
+        let has_moved = self.latest != numbers;
+        self.latest.copy_from_slice(numbers);
+        self.is_set |= has_moved || numbers[..lateral].iter().any(|number| *number != 0.0);
+        has_moved
+    }
+}
 
 /// Where a file's traces lie in space and time. Their samples can be added only if this agrees.
 pub fn positions(file: impl Read + Seek, format: Format) -> Result<String, Error> {
     let mut traces = Traces::open(file, format)?;
-    let Shape { order, interval, .. } = traces.shape;
-    let mut places = blake3::Hasher::new();
-    let mut receivers = blake3::Hasher::new();
-    let (mut count, mut samples) = (0, 0);
-    let (mut lowest, mut highest) = (i64::MAX, i64::MIN);
+    let shape = traces.shape;
+    let mut all = blake3::Hasher::new();
+    let mut places: [Place; PLACES.len()] = Default::default();
+    let mut first_times = None;
+    let mut has_su_spacing = false;
+    let mut count = 0;
+    let mut samples = 0;
+    let mut lowest = i64::MAX;
+    let mut highest = i64::MIN;
     while let Some(trace) = traces.next()? {
-        let value = |field| match order.signed(trace.headers, field) {
-            // Many writers state it in the binary header alone. A trace's own is read as signed.
-            0 if field == INTERVAL => (interval as i16).into(),
-            stated => stated,
-        };
-        places.update(&trace.samples.to_le_bytes());
-        places.update(POSITION.map(|field| value(field).to_le_bytes()).as_flattened());
-        receivers.update(RECEIVER.map(|field| value(field).to_le_bytes()).as_flattened());
-        lowest = lowest.min(value(CDP));
-        highest = highest.max(value(CDP));
+        let meaning = Meaning::new(&shape, trace.headers);
+        let [interval, interval_of_file] = meaning.intervals();
+        let times = [meaning.delay_ms(), interval, interval_of_file];
+        first_times.get_or_insert((times, meaning.scale()));
+        all.update(&trace.samples.to_le_bytes());
+        all.update(times.map(f64::to_le_bytes).as_flattened());
+        all.update(meaning.scale().map(i64::to_le_bytes).as_flattened());
+        all.update(meaning.su_grid().map(i64::to_le_bytes).as_flattened());
+        all.update([meaning.cdp(), meaning.coordinate_unit()].map(i64::to_le_bytes).as_flattened());
+        let [x, y, inline, crossline] = meaning.bin();
+        let moves = [
+            places[0].note(&[meaning.cdp() as f64, x, y, inline, crossline], 5),
+            places[1].note(&meaning.receiver(), 2),
+            places[2].note(&meaning.source(), 2),
+            places[3].note(&[meaning.offset()], 1),
+        ];
+        if let Some(first_to_move) = moves.iter().position(|has_moved| *has_moved) {
+            places[first_to_move].tells_apart = true;
+        }
+        has_su_spacing |= matches!(meaning.su_grid(), [_, _, d2, _] if d2 != 0);
+        lowest = lowest.min(meaning.cdp());
+        highest = highest.max(meaning.cdp());
         count += 1;
         samples += trace.samples;
     }
-    if lowest == 0 && highest == 0 {
-        places.update(receivers.finalize().as_bytes());
+    let ([delay, interval, interval_of_file], [weight, _]) = first_times.ok_or(Error::NoTraces)?;
+    let mut words =
+        format!("{count} traces with {samples} samples in all, {interval} microseconds apart");
+    if interval_of_file != interval {
+        words += &format!(" ({interval_of_file} by the binary header)");
     }
-    let checksum = &places.finalize().to_hex()[..16];
-    Ok(format!(
-        "{count} traces with {samples} samples in all, at cdp {lowest} to {highest} (their \
-         positions have the checksum {checksum})"
-    ))
+    words += &format!(" from {delay} ms");
+    if weight != 0 {
+        words += &format!(", with trwf {weight}");
+    }
+    words += &format!(", at cdp {lowest} to {highest}");
+    let mut is_placed = false;
+    for (name, place) in PLACES.iter().zip(&places) {
+        if !is_placed || place.tells_apart {
+            all.update(place.hasher.finalize().as_bytes());
+            if place.is_set {
+                words += &format!(", with {name} from {:?} to {:?}", place.first, place.latest);
+            }
+        }
+        // SU's spacing places an image, though it does not excuse receivers that differ.
+        is_placed |= place.is_set || has_su_spacing && *name == "receivers";
+    }
+    let checksum = &all.finalize().to_hex()[..16];
+    Ok(format!("{words}, in {} (their positions have the checksum {checksum})", unit(&shape)))
+}
+
+/// Metres, unless the file says otherwise.
+fn unit(shape: &Shape) -> &'static str {
+    if shape.is_in_feet { "feet" } else { "metres" }
 }
 
 /// Where a file's traces are among its bytes, and how they are written.
@@ -80,16 +132,16 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
     } {
         body.traces.end += trace.bytes;
         body.encoding.get_or_insert_with(|| {
-            let order = if shape.order == ByteOrder::Big { "big" } else { "little" };
             let samples = if shape.samples == 0 { trace.samples } else { shape.samples };
-            let own_interval = shape.order.unsigned(trace.headers, INTERVAL);
-            let interval = if shape.interval == 0 { own_interval } else { shape.interval };
+            let [_, interval] = Meaning::new(&shape, trace.headers).intervals();
             format!(
-                "{order}-endian traces of {}{samples} samples in format {}, {interval} microseconds \
-                 apart, with {} additional headers",
+                "{} traces of {}{samples} samples in format {}, {interval} microseconds apart, \
+                 with {} additional headers, in {}",
+                shape.order,
                 if shape.fixed_length { "exactly " } else { "" },
                 shape.sample_format,
                 shape.additional_headers,
+                unit(&shape),
             )
         });
     }

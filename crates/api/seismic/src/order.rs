@@ -5,6 +5,12 @@ pub(crate) enum ByteOrder {
     Little,
 }
 
+impl std::fmt::Display for ByteOrder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(if *self == Self::Big { "big-endian" } else { "little-endian" })
+    }
+}
+
 /// A number in a header. Bytes count from 1, as in the standard's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Field {
@@ -35,6 +41,15 @@ impl ByteOrder {
     pub fn signed(self, header: &[u8], field: Field) -> i64 {
         let unused_bits = 64 - 8 * field.width;
         (self.unsigned(header, field) << unused_bits).cast_signed() >> unused_bits
+    }
+
+    /// Keeps the value's low bytes.
+    pub fn put(self, header: &mut [u8], field: Field, value: u64) {
+        let bytes = &mut header[field.range()];
+        bytes.copy_from_slice(&value.to_le_bytes()[..field.width]);
+        if self == Self::Big {
+            bytes.reverse();
+        }
     }
 
     pub fn decode_word(self, bytes: [u8; 4]) -> u32 {

@@ -4,8 +4,8 @@
 //! that many bytes of the file, and the `u64` number of samples that followed them. So joining
 //! needs to know nothing about either format.
 
-use crate::order::ByteOrder;
-use crate::traces::{IBM_FLOAT, IEEE_FLOAT, Traces};
+use crate::order::{ByteOrder, Field};
+use crate::traces::{IBM_FLOAT, IEEE_FLOAT, TRACE_HEADER_BYTES, Traces};
 use crate::{Error, Format, ibm};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 
@@ -18,6 +18,10 @@ const ENCODINGS: [(u16, ByteOrder); 4] = [
     (IEEE_FLOAT, ByteOrder::Big),
     (IEEE_FLOAT, ByteOrder::Little),
 ];
+
+/// trid, and its codes for a dead trace and a dummy, which programs pass over.
+const TRACE_KIND: Field = Field::at(29, 2);
+const DEAD: [u64; 2] = [2, 3];
 
 /// A file's headers and its count of samples, as [`separate`] returns them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +60,7 @@ pub fn separate(
 
 /// Writes the file that `headers` came from, in its own encoding, with these samples in it.
 pub fn join(headers: &[u8], samples: impl Read, file: impl Write) -> Result<(), Error> {
-    let (name, mut records) = headers.split_first().ok_or(Error::DamagedHeaders)?;
-    let &(sample_format, order) = ENCODINGS.get(usize::from(*name)).ok_or(Error::DamagedHeaders)?;
+    let ((sample_format, order), mut records) = encoding(headers)?;
     let encode = |bytes| match sample_format {
         IBM_FLOAT => order.encode_word(ibm::encode(f32::from_le_bytes(bytes))),
         _ => order.encode_word(u32::from_le_bytes(bytes)),
@@ -75,6 +78,44 @@ pub fn join(headers: &[u8], samples: impl Read, file: impl Write) -> Result<(), 
         return Err(Error::WrongSampleCount);
     }
     Ok(output.flush()?)
+}
+
+/// Whether these kept headers mark any trace as dead.
+pub fn has_dead_traces(headers: &[u8]) -> Result<bool, Error> {
+    Ok(trace_kinds(headers)?.1.iter().any(|(_, kind)| DEAD.contains(kind)))
+}
+
+/// Gives each dead trace in `headers` the kind that it has in `later`, if it is live there. Both
+/// were kept from files with the same [`positions`](crate::positions).
+pub fn revive(headers: &mut [u8], later: &[u8]) -> Result<(), Error> {
+    let (order, kinds) = trace_kinds(headers)?;
+    for ((offset, kind), (_, later_kind)) in kinds.into_iter().zip(trace_kinds(later)?.1) {
+        if DEAD.contains(&kind) && !DEAD.contains(&later_kind) {
+            order.put(&mut headers[offset..], TRACE_KIND, later_kind);
+        }
+    }
+    Ok(())
+}
+
+/// The kept headers' byte order, and for each trace where its header is among them and its kind.
+fn trace_kinds(headers: &[u8]) -> Result<(ByteOrder, Vec<(usize, u64)>), Error> {
+    let ((_, order), mut records) = encoding(headers)?;
+    let mut kinds = Vec::new();
+    while !records.is_empty() {
+        let offset = headers.len() - records.len() + size_of::<u64>();
+        match take_record(&mut records).ok_or(Error::DamagedHeaders)? {
+            (_leading_or_trailing, 0) => {}
+            (header, _) if header.len() < TRACE_HEADER_BYTES => return Err(Error::DamagedHeaders),
+            (header, _) => kinds.push((offset, order.unsigned(header, TRACE_KIND))),
+        }
+    }
+    Ok((order, kinds))
+}
+
+/// The encoding that kept headers name, and their records.
+fn encoding(headers: &[u8]) -> Result<((u16, ByteOrder), &[u8]), Error> {
+    let (name, records) = headers.split_first().ok_or(Error::DamagedHeaders)?;
+    Ok((*ENCODINGS.get(usize::from(*name)).ok_or(Error::DamagedHeaders)?, records))
 }
 
 impl Separated {

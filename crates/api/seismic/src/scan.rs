@@ -1,7 +1,9 @@
 //! Divides a survey into chunks of whole traces.
 
-use crate::traces::Traces;
-use crate::{Error, Format, Key};
+use crate::key::SHOT_WORDS;
+use crate::order::ByteOrder;
+use crate::traces::{Trace, Traces};
+use crate::{Error, Format, Key, Value};
 use std::collections::HashSet;
 use std::io::{Read, Seek};
 use std::num::NonZeroU64;
@@ -59,7 +61,7 @@ impl Layout {
 }
 
 /// The key's value in a file's first trace. `None` if it has no such trace or key.
-pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<i64> {
+pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<Value> {
     let (By::Key(key) | By::UnsortedKey(key)) = by else { return None };
     let mut traces = Traces::open(file, format).ok()?;
     let order = traces.shape.order;
@@ -76,7 +78,7 @@ pub fn scan_with_keys(
     file: impl Read + Seek,
     format: Format,
     by: By,
-) -> Result<(Layout, Vec<i64>), Error> {
+) -> Result<(Layout, Vec<Value>), Error> {
     let mut traces = Traces::open(file, format)?;
     let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
     let order = traces.shape.order;
@@ -84,6 +86,7 @@ pub fn scan_with_keys(
     let mut seen = HashSet::new();
     let mut values = Vec::new();
     let mut chunk_bytes = 0;
+    let mut unset_key = UnsetKey::watch(by, traces.shape.is_su());
     while let Some(trace) = traces.next()? {
         let starts_chunk = match by {
             By::Traces(count) => (trace.number - 1) % count == 0,
@@ -92,6 +95,8 @@ pub fn scan_with_keys(
                     trace: trace.number,
                     header_bytes: trace.headers.len(),
                 })?;
+                unset_key.take_if(|_| value.numbers().any(|number| number != 0));
+                unset_key.iter_mut().for_each(|watch| watch.note(order, &trace));
                 let changed = gather.replace(value) != Some(value);
                 if changed && by == By::Key(key) {
                     if !seen.insert(value) {
@@ -108,5 +113,31 @@ pub fn scan_with_keys(
         chunk_bytes += trace.bytes;
     }
     layout.push(chunk_bytes)?;
-    Ok((layout, values))
+    unset_key.and_then(|watch| watch.refusal).map_or(Ok((layout, values)), Err)
+}
+
+/// Tells a file of many shots, whose key is 0 throughout, from a file of the one shot numbered 0.
+struct UnsetKey {
+    /// Each word that tells shots apart, and its value in the first trace.
+    words: Vec<(&'static str, Key, Option<Value>)>,
+    refusal: Option<Error>,
+}
+
+impl UnsetKey {
+    fn watch(by: By, is_su: bool) -> Option<Self> {
+        let (By::Key(key) | By::UnsortedKey(key)) = by else { return None };
+        // SU has another use for the bytes of `sp`.
+        let names = SHOT_WORDS.into_iter().filter(|name| !is_su || *name != "sp");
+        let words = names.map(|name| (name, name.parse().expect("it is a key's name"), None));
+        key.names_shots().then(|| Self { words: words.collect(), refusal: None })
+    }
+
+    fn note(&mut self, order: ByteOrder, trace: &Trace) {
+        for (other, word, first) in &mut self.words {
+            let value = word.value(order, trace.headers).expect("it is in the standard header");
+            if *first.get_or_insert(value) != value {
+                self.refusal.get_or_insert(Error::KeyNeverSet { other, trace: trace.number });
+            }
+        }
+    }
 }

@@ -1,11 +1,11 @@
 //! A SEG-Y file's leading headers.
 
-use crate::Error;
 use crate::order::{ByteOrder, Field};
-use crate::traces::{Shape, TRACE_HEADER_BYTES, read_at};
-use std::io::{Read, Seek};
+use crate::text::BLOCK_BYTES as TEXT_BYTES;
+use crate::traces::{Sampling, Shape, TRACE_HEADER_BYTES, read_at};
+use crate::{Error, reading, text};
+use std::io::{Read, Seek, SeekFrom};
 
-const TEXT_BYTES: u64 = 3200;
 /// The textual and the binary header, which every SEG-Y file has.
 const FIXED_BYTES: u64 = 3600;
 /// Room for the most extended textual headers that the binary header can count.
@@ -14,32 +14,43 @@ const MAX_HEADER_BYTES: u64 = FIXED_BYTES + i16::MAX as u64 * TEXT_BYTES;
 const INTERVAL: Field = Field::at(3217, 2);
 const SAMPLES: Field = Field::at(3221, 2);
 const SAMPLE_FORMAT: Field = Field::at(3225, 2);
+const LENGTH_UNIT: Field = Field::at(3255, 2);
 const REVISION: Field = Field::at(3501, 2);
 const FIXED_LENGTH: Field = Field::at(3503, 2);
 const EXTENDED_TEXTS: Field = Field::at(3505, 2);
 // Before revision 2 these bytes were unassigned, and may hold anything.
 const EXTENDED_SAMPLES: Field = Field::at(3269, 4);
+const EXTENDED_INTERVAL: Field = Field::at(3273, 8);
+const ORDER_MARK: Field = Field::at(3297, 4);
 const ADDITIONAL_HEADERS_2_0: Field = Field::at(3507, 4);
 const ADDITIONAL_HEADERS_2_1: Field = Field::at(3507, 2);
 const TRACES: Field = Field::at(3513, 8);
 const FIRST_TRACE: Field = Field::at(3521, 8);
 const TRAILERS: Field = Field::at(3529, 4);
 
-/// What ends a variable number of extended textual headers, in ASCII and EBCDIC, as [`squeeze`]d.
-const END_TEXT: [&[u8]; 2] =
-    [b"((SEG:ENDTEXT))", b"\x4d\x4d\xe2\xc5\xc7\x7a\xc5\xd5\xc4\xe3\xc5\xe7\xe3\x5d\x5d"];
+const FEET: u64 = 2;
 
 /// The headers to put in front of any of a survey's chunks to make it a valid file: the survey's
 /// first [`header_bytes`](crate::Layout::header_bytes), less revision 2's counts of traces and
-/// trailers, which a chunk would belie. Empty for SU.
+/// trailers, which a chunk would belie. Words that the survey itself belies are corrected, or a
+/// kernel's reader would believe them. Empty for SU.
 pub fn chunk_headers(mut file: impl Read + Seek, header_bytes: u64) -> Result<Vec<u8>, Error> {
     let mut headers = Vec::new();
     file.rewind()?;
-    let file_bytes = file.take(header_bytes).read_to_end(&mut headers)? as u64;
+    let file_bytes = file.by_ref().take(header_bytes).read_to_end(&mut headers)? as u64;
     if file_bytes < header_bytes {
         return Err(Error::TruncatedHeaders { part: "headers", file_bytes });
     }
-    if header_bytes >= FIXED_BYTES && revision(&headers).0 == 2 {
+    let Some(Ok(header)) = headers.first_chunk().copied().map(Header::new) else {
+        return Ok(headers);
+    };
+    let file_bytes = file.seek(SeekFrom::End(0))?;
+    match shape(&mut file, file_bytes) {
+        Ok(shape) if shape.first_trace == header_bytes => header.correct(&shape, &mut headers),
+        Err(Error::Io(error)) => return Err(error.into()),
+        _ => {}
+    }
+    if header.is_revision_2() {
         headers[TRACES.range()].fill(0);
         headers[TRAILERS.range()].fill(0);
     }
@@ -56,26 +67,29 @@ pub(crate) fn shape(file: &mut (impl Read + Seek), file_bytes: u64) -> Result<Sh
         return Err(Error::TruncatedHeaders { part: "headers", file_bytes });
     }
     let header = Header::new(read_at(file, 0)?)?;
-    let first_trace = header.first_trace(file, file_bytes)?;
-    let promised_traces = Some(header.since_2(TRACES)).filter(|traces| *traces != 0);
-    let trailer_bytes = header.trailer_bytes()?;
-    if trailer_bytes.is_none() && promised_traces.is_none() {
-        return Err(invalid("it counts neither its traces nor its trailers"));
+    let readings = header.readings(file, file_bytes)?;
+    if let Some(shape) = reading::choose(file, &readings)? {
+        return Ok(shape);
     }
-    let end = file_bytes.checked_sub(trailer_bytes.unwrap_or(0)).filter(|end| *end >= first_trace);
-    Ok(Shape {
-        order: header.order,
-        sample_format: header.get(SAMPLE_FORMAT) as u16,
-        sample_bytes: header.sample_bytes,
-        samples: header.samples(),
-        fixed_length: header.fixed_length(),
-        interval: header.get(INTERVAL),
-        additional_headers: header.additional_headers()?,
-        first_trace,
-        end: end.ok_or(Error::TruncatedHeaders { part: "trailers", file_bytes })?,
-        promised_traces,
-        uncounted_trailers: trailer_bytes.is_none(),
-    })
+    let in_trace = first_sampling(file, &readings[0])?.samples;
+    let mut lengths = vec![
+        (header.since_2(EXTENDED_SAMPLES), "at byte 3269"),
+        (header.get(SAMPLES), "at byte 3221"),
+        (in_trace, "in the first trace's header"),
+    ];
+    lengths.retain(|(samples, _)| *samples != 0);
+    if lengths.iter().all(|(samples, _)| *samples == lengths[0].0) {
+        return reading::despite_misfit(file, readings[0]);
+    }
+    let lengths = lengths.iter().map(|(samples, place)| format!("{samples} {place}"));
+    Err(Error::UnknownLength(Vec::from_iter(lengths).join(", and ")))
+}
+
+fn first_sampling(file: &mut (impl Read + Seek), shape: &Shape) -> Result<Sampling, Error> {
+    if shape.end - shape.first_trace < TRACE_HEADER_BYTES as u64 {
+        return Ok(Sampling::BLANK);
+    }
+    Ok(Sampling::of(shape.order, &read_at::<TRACE_HEADER_BYTES>(file, shape.first_trace)?))
 }
 
 struct Header {
@@ -87,13 +101,127 @@ struct Header {
 impl Header {
     /// A format code is valid in one byte order only, which finds the order in every revision.
     fn new(bytes: [u8; FIXED_BYTES as usize]) -> Result<Self, Error> {
+        let marked = match ByteOrder::Big.unsigned(&bytes, ORDER_MARK) {
+            0x0102_0304 => Some(ByteOrder::Big),
+            0x0403_0201 => Some(ByteOrder::Little),
+            0x0201_0403 | 0x0304_0102 => return Err(Error::SwappedPairs),
+            _ => None,
+        };
         let code = |order: ByteOrder| order.unsigned(&bytes, SAMPLE_FORMAT);
-        [ByteOrder::Big, ByteOrder::Little]
+        let header = [ByteOrder::Big, ByteOrder::Little]
             .into_iter()
             .find_map(|order| Some(Self { bytes, order, sample_bytes: sample_bytes(code(order))? }))
             .ok_or_else(|| {
                 invalid(format!("the sample format at byte 3225 is {}", code(ByteOrder::Big)))
-            })
+            })?;
+        match marked.filter(|marked| *marked != header.order) {
+            None => Ok(header),
+            Some(marked) => Err(Error::TwoReadings(
+                format!("{marked}, by the constant at byte 3297"),
+                format!("{}, by the sample format at byte 3225", header.order),
+            )),
+        }
+    }
+
+    /// Every way in which the headers say that the file can be read, and first the standard's.
+    fn readings(
+        &self,
+        file: &mut (impl Read + Seek),
+        file_bytes: u64,
+    ) -> Result<Vec<Shape>, Error> {
+        let starts = self.first_traces(file, file_bytes)?;
+        let standard = self.standard_shape(file, file_bytes, starts[0])?;
+        let mut readings = Vec::new();
+        for first_trace in starts.into_iter().filter(|start| *start <= standard.end) {
+            let own_samples = first_sampling(file, &Shape { first_trace, ..standard })?.samples;
+            let others = [(self.samples(), true), (self.get(SAMPLES), true), (own_samples, false)];
+            let mut lengths = vec![(standard.samples, standard.fixed_length)];
+            for other in others {
+                if other.0 != 0 && !lengths.contains(&other) {
+                    lengths.push(other);
+                }
+            }
+            for additional_headers in self.additional_headers() {
+                readings.extend(lengths.iter().map(|&(samples, fixed_length)| Shape {
+                    first_trace,
+                    additional_headers,
+                    samples,
+                    fixed_length,
+                    ..standard
+                }));
+            }
+        }
+        Ok(readings)
+    }
+
+    fn standard_shape(
+        &self,
+        file: &mut (impl Read + Seek),
+        file_bytes: u64,
+        first_trace: u64,
+    ) -> Result<Shape, Error> {
+        let promised_traces = Some(self.since_2(TRACES)).filter(|traces| *traces != 0);
+        let trailer_bytes = self.trailer_bytes()?;
+        if trailer_bytes.is_none() && promised_traces.is_none() {
+            return Err(invalid("it counts neither its traces nor its trailers"));
+        }
+        let end = file_bytes.checked_sub(trailer_bytes.unwrap_or(0));
+        let end = end.filter(|end| *end >= first_trace);
+        let end = end.ok_or(Error::TruncatedHeaders { part: "trailers", file_bytes })?;
+        // A count of the traces would show that some had been taken for trailers.
+        if promised_traces.is_none() && text::end_within(file, end..file_bytes)? != file_bytes {
+            return Err(Error::TwoReadings(
+                format!("truncated, since byte 3529 counts trailers and byte {end} begins no text"),
+                "whole, with no trailers".into(),
+            ));
+        }
+        let exact_interval = f64::from_bits(self.since_2(EXTENDED_INTERVAL));
+        Ok(Shape {
+            order: self.order,
+            sample_format: self.get(SAMPLE_FORMAT) as u16,
+            sample_bytes: self.sample_bytes,
+            samples: self.samples(),
+            fixed_length: self.fixed_length(),
+            interval: match exact_interval {
+                interval if interval.is_normal() && interval > 0.0 => interval,
+                _ => self.get(INTERVAL) as f64,
+            },
+            is_in_feet: self.get(LENGTH_UNIT) == FEET,
+            first_sampling: None,
+            additional_headers: self.additional_headers()[0],
+            first_trace,
+            end,
+            promised_traces,
+            uncounted_trailers: trailer_bytes.is_none(),
+        })
+    }
+
+    /// Makes a copy of the leading headers say how the file was read, where they say otherwise.
+    fn correct(&self, shape: &Shape, headers: &mut [u8]) {
+        let mut put = |field, value| self.order.put(headers, field, value);
+        if ![0, shape.first_trace].contains(&self.since_2(FIRST_TRACE)) {
+            put(FIRST_TRACE, 0);
+        }
+        let texts = (shape.first_trace - FIXED_BYTES) / TEXT_BYTES;
+        if texts == 0 || self.order.signed(&self.bytes, EXTENDED_TEXTS) != -1 {
+            put(EXTENDED_TEXTS, texts);
+        }
+        if shape.samples != self.samples() {
+            put(SAMPLES, shape.samples);
+            if self.is_revision_2() {
+                put(EXTENDED_SAMPLES, 0);
+            }
+        }
+        if shape.fixed_length != self.fixed_length() {
+            put(FIXED_LENGTH, shape.fixed_length.into());
+        }
+        if shape.additional_headers == 0 && self.additional_headers()[0] != 0 {
+            put(ADDITIONAL_HEADERS_2_0, 0);
+        }
+    }
+
+    fn is_revision_2(&self) -> bool {
+        revision(&self.bytes).0 == 2
     }
 
     fn get(&self, field: Field) -> u64 {
@@ -101,7 +229,7 @@ impl Header {
     }
 
     fn since_2(&self, field: Field) -> u64 {
-        if revision(&self.bytes).0 == 2 { self.get(field) } else { 0 }
+        if self.is_revision_2() { self.get(field) } else { 0 }
     }
 
     fn samples(&self) -> u64 {
@@ -111,17 +239,21 @@ impl Header {
         }
     }
 
-    /// Revision 0 has no flag, and its trace headers are often wrong, so they are not asked.
+    /// Revision 0 has no flag, and its trace headers are often wrong.
     fn fixed_length(&self) -> bool {
         self.samples() != 0 && (revision(&self.bytes).0 == 0 || self.get(FIXED_LENGTH) != 0)
     }
 
-    fn additional_headers(&self) -> Result<u16, Error> {
-        let count = self.since_2(match revision(&self.bytes) {
-            (_, 0) => ADDITIONAL_HEADERS_2_0,
-            _ => ADDITIONAL_HEADERS_2_1,
-        });
-        count.try_into().map_err(|_| invalid(format!("a trace has {count} additional headers")))
+    /// Revision 2.1 narrowed the count to two bytes, and some write that in files marked 2.0.
+    fn additional_headers(&self) -> Vec<u16> {
+        let fields = match revision(&self.bytes) {
+            (_, 0) => &[ADDITIONAL_HEADERS_2_0, ADDITIONAL_HEADERS_2_1][..],
+            _ => &[ADDITIONAL_HEADERS_2_1],
+        };
+        let stated = fields.iter().flat_map(|field| u16::try_from(self.since_2(*field)));
+        let mut counts = Vec::from_iter(stated.chain([0]));
+        counts.dedup();
+        counts
     }
 
     /// None if there are trailers, but the header does not say how many.
@@ -133,19 +265,33 @@ impl Header {
         }
     }
 
-    fn first_trace(&self, file: &mut (impl Read + Seek), file_bytes: u64) -> Result<u64, Error> {
-        let texts = self.order.signed(&self.bytes, EXTENDED_TEXTS);
-        let offset = match (self.since_2(FIRST_TRACE), texts) {
-            (0, -1) => end_of_texts(file, file_bytes)?,
-            (0, 0..) => FIXED_BYTES + texts as u64 * TEXT_BYTES,
-            (0, _) => return Err(invalid(format!("it has {texts} extended textual headers"))),
-            (offset @ FIXED_BYTES..=MAX_HEADER_BYTES, _) => offset,
-            (offset, _) => return Err(invalid(format!("its first trace is at byte {offset}"))),
-        };
-        if offset > file_bytes {
+    /// Where the text after the binary header ends, and then where that header says so, if elsewhere.
+    fn first_traces(
+        &self,
+        file: &mut (impl Read + Seek),
+        file_bytes: u64,
+    ) -> Result<Vec<u64>, Error> {
+        let claimed =
+            match (self.since_2(FIRST_TRACE), self.order.signed(&self.bytes, EXTENDED_TEXTS)) {
+                (offset @ FIXED_BYTES..=MAX_HEADER_BYTES, _) => offset,
+                (_, texts @ 0..) => FIXED_BYTES + texts as u64 * TEXT_BYTES,
+                (_, -1)
+                    if text::end_within(file, FIXED_BYTES..FIXED_BYTES + TEXT_BYTES)?
+                        > FIXED_BYTES =>
+                {
+                    text::end_of_stanzas(file, FIXED_BYTES..file_bytes.min(MAX_HEADER_BYTES))?
+                        .ok_or_else(|| {
+                            invalid("no ((SEG: EndText)) ends its extended textual headers")
+                        })?
+                }
+                _ => FIXED_BYTES,
+            };
+        let mut starts = vec![text::end_within(file, FIXED_BYTES..claimed)?, claimed];
+        if starts[0] > file_bytes {
             return Err(Error::TruncatedHeaders { part: "extended textual headers", file_bytes });
         }
-        Ok(offset)
+        starts.dedup();
+        Ok(starts)
     }
 }
 
@@ -167,35 +313,6 @@ fn sample_bytes(format_code: u64) -> Option<u64> {
         6 | 9 | 12 => Some(8),
         _ => None,
     }
-}
-
-fn end_of_texts(file: &mut (impl Read + Seek), file_bytes: u64) -> Result<u64, Error> {
-    let mut end = FIXED_BYTES + TEXT_BYTES;
-    while end <= file_bytes.min(MAX_HEADER_BYTES) {
-        let text = read_at::<{ TEXT_BYTES as usize }>(file, end - TEXT_BYTES)?;
-        let squeezed = [
-            squeeze(&text, b' ', |byte| byte.to_ascii_uppercase()),
-            squeeze(&text, 0x40, ebcdic_uppercase),
-        ];
-        if squeezed
-            .iter()
-            .zip(END_TEXT)
-            .any(|(text, stanza)| text.windows(stanza.len()).any(|part| part == stanza))
-        {
-            return Ok(end);
-        }
-        end += TEXT_BYTES;
-    }
-    Err(invalid("no ((SEG: EndText)) ends its extended textual headers"))
-}
-
-/// Stanza names ignore case and spaces.
-fn squeeze(text: &[u8], space: u8, uppercase: fn(u8) -> u8) -> Vec<u8> {
-    text.iter().copied().filter(|byte| *byte != space).map(uppercase).collect()
-}
-
-fn ebcdic_uppercase(byte: u8) -> u8 {
-    if (0x81..=0xa9).contains(&byte) { byte + 0x40 } else { byte }
 }
 
 fn invalid(reason: impl Into<String>) -> Error {

@@ -3,7 +3,9 @@
 
 use crate::Error;
 use crate::order::{ByteOrder, Field};
-use crate::traces::{IEEE_FLOAT, Shape, TRACE_HEADER_BYTES, TRACE_SAMPLES, read_at};
+use crate::traces::{
+    IEEE_FLOAT, Shape, TRACE_HEADER_BYTES, TRACE_INTERVAL, TRACE_SAMPLES, read_at,
+};
 use std::cmp::Reverse;
 use std::io::{Read, Seek};
 
@@ -15,7 +17,6 @@ const SAMPLE_BYTES: u64 = 4;
 /// Whole numbers, swapped, are all vanishingly small, and so would seem smooth. Such a sample counts
 /// for more than real data jumps, and for less than noise does, which is about 85.
 const TINY_SAMPLE: u64 = 16;
-const INTERVAL: Field = Field::at(117, 2);
 /// tracl, tracr, fldr, tracf, cdp and trid: small numbers, when read in the right order.
 const COUNTERS: [Field; 6] = [
     Field::at(1, 4),
@@ -43,7 +44,9 @@ pub(crate) fn shape(
         sample_bytes: SAMPLE_BYTES,
         samples: 0,
         fixed_length: false,
-        interval: 0,
+        interval: 0.0,
+        is_in_feet: false,
+        first_sampling: None,
         additional_headers: 0,
         first_trace: 0,
         end: file_bytes,
@@ -86,7 +89,8 @@ fn weigh(
             break;
         }
         let header = read_at::<TRACE_HEADER_BYTES>(file, offset)?;
-        let [samples, interval] = [TRACE_SAMPLES, INTERVAL].map(|at| order.unsigned(&header, at));
+        let [samples, interval] =
+            [TRACE_SAMPLES, TRACE_INTERVAL].map(|at| order.unsigned(&header, at));
         if samples == 0 {
             break;
         }

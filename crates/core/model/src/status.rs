@@ -59,7 +59,7 @@ pub struct Progress {
     pub is_queued: bool,
     /// Set once the job has computed and saved nothing for a minute.
     pub stall: Option<Stall>,
-    /// The lowest chunk, of those on the replicas, whose output held a NaN.
+    /// The lowest chunk, of those on the replicas, whose output held a NaN, or an infinity that wins.
     pub first_nan: Option<Chunk>,
     /// What the whole input held, once a replica has every chunk's output.
     pub inputs: Option<InputDigest>,
@@ -94,8 +94,9 @@ pub fn list_chunks(chunks: &ChunkSet) -> String {
 impl Progress {
     /// What a user should be told even though the job succeeds.
     pub fn warning(&self) -> Option<String> {
-        let nan =
-            self.first_nan.map(|chunk| format!("chunk {chunk} is the first that wrote a NaN"));
+        let nan = self
+            .first_nan
+            .map(|chunk| format!("chunk {chunk} is the first that wrote a NaN or an infinity"));
         let names =
             |sites: &Vec<Site>| Vec::from_iter(sites.iter().map(Site::to_string)).join(", ");
         let builds = Vec::from_iter(self.differing_builds.iter().map(names));

@@ -337,7 +337,7 @@ fn a_partial_names_its_first_chunk_with_a_nan_and_takes_no_header_for_one() {
     let mut late = vec![1.0; 40_000];
     late[39_000] = f32::NAN;
     let outputs = [
-        [window(0, &[1.0; 20_000]), window(like_a_nan, &[f32::INFINITY])].concat(),
+        [window(0, &[1.0; 20_000]), window(like_a_nan, &[f32::MAX])].concat(),
         [window(like_a_nan, &[1.0]), window(like_a_nan + 5, &late)].concat(),
         window(7, &[f32::NAN]),
         Vec::new(),
@@ -347,6 +347,45 @@ fn a_partial_names_its_first_chunk_with_a_nan_and_takes_no_header_for_one() {
     let named: Vec<_> = leaves.iter().map(|&id| partials.check(id).unwrap().first_nan).collect();
     assert_eq!(named, [None, Some(1), Some(2), None]);
     assert_eq!(partials.combine(Tree::new(4).root(), &leaves).unwrap().first_nan, Some(1));
+}
+
+#[test]
+fn an_infinity_counts_as_a_nan_unless_any_other_cell_outweighs_it() {
+    let cases = [
+        (Operator::Sum, [Some(0), Some(0)]),
+        (Operator::Min, [Some(0), None]),
+        (Operator::Max, [None, Some(0)]),
+    ];
+    for (operator, expected) in cases {
+        let (_folder, partials) =
+            store(1, Output::Cells { operator, cell: Cell::F64, cells: 1, windows: false });
+        let found = [f64::NEG_INFINITY, f64::INFINITY].map(|cell| {
+            partials.check(leaf(&partials, 0, &cell.to_le_bytes()).unwrap()).unwrap().first_nan
+        });
+        assert_eq!(found, expected, "{operator:?}");
+    }
+}
+
+#[test]
+fn a_summed_trace_is_live_if_any_chunk_has_it_live_however_the_parts_are_grouped() {
+    let output = Output::Traces { operator: Operator::Sum, format: TraceFormat::Su };
+    let (_folder, partials) = store(3, output);
+    let image = |live: &[usize]| {
+        let trace = |place| {
+            let mut trace = vec![0; 240];
+            trace[28] = if live.contains(&place) { 1 } else { 2 };
+            trace[114] = 1;
+            trace.extend(f32::from(live.contains(&place)).to_le_bytes());
+            trace
+        };
+        Vec::from_iter((0..4).flat_map(trace))
+    };
+    let ids = [0, 1, 2].map(|chunk| leaf(&partials, chunk, &image(&[chunk as usize])).unwrap());
+    let pair = PartialId { level: 1, index: 0 };
+    partials.combine(pair, &ids[..2]).unwrap();
+    for parts in [&ids[..], &[pair, ids[2]]] {
+        assert_eq!(result(&partials, parts).unwrap(), image(&[0, 1, 2]), "{parts:?}");
+    }
 }
 
 #[test]

@@ -187,6 +187,19 @@ fn traces_at_different_positions_are_not_summed_and_an_unsorted_key_is_refused()
 }
 
 #[test]
+fn a_kernel_is_told_each_of_its_gathers_keys_and_all_must_be_set() {
+    let workstation = Workstation::new();
+    workstation.write("line", Kind::Ieee.moving_survey());
+    let job = "-i line --reduce concat --split";
+    let told = format!("{job} segy:fldr,cdp --chunks 2,3 -- printenv GRIDSPAN_KEY");
+    workstation.expect(&told, b"100,3\n101,2\n");
+    for flag in ["", "--local"] {
+        let unset = format!("gridspan run {flag} {job} segy:fldr,ep -- echo");
+        workstation.fails(&unset, 2, &["line: ep is never set"]);
+    }
+}
+
+#[test]
 fn a_gather_in_two_files_is_refused_but_shots_may_be_numbered_anew_in_each() {
     let workstation = Workstation::new();
     let line = Kind::Su.moving_survey();

@@ -3,7 +3,7 @@
 use std::{fmt, fs::File, path::Path};
 
 use gridspan_model::job::{Divisible, TraceFormat};
-use gridspan_seismic::By;
+use gridspan_seismic::{By, Value};
 
 use crate::seismic_format;
 
@@ -12,7 +12,7 @@ use crate::seismic_format;
 pub struct Label {
     file: String,
     /// The key's name and value.
-    gather: Option<(String, i64)>,
+    gather: Option<(String, Value)>,
 }
 
 impl Label {

@@ -282,6 +282,7 @@ impl FileSource {
         let (layout, values) = self.read_steadily(&file, scan)?;
         let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
         let input = Input { file, header_bytes: layout.header_bytes, runs: runs.collect() };
+        let values = Vec::from_iter(values.iter().map(|value| value.numbers().collect()));
         Ok((input, GatherKeys::of(&values)))
     }
 

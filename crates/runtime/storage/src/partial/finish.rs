@@ -11,6 +11,7 @@ use gridspan_model::job::{Cell, Output, Sections};
 
 use super::{
     Error, Partials, Steps, format::Partial, leading_part, leaf::seismic_error, merge::Merge,
+    trace_headers,
 };
 
 /// One thread's turn. Each stripe re-reads up to a block of every part, which is then 3% more.
@@ -38,8 +39,7 @@ pub fn write_result(
             let sections = Sections::one(operator, Cell::F32, count);
             let (mut samples, _claim) = partials.scratch_for(sections.bytes())?;
             write_dense(parts, steps, &sections, &mut samples)?;
-            let mut headers = Vec::new();
-            parts[0].read(parts[0].headers(), |bytes| headers.write_all(bytes))?;
+            let headers = trace_headers::of_sum(parts)?;
             samples.rewind()?;
             let (mut traces, _claim) =
                 partials.scratch_for(sections.bytes() + headers.len() as u64)?;

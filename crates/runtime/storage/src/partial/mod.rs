@@ -16,6 +16,7 @@ mod output;
 mod pool;
 mod resident;
 mod set;
+mod trace_headers;
 mod unfinished;
 mod writer;
 
@@ -202,7 +203,10 @@ impl Partials {
             }
         };
         if let Some(part) = leading {
-            part.read(part.headers(), |bytes| writer.append(bytes))?;
+            match self.output {
+                Output::Traces { .. } => writer.append(&trace_headers::of_sum(parts)?)?,
+                _ => part.read(part.headers(), |bytes| writer.append(bytes))?,
+            }
             contents.likeness.clone_from(&part.contents().likeness);
         }
         contents.inputs = parts.iter().map(|part| part.contents().inputs).sum();

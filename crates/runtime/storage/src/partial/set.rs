@@ -16,7 +16,7 @@ use super::{
     cursor::Cursor,
     format::Partial,
     leaf,
-    nan::holds_nan,
+    nan::spoils,
     output::{KernelOutput, Outputs},
     pool::MemoryBudget,
     resident::{Encoded, Layout, Resident},
@@ -194,10 +194,11 @@ impl PartialSet {
         }
         let (mut leaf, mut has_nan) = (Resident::new(sections.clone()), false);
         for (cells, mut offset) in windows {
-            let fill = |cell, stretch: &mut [u8]| {
+            let section = sections.at(cells.start);
+            let fill = |_, stretch: &mut [u8]| {
                 file.read_exact_at(stretch, offset)?;
                 offset += stretch.len() as u64;
-                has_nan = has_nan || holds_nan(cell, stretch);
+                has_nan = has_nan || spoils(section, stretch);
                 Ok(())
             };
             if !leaf.append(cells, &self.memory, fill)? {
