@@ -73,6 +73,17 @@ impl Replaced {
         paths.try_for_each(|path| self.spare_file(path))
     }
 
+    /// Refuses any that could be an input of a job whose list of them is lost, or out of reach. No
+    /// input is empty.
+    fn spare_unlisted(&self, id: &str, why: &Error) -> Result<(), Error> {
+        let Some((file, _)) = self.0.iter().find(|(file, _)| file.bytes > 0) else { return Ok(()) };
+        let why = format!(
+            "--output would replace this file, which may be an input of job {id}: name another, or \
+             remove it first. That cannot be looked up: {why}"
+        );
+        Err(Error::in_file(&file.path, why))
+    }
+
     fn spare_file(&self, path: &Path) -> Result<(), Error> {
         let Ok(read) = path.metadata() else { return Ok(()) };
         self.refuse_if(|_, old| (old.dev(), old.ino()) == (read.dev(), read.ino()))
@@ -135,8 +146,10 @@ impl Client {
         replaced: &Replaced,
         older: &Replaced,
     ) -> Result<(), Error> {
-        // A result must stay fetchable when the list of its inputs is no longer kept.
-        let Ok((listing, selection)) = self.manifest(id, work).await else { return Ok(()) };
+        let (listing, selection) = match self.manifest(id, work).await {
+            Ok(listed) => listed,
+            Err(why) => return replaced.spare_unlisted(id, &why),
+        };
         listing.segments().try_for_each(|it| replaced.spare_exported(&it?.input.file))?;
         if work.survey.subset.is_none() {
             return Ok(());
