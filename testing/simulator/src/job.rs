@@ -69,7 +69,7 @@ pub fn describe(
         acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&Vec::from_iter(inputs)),
-        files: Vec::from_iter(model.map(|origin| NamedFile { name: "model".into(), origin })),
+        files: Vec::from_iter(model.map(|origin| NamedFile::new("model".into(), origin))),
         kernel: Kernel { timeout, ..Kernel::installed(&index.to_string()) },
         output: Output::Concat,
         skip_failed: 0,
@@ -87,8 +87,7 @@ pub fn crop(work: &mut Divisible, model: Model) {
     let Origin::Exported(file) = array.origin else { panic!("simulated jobs upload nothing") };
     let window = model.window(0, chunks);
     let list = SiteFile { bytes: 1, stamp: window.end, ..file };
-    work.files
-        .push(NamedFile { name: Crop::boxes_file(&crop.name), origin: Origin::Exported(list) });
+    work.files.push(NamedFile::new(Crop::boxes_file(&crop.name), Origin::Exported(list)));
     work.crops.push(crop);
 }
 

@@ -68,7 +68,9 @@ impl Client {
             if let Origin::Exported(file) = &origin {
                 wanted.replaced.spare_exported(file)?;
             }
-            Ok((NamedFile { name: name.clone(), origin }, rules))
+            let is_upload = matches!(origin, Origin::Uploaded(_));
+            let file_name = job.file_name(name, location).filter(|_| is_upload);
+            Ok((NamedFile { name: name.clone(), origin, file_name }, rules))
         });
         let ((survey, Inspected { listing, rules, .. }), files) =
             tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
@@ -303,6 +305,22 @@ impl Client {
     pub(crate) async fn inspect(&self, what: Inspection) -> Result<Inspected, Error> {
         let request = ApiRequest::Inspect(what);
         self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+    }
+}
+
+impl ValidJob {
+    /// What the user calls one of the job's files, if kernels get that very file and its name in
+    /// the job is another.
+    fn file_name(&self, name: &String, location: &Location) -> Option<String> {
+        let is_made = self.is_archive(name)
+            || self.temporary_files.contains(name)
+            || location.job().is_some()
+            || self
+                .crops
+                .iter()
+                .any(|crop| [&crop.name, &Crop::boxes_file(&crop.name)].contains(&name));
+        let own = location.path.file_name()?.to_string_lossy();
+        (!is_made && own != **name).then(|| own.into())
     }
 }
 

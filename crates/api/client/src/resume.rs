@@ -206,7 +206,7 @@ impl Client {
         work: &Divisible,
     ) -> Result<(Vec<NamedFile>, Rules), Error> {
         let (mut files, mut rules) = (work.files.clone(), Rules::default());
-        for (id, NamedFile { name, origin }) in work.file_ids().zip(&mut files) {
+        for (id, NamedFile { name, origin, .. }) in work.file_ids().zip(&mut files) {
             let original = status.spec.uploaded_from.iter().find(|(known, _)| known == name);
             match (origin, original) {
                 (Origin::Exported(file), _) => {

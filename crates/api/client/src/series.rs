@@ -254,11 +254,8 @@ fn common_digest(
         work.files.iter().map(|file| &file.name).zip(files.iter().map(|it| Some(it.digest)));
     let whole = BTreeMap::from_iter(named.filter(|(name, _)| work.is_given_whole(name)));
     let arrays = BTreeMap::from_iter(work.crops.iter().map(|crop| (&crop.name, &crop.tiling)));
-    // A kernel is given an exported file under its own name.
-    let names = BTreeMap::from_iter(work.files.iter().filter_map(|file| match &file.origin {
-        Origin::Exported(own) => Some((&file.name, own.path.file_name().map(OsStrExt::as_bytes))),
-        Origin::Uploaded(_) => None,
-    }));
+    let names = work.files.iter().map(|file| (&file.name, file.given_as().as_bytes()));
+    let names = BTreeMap::from_iter(names);
     let all = (kernel, needs, &work.output, &job.split, whole, arrays, revocations, names);
     Digest(blake3::hash(&codec::encode(&all)).into())
 }

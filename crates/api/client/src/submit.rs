@@ -153,7 +153,8 @@ impl Client {
             Comparison::Same | Comparison::Unknown(_) => {}
         }
         for &(id, digest) in &status.file_digests {
-            if let Some(NamedFile { name, origin: Origin::Exported(file) }) = work.files.get(id.0)
+            if let Some(NamedFile { name, origin: Origin::Exported(file), .. }) =
+                work.files.get(id.0)
                 && self.inspect_again(file).await?.1 != digest
             {
                 return Err(differs(&format!("the file `{name}`")));

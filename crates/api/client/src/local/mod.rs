@@ -155,7 +155,7 @@ impl LocalJob {
                 crate::describe::only(find(&file_source, &location.path)?, location)?,
             ));
         }
-        let named = |(name, file)| NamedFile { name, origin: Origin::Exported(file) };
+        let named = |(name, file)| NamedFile::new(name, Origin::Exported(file));
         let work = Arc::new(job.divisible(survey, files.iter().cloned().map(named).collect())?);
         let scratch = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
         let mut crops = Vec::new();

@@ -109,6 +109,9 @@ pub struct NamedFile {
     /// `{name}` in the kernel's arguments becomes the file's path on the node.
     pub name: String,
     pub origin: Origin,
+    /// What an uploaded file is called on the user's machine, if that is not `name`.
+    #[serde(default)]
+    pub file_name: Option<String>,
 }
 
 /// Where the bytes of one of a job's files are.
@@ -259,6 +262,22 @@ impl Work {
             Self::Divisible(work) => work.stored_blobs().collect(),
             Self::Mpi(work) => work.files.values().map(|file| file.blob).collect(),
         }
+    }
+}
+
+impl NamedFile {
+    pub fn new(name: String, origin: Origin) -> Self {
+        Self { name, origin, file_name: None }
+    }
+
+    /// The last part of the path that kernels are given. It is the user's own file's, wherever that
+    /// lies, since programs go by extensions.
+    pub fn given_as(&self) -> &std::ffi::OsStr {
+        let original = match &self.origin {
+            Origin::Exported(exported) => &*exported.path,
+            Origin::Uploaded(_) => self.file_name.as_ref().unwrap_or(&self.name).as_ref(),
+        };
+        original.file_name().unwrap_or("file".as_ref())
     }
 }
 

@@ -91,10 +91,7 @@ mod tests {
         let input = |file| Input { file, header_bytes: 0, runs: vec![Run { bytes: 1, repeat: 1 }] };
         let work = Divisible {
             survey: Survey::of(&files.clone().map(input)),
-            files: vec![NamedFile {
-                name: "model".into(),
-                origin: Origin::Exported(files[0].clone()),
-            }],
+            files: vec![NamedFile::new("model".into(), Origin::Exported(files[0].clone()))],
             kernel: Kernel::installed("cat"),
             output: Output::Concat,
             skip_failed: 0,

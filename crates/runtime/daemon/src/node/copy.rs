@@ -13,11 +13,7 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use gridspan_blob::{Blob, Store};
-use gridspan_model::{
-    JobId,
-    blocks::Blocks,
-    job::{Divisible, Origin},
-};
+use gridspan_model::{JobId, blocks::Blocks, job::Divisible};
 use gridspan_software::Seal;
 
 use super::{Context, host::HostJob};
@@ -50,20 +46,15 @@ impl JobFiles {
         self.own.lock().unwrap().clone()
     }
 
-    /// Where the job's files lie in a copy. Each keeps its name, since programs go by extensions.
+    /// Where the job's files lie in a copy.
     pub fn paths_in(&self, copy: &Path) -> impl Iterator<Item = PathBuf> {
-        self.work.files.iter().enumerate().map(move |(place, file)| {
-            let original = match &file.origin {
-                Origin::Exported(exported) => &exported.path,
-                Origin::Uploaded(_) => Path::new(&file.name),
-            };
-            copy.join(place.to_string()).join(original.file_name().unwrap_or("file".as_ref()))
-        })
+        let files = self.work.files.iter().enumerate();
+        files.map(move |(place, file)| copy.join(place.to_string()).join(file.given_as()))
     }
 
     /// The copy that this process has begun, if it is still sound, or else an empty one.
     pub async fn resume_copy(&self, context: &Context, job: JobId) -> io::Result<Arc<HostCopy>> {
-        let memory_bytes = context.hello.resources.capacity.memory_bytes;
+        let memory_bytes = context.hello.resources.spare_memory_bytes(&self.work.needs);
         let is_sound = |copy: &Arc<HostCopy>| {
             copy.folder.exists() && copy.paths.iter().all(|path| path.exists())
         };

@@ -71,7 +71,7 @@ fn an_upload_outlasts_its_job_until_its_user_has_run_several_more() {
     let (mut scrubber, mut catalog, mut now) =
         (Scrubber::default(), Catalog::default(), Time::default());
     let software = Blob { digest: Digest([2; 32]), bytes: 1000 };
-    let file = NamedFile { name: "software".into(), origin: Origin::Uploaded(software) };
+    let file = NamedFile::new("software".into(), Origin::Uploaded(software));
     catalog.apply(Command::Submit(spec("night", |work| work.files.push(file))));
     scrubber.handle(now, scrubber::Event::Leased(software, scrubber::UPLOAD_LEASE));
     let ending = Ending { outcome: Outcome::Saved(RESULT), job_record: Arc::default() };

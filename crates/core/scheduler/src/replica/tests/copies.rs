@@ -41,7 +41,7 @@ impl Cluster {
     }
 
     fn submit_with_the_blob(&mut self) -> Ticket {
-        let file = NamedFile { name: "model".into(), origin: Origin::Uploaded(BLOB) };
+        let file = NamedFile::new("model".into(), Origin::Uploaded(BLOB));
         self.send("ada", Request::Submit(spec("night", |work| work.files.push(file))))
     }
 

@@ -181,7 +181,7 @@ fn a_leader_without_a_majority_refuses_and_says_unknown_only_after_proposing() {
 fn a_files_digest_is_proposed_at_once_and_confirmed_only_by_a_majority() {
     let gateway = peer("a", Role::Gateway, "g");
     let file = SiteFile { site: gateway.site, path: "/model".into(), bytes: 1, stamp: 0 };
-    let model = NamedFile { name: "model".into(), origin: Origin::Exported(file) };
+    let model = NamedFile::new("model".into(), Origin::Exported(file));
     let mut cluster = Cluster::new();
     cluster.call("ada", Request::Submit(spec("night", |work| work.files.push(model))));
     let report = |cluster: &mut Cluster, job, byte: u8| {
@@ -203,7 +203,7 @@ fn a_files_digest_is_proposed_at_once_and_confirmed_only_by_a_majority() {
 fn a_resumed_job_fails_if_it_reads_another_model_than_its_kept_work_was_computed_with() {
     let gateway = peer("a", Role::Gateway, "g");
     let file = SiteFile { site: gateway.site, path: "/model".into(), bytes: 1, stamp: 0 };
-    let model = NamedFile { name: "model".into(), origin: Origin::Exported(file) };
+    let model = NamedFile::new("model".into(), Origin::Exported(file));
     let spec = spec("night", |work| work.files.push(model));
     let mut cluster = Cluster::new();
     let read = |cluster: &mut Cluster, job, byte| {
@@ -291,7 +291,7 @@ fn learnt_costs_follow_a_survey_to_any_program_but_tasks_only_to_their_own() {
         assert_eq!(is_known(|work| work.kernel.arguments.push("-n".into())), !are_tasks);
         let send_function = |work: &mut Divisible| {
             let origin = Origin::Uploaded(work.survey.manifest.blob);
-            work.files.push(NamedFile { name: "function".into(), origin });
+            work.files.push(NamedFile::new("function".into(), origin));
         };
         assert_eq!(is_known(send_function), !are_tasks);
     }

@@ -119,7 +119,7 @@ pub async fn load_upload(
     (blob, name, user): (Blob, String, User),
     load: impl Future<Output = io::Result<Arc<StoredBlob>>>,
 ) -> io::Result<Arc<StoredBlob>> {
-    let file = NamedFile { name, origin: Origin::Uploaded(blob) };
+    let file = NamedFile::new(name, Origin::Uploaded(blob));
     let Some(cache) = FileCache::open(context, &file, user).await else { return load.await };
     let copy = context.store.create(Blocks::of(blob.bytes), Medium::SharedFile).await?;
     if cache.restore(context, blob.digest, &copy).await.is_ok() {
