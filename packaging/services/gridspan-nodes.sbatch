@@ -13,7 +13,6 @@
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --no-kill
-#SBATCH --signal=TERM@20
 set -eu
 
 run_node() {
@@ -28,7 +27,7 @@ run_node() {
         unset GRIDSPAN_INVITATION
     fi
     [[ -z $stopping ]] || return 0
-    # Slurm sends the signal that is asked for above up to 30 s early.
+    # The node leaves by its own clock. Slurm's --signal may come 60 s early, and would cut chunks short.
     gridspan node --data "$folder/data" --leave-early 50s ${GRIDSPAN_NODE_OPTIONS:-} &
     child=$!
     # A signal ends the first wait, and the node is then given time to stop its kernels.

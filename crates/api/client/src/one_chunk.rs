@@ -181,7 +181,10 @@ fn script(command: &Command, folder: &Path, scratch: &Path) -> String {
     );
     script += &format!("cd {} || exit\n", quote(folder.as_os_str()));
     for (name, value) in &command.environment {
-        if name != "CUDA_VISIBLE_DEVICES" && !Path::new(value).starts_with(scratch) {
+        if name != "CUDA_VISIBLE_DEVICES"
+            && name != "CUDA_DEVICE_ORDER"
+            && !Path::new(value).starts_with(scratch)
+        {
             script += &format!("export {}={}\n", quote(name), quote(value));
         }
     }

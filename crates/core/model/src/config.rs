@@ -167,6 +167,13 @@ impl Config {
         self.cache.clone().unwrap_or_else(default)
     }
 
+    /// The folders and files that it names.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let NodeConfig { readable, hidden, writable, .. } = &mut self.node;
+        let caches = self.cache.iter_mut().flatten().filter_map(|disk| disk.folder.as_mut());
+        [&mut self.exports, readable, hidden, writable].into_iter().flatten().chain(caches)
+    }
+
     pub fn memory(&self) -> Memory {
         Memory { bytes: self.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB).saturating_mul(1 << 20) }
     }

@@ -31,6 +31,7 @@ mod sickness;
 pub mod software;
 pub mod status;
 mod tree;
+pub mod typed;
 mod units;
 pub mod version;
 pub mod volume;

@@ -184,6 +184,14 @@ impl Resources {
     }
 }
 
+impl Resources {
+    /// The memory that is left for the node's own use while it runs as many such chunks as fit.
+    pub fn spare_memory_bytes(&self, needs: &Needs) -> u64 {
+        let for_chunks = needs.memory_bytes.saturating_mul(self.slots(needs).into());
+        self.capacity.memory_bytes.saturating_sub(for_chunks)
+    }
+}
+
 impl Capacity {
     pub fn gpus(self) -> f64 {
         f64::from(self.gpu_parts) / f64::from(PARTS_OF_A_GPU)

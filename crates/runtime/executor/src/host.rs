@@ -20,6 +20,8 @@ pub struct Hardware {
     pub processors: Vec<Processor>,
     /// As `CUDA_VISIBLE_DEVICES` names them.
     pub gpus: Vec<String>,
+    /// `CUDA_DEVICE_ORDER`, which says what card each of those numbers means.
+    pub gpu_order: Option<String>,
     pub memory_bytes: u64,
 }
 
@@ -76,7 +78,7 @@ impl Hardware {
             Some(count) => gpus.truncate(count),
             None => {}
         }
-        Self { cores, processors, gpus, memory_bytes }
+        Self { cores, processors, gpus, gpu_order: variable("CUDA_DEVICE_ORDER"), memory_bytes }
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -167,6 +169,7 @@ mod tests {
             ("SLURM_CPUS_ON_NODE", "1"),
             ("SLURM_MEM_PER_CPU", "100"),
             ("CUDA_VISIBLE_DEVICES", "2,GPU-7f,-1,3"),
+            ("CUDA_DEVICE_ORDER", "PCI_BUS_ID"),
         ];
         let found = within(&NodeConfig::default(), &slurm);
         assert_eq!((found.cores, found.memory_bytes), (1, 100 << 20));
@@ -181,6 +184,7 @@ mod tests {
             cores: 5000,
             processors: Vec::new(),
             gpus: vec!["2".into()],
+            gpu_order: Some("PCI_BUS_ID".into()),
             memory_bytes: 7 << 20,
         };
         assert_eq!(within(&config, &slurm), told);

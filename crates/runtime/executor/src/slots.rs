@@ -216,6 +216,11 @@ impl Slot {
         let gpus: Vec<_> = gpus.iter().map(|&gpu| hardware.gpus[gpu].as_str()).collect();
         let count = cores.len().to_string();
         command.env("GRIDSPAN_CPUS", &count).env("CUDA_VISIBLE_DEVICES", gpus.join(","));
+        // Under any other order, the user's too, the numbers could mean another job's cards.
+        if !gpus.is_empty() {
+            command.environment.remove(std::ffi::OsStr::new("CUDA_DEVICE_ORDER"));
+            hardware.gpu_order.iter().for_each(|order| _ = command.env("CUDA_DEVICE_ORDER", order));
+        }
         command.environment.entry("OMP_NUM_THREADS".into()).or_insert(count.into());
     }
 
@@ -264,7 +269,13 @@ mod tests {
         let mut processors: Vec<_> = (0..16).map(processor).collect();
         processors.sort();
         let gpus = vec!["3".into(), "5".into()];
-        Slots::new(Hardware { cores: 16, processors, gpus, memory_bytes: 0 })
+        Slots::new(Hardware {
+            cores: 16,
+            processors,
+            gpus,
+            gpu_order: Some("PCI_BUS_ID".into()),
+            memory_bytes: 0,
+        })
     }
 
     fn take(slots: &Arc<Slots>, cores: u32, gpus: impl Into<f64>) -> Option<(Slot, Command)> {
@@ -301,6 +312,7 @@ mod tests {
         };
         let [first, second, plain] = [1, 1, 0].map(|gpus| take(&slots, 1, gpus).unwrap());
         assert_eq!([&first, &second, &plain].map(visible), ["3", "5", ""]);
+        assert_eq!(first.1.environment[std::ffi::OsStr::new("CUDA_DEVICE_ORDER")], "PCI_BUS_ID");
         assert!(take(&slots, 1, 1).is_none());
         drop(first);
         assert_eq!(visible(&take(&slots, 1, 1).unwrap()), "3");

@@ -919,6 +919,7 @@ async fn an_idle_kernel_has_left_its_gpu_before_another_users_kernel_starts_on_i
         cores: 4,
         processors: Vec::new(),
         gpus: vec!["0".into()],
+        gpu_order: None,
         memory_bytes: 0,
     });
     let [first, second] = [(); 2].map(|()| {

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, fmt, path::Path, str::FromStr, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gridspan_model::{
     Name, Peer, Role, Site,
     config::{Config, GatewayConfig, SiteConfig},
@@ -99,7 +99,7 @@ impl Consortium {
                 )?);
             }
             for (peer, host) in config.replica_peers().zip(site.replicas.values()) {
-                members.push(listed(peer, host, Invitee::Replica(peer.name))?);
+                members.push(listed(peer, host.trim(), Invitee::Replica(peer.name))?);
             }
             let nodes = root.invite(site.name, Invitee::Nodes, known.latest(None), valid_for)?;
             let secret = SiteSecret {
@@ -131,14 +131,27 @@ impl FromStr for Consortium {
             let name = site.name;
             ensure!(sites[..index].iter().all(|it| it.name != name), "{name} is described twice");
             ensure!(!site.gateways.is_empty(), "{name} has no gateway: give it one");
-            let settings = site.settings.clone().try_into::<Config>().map_err(anyhow::Error::from);
-            settings.and_then(|_| site.config()).with_context(|| format!("the site {name}"))?;
+            site.check().with_context(|| format!("the site {name}"))?;
         }
         Ok(Self { sites })
     }
 }
 
 impl SiteDescription {
+    fn check(&self) -> Result<()> {
+        let mut settings: Config = self.settings.clone().try_into()?;
+        if let Some(path) = settings.paths_mut().find(|path| path.starts_with("~")) {
+            bail!(
+                "{}: `~` is another folder for each account, so give the whole path",
+                path.display()
+            );
+        }
+        for host in self.replicas.values() {
+            ensure!(is_host(host.trim()), "`{host}` is not a host's name or address");
+        }
+        self.config().map(drop)
+    }
+
     fn config(&self) -> Result<SiteConfig> {
         let gateway = |(&name, text): (&Name, &String)| {
             let (inside, outside) = parse_addresses(text).map_err(anyhow::Error::msg)?;
@@ -156,11 +169,18 @@ impl SiteDescription {
 /// Reads a gateway's `INSIDE[,OUTSIDE]`, where the second may be `dial-out`.
 pub fn parse_addresses(text: &str) -> Result<(String, Option<String>), String> {
     let address = |text: &str| match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err(format!("`{text}` is not HOST:PORT")),
     };
     let (inside, outside) = text.split_once(',').unwrap_or((text, text));
+    let [inside, outside] = [inside, outside].map(str::trim);
     Ok((address(inside)?, (outside != "dial-out").then(|| address(outside)).transpose()?))
+}
+
+/// Whether it has only what a host's name or address can have.
+fn is_host(text: &str) -> bool {
+    let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "-_.:[]%".contains(letter);
+    !text.is_empty() && text.chars().all(is_allowed)
 }
 
 impl SiteSecret {
@@ -234,6 +254,25 @@ impl fmt::Display for SiteSecret {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spaces_around_an_address_are_dropped_and_what_can_never_be_dialled_is_refused() {
+        let parsed = parse_addresses(" 10.0.0.1:7400, [::1]:7400 ");
+        assert_eq!(parsed, Ok(("10.0.0.1:7400".into(), Some("[::1]:7400".into()))));
+        assert_eq!(parse_addresses("gw:1, dial-out"), Ok(("gw:1".into(), None)));
+        for text in ["a:1 b:2", "a:1;b:2", "a:1,b:2,c:3", "https://gw:1", "gw :1"] {
+            assert!(parse_addresses(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_sites_paths_cannot_begin_at_a_home_folder() {
+        for line in ["exports = ['~/data']", "node = { hidden = ['~/.ssh'] }"] {
+            let text = format!("[[site]]\nname = 'a'\ngateways = {{ g0 = 'gw:1' }}\n{line}");
+            let said = format!("{:#}", text.parse::<Consortium>().unwrap_err());
+            assert!(said.starts_with("the site a: ~/") && said.contains("whole path"), "{said}");
+        }
+    }
 
     #[test]
     fn the_sites_settings_leave_hidden_what_a_host_hides() {

@@ -70,7 +70,12 @@ impl LogFile {
     pub fn open(folder: &Path) -> io::Result<(Self, Found)> {
         create_synced_folder(folder)?;
         let lock = File::open(folder)?;
-        lock.try_lock().map_err(|_| io::Error::other("another replica is using the folder"))?;
+        lock.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => io::Error::other("another replica is using the folder"),
+            fs::TryLockError::Error(error) => io::Error::other(format!(
+                "its file system cannot lock the folder with flock ({error}): use a local disk"
+            )),
+        })?;
         let path = folder.join(FILE_NAME);
         let (found, seal) = match fs::read(&path) {
             Ok(bytes) => (read(&bytes)?, sealed_records(&bytes).map(seal_of)),

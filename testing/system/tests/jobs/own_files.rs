@@ -34,6 +34,38 @@ fn fetch_and_report_spare_every_file_of_their_job_under_any_name() {
 }
 
 #[test]
+fn fetch_replaces_no_file_once_the_list_of_its_jobs_inputs_is_lost() {
+    let workstation = Workstation::new();
+    // So many that the list is a file on the replicas.
+    workstation.run(
+        "for shot in $(seq 300); do echo $shot >shot$shot; done; : >empty
+         gridspan run --id night -i 'shot*' --split file --reduce sum:u32 --cells 1 -- printf 1234",
+    );
+    let lose = "find . -path '*/blob_store/*' -type f -exec grep -qa shot {} ';' -print -delete";
+    let mut losing = Command::new("sh");
+    let lost = losing.args(["-c", lose]).current_dir(workstation.lab.folder().root()).output();
+    assert!(!lost.as_ref().unwrap().stdout.is_empty(), "no replica had the list: {lost:?}");
+    workstation.fails("gridspan fetch night -o shot7", 2, &["shot7: ", "--output would replace"]);
+    assert_eq!(workstation.read("shot7"), b"7\n");
+    workstation
+        .run("gridspan fetch night -o new && gridspan fetch night -o empty && cmp new empty");
+}
+
+#[test]
+fn a_broadcast_file_keeps_its_name_whether_it_is_exported_or_uploaded() {
+    let workstation = Workstation::new();
+    let [first, second] = ["salt.bin.gz", "salt.bin"].map(|name| workstation.outside(name));
+    workstation.run(&format!("echo fast | tee {} {} >sand.npy", first.display(), second.display()));
+    for model in [first, second, "sand.npy".into()] {
+        let name = format!("{}\n", model.file_name().unwrap().display());
+        let job = format!("{ONE} -b model={} -- basename {{model}}", model.display());
+        workstation.expect(&job, name.as_bytes());
+        workstation.run(&format!("gridspan run --incremental series -o out {job}"));
+        assert_eq!(workstation.read("out"), name.as_bytes());
+    }
+}
+
+#[test]
 fn run_spares_a_broadcast_folder_a_file_named_with_its_site_and_the_job_file() {
     let workstation = Workstation::new();
     workstation.run("mkdir models; echo fast >models/salt; ln -s models/salt link; : >job.toml");
@@ -264,4 +296,40 @@ fn the_command_line_can_choose_another_kind_of_input_or_result_than_the_job_file
          /mnt/gridspan run --local job.toml --result a=max:u32 -o named; cat named/a*",
     );
     assert_eq!(printed, "1234".repeat(4));
+}
+
+#[test]
+fn files_are_read_as_editors_and_spreadsheets_save_them() {
+    let printed = alone(
+        r#"export HOME=/mnt; echo abcdef >/mnt/model
+           printf '\357\273\277"1.5",\r\n\r\n2\r\n' >/mnt/costs
+           printf '\357\273\277# by shot\r"0:2";\r,\r3:7\r' >/mnt/boxes
+           printf 'tasks = 2\ncosts = "~/costs"\noutput = "~/out"\nkernel = ["cat", "{m}"]
+                   broadcast = { m = "~/model" }\ncrop = { m = "u8:7:~/boxes" }' >JOB.TOML
+           run JOB.TOML; cat /mnt/out"#,
+    );
+    assert_eq!(printed, "abdef\n");
+}
+
+#[test]
+fn a_typed_file_that_could_mean_something_else_is_refused_with_the_cause() {
+    let cases = [
+        (r"printf '1,5\n2\n' >costs", "--tasks 2 --costs costs -- echo", "line 1: `1,5`"),
+        (r"printf '#!/bin/sh\r\necho\r\n' >k", "--tasks 1 -- ./k", "Windows line ends"),
+        (r"printf '#!/usr/bin/env sh\r\necho' >k", "--tasks 1 -- ./k", "Windows line ends"),
+        (r"printf '\357\273\277#!/bin/sh\necho' >k", "--tasks 1 -- ./k", "byte-order mark"),
+        (
+            r#"printf '[env]\nA = "1"\nchunks = "0"' >j.toml"#,
+            "j.toml",
+            "j.toml:3: `chunks` is below [env]",
+        ),
+        (r"printf '[broadcast]\ncpus = 4' >j.toml", "j.toml", "`cpus` is below [broadcast]"),
+    ];
+    for (write, job, cause) in cases {
+        let said = alone(&format!("{write}; chmod +x *; run {job} 2>&1 || echo exit $?"));
+        assert!(said.contains(cause) && said.ends_with("exit 2\n"), "{write}: {said}");
+    }
+    let meant = r#"printf 'env = { chunks = "7" }' >j.toml"#;
+    let job = "j.toml --tasks 1 -o /dev/stdout -- printenv chunks";
+    assert_eq!(alone(&format!("{meant}; run {job}")), "7\n");
 }

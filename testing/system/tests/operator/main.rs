@@ -8,6 +8,7 @@ mod doctor;
 mod earlier_releases;
 mod guide;
 mod hostile;
+mod hosts;
 mod invitations;
 mod keys;
 mod links;

@@ -258,7 +258,7 @@ impl Settings {
     pub fn apply_to(&self, mut config: Config) -> Result<Config> {
         if !self.exports.is_empty() {
             config.exports =
-                self.exports.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+                self.exports.iter().map(|path| absolute(path)).collect::<Result<_, _>>()?;
         }
         if !self.cache.is_empty() {
             let disks = self.cache.iter().filter(|text| *text != "off");
@@ -272,11 +272,16 @@ impl Settings {
     }
 }
 
+/// A shell leaves the `~` in `--export=~/data` as it is.
+fn absolute(path: &Path) -> io::Result<PathBuf> {
+    std::path::absolute(gridspan_model::typed::from_home(path, std::env::home_dir().as_deref()))
+}
+
 fn cache_disk(text: &str) -> Result<CacheDisk> {
     let (folder, quota) = text.rsplit_once('=').map_or((text, None), |(it, mib)| (it, Some(mib)));
     let quota_mib = quota.map(str::parse).transpose();
     let quota_mib = quota_mib.with_context(|| format!("--cache {text}: give the quota in MiB"))?;
-    Ok(CacheDisk { folder: Some(std::path::absolute(folder)?), quota_mib })
+    Ok(CacheDisk { folder: Some(absolute(folder.as_ref())?), quota_mib })
 }
 
 pub fn full_host_name() -> Result<String> {

@@ -373,8 +373,20 @@ impl Daemon {
         File::options().create(true).append(true).read(true).open(self.home.with_extension("pid"))
     }
 
+    /// False if the daemon is running, since it then holds the lock.
+    fn try_lock(&self, pid_file: &File) -> Result<bool> {
+        match pid_file.try_lock() {
+            Ok(()) => Ok(true),
+            Err(fs::TryLockError::WouldBlock) => Ok(false),
+            Err(fs::TryLockError::Error(error)) => bail!(
+                "{}: its file system cannot lock files with flock ({error}): use a local disk",
+                self.home.display()
+            ),
+        }
+    }
+
     fn process(&self) -> Result<Option<i32>> {
-        if !self.home.exists() || self.pid_file()?.try_lock().is_ok() {
+        if !self.home.exists() || self.try_lock(&self.pid_file()?)? {
             return Ok(None);
         }
         Ok(Some(io::read_to_string(self.pid_file()?)?.parse()?))
@@ -391,7 +403,7 @@ impl Daemon {
     async fn start(&self) -> Result<()> {
         let (peer, log) = (Credentials::load(&self.home)?.peer(), self.home.with_extension("log"));
         let mut pid_file = self.pid_file()?;
-        if pid_file.try_lock().is_ok() {
+        if self.try_lock(&pid_file)? {
             let mut child = self.spawn(pid_file.try_clone()?, &log)?;
             pid_file.set_len(0)?;
             write!(pid_file, "{}", child.id())?;

@@ -6,7 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_model::typed::from_home;
 use serde::Deserialize;
+use toml::Spanned;
 
 use super::{AllowanceOptions, JobOptions, NeedsOptions, values};
 use crate::{Error, environment::NO_SOFTWARE};
@@ -107,24 +109,55 @@ impl Amount {
 
 impl JobOptions {
     pub fn from_file(path: &Path) -> Result<Self, Error> {
-        if path.extension().is_none_or(|extension| extension != "toml") {
+        if path.extension().is_none_or(|extension| !extension.eq_ignore_ascii_case("toml")) {
             return Err(Error::in_file(path, "not a .toml job file; a kernel goes after `--`"));
         }
         let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
-        let file: JobFile = toml::from_str(&text).map_err(|error| {
-            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            let line = before.matches('\n').count() + 1;
-            Error::Invalid(format!("{}:{line}: {}", path.display(), error.message()))
-        })?;
+        let refusal = |offset: usize, why: &str| {
+            let line = text.get(..offset).unwrap_or_default().matches('\n').count() + 1;
+            Error::Invalid(format!("{}:{line}: {why}", path.display()))
+        };
+        if let Some((offset, why)) = misplaced_key(&text) {
+            return Err(refusal(offset, &why));
+        }
+        let file: JobFile = toml::from_str(&text)
+            .map_err(|error| refusal(error.span().map_or(0, |span| span.start), error.message()))?;
         Ok(file.options(path.parent().unwrap_or(Path::new(""))))
     }
 }
 
+/// One of the job's own keys below a table's heading, where TOML makes it an entry of that table.
+fn misplaced_key(text: &str) -> Option<(usize, String)> {
+    #[derive(Deserialize)]
+    struct Tables {
+        broadcast: Option<Spanned<Entries>>,
+        crop: Option<Spanned<Entries>>,
+        env: Option<Spanned<Entries>>,
+    }
+    type Entries = BTreeMap<String, Spanned<toml::Value>>;
+
+    let Tables { broadcast, crop, env } = toml::from_str(text).ok()?;
+    [("broadcast", broadcast), ("crop", crop), ("env", env)].into_iter().find_map(|(name, table)| {
+        let table = table.filter(|table| text[table.span().start..].starts_with('['))?;
+        let (key, value) = table.into_inner().into_iter().find(|(key, value)| {
+            let alone = toml::Table::from_iter([(key.clone(), value.get_ref().clone())]);
+            alone.try_into::<JobFile>().is_ok()
+        })?;
+        let why = format!(
+            "`{key}` is below [{name}], and so is one of its entries. If it is the job's, move it \
+             above the first [heading]. If not, write {name} = {{ {key} = … }} there"
+        );
+        Some((value.span().start, why))
+    })
+}
+
 impl JobFile {
     fn options(mut self, folder: &Path) -> JobOptions {
+        let home = std::env::home_dir();
+        let place = |path: &Path| folder.join(from_home(path, home.as_deref()));
         let beside = |path: String| match values::site_prefix(&path) {
             Some(_) => path,
-            None => folder.join(path).to_string_lossy().into_owned(),
+            None => place(path.as_ref()).to_string_lossy().into_owned(),
         };
         if let Some(program) = self.kernel.first_mut().filter(|program| program.contains('/')) {
             *program = beside(std::mem::take(program));
@@ -134,7 +167,7 @@ impl JobFile {
             self.broadcast.into_iter().map(|(name, it)| format!("{name}={}", beside(it)));
         let crop = self.crop.into_iter().map(|(name, text)| match text.match_indices(':').nth(1) {
             Some((at, _)) => {
-                format!("{name}={}:{}", &text[..at], folder.join(&text[at + 1..]).display())
+                format!("{name}={}:{}", &text[..at], place(text[at + 1..].as_ref()).display())
             }
             None => format!("{name}={text}"),
         });
@@ -152,7 +185,7 @@ impl JobFile {
             broadcast: broadcast.collect(),
             software: self
                 .software
-                .map(|path| if path == *NO_SOFTWARE { path } else { folder.join(path) }),
+                .map(|path| if path == *NO_SOFTWARE { path } else { place(&path) }),
             nodes: self.nodes,
             reduce: self.reduce,
             cells: self.cells,
@@ -178,7 +211,7 @@ impl JobFile {
             expect_chunks: self.expect_chunks,
             accept_lost_files: self.accept_lost_files,
             priority: self.priority,
-            costs: self.costs.map(|path| folder.join(path)),
+            costs: self.costs.map(|path| place(&path)),
             env: self.env.into_iter().map(|(name, value)| format!("{name}={value}")).collect(),
             long_lived: self.long_lived,
             warm: self.warm,

@@ -203,6 +203,7 @@ impl ValidJob {
             if path.metadata().is_ok_and(|file| file.permissions().mode() & 0o111 == 0) {
                 return Err(Error::in_file(path, "the kernel is not executable"));
             }
+            super::script::check_first_line(path)?;
         }
         Ok(())
     }
@@ -254,15 +255,18 @@ fn output(options: &JobOptions) -> Result<Output, Error> {
 }
 
 fn costs(path: &Path) -> Result<Vec<f64>, Error> {
-    let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
-    let words = text
-        .lines()
-        .zip(1..)
-        .flat_map(|(line, number)| line.split_whitespace().map(move |word| (word, number)));
+    let bytes = std::fs::read(path).map_err(|error| Error::in_file(path, error))?;
+    let lines = gridspan_model::typed::lines(&bytes).map_err(|why| Error::in_file(path, why))?;
+    let words =
+        lines.flat_map(|(line, number)| line.split_whitespace().map(move |word| (word, number)));
     let cost = |(word, line): (&str, u64)| {
-        let cost = word.parse().ok().filter(|cost: &f64| cost.is_finite() && *cost >= 0.0);
+        let cost = gridspan_model::typed::cell(word).parse().ok();
+        let cost = cost.filter(|cost: &f64| cost.is_finite() && *cost >= 0.0);
         cost.ok_or_else(|| {
-            Error::in_file(path, format!("line {line}: `{word}` is not a cost of 0 or more"))
+            Error::in_file(
+                path,
+                format!("line {line}: `{word}` is not a cost of 0 or more, such as 1250.5"),
+            )
         })
     };
     words.map(cost).collect()

@@ -6,6 +6,7 @@ mod file;
 mod job;
 mod needs;
 mod packing;
+mod script;
 mod values;
 
 use std::{num::NonZeroU32, path::PathBuf};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ChunkSet,
     blocks::{Block, Blocks},
+    typed,
 };
 
 /// A half-open range of cells along each axis of an array.
@@ -268,14 +269,16 @@ impl Crop {
 impl Boxes {
     /// From a line for each of so many `chunks`, such as `0:80,120:200,0:400`.
     pub fn parse(text: &[u8], shape: &[u64], chunks: u64) -> Result<Self, String> {
-        let text = str::from_utf8(text).map_err(|_| "it is not text")?;
         let mut boxes = Self { axes: shape.len(), ranges: Vec::new() };
-        for (line, number) in text.trim_end().lines().zip(1..) {
-            let fault = |why| format!("line {number}: `{}` {why}", line.trim());
-            let ranges = line.split(',').map(|range| {
-                let (start, end) = range.split_once(':')?;
-                Some(start.trim().parse::<u64>().ok()?..end.trim().parse().ok()?)
-            });
+        for (line, number) in typed::lines(text)? {
+            let fault = |why| format!("line {number}: `{line}` {why}");
+            let ranges = line
+                .split(typed::SEPARATORS)
+                .filter(|range| !range.trim().is_empty())
+                .map(|range| {
+                    let (start, end) = typed::cell(range).split_once(':')?;
+                    Some(start.trim().parse::<u64>().ok()?..end.trim().parse().ok()?)
+                });
             let region = ranges.collect::<Option<Vec<_>>>().filter(|it| it.len() == shape.len());
             let region = region.ok_or_else(|| {
                 fault(format!(

@@ -68,16 +68,21 @@ pub fn time_left(end: &End) -> Option<Duration> {
 async fn ask_slurm(job: &str) -> Option<Option<Duration>> {
     let mut squeue = Command::new("squeue");
     squeue
-        .args(["--noheader", "--format=%L", "--jobs", job])
+        .args(["--noheader", "--format=%A %L", "--jobs", job])
         .stdin(Stdio::null())
         .kill_on_drop(true);
     let output = timeout(SLURM_PATIENCE, squeue.output()).await.ok().and_then(Result::ok);
-    let answer =
-        output.and_then(|it| parse(String::from_utf8_lossy(&it.stdout).lines().next()?.trim()));
+    let answer = output.and_then(|output| time_of(job, &String::from_utf8_lossy(&output.stdout)));
     if answer.is_none() {
         tracing::warn!(job, "squeue does not say when the allocation ends");
     }
     answer
+}
+
+/// One element of an array has the array's own number, for which Slurm lists all the elements.
+fn time_of(job: &str, listing: &str) -> Option<Option<Duration>> {
+    let mut lines = listing.lines().filter_map(|line| line.trim().split_once(' '));
+    parse(lines.find(|(number, _)| *number == job)?.1.trim())
 }
 
 /// From `[[DAYS-]HOURS:]MINUTES:SECONDS`.
@@ -93,6 +98,13 @@ fn parse(text: &str) -> Option<Option<Duration>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_element_of_an_array_takes_its_own_time_and_not_a_siblings() {
+        let listing = "71 0:55\n7 29:58\n72 UNLIMITED\n";
+        assert_eq!(time_of("7", listing), Some(Some(Duration::from_secs(1798))));
+        assert_eq!(time_of("8", listing), None);
+    }
 
     #[test]
     fn slurms_times_are_read() {

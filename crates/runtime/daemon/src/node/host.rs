@@ -26,10 +26,11 @@ use tempfile::NamedTempFile;
 
 use crate::private;
 
-/// A copy in memory may take this part of the node's memory, and of what its file system has free.
+/// A copy in memory may take this part of the memory that its job's chunks leave spare, and of what
+/// its file system has free. Unlike a copy on a disk, it cannot be evicted when they need the room.
 const PARTS_OF_MEMORY: u64 = 4;
 
-/// One unpacked archive may take this part of the node's memory.
+/// One unpacked archive may take this part of that spare memory.
 const PARTS_FOR_SOFTWARE: u64 = 16;
 
 /// The machine that a node runs on.
@@ -76,7 +77,7 @@ impl Host {
         self.memory.is_some() || is_in_memory(&self.jobs)
     }
 
-    /// Where software and folders are unpacked if they fit, on a node with so much memory.
+    /// Where software and folders are unpacked if they fit, on a node with so much memory to spare.
     pub fn for_unpacking(&self, memory_bytes: u64) -> Option<Memory> {
         let memory = self.memory.as_ref().filter(|it| make_private(it))?;
         let join = || SharedFolder::join(memory.join(self.id.0.to_string())).ok();

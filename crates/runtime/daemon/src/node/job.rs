@@ -114,7 +114,6 @@ impl NodeJob {
 
 /// The node's usual part of its memory, or less if the job's chunks have asked for most of it.
 fn memory_for_partials(node: &Resources, needs: &Needs) -> u64 {
-    let for_chunks = needs.memory_bytes.saturating_mul(node.slots(needs).into());
-    let spare = node.capacity.memory_bytes.saturating_sub(for_chunks);
+    let spare = node.spare_memory_bytes(needs);
     (node.capacity.memory_bytes / PARTS_OF_MEMORY).min(spare / 2)
 }

@@ -57,7 +57,7 @@ impl Latest {
         let (host_data, wrapper) =
             (context.options.host_data.clone(), context.home.config.node.wrapper.clone());
         let has_archives = work.kernel.software.is_some() || !work.kernel.folders.is_empty();
-        let memory_bytes = context.hello.resources.capacity.memory_bytes;
+        let memory_bytes = context.hello.resources.spare_memory_bytes(&work.needs);
         let memory = has_archives.then(|| context.host.for_unpacking(memory_bytes)).flatten();
         let open = move || {
             let seal = Seal::open(&folder).inspect_err(|_| Seal::remove(&folder))?;

@@ -19,6 +19,10 @@ impl Home {
         let path = folder.join(config::FILE_NAME);
         let mut config: Config = toml::from_str(&read_file(folder, config::FILE_NAME)?)
             .map_err(|error| IdentityError::at(&path, error))?;
+        let home = std::env::home_dir();
+        for path in config.paths_mut() {
+            *path = gridspan_model::typed::from_home(path, home.as_deref());
+        }
         let credentials = Credentials::load(folder)?;
         if let Some(membership) = credentials.membership() {
             config.sites = membership.sites.clone();

@@ -1,0 +1,36 @@
+//! Hosts with little memory, odd file systems, and settings as people type them.
+
+use std::fs;
+
+use crate::world::{USER, World};
+
+#[test]
+fn a_node_keeps_files_in_memory_only_if_its_chunks_leave_room_and_finds_an_export_under_its_home() {
+    let mut world = World::whole("");
+    let who = "c/node/small";
+    world.join(who, &world.invite("c/node"));
+    let settings = world.home(who).join("gridspan.toml");
+    let export = world.path("export").display().to_string();
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace(&export, "~/own")).unwrap();
+    world.run("", "mkdir own; echo shot >own/survey; echo fast >model");
+    let node = "HOME=$PWD exec gridspan node --data $GRIDSPAN_HOME.data --cores 2 --memory-mib 1000 \
+                --tag small 2>$GRIDSPAN_HOME.log";
+    world.adopt(who, world.shell(who, node).spawn().unwrap());
+    world.wait_for_nodes(4);
+    for (memory, is_in_memory) in [("100MiB", true), ("500MiB", false)] {
+        let job = format!("--require small --mem {memory} -i c:survey --split file -b m=model");
+        let run = format!("gridspan run {job} --reduce concat -o /dev/stdout -- echo {{m}}");
+        let model = world.run(USER, &run);
+        assert_eq!(model.starts_with("/dev/shm/gridspan"), is_in_memory, "{memory}: {model}");
+    }
+}
+
+#[test]
+fn a_replica_whose_file_system_has_no_locks_says_so() {
+    let mut world = World::founded("");
+    let who = "a/replica/r0";
+    world.join(who, &world.invite(who));
+    let replica = "gridspan replica --found --data $GRIDSPAN_HOME.data";
+    let without_locks = format!("strace -f -o /dev/null -e inject=flock:error=ENOSYS {replica}");
+    world.fails(who, &without_locks, "cannot lock the folder with flock");
+}
