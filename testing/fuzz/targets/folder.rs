@@ -20,7 +20,7 @@ enum Step {
     Write(bool, InodeId, Range<u32>),
     Append(bool, InodeId, u16),
     Truncate(bool, InodeId, u64),
-    Point(bool),
+    Cut,
     Save,
     Lock(Lock),
 }
@@ -75,7 +75,7 @@ libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, see
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let mut mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0, 2);
+    let mut mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0);
     let (mut locks, mut saved) = (Locks::default(), 0);
     for (step, number) in values(input).take(64).zip(0..) {
         let piece = |rank: bool| PieceId { rank: rank.into(), number };
@@ -99,10 +99,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             Step::Truncate(rank, inode, bytes) if is_file(inode) => {
                 (rank, vec![Change::Set { inode, bytes: Some(bytes), mode: None, modified: None }])
             }
-            Step::Point(rank) => (rank, vec![Change::Point]),
+            Step::Cut => (false, vec![Change::Cut { grown: [].into() }]),
             Step::Save => {
                 let Some(tree) = mirror.checkpoint(saved + 1) else { continue };
-                tree.into_iter().for_each(save);
+                save(tree);
                 saved += 1;
                 mirror.release(saved);
                 continue;

@@ -117,6 +117,7 @@ fn mpi() -> Work {
         files: <_>::default(),
         abi: None,
         trigger: Trigger::Call,
+        restart_files: Vec::new(),
         mark: None,
         pins: Default::default(),
         output_dir: Some("out".into()),

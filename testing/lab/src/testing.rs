@@ -93,6 +93,18 @@ impl TestLab {
         stdout.into_owned()
     }
 
+    /// The path of a program that calls `gridspan_checkpoint()`, for ranks that are scripts.
+    pub fn checkpoint(&self) -> String {
+        let program = self.shared().join("take-checkpoint");
+        let source = "int gridspan_checkpoint(void) __attribute__((weak)); \
+                      int main(void) { return gridspan_checkpoint(); }";
+        let script = format!("[ -e $0 ] || echo '{source}' | cc -x c -o $0 -");
+        let compiled =
+            std::process::Command::new("sh").args(["-c", &script]).arg(&program).status();
+        assert!(compiled.is_ok_and(|status| status.success()));
+        program.display().to_string()
+    }
+
     /// Gives the site's nodes a file or a folder of their own at `path`, by mounting `own` there.
     pub fn mount_on_nodes(&self, at: &str, own: &Path, path: &Path) {
         let hosts = self.options().hosts_at(site(at));

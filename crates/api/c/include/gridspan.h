@@ -68,8 +68,8 @@ int gridspan_fetch_partial(const char *id, void *result, size_t capacity, uint64
 /* After GRIDSPAN_INCOMPLETE on this thread: the first missing chunk from `from` on, or -1. */
 int64_t gridspan_next_missing(uint64_t from);
 
-/* Called by all ranks: snapshots each rank's folder $GRIDSPAN_CHECKPOINT. Does nothing outside
- * `gridspan mpirun`. */
+/* Collective over all ranks: checkpoints the job's folder and each rank's $GRIDSPAN_CHECKPOINT as
+ * they are once every rank is inside the call. Does nothing outside `gridspan mpirun`. */
 int gridspan_checkpoint(void);
 
 /* ---- Long-lived kernels ----

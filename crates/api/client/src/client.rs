@@ -36,7 +36,6 @@ pub struct Client {
     /// None inside a rank.
     pub(crate) home: Option<PathBuf>,
     pub(crate) identities: Identities,
-    pub(crate) listings: crate::mpi::Listings,
     pub(crate) proposal: LatestProposal,
     /// A change that has surely not been made is not tried again.
     pub(crate) is_stopping: AtomicBool,
@@ -55,7 +54,6 @@ impl Client {
                 sites: world.sites,
                 home: None,
                 identities: <_>::default(),
-                listings: <_>::default(),
                 proposal: <_>::default(),
                 is_stopping: <_>::default(),
             });
@@ -91,7 +89,6 @@ impl Client {
             sites: home.config.sites.iter().map(|site| site.name).collect(),
             home: Some(folder.into()),
             identities: <_>::default(),
-            listings: <_>::default(),
             proposal: <_>::default(),
             is_stopping: <_>::default(),
         })

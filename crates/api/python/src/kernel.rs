@@ -7,7 +7,7 @@ use std::{
 
 use pyo3::prelude::*;
 
-/// In a rank of `gridspan mpirun`, saves its checkpoint folder. Elsewhere it does nothing.
+/// Under `gridspan mpirun`, takes a checkpoint once all ranks have called it. Elsewhere it does nothing.
 #[pyfunction]
 pub fn checkpoint(py: Python) -> PyResult<()> {
     let node = gridspan_rank::Node::from_environment();

@@ -1,6 +1,6 @@
 //! The entries of a folder's log.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use gridspan_model::{
     folder::{Kind, Modified, Original, RawPath},
@@ -97,8 +97,11 @@ pub enum Change {
         mode: Option<u32>,
         modified: Option<Modified>,
     },
-    /// The rank takes its next checkpoint.
-    Point,
+    /// The log up to here is the next checkpoint. The `grown` files have been made longer since its
+    /// restart files were finished.
+    Cut {
+        grown: BTreeSet<InodeId>,
+    },
     /// All the ranks of this site, by its index, have ended and have published what they wrote.
     Ended(u16),
 }
@@ -124,6 +127,23 @@ impl Source {
 }
 
 impl Change {
+    /// Encloses the bytes that it writes, adds or cuts off in a file of this length, if there are any.
+    pub(crate) fn span(&self, length: u64) -> Option<Range<u64>> {
+        let span = match self {
+            Self::Write { stretches, .. } => {
+                // One that is empty only makes the file longer.
+                let start =
+                    |range: &Range<u64>| if range.is_empty() { length } else { range.start };
+                let ranges = stretches.iter().map(|(range, _)| range);
+                ranges.clone().map(start).min()?..ranges.map(|range| range.end).max()?
+            }
+            Self::Append { bytes, .. } => length..length.saturating_add(*bytes),
+            &Self::Set { bytes: Some(bytes), .. } => bytes.min(length)..bytes.max(length),
+            _ => return None,
+        };
+        (!span.is_empty()).then_some(span)
+    }
+
     /// The inode that it changes, and the names that it takes away and gives.
     pub fn touches(&self) -> (Option<InodeId>, Option<&Place>, Option<&Place>) {
         match self {
@@ -135,7 +155,7 @@ impl Change {
             Self::Write { inode, .. } | Self::Append { inode, .. } | Self::Set { inode, .. } => {
                 (Some(*inode), None, None)
             }
-            Self::Listed { .. } | Self::Read(_) | Self::Point | Self::Ended(_) => {
+            Self::Listed { .. } | Self::Read(_) | Self::Cut { .. } | Self::Ended(_) => {
                 (None, None, None)
             }
         }

@@ -4,23 +4,25 @@
 //! holds the [`Locks`]. Every site applies that log to its own [`Mirror`]. The log says only where
 //! bytes are: they stay on the node that wrote them until somebody reads or saves them.
 
+mod arming;
 mod change;
 mod clock;
 mod locks;
 mod mirror;
-mod omissions;
 mod operation;
+mod restart_files;
 mod saving;
 #[cfg(test)]
 mod tests;
 mod tree;
 
+pub use arming::{Arming, Intent};
 pub use change::*;
 pub use clock::Clock;
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;
-pub use omissions::Entangled;
 pub use operation::{Operation, Refusal, TOO_LONG};
+pub use restart_files::{RestartFiles, Role};
 pub use saving::{Packed, Span};
 pub use tree::{Found, Freed, Inode, Tree, mount_points};
 

@@ -62,6 +62,8 @@ pub enum Refusal {
     /// The inode has lost its last name.
     Stale,
     Locked,
+    /// A name would lead from the job's folder to a file of `$GRIDSPAN_CHECKPOINT`, or the other way.
+    OtherDevice,
     /// The user's site will not show it, or the folder cannot hold it, for this reason.
     Denied(String),
 }
@@ -81,7 +83,14 @@ impl Tree {
 
     /// The inode that the operation is about, and the change that it takes, if any.
     pub fn decide(&self, operation: Operation) -> Result<(InodeId, Option<Change>), Refusal> {
+        let is_own = |id| self.encloses(Self::OWN_FOLDERS, id);
         match operation {
+            Operation::Link { inode, at } if is_own(inode) != is_own(at.folder) => {
+                Err(Refusal::OtherDevice)
+            }
+            Operation::Move { from, to, .. } if is_own(from.folder) != is_own(to.folder) => {
+                Err(Refusal::OtherDevice)
+            }
             Operation::Make { at, kind, mode, is_exclusive } => match self.look_up(&at) {
                 Ok(id) if !is_exclusive && self.inodes[&id].kind == Kind::File => Ok((id, None)),
                 Ok(_) => Err(Refusal::Exists),

@@ -13,7 +13,7 @@ use gridspan_model::{
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, InodeId, Source, Store, Tree};
+use crate::{Inode, InodeId, Place, Source, Store, Tree};
 
 /// Of one site, in one checkpoint. Every pack is named in the replicated log.
 const MOST_SMALL_PACKS: usize = 16;
@@ -121,9 +121,23 @@ impl Tree {
         own.filter(move |(id, _)| !kept.contains(id)).map(|(_, it)| it.path.clone())
     }
 
-    /// The names in all folders, as far as they are known.
-    pub fn names(&self) -> impl Iterator<Item = &RawPath> {
-        self.inodes.values().flat_map(|it| it.entries.keys())
+    /// The files that may have some rows twice, by their paths from the working directory.
+    pub fn repeated(&self) -> impl Iterator<Item = PathBuf> {
+        let paths = self.paths().into_iter().filter(|(_, id)| self.repeated.contains(id));
+        paths.map(|(path, _)| path.strip_prefix(&*self.directory).unwrap_or(&path).into())
+    }
+
+    /// The sizes of the files in `$GRIDSPAN_CHECKPOINT`.
+    pub fn own_sizes(&self) -> impl Iterator<Item = u64> {
+        let own = self.inodes.iter().filter(|(id, _)| self.encloses(Self::OWN_FOLDERS, **id));
+        own.map(|(_, inode)| inode.bytes).filter(|&bytes| bytes > 0)
+    }
+
+    /// Empties `$GRIDSPAN_CHECKPOINT`, which is no part of a result.
+    pub fn drop_own_folders(&mut self) {
+        for name in Vec::from_iter(self.inodes[&Self::OWN_FOLDERS].entries.keys().cloned()) {
+            self.unbind(&Place { folder: Self::OWN_FOLDERS, name }, 0, &mut Vec::new());
+        }
     }
 
     /// The user's folders that have moved, and whose entries a result therefore needs.

@@ -1,6 +1,11 @@
 //! Random histories, against a model that keeps each file's bytes by its path.
 
-use std::{collections::BTreeMap, path::Path};
+mod cuts;
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use gridspan_model::{
     Digest, codec,
@@ -27,12 +32,13 @@ enum Act {
     Truncate(String, u64),
     Remove(String),
     Move(String, String),
-    Point,
+    Cut,
 }
 
 /// A sequencer and its mirror, with nodes that drop every byte as soon as they are told to.
 struct Job {
     mirror: Mirror,
+    arming: Option<Arming>,
     stores: BTreeMap<Store, Vec<Option<u8>>>,
 }
 
@@ -80,7 +86,7 @@ fn model(files: &mut Files, act: &Act) -> bool {
                 files.insert(old.replacen(&from, &to, 1), content);
             }
         }
-        Act::Point => {}
+        Act::Cut => {}
         _ => return false,
     }
     true
@@ -88,8 +94,8 @@ fn model(files: &mut Files, act: &Act) -> bool {
 
 impl Job {
     fn new() -> Self {
-        let mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0, RANKS);
-        let mut job = Self { mirror, stores: BTreeMap::new() };
+        let mirror = Mirror::new(Tree::new(Path::new("/work"), &[], Vec::new()), 0);
+        let mut job = Self { mirror, arming: None, stores: BTreeMap::new() };
         job.list(ROOT);
         job
     }
@@ -109,7 +115,9 @@ impl Job {
     }
 
     fn log(&mut self, rank: Rank, change: Change) {
-        let freed = self.mirror.apply(Logged { rank, time: 1, change });
+        let logged = Logged { rank, time: 1, change };
+        self.arming.iter_mut().for_each(|arming| arming.observe(self.mirror.head(), &logged));
+        let freed = self.mirror.apply(logged);
         self.free(freed);
     }
 
@@ -186,8 +194,8 @@ impl Job {
                 );
                 return Some(());
             }
-            Act::Point => {
-                self.log(rank, Change::Point);
+            Act::Cut => {
+                self.log(rank, Change::Cut { grown: [].into() });
                 return Some(());
             }
         };
@@ -234,9 +242,9 @@ impl Job {
         tree.relocate(&packed.of(&spans));
     }
 
-    /// Saves it, and returns what a restart would find. `None` if it is not taken yet, or skipped.
+    /// Saves it, and returns what a restart would find. `None` if it is not taken yet.
     fn save_checkpoint(&mut self, number: u64) -> Option<Files> {
-        let mut tree = self.mirror.checkpoint(number)?.ok()?;
+        let mut tree = self.mirror.checkpoint(number)?;
         let spans = tree.written();
         self.pack(&mut tree, spans);
         let freed = self.mirror.release(number);
@@ -278,11 +286,10 @@ impl Job {
     }
 }
 
-/// Each step says whether a checkpoint is then saved. If `is_private`, ranks keep to their folders.
-fn history(is_private: bool) -> impl Strategy<Value = Vec<(Rank, Act, bool)>> {
+/// Each step says whether a checkpoint is then saved.
+fn history() -> impl Strategy<Value = Vec<(Rank, Act, bool)>> {
     let step = (0..RANKS).prop_flat_map(move |rank| {
-        let pattern = if is_private { format!("{rank}(/[ab]){{1,2}}") } else { "[01](/[ab]){0,2}".into() };
-        let path = || proptest::string::string_regex(&pattern).unwrap();
+        let path = || proptest::string::string_regex("[01](/[ab]){0,2}").unwrap();
         let bytes = proptest::collection::vec(1..=255u8, 1..8);
         let act = prop_oneof![
             1 => path().prop_map(Act::MakeFolder),
@@ -290,7 +297,7 @@ fn history(is_private: bool) -> impl Strategy<Value = Vec<(Rank, Act, bool)>> {
             1 => (path(), 0..16u64).prop_map(|it| Act::Truncate(it.0, it.1)),
             1 => path().prop_map(Act::Remove),
             2 => (path(), path()).prop_map(|it| Act::Move(it.0, it.1)),
-            2 => Just(Act::Point),
+            2 => Just(Act::Cut),
         ];
         (Just(rank), act, any::<bool>())
     });
@@ -298,16 +305,17 @@ fn history(is_private: bool) -> impl Strategy<Value = Vec<(Rank, Act, bool)>> {
 }
 
 proptest! {
-    /// Checkpoints are saved meanwhile. However ranks cross each other's points, none may need a
-    /// byte that has been freed.
+    /// Checkpoints are saved meanwhile. None may need a byte that has been freed.
     #[test]
-    fn the_folder_and_its_result_are_those_of_one_machine(history in history(false)) {
+    fn the_folder_and_its_result_are_those_of_one_machine(history in history()) {
         let (mut job, mut files, mut saved) = (Job::new(), submitted(), 0);
+        let mut instants = std::collections::VecDeque::new();
         for (rank, act, saves) in history {
             prop_assert_eq!(job.perform(rank, &act).is_some(), model(&mut files, &act), "{:?}", act);
+            instants.extend(matches!(act, Act::Cut).then(|| files.clone()));
             if saves && job.mirror.checkpoint(saved + 1).is_some() {
                 saved += 1;
-                job.save_checkpoint(saved);
+                prop_assert_eq!(job.save_checkpoint(saved), instants.pop_front());
             }
             prop_assert_eq!(&job.files(job.mirror.head()), &files);
         }
@@ -319,97 +327,6 @@ proptest! {
         let used: u64 = job.mirror.head().written().iter().map(|it| it.1.end - it.1.start).sum();
         prop_assert_eq!(pieces.flat_map(|it| it.1).flatten().count() as u64, used);
     }
-
-    #[test]
-    fn a_checkpoint_holds_each_ranks_changes_up_to_its_own_point(history in history(true)) {
-        let (mut job, mut saved) = (Job::new(), 0);
-        for (done, (rank, act, saves)) in history.iter().enumerate() {
-            job.perform(*rank, act);
-            if !saves || job.mirror.checkpoint(saved + 1).is_none() {
-                continue;
-            }
-            let found = job.save_checkpoint(saved + 1).expect("ranks that keep apart skip none");
-            let (mut files, mut points) = (submitted(), [0; RANKS as usize]);
-            for (rank, act, _) in &history[..=done] {
-                let points = &mut points[*rank as usize];
-                *points += u64::from(matches!(act, Act::Point));
-                (*points <= saved).then(|| model(&mut files, act));
-            }
-            saved += 1;
-            prop_assert!(points.iter().all(|&taken| taken >= saved));
-            prop_assert_eq!(found, files);
-        }
-    }
-
-    /// One machine can do what the ranks did before their points, and nothing more than to make
-    /// the folders that they then used. It is left with the checkpoint's files.
-    #[test]
-    fn a_checkpoint_is_a_state_that_one_machine_could_reach(history in history(false)) {
-        let (mut job, mut early, mut has_taken) = (Job::new(), Vec::new(), [false; RANKS as usize]);
-        for (rank, act, _) in history {
-            let is_done = job.perform(rank, &act).is_some();
-            has_taken[rank as usize] |= matches!(act, Act::Point);
-            early.extend((is_done && !has_taken[rank as usize]).then_some(act));
-        }
-        (0..RANKS).for_each(|rank| job.log(rank, Change::Point));
-        let Some(found) = job.save_checkpoint(1) else { return Ok(()) };
-        let mut files = submitted();
-        for act in early {
-            if let Act::MakeFolder(path) | Act::Write(path, ..) | Act::Truncate(path, _) | Act::Move(_, path) = &act {
-                for (end, _) in path.match_indices('/') {
-                    files.entry(path[..end].into()).or_insert(None);
-                }
-            }
-            if let Act::Truncate(path, _) = &act {
-                files.entry(path.clone()).or_insert(Some(Vec::new()));
-            }
-            let is_idle = matches!(&act, Act::Move(from, to) if from == to);
-            prop_assert!(is_idle || model(&mut files, &act), "{:?}", act);
-        }
-        prop_assert_eq!(found, files);
-    }
-}
-
-/// Rank 0 does the first list after its point, and rank 1 then the second before its own.
-#[test]
-fn a_checkpoint_is_skipped_if_a_rank_relied_on_what_another_did_after_its_point() {
-    let move_to = |from: &str, to: &str| Act::Move(from.into(), to.into());
-    let write = |path: &str, at| Act::Write(path.into(), Some(at), "new".into());
-    let cases = [
-        (move_to("0/a", "1/b"), Act::Remove("0".into())),
-        (move_to("0/a", "0/kept"), move_to("1/a", "0/a")),
-        (move_to("0/a", "0/kept"), write("0/a", 0)),
-        (move_to("0/a", "0/b"), move_to("0/b", "0/c")),
-        (move_to("0", "moved"), write("moved/b", 0)),
-        (write("0/b", 0), move_to("0/b", "0/c")),
-        (write("0/a", 0), write("0/a", 2)),
-        (Act::Truncate("0/a".into(), 0), write("0/a", 4)),
-    ];
-    for (late, early) in cases {
-        let mut job = Job::new();
-        let history =
-            [(0, &Act::Point), (0, &late), (1, &early), (1, &Act::Point), (2, &Act::Point)];
-        history.iter().for_each(|(rank, act)| job.perform(*rank, act).unwrap());
-        assert_eq!(job.save_checkpoint(1), None, "{late:?}, {early:?}");
-        (0..RANKS).for_each(|rank| job.log(rank, Change::Point));
-        assert_eq!(job.save_checkpoint(2), Some(job.files(job.mirror.head())));
-    }
-}
-
-#[test]
-fn a_checkpoint_holds_what_a_rank_wrote_to_a_file_that_another_made_after_its_point() {
-    let (mut job, append) =
-        (Job::new(), |text: &str| Act::Write("new/log".into(), None, text.into()));
-    let history = [
-        (0, Act::Point),
-        (0, Act::MakeFolder("new".into())),
-        (0, append("late ")),
-        (1, append("early")),
-        (1, Act::Point),
-        (2, Act::Point),
-    ];
-    history.iter().for_each(|(rank, act)| job.perform(*rank, act).unwrap());
-    assert_eq!(job.save_checkpoint(1).unwrap()["new/log"], Some("early".into()));
 }
 
 #[test]

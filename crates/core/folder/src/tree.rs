@@ -31,6 +31,13 @@ pub struct Tree {
     pub(crate) next: InodeId,
     #[serde(default)]
     pub(crate) shares: Vec<PathBuf>,
+    /// The files that had grown past the restart files of a checkpoint from which the job has
+    /// restarted, and that it has not written since.
+    #[serde(default)]
+    pub(crate) overrun: BTreeSet<InodeId>,
+    /// Those to whose end it has then added, so that they may have some rows twice.
+    #[serde(default)]
+    pub(crate) repeated: BTreeSet<InodeId>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -51,7 +58,7 @@ pub struct Inode {
     /// Counts the changes to a file's contents.
     pub version: u64,
     pub is_writable: bool,
-    /// For a folder: the one that holds it, or itself at a mount point.
+    /// The folder that holds it, or itself at a mount point.
     pub parent: InodeId,
     /// False for a folder of the user's until all its entries are known.
     pub(crate) is_listed: bool,
@@ -63,6 +70,9 @@ pub struct Inode {
     /// A rank has set its mode since it was made.
     #[serde(default)]
     pub(crate) is_mode_chosen: bool,
+    /// The latest name that it was given, which is in `parent`. Empty at a mount point.
+    #[serde(default)]
+    pub(crate) name: RawPath,
 }
 
 /// Bytes of a piece that a tree no longer uses. No byte of a piece is ever used twice.
@@ -97,6 +107,7 @@ impl Inode {
             version,
             is_writable,
             parent,
+            name: RawPath::default(),
             is_listed,
             entries,
             extents,
@@ -145,6 +156,13 @@ impl Freed {
 }
 
 impl Tree {
+    /// Holds `$GRIDSPAN_CHECKPOINT` for a job with restart files. It is in no folder, so checkpoints
+    /// have it and the result does not.
+    pub const OWN_FOLDERS: InodeId = InodeId(1 << 60);
+
+    /// The name under which nodes show it in the working directory, though not in its listing.
+    pub const OWN_FOLDERS_NAME: &str = ".gridspan-checkpoint";
+
     /// The folder as it was submitted, of which nothing is listed yet.
     pub fn new(directory: &Path, others: &[PathBuf], shares: Vec<PathBuf>) -> Self {
         let (inodes, found, read) = Default::default();
@@ -155,18 +173,23 @@ impl Tree {
             read,
             next: InodeId(0),
             shares,
+            overrun: BTreeSet::new(),
+            repeated: BTreeSet::new(),
+        };
+        let original = Original {
+            kind: Kind::Directory,
+            mode: 0o755,
+            bytes: 0,
+            modified: 0,
+            stamp: 0,
+            is_linked: false,
         };
         for (path, id) in mount_points(directory, others) {
-            let original = Original {
-                kind: Kind::Directory,
-                mode: 0o755,
-                bytes: 0,
-                modified: 0,
-                stamp: 0,
-                is_linked: false,
-            };
-            tree.discover(id, id, Found { path: RawPath::new(path), original }).links = 1;
+            let found = Found { path: RawPath::new(path), original: original.clone() };
+            tree.discover(id, id, found).links = 1;
         }
+        let own = Inode { links: 1, ..Inode::new(&original, Self::OWN_FOLDERS, true) };
+        tree.inodes.insert(Self::OWN_FOLDERS, own);
         tree
     }
 
@@ -195,14 +218,16 @@ impl Tree {
         id: InodeId,
         changes: impl Iterator<Item = &'a Logged>,
     ) -> Option<Inode> {
-        let (inodes, (directory, found, read, shares)) =
-            ([(id, self.inode(id)?.clone())].into(), Default::default());
-        let mut alone = Self { directory, inodes, found, read, next: self.next, shares };
+        let inodes = [(id, self.inode(id)?.clone())].into();
+        let (directory, found, read, shares, overrun, repeated) = Default::default();
+        let mut alone =
+            Self { directory, inodes, found, read, next: self.next, shares, overrun, repeated };
         changes.for_each(|it| alone.apply(it, &mut Vec::new()));
         alone.inodes.remove(&id)
     }
 
     pub fn apply(&mut self, Logged { rank, time, change }: &Logged, freed: &mut Vec<Freed>) {
+        self.note_repeats(change);
         match change {
             Change::Listed { folder, first, entries, is_last } => {
                 self.list(*folder, *first, entries, *is_last)
@@ -249,8 +274,38 @@ impl Tree {
                 inode.is_mode_chosen |= mode.is_some();
                 inode.modified = modified.unwrap_or(inode.modified);
             }
-            Change::Remove { .. } | Change::Move { .. } | Change::Point | Change::Ended(_) => {}
+            Change::Remove { .. } | Change::Move { .. } | Change::Cut { .. } | Change::Ended(_) => {
+            }
         }
+    }
+
+    /// A program that cuts a file back, or writes over its end, does not have its rows twice.
+    fn note_repeats(&mut self, change: &Change) {
+        let (Some(id), ..) = change.touches() else { return };
+        let length = self.inodes.get(&id).map_or(0, |file| file.bytes);
+        let Some(span) = change.span(length) else { return };
+        if self.overrun.remove(&id) && span.start >= length {
+            self.repeated.insert(id);
+        } else if matches!(change, Change::Set { bytes: Some(0), .. }) {
+            self.repeated.remove(&id);
+        }
+    }
+
+    /// `None` at a mount point, and for an inode that is gone.
+    pub(crate) fn place_of(&self, id: InodeId) -> Option<Place> {
+        let inode = self.inodes.get(&id).filter(|inode| inode.parent != id)?;
+        Some(Place { folder: inode.parent, name: inode.name.clone() })
+    }
+
+    /// The absolute path of its latest name.
+    pub(crate) fn path_of(&self, id: InodeId) -> Option<PathBuf> {
+        let mut way = Vec::from_iter(self.ancestors(id));
+        let mut path = match way.pop()? {
+            Self::OWN_FOLDERS => self.directory.join(Self::OWN_FOLDERS_NAME),
+            top => self.found.get(&top)?.path.to_path_buf(),
+        };
+        path.extend(way.iter().rev().map(|id| &*self.inodes[id].name));
+        Some(path)
     }
 
     /// The working directory and the shares.
@@ -303,7 +358,8 @@ impl Tree {
                 continue;
             }
             let path = RawPath::new(path.join(&**name));
-            self.discover(child, id, Found { path, original: original.clone() }).links = 1;
+            let inode = self.discover(child, id, Found { path, original: original.clone() });
+            (inode.links, inode.name) = (1, name.clone());
             folder.entries.insert(name.clone(), child);
         }
         folder.is_listed = is_last;
@@ -334,12 +390,13 @@ impl Tree {
         }
         let Some(inode) = self.inodes.get_mut(&id) else { return };
         (inode.links, inode.parent) = (inode.links + 1, at.folder);
+        inode.name = at.name.clone();
         self.unbind(at, time, freed);
         self.inodes.entry(at.folder).and_modify(|it| _ = it.entries.insert(at.name.clone(), id));
     }
 
     /// A folder takes along whatever is in it, though no rank can remove one that is not empty.
-    fn unbind(&mut self, at: &Place, time: Modified, freed: &mut Vec<Freed>) {
+    pub(crate) fn unbind(&mut self, at: &Place, time: Modified, freed: &mut Vec<Freed>) {
         let Some(folder) = self.inodes.get_mut(&at.folder) else { return };
         folder.modified = time;
         let mut unbound = Vec::from_iter(folder.entries.remove(&at.name));

@@ -80,6 +80,9 @@ pub struct Mpi {
     /// Stands for what its software computes. A retry may bring another archive of the same essence.
     #[serde(default)]
     pub software_essence: Ignorable<Option<Digest>>,
+    /// The patterns of `--restart-files`.
+    #[serde(default)]
+    pub restart_files: Vec<String>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.
@@ -163,22 +166,15 @@ pub enum Abi {
     Standard(Requires<3>),
 }
 
-/// What makes a rank take a checkpoint.
+/// What takes a job's checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trigger {
-    /// It calls `gridspan_checkpoint()`.
+    /// All ranks call `gridspan_checkpoint()`.
     Call,
-    /// It finishes writing a file that matches this pattern.
+    /// Every rank has finished a file that matches this pattern, and one begins its next.
     Each(String),
-    /// Rank 0 finishes writing a file that matches this pattern, on behalf of all.
+    /// A file that matches this pattern has been finished, and the next is begun.
     On(String),
-}
-
-impl Trigger {
-    /// The rank whose checkpoints this one restarts from.
-    pub fn checkpointing_rank(&self, rank: Rank) -> Rank {
-        if matches!(self, Self::On(_)) { 0 } else { rank }
-    }
 }
 
 /// Files whose bytes are in the replicas' blob store.

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{
-    Change, Clock, Found, Freed, InodeId, Lock, Logged, Operation, Packed, PieceId, Place, Refusal,
-    Store, Stretch,
+    Change, Clock, Found, Freed, InodeId, Intent, Lock, Logged, Operation, Packed, PieceId, Place,
+    Refusal, Role, Store, Stretch,
 };
 use gridspan_model::{
     folder::{Kind, Modified, RawPath},
@@ -33,10 +33,6 @@ pub const PAGE: usize = 8192;
 /// While a rank's copy of the folder is being returned, its files wait under names that begin so.
 pub const STAGED_PREFIX: &str = ".gridspan-job-+rank-";
 
-pub fn is_staged(name: &std::path::Path) -> bool {
-    name.as_os_str().as_encoded_bytes().starts_with(STAGED_PREFIX.as_bytes())
-}
-
 /// A rank launcher's request. It is sent with a number, which its answer repeats.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -51,6 +47,8 @@ pub enum Request {
         folder: InodeId,
         after: Option<RawPath>,
     },
+    /// Whether a change must be announced.
+    Role(Intent),
     Submit(Rank, Submission),
 }
 
@@ -68,6 +66,13 @@ pub enum Submission {
         waits: bool,
     },
     TestLock(Lock),
+    /// A rank is about to change the restart state. Answered once any cut that this fires is made.
+    Announce(Role, Intent),
+    /// Ends a change of [`Role::Restart`], after so many collective calls of all ranks.
+    End {
+        finished: Option<InodeId>,
+        calls: u64,
+    },
     /// Where a site has put its ranks' bytes.
     Packed {
         file_set: FileSet,
@@ -89,6 +94,7 @@ pub enum Reply {
     Inode(Attributes, Vec<Stretch>),
     Entries(Vec<(RawPath, InodeId, Kind)>),
     Conflict(Lock),
+    Role(Option<Role>),
 }
 
 /// What a rank launcher is told of an inode.

@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::ReaderKey,
-    gang::{Checkpoints, Contents, Failure, FileSet, Layout, Mark, TunnelRequest, Waiting},
+    gang::{Contents, Failure, FileSet, Layout, TunnelRequest, Waiting},
 };
 use gridspan_rank::protocol::RecentCall;
 use serde::{Deserialize, Serialize};
@@ -27,11 +27,6 @@ use super::folder_protocol::{BlockWanted, Recall};
 
 /// How often each side of a control channel says that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
-
-/// Why a checkpoint is skipped if [`Contents::may_be_out_of_step`].
-pub const UNEQUAL_LOOKS: &str = "some ranks have closed a matching file unwritten when others did not, \
-    so they may be at different steps. Have every rank write its file at every step, and open a file \
-    that is only read as read-only";
 
 /// The purpose of a channel that a rank launcher opens to its site proxy.
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,10 +46,10 @@ pub enum ChannelToProxy {
     Block(BlockWanted),
     /// Joins the site's tree of readers. The parent comes back, as an `Option<Reader>`.
     Parent(Reader),
-    /// Answered with `()` once the site has been saving nothing for a while.
-    Idle,
-    /// Rank 0 is taking this checkpoint for all ranks. Answered with `()` once their output is marked.
-    Mark(u64),
+    /// This rank is in `gridspan_checkpoint()`. Answered with `()` when it may go on.
+    Arrive(Rank),
+    /// A rank will call that no more. Not answered.
+    Leave,
     /// A rank's latest collective calls within the site, to be compared with other ranks'.
     Calls(Rank, Vec<RecentCall>),
     /// Answered with `()` once all the job's other nodes have done it.
@@ -89,10 +84,30 @@ pub enum ChannelToLauncher {
     Input,
     /// A block of what a rank here has written. It comes back as a sent file.
     Block(PieceId, u64),
-    /// As [`ChannelToProxy::Mark`], for the ranks here.
-    Mark(u64),
-    /// Answered with `()` once it is done.
+    /// Answered with `()` once it is done, as is the next.
+    Sweep(Sweep),
     Recall(Recall),
+}
+
+/// What every node of a gang is to do for a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sweep {
+    /// The restart file is finished: publish, and announce the next change to the restart state.
+    Arm,
+    /// A cut is about to be made: publish, and until the next sweep publish each write at once.
+    Prepare,
+    /// It has been made, and has this number. What ranks print from now on comes after it.
+    Taken(u64),
+    Skipped,
+}
+
+/// What one site proxy asks of another about checkpoints. Each is answered with the callee's clock.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CutCall {
+    /// As [`ChannelToProxy::Arrive`], with a clock that covers what the rank has written.
+    Arrive(Rank, Clock),
+    Leave,
+    Sweep(Sweep),
 }
 
 /// All that a rank launcher needs to know to start its ranks.
@@ -109,12 +124,8 @@ pub struct LaunchSpec {
     /// Goes with the restart files in `ranks`.
     #[serde(default)]
     pub layouts: BTreeMap<Rank, Layout>,
-    /// Those of the job's first incarnation. Empty if the scheduler is of an earlier build.
-    #[serde(default)]
+    /// Those of the job's first incarnation.
     pub first_parts: Vec<Part>,
-    /// The gateway knows [`FromRankLauncher::Skipped`]. An earlier one takes it for the node's death.
-    #[serde(default)]
-    pub hears_skips: bool,
 }
 
 /// A message from a site proxy on the control channel.
@@ -133,13 +144,7 @@ pub enum ToRankLauncher {
 pub enum FromRankLauncher {
     Heartbeat,
     Fence(Contribution),
-    Printed {
-        stream: Stream,
-        bytes: Bytes,
-        /// For the standard output of a rank that takes no checkpoints itself.
-        #[serde(default)]
-        mark: Option<Mark>,
-    },
+    Printed(Stream, Bytes),
     /// Every rank here has taken this checkpoint.
     Taken(u64),
     Listed(FileSet, Contents),
@@ -148,15 +153,13 @@ pub enum FromRankLauncher {
     Failed(Failure),
     Lost(String),
     Stopped,
-    /// In place of `Listed`: this checkpoint is not to be saved, for this reason.
-    Skipped(u64, String),
 }
 
 /// Where a rank has printed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Stream {
-    /// With the checkpoints that the rank itself had taken.
-    Output(Checkpoints),
+    /// After so many checkpoints.
+    Output(u64),
     Error,
 }
 
@@ -177,15 +180,6 @@ pub struct Contribution {
     /// Between sites: what the sender's ranks may know of the shared folder.
     #[serde(default)]
     pub clock: Clock,
-    /// How many ranks know where the job's ranks first were. Those of an earlier build do not.
-    #[serde(default)]
-    pub informed_ranks: usize,
-    /// A rank has loaded the library of such a build after all, as when a node is being rolled back.
-    #[serde(default)]
-    pub has_earlier_library: bool,
-    /// How many ranks' nodes and gateways tell a look at a file from a checkpoint. Earlier builds do not.
-    #[serde(default)]
-    pub discerning_ranks: usize,
 }
 
 impl FromIterator<Contribution> for Contribution {
@@ -195,10 +189,6 @@ impl FromIterator<Contribution> for Contribution {
             all.builds.extend(contribution.builds);
             all.listeners.extend(contribution.listeners);
             all.data.extend(contribution.data);
-            all.informed_ranks = all.informed_ranks.saturating_add(contribution.informed_ranks);
-            all.discerning_ranks =
-                all.discerning_ranks.saturating_add(contribution.discerning_ranks);
-            all.has_earlier_library |= contribution.has_earlier_library;
             all.absent = all.absent.or(contribution.absent);
             all
         })
@@ -206,4 +196,4 @@ impl FromIterator<Contribution> for Contribution {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(gangs, Free: ChannelToProxy, ChannelToLauncher, LaunchSpec, ToRankLauncher, FromRankLauncher, Contribution, BlockRead);
+gridspan_schema::keep!(gangs, Free: ChannelToProxy, ChannelToLauncher, LaunchSpec, ToRankLauncher, FromRankLauncher, Contribution, BlockRead, CutCall);

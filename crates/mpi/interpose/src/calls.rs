@@ -4,7 +4,11 @@
 //! Each is exported as both `MPI_X` and `PMPI_X`, since the Fortran bindings call the latter. No
 //! MPI call takes a floating-point argument, so a word stands for any argument in either ABI.
 
-use std::{env, ffi::c_int};
+use std::{
+    env,
+    ffi::c_int,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use gridspan_model::mpi::Abi;
 use gridspan_rank::protocol::Request;
@@ -45,7 +49,7 @@ forward! { waiting;
     Neighbor_alltoall(a b c d e f g) Neighbor_alltoallv(a b c d e f g h i)
     Neighbor_alltoallw(a b c d e f g h i)
     Comm_dup(a b) Comm_dup_with_info(a b c) Intercomm_create(a b c d e f) Comm_disconnect(a)
-    File_set_view(a b c d e f) File_set_size(a b) File_preallocate(a b) File_sync(a)
+    File_set_view(a b c d e f) File_set_size(a b) File_preallocate(a b) File_sync(a) File_close(a)
     File_set_info(a b) File_set_atomicity(a b) File_seek_shared(a b c)
     File_read_all(a b c d e) File_read_at_all(a b c d e f) File_read_ordered(a b c d e)
     File_write_all(a b c d e) File_write_at_all(a b c d e f) File_write_ordered(a b c d e)
@@ -66,14 +70,20 @@ forward! { yielding;
     Iprobe(a b c d e) Improbe(a b c d e f) Win_test(a b)
 }
 
+/// The id of this process between `MPI_Init` and `MPI_Finalize`, and otherwise zero.
+static IN_MPI: AtomicU32 = AtomicU32::new(0);
+
+pub fn is_in_mpi() -> bool {
+    IN_MPI.load(Relaxed) == std::process::id()
+}
+
 fn starting(call: impl FnOnce() -> c_int) -> c_int {
     abi::confirm();
     windows::choose_components();
     crate::checkpoint::prepare_to_follow();
     if let Some(node) = NODE.get() {
         answer(node.die_with_job());
-        // In an upgrade, the node may still be of a build that does not know this.
-        let _ = node.ask::<()>(&Request::Process(std::process::id()));
+        answer::<()>(node.ask(&Request::Process(std::process::id())));
         if let Some(build) = abi::build() {
             answer::<()>(node.ask(&Request::Loaded(build.clone())));
         }
@@ -92,6 +102,7 @@ fn starting(call: impl FnOnce() -> c_int) -> c_int {
     if let (0, Some(hooks)) = (code, HOOKS.get()) {
         (hooks.started)();
     }
+    IN_MPI.store(if code == 0 { std::process::id() } else { 0 }, Relaxed);
     code
 }
 
@@ -104,8 +115,12 @@ fn has_locks() -> bool {
 }
 
 fn finishing(call: impl FnOnce() -> c_int) -> c_int {
+    IN_MPI.store(0, Relaxed);
     if let Some(hooks) = HOOKS.get() {
         (hooks.finishing)();
+    }
+    if let Some(node) = NODE.get() {
+        answer::<()>(node.ask(&Request::Leaving));
     }
     ucx::finalizing(|| waiting(call))
 }

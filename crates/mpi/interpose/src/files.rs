@@ -16,7 +16,7 @@ use std::{
 use gridspan_model::mpi::Abi;
 use gridspan_rank::protocol::FOLDER_VARIABLE;
 
-use crate::{Word, abi, checkpoint, fail, mpi_io, waiting, world};
+use crate::{Word, abi, fail, waiting, world};
 
 const STANDARD_WORLD: Word = 0x101;
 const MPICH_WORLD: Word = 0x4400_0000;
@@ -65,12 +65,8 @@ unsafe extern "C" fn PMPI_File_open(
     ADDED_FLAGS.set(if is_shared && !is_one_node { libc::O_DSYNC } else { 0 });
     // SAFETY: the signature is the C function's, and the arguments are the caller's.
     let open = || unsafe { next!("PMPI_File_open", Open)(communicator, name, mode, info, file) };
-    let code = checkpoint::uncounted(|| waiting(open));
+    let code = waiting(open);
     ADDED_FLAGS.set(0);
-    if code == 0 && !only_reads {
-        // SAFETY: the call has stored the file's handle, which is a pointer in every ABI.
-        unsafe { mpi_io::opened(communicator, path, *(file as *const Word)) };
-    }
     code
 }
 
@@ -97,49 +93,13 @@ macro_rules! add_flags {
         unsafe extern "C" fn $name(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
             type Call = unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int;
             let flags = flags | ADDED_FLAGS.get();
-            // SAFETY: the caller of `open` passes a C string.
-            unsafe { checkpoint::opening(path, flags) };
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
-            let descriptor = unsafe { next!(stringify!($name), Call)(path, flags, mode) };
-            checkpoint::opened(descriptor, flags)
+            unsafe { next!(stringify!($name), Call)(path, flags, mode) }
         }
     )*};
 }
 
 add_flags! { open open64 }
-
-macro_rules! note_opens {
-    ($($create:ident $open_at:ident)*) => {$(
-        /// # Safety
-        /// As for the C function of this name.
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $create(path: *const c_char, mode: c_uint) -> c_int {
-            // SAFETY: the arguments are the caller's, for the call that this one is defined as.
-            unsafe { open64(path, libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC, mode) }
-        }
-
-        /// # Safety
-        /// As for the C function of this name. Its optional argument comes in a register.
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $open_at(
-            within: c_int,
-            path: *const c_char,
-            flags: c_int,
-            mode: c_uint,
-        ) -> c_int {
-            type Call = unsafe extern "C" fn(c_int, *const c_char, c_int, ...) -> c_int;
-            if within == libc::AT_FDCWD {
-                // SAFETY: the caller of `openat` passes a C string.
-                unsafe { checkpoint::opening(path, flags) };
-            }
-            // SAFETY: the signature is the C function's, and the arguments are the caller's.
-            let descriptor = unsafe { next!(stringify!($open_at), Call)(within, path, flags, mode) };
-            checkpoint::opened(descriptor, flags)
-        }
-    )*};
-}
-
-note_opens! { creat openat creat64 openat64 }
 
 /// # Safety
 /// The communicator is valid.
@@ -149,6 +109,16 @@ unsafe fn spans_sites(communicator: Word) -> bool {
     // SAFETY: promised by the caller.
     let members = unsafe { world_ranks(communicator) };
     members.iter().any(|&rank| world.site_of.get(rank as usize).is_some_and(|&site| site != here))
+}
+
+/// `MPI_COMM_WORLD`.
+pub fn world_communicator() -> Word {
+    match abi::own() {
+        Some(Abi::Mpich) => MPICH_WORLD,
+        Some(Abi::Standard(_)) => STANDARD_WORLD,
+        // SAFETY: the name is a C string.
+        _ => unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"ompi_mpi_comm_world".as_ptr()) as Word },
+    }
 }
 
 /// The world's rank of each member. An MPICH handle fills the low half of a zeroed word, so
@@ -162,11 +132,7 @@ unsafe fn world_ranks(communicator: Word) -> Vec<c_int> {
     let (mut group, mut everyone, mut size) = (0, 0, 0);
     // SAFETY: both communicators are valid, and both arrays hold `size` ranks.
     unsafe {
-        let whole = match abi::own() {
-            Some(Abi::Mpich) => MPICH_WORLD,
-            Some(Abi::Standard(_)) => STANDARD_WORLD,
-            _ => libc::dlsym(libc::RTLD_DEFAULT, c"ompi_mpi_comm_world".as_ptr()) as Word,
-        };
+        let whole = world_communicator();
         for (of, group) in [(communicator, &mut group), (whole, &mut everyone)] {
             next!("PMPI_Comm_group", Query<Word>)(of, group);
         }

@@ -19,15 +19,11 @@ mod calls;
 mod checkpoint;
 pub mod errands;
 mod files;
-mod first_steps;
 mod locks;
-mod mpi_io;
 mod new_names;
-mod parts;
 mod pmi;
 mod sockets;
 mod spinning;
-mod stamp;
 pub mod timing;
 mod ucx;
 mod unsupported;
@@ -46,7 +42,7 @@ use gridspan_rank::{Node, World};
 pub use {
     abi::is,
     calls::yielding,
-    checkpoint::{count_collective_call, have_all_met},
+    checkpoint::count_collective_call,
     waiting::{waiting, without_sleeping},
 };
 

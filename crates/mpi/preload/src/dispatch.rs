@@ -2,7 +2,7 @@
 
 use std::{ffi::c_int, sync::Arc};
 
-use gridspan_interpose::{count_collective_call, have_all_met, timing::timed};
+use gridspan_interpose::{count_collective_call, timing::timed};
 
 use crate::{
     arguments::Arguments,
@@ -33,16 +33,11 @@ pub unsafe fn dispatch(
         return vendor();
     };
     within_site::note(communicator, || arguments.summary(kind, communicator));
-    let has_all_ranks = communicator.size() == process.world.site_of.len();
-    if has_all_ranks {
+    if communicator.size() == process.world.site_of.len() {
         count_collective_call();
     }
     // SAFETY: promised by the caller.
-    let code = unsafe { run(process, communicator, kind, arguments, vendor) };
-    if has_all_ranks && matches!(kind, Kind::Barrier | Kind::Allreduce) {
-        have_all_met(communicator.size());
-    }
-    code
+    unsafe { run(process, communicator, kind, arguments, vendor) }
 }
 
 /// # Safety

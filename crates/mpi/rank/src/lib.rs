@@ -9,10 +9,11 @@ mod python;
 pub mod values;
 
 use std::{
+    ffi::{c_int, c_void},
     io,
     net::Ipv4Addr,
     os::{
-        fd::{IntoRawFd, RawFd},
+        fd::{AsRawFd, IntoRawFd, RawFd},
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
@@ -24,6 +25,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::protocol::Arrival;
 use crate::protocol::Request;
+
+/// How often a rank that waits in a checkpoint lets its MPI send and receive.
+const PROGRESS_EVERY_MS: c_int = 1;
 
 /// The placement of a job's ranks. It is fixed for an incarnation, and the same at every rank but
 /// for `rank`.
@@ -40,10 +44,8 @@ pub struct World {
     pub site_of: Vec<u16>,
     /// For each rank, its address within its own site.
     pub addresses: Vec<Ipv4Addr>,
-    /// As `site_of`, in the job's first incarnation. `None` if any part of the job is of an earlier
-    /// build, which neither keeps that order of reductions nor compares calls within a site.
-    #[serde(default)]
-    pub first_site_of: Option<Vec<u16>>,
+    /// As `site_of`, in the job's first incarnation.
+    pub first_site_of: Vec<u16>,
 }
 
 /// The node that started this rank.
@@ -94,10 +96,22 @@ impl Node {
         std::process::abort()
     }
 
-    /// Returns once the rank's `$GRIDSPAN_CHECKPOINT` folder is snapshotted.
+    /// Returns once all ranks have called it, and their files are in a checkpoint.
     pub fn checkpoint(&self) -> io::Result<()> {
         buffers::flush();
-        self.ask(&Request::Checkpoint(None))
+        let stream = self.send(&Request::Checkpoint)?;
+        let mut answer = libc::pollfd { fd: stream.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: the preloaded library defines the function so, and `poll` is given one entry.
+        unsafe {
+            let found = libc::dlsym(libc::RTLD_DEFAULT, c"gridspan_make_progress".as_ptr());
+            let make_progress = std::mem::transmute::<*mut c_void, Option<extern "C" fn()>>(found);
+            while let Some(make_progress) = make_progress
+                && libc::poll(&mut answer, 1, PROGRESS_EVERY_MS) <= 0
+            {
+                make_progress();
+            }
+        }
+        protocol::read(stream)
     }
 
     /// A connection to the gateway's client API, on which this rank acts as its job's owner.

@@ -3,7 +3,6 @@
 use std::{
     io::{self, Read, Write},
     net::{Ipv4Addr, SocketAddrV4},
-    path::PathBuf,
     time::Duration,
 };
 
@@ -28,8 +27,6 @@ pub const ORIGINAL_STAMP_IOCTL: u32 = 0x8008_47e1;
 /// The `ioctl` that does `flock` across the job on a folder there, given `LOCK_SH`, `LOCK_EX` or
 /// `LOCK_UN`. It fails with EAGAIN if another's lock stays for a second. This is `_IOW('G', 0xe2, int)`.
 pub const LOCK_FOLDER_IOCTL: u32 = 0x4004_47e2;
-/// The folder in which the rank was started, within which a pattern may match a file's path.
-pub const DIRECTORY_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_DIRECTORY";
 /// The pattern of `--checkpoint-each`.
 pub const EACH_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_EACH";
 /// The pattern of `--checkpoint-on`.
@@ -61,30 +58,23 @@ pub enum Request {
     /// Answered with the [`stand_in`] to connect to instead, or `None` if the address is not that
     /// of a rank at another site.
     Connect(SocketAddrV4),
-    /// Snapshot the rank's folder, or this one file. Answered with `()` once that is done.
-    Checkpoint(Option<PathBuf>),
+    /// The rank is in `gridspan_checkpoint()`. Answered with `()` once all have been.
+    Checkpoint,
     /// Not answered: the connection becomes one to the gateway's client API, as the job's owner.
     ClientApi,
-    /// Closing a file that would have made a checkpoint has failed. Never answered: the job stops.
-    CheckpointFailed { file: PathBuf, errno: i32 },
     /// The rank is entering `MPI_Init` with this MPI. Answered with `()`.
     Loaded(Build),
     /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
     Finalizing { waited: Duration, elapsed: Duration },
-    /// Answered with the number of the rank's latest checkpoint and the digest of its looks, as two `u64`.
-    CheckpointsTaken,
-    /// The rank will never take the checkpoints up to the `last`, and is in step with ranks whose
-    /// `looks` have this digest. Answered with `()`.
-    SkipCheckpoints { last: u64, looks: u64 },
-    /// The rank has closed a matching file that it could have written, and did not. Answered with `()`.
-    Looked,
+    /// The rank is entering `MPI_Finalize`, and takes no more checkpoints. Answered with `()`.
+    Leaving,
     /// The rank's latest collective calls within its site, oldest first. Answered with `()`. If
     /// another rank's differ, the job fails.
     Calls(Vec<RecentCall>),
     /// The process that is entering `MPI_Init`, by the id that it sees. A script may have started
     /// it. Answered with `()`.
     Process(u32),
-    /// The rank is closing a matching file after so many blocking collective calls of all ranks.
+    /// The rank may be finishing a restart file after so many blocking collective calls of all ranks.
     /// Answered with `()`.
     CollectiveCalls(u64),
 }

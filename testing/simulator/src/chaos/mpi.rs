@@ -88,6 +88,7 @@ pub fn arrive_as(
         pins: BTreeMap::new(),
         abi: None,
         trigger: Trigger::Call,
+        restart_files: Vec::new(),
         output_dir: Some("out".into()),
         max_restarts: 100,
         outage_limit,

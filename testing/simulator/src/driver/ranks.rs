@@ -115,7 +115,6 @@ impl World {
         let proxy = self.proxy(gateway, gang).expect("`Begin` comes first");
         match command {
             GangCommand::Stop => proxy.status.stopped = true,
-            GangCommand::Skip(number) => proxy.status.skipped = number,
             GangCommand::List(file_set) => {
                 proxy.list(file_set);
                 self.reach(Phase::Midway);

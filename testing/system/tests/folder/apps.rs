@@ -103,7 +103,11 @@ fn gromacs_loses_the_site_that_writes_its_files() {
             wait_until("a checkpoint is saved", || status()["checkpoint"].as_u64() > Some(0));
             lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
         });
-        across_sites(&lab, "apps/gromacs", "--id md --checkpoint-on md.cpt --outage-limit 10")
+        across_sites(
+            &lab,
+            "apps/gromacs",
+            "--id md --checkpoint-on md.cpt --restart-files md_prev.cpt --outage-limit 10",
+        )
     });
     assert!(status()["incarnations"][1]["from_checkpoint"].as_u64() > Some(0), "{}", status());
     lab.run(HOME, "grep 'Restarting from checkpoint, appending' apps/gromacs/md.log");

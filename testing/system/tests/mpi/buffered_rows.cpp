@@ -1,5 +1,5 @@
 // Every rank prints a row at each of two steps, and rank 0 adds one to a table. Nothing is flushed.
-// The first start stops after the checkpoint of step 1.
+// The first start stops once it has begun the restart file that follows step 1's.
 #include <mpi.h>
 #include <unistd.h>
 
@@ -19,6 +19,7 @@ int main() {
     if (rank == 0) {
         fprintf(table, "%d\n", step);
         std::ofstream("restart") << step;
+        if (step == 1) std::ofstream("restart") << step;
     }
     if (step == 1) sleep(600);
     return MPI_Finalize();

@@ -126,9 +126,11 @@ fn a_cancelled_job_saves_what_it_can_without_the_users_machine() {
 
 fn a_job_that_cannot_restart_leaves_its_checkpoint(user: &User) {
     let wait = format!("until [ -e {} ]; do sleep 0.05; done", user.gate());
-    let script =
-        format!(r#"printf "early\0" >state; : >done; printf "\0" >>state; {wait}; kill -9 $$"#);
-    let options = "-n 1 --sites west --max-restarts 0 --checkpoint-on done";
+    let take = user.lab.checkpoint();
+    let script = format!(
+        r#"printf "early\0" >state; : >done; {take}; printf "\0" >>state; {wait}; kill -9 $$"#
+    );
+    let options = "-n 1 --sites west --max-restarts 0";
     let mut job = user.start("lost", &format!("{options} bash -c '{script}'"));
     wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
     user.open_gate();
@@ -139,7 +141,7 @@ fn a_job_that_cannot_restart_leaves_its_checkpoint(user: &User) {
     // A checkpoint has none of the bytes that these two files began with.
     user.run(&format!("rm {} done; echo earlier | tee run.log input", user.gate()));
     let script =
-        format!("echo later >>run.log; mv input used; echo 1 >frame; : >done; {wait}; kill -9 $$");
+        format!("echo later >>run.log; mv input used; echo 1 >frame; {take}; {wait}; kill -9 $$");
     let mut job = user.start("appended", &format!("{options} bash -c '{script}'"));
     wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
     user.open_gate();

@@ -56,9 +56,9 @@ fn a_restart_repeats_no_row(user: &User) {
         "is a pipe",
     );
 
-    let first = at_first("echo 1; :>state; echo 2 slowly; exec sleep 600");
-    let mut job =
-        user.start("marked", &format!("-n 1 --checkpoint-each state sh -c '{first}; echo 2'"));
+    let first =
+        at_first(&format!("echo 1; {}; echo 2 slowly; exec sleep 600", user.lab.checkpoint()));
+    let mut job = user.start("marked", &format!("-n 1 sh -c '{first}; echo 2'"));
     job.wait_for_lines(2);
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
     signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);

@@ -23,12 +23,9 @@ fn a_rank_cannot_have_its_node_save_what_it_may_not_read() {
     let user = User::at("east");
     for secrets in [keys_at_north(&user), "/proc/self/environ".into()] {
         let links = format!("for it in {secrets}; do ln -sf $it loot$((n += 1)); done");
-        let script = format!("cd $GRIDSPAN_CHECKPOINT; {links}; :>state; sleep 600");
-        user.fails(
-            &format!("-n 1 --sites north --checkpoint-each state sh -c '{script}'"),
-            1,
-            "node hides it",
-        );
+        let script =
+            format!("cd $GRIDSPAN_CHECKPOINT; {links}; {}; sleep 600", user.lab.checkpoint());
+        user.fails(&format!("-n 1 --sites north sh -c '{script}'"), 1, "node hides it");
         user.mpirun(&format!("-n 1 --sites north --no-shared-folder sh -c '{links}'"));
         assert_eq!(user.run("find loot* ! -type l; rm loot*"), "");
         user.mpirun(&format!("-n 1 --sites north sh -c '{links}'"));
@@ -146,7 +143,7 @@ fn across_a_restart(save: &str, load: &str) -> String {
     let user = User::at("north");
     let script = format!(
         "cd $GRIDSPAN_CHECKPOINT; {}; {load}",
-        at_first(&format!("{save}; exec sleep 600"))
+        at_first(&format!("{save}; echo 8 >state; exec sleep 600"))
     );
     let mut job = user.start("job", &format!("-n 1 --checkpoint-each state sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
@@ -164,19 +161,6 @@ fn a_file_that_mv_puts_in_place_is_a_checkpoint() {
 fn a_checkpoint_keeps_what_lies_behind_a_link_to_a_folder() {
     let save = "mkdir 7; echo 7 > 7/step; ln -s 7 latest; ln -s . loop; ln -s none gone; :>state";
     assert_eq!(across_a_restart(save, "cat latest/step"), "7\n");
-}
-
-/// Were it only left out, that rank's next checkpoint would be filed with the others' earlier one.
-#[test]
-fn a_restart_file_that_fails_to_close_stops_the_job() {
-    let user = User::at("north");
-    user.run(
-        r#"echo '#include <stdio.h>
-           int main(void) { FILE *file = fopen("state", "w"); fputc(7, file); fclose(file); }' > save.c
-           cc -o save save.c"#,
-    );
-    let job = r#"-n 1 --checkpoint-each state sh -c 'trap "" XFSZ; ulimit -f 0; ./save'"#;
-    user.fails(job, 1, "state could not be written");
 }
 
 /// `mpirun` keeps a copy for restarts, and here has no room for it.

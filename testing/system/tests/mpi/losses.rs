@@ -40,6 +40,9 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
         user.fails(&format!("-n 1 sh -c 'mv survey {place}; exit 3'"), 3, "survey");
         assert_eq!(user.read("survey"), "shots\n", "{place}");
     }
+    let own = "-n 1 --checkpoint-on state sh -c 'mv survey $GRIDSPAN_CHECKPOINT; exit 3'";
+    user.fails(own, 3, "survey");
+    assert_eq!(user.read("survey"), "shots\n");
     let filter = "cp survey /tmp; false </tmp/survey >survey";
     user.fails(&format!("--id filter -n 1 sh -c '{filter}'"), 1, "survey.before-filter");
     assert_eq!(user.read("survey.before-filter"), "shots\n");
@@ -75,9 +78,12 @@ fn so_is_one_that_was_changed_there_or_lies_among_many_others() {
 fn so_is_one_that_was_there_at_a_checkpoint_however_often_the_job_restarts() {
     let user = User::at("north");
     user.run("echo shots >survey");
-    let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 1) echo 2 >state;; \
-                  0) mv survey /tmp; echo 1 >state; mv /tmp/survey .; esac; echo up; exec sleep 600";
-    let mut job = user.start("job", &format!("-n 1 --checkpoint-on state sh -c '{script}'"));
+    let take = user.lab.checkpoint();
+    let script = format!(
+        "case $GRIDSPAN_RESTARTS in 2) exit;; 1) {take};; \
+                  0) mv survey /tmp; {take}; mv /tmp/survey .; esac; echo up; exec sleep 600"
+    );
+    let mut job = user.start("job", &format!("-n 1 sh -c '{script}'"));
     for checkpoint in [1, 2] {
         job.wait_for_lines(1);
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
@@ -93,7 +99,7 @@ fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
     user.run("echo shots >survey");
     let script = "[ $GRIDSPAN_RESTARTS = 0 ] || exit 0; \
                   if [ $GRIDSPAN_RANK = 1 ]; then mv survey $TMPDIR; : >moved; \
-                  else until [ -e moved ]; do sleep 0.05; done; echo 1 >state; fi; exec sleep 600";
+                  else until [ -e moved ]; do sleep 0.05; done; :>state; :>state; fi; exec sleep 600";
     let options = "-n 2 --sites north,east --map-by round-robin --checkpoint-on state";
     let mut job = user.start("job", &format!("{options} sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
@@ -106,8 +112,8 @@ fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
 fn a_restart_file_is_not_taken_for_the_one_before_it_that_was_moved_to_scratch() {
     let user = User::at("north");
     user.run("echo 1 >restart.1");
-    let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 0) echo 2 >restart.2;; \
-                  1) cat restart.1 >&2; rm restart.1; echo 3 >restart.3; esac; exec sleep 600";
+    let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 0) echo 2 >restart.2; :>restart.3;; \
+                  1) cat restart.1 >&2; rm restart.1; echo 3 >restart.3; :>restart.4; esac; exec sleep 600";
     let mut job = user.start("job", &format!("-n 1 --checkpoint-on 'restart.*' sh -c '{script}'"));
     for checkpoint in [1, 2] {
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
@@ -204,11 +210,13 @@ fn a_folder_that_only_has_the_path_of_the_users_is_not_taken_for_it() {
 #[test]
 fn a_restart_keeps_what_was_written_before_the_checkpoint_and_nothing_after_it() {
     let user = User::at("north");
-    let first =
-        "echo 1 >early; echo 1 >log; echo >state; echo late >late; echo late >>log; echo up";
+    let take = user.lab.checkpoint();
+    let first = format!(
+        "echo 1 >early; echo 1 >log; echo >state; {take}; echo late >late; echo late >>log; echo up"
+    );
     let script = format!("[ -e state ] || {{ {first}; exec sleep 600; }}; echo 2 >>log");
     for site in ["east", "north"] {
-        let options = format!("-n 1 --sites {site} --checkpoint-each state");
+        let options = format!("-n 1 --sites {site}");
         let mut job = user.start(site, &format!("{options} sh -c '{script}'"));
         job.wait_for_lines(1);
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
@@ -222,10 +230,9 @@ fn a_restart_keeps_what_was_written_before_the_checkpoint_and_nothing_after_it()
 fn printed_output_outlives_the_gateways_that_held_it() {
     let user = User::at("north");
     let wait = format!("until [ -e {} ]; do sleep .05; done", user.gate());
-    let first =
-        format!("echo up; {wait}; echo early; echo >$GRIDSPAN_CHECKPOINT/state; exec sleep 600");
+    let first = format!("echo up; {wait}; echo early; {}; exec sleep 600", user.lab.checkpoint());
     let script = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; seq 50000; echo oops >&2");
-    let options = "-n 1 --sites east --checkpoint-each state";
+    let options = "-n 1 --sites east";
     let mut job = user.start("job", &format!("{options} sh -c '{script}'"));
     job.wait_for_lines(1);
     signal(job.command.id() as i32, libc::SIGSTOP);

@@ -111,8 +111,8 @@ fn a_node_whose_disk_is_full_costs_one_restart() {
 fn an_error_of_a_nodes_disk_costs_one_restart() {
     let user = User::at("north");
     let wait = format!("echo waiting; until [ -e {} ]; do sleep 0.05; done", user.gate());
-    let script = format!("{wait}; echo 1 >$GRIDSPAN_CHECKPOINT/state");
-    let mut job = user.start("bad", &format!("-n 1 --checkpoint-each state sh -c '{script}'"));
+    let script = format!("{wait}; echo 1 >$GRIDSPAN_CHECKPOINT/state; {}", user.lab.checkpoint());
+    let mut job = user.start("bad", &format!("-n 1 sh -c '{script}'"));
     wait_until("it runs", || job.output().contains("waiting"));
     let process = |id| procfs::process::Process::new(id).ok();
     let node = job.processes("GRIDSPAN_RANK=0").into_iter().find_map(|rank| {

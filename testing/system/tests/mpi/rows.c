@@ -1,5 +1,5 @@
 /* Every rank greets, and then prints a row with the time in each of six steps. Rank 0
- * writes the restart file after the third, and the first start stops after the fifth. */
+ * writes the restart file after the third and the fifth, and the first start stops after the sixth. */
 #include <mpi.h>
 #include <stdio.h>
 #include <time.h>
@@ -14,9 +14,9 @@ int main(int count, char **words) {
   while (step++ < 6) {
     printf("rank %d step %d at %ld.0 s\n", rank, step, (long)time(NULL));
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == 0 && step == 3) fclose(fopen("restart", "w"));
+    if (rank == 0 && (step == 3 || step == 5)) fclose(fopen("restart", "w"));
     MPI_Barrier(MPI_COMM_WORLD);
-    while (is_first && step == 5) pause();
+    while (is_first && step == 6) pause();
   }
   MPI_Finalize();
 }

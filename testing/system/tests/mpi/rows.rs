@@ -15,9 +15,9 @@ fn long_lines_of_ranks_at_several_sites_stay_whole() {
 #[test]
 fn rows_from_before_a_restart_come_first_for_a_slow_reader_and_for_one_that_comes_later() {
     let user = User::at("north");
-    let first = "seq 500000; echo >$GRIDSPAN_CHECKPOINT/half; exec sleep 600";
+    let first = format!("seq 500000; {}; exec sleep 600", user.lab.checkpoint());
     let script = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; seq 500001 1000000");
-    let arguments = format!("-n 1 --sites east --checkpoint-each half sh -c '{script}'");
+    let arguments = format!("-n 1 --sites east sh -c '{script}'");
     // The reader of this pipe takes nothing until the job is done.
     let pipe = user.lab.shared().join("pipe").display().to_string();
     user.run(&format!("mkfifo {pipe} && ln -s {pipe} job.out"));
@@ -37,12 +37,12 @@ fn rows_from_before_a_restart_come_first_for_a_slow_reader_and_for_one_that_come
 }
 
 #[test]
-fn rank_0s_checkpoint_undoes_the_later_rows_of_all_ranks_and_a_greeting_is_no_flaw() {
+fn the_rows_of_all_ranks_are_cut_just_before_the_next_restart_file() {
     let user = User::at("north");
     for mpi in MPIS {
         user.compile("mpicc", mpi, "rows.c", "rows");
         let mut job = user.start(mpi, "-n 6 --checkpoint-on restart ./rows");
-        job.wait_for_lines(6 * 6);
+        job.wait_for_lines(6 * 7);
         wait_until("the checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
         signal(job.processes("GRIDSPAN_RANK=3")[0], libc::SIGKILL);
         job.expect_exit(0);
@@ -50,8 +50,12 @@ fn rank_0s_checkpoint_undoes_the_later_rows_of_all_ranks_and_a_greeting_is_no_fl
         for rank in 0..6 {
             let rows = output.lines().filter_map(|it| it.strip_prefix(&format!("rank {rank} ")));
             let rows = Vec::from_iter(rows.map(|it| &it[..6])).join(", ");
-            assert_eq!(rows, "starts, step 1, step 2, step 3, starts, step 4, step 5, step 6");
+            assert_eq!(
+                rows,
+                "starts, step 1, step 2, step 3, step 4, step 5, starts, step 4, step 5, step 6"
+            );
         }
+        assert!(user.read(&format!("{mpi}.err")).contains("may be in the output twice"));
         user.run("rm restart");
     }
 }

@@ -155,35 +155,34 @@ fn the_ranks_of_a_node_share_memory_and_may_run_different_programs() {
     user.fails("-n 1 true : -n 0 true", 2, "an -n of at least 1");
 }
 
-/// Rank 0 adds one to its byte after its checkpoint, and before its neighbour's.
+/// Each rank stores to its byte before the checkpoint and after it, and never syncs.
 #[test]
-fn a_checkpoint_that_may_hold_a_later_mapped_write_is_skipped() {
+fn a_checkpoint_has_the_stores_that_ranks_of_one_node_made_before_it_and_no_later_one() {
     let user = two_nodes_of_three_cores_a_site();
     let program = r#"
-import mmap, os, sys, time
+import ctypes, mmap, os, sys, time
 def wait(path):
     while not os.path.exists(path): time.sleep(0.02)
 rank, is_first = os.environ["GRIDSPAN_RANK"], os.environ["GRIDSPAN_RESTARTS"] == "0"
 file = open("counts", "r+b")
 counts = mmap.mmap(file.fileno(), 0)
-open("mapped" + rank, "w").close()
 if is_first:
-    wait("mapped1" if rank == "0" else "added")
-    open(os.environ["GRIDSPAN_CHECKPOINT"] + "/state", "w").close()
-counts[int(rank)] += 1
-open("added", "w").close()
+    counts[int(rank)] += 1
+    ctypes.CDLL(None).gridspan_checkpoint()
+counts[int(rank)] += 2
+counts.flush()
 if is_first:
     wait(sys.argv[1])
     os.kill(os.getpid(), 9)
 "#;
     std::fs::write(user.path("count.py"), program).unwrap();
     user.run("head -c 2 /dev/zero >counts");
-    let options = "-n 2 --sites east --mpi openmpi --checkpoint-each state";
+    let options = "-n 2 --sites east --mpi openmpi";
     let mut job =
-        user.start("blurred", &format!("{options} /usr/bin/python3 count.py {}", user.gate()));
-    wait_until("it is skipped", || user.read("blurred.err").contains("wrote through mappings"));
+        user.start("mapped", &format!("{options} /usr/bin/python3 count.py {}", user.gate()));
+    wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
     user.open_gate();
     job.expect_exit(0);
-    assert_eq!(job.status()["mpi"]["incarnations"][1]["from_checkpoint"], 0);
-    assert_eq!(user.read("counts"), "\x01\x01");
+    assert_eq!(job.status()["mpi"]["incarnations"][1]["from_checkpoint"], 1);
+    assert_eq!(user.read("counts"), "\x03\x03");
 }

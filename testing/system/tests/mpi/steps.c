@@ -33,12 +33,14 @@ int main(int count, char **words) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const char *folder = getenv("GRIDSPAN_CHECKPOINT");
   int steps = atoi(words[2]), for_all = !strcmp(words[1], "on");
+  /* A restart file is saved once the next is begun. */
+  int half_way = steps / 2 + !!strcmp(words[1], "call");
   FILE *file = open_in(folder, "state", for_all ? 0 : rank, "r");
   if (file && (fscanf(file, "%d %lu", &step, &sum) != 2 || fclose(file))) return 9;
   if (!file && getenv("TABLE")) write_table(folder, rank);
   printf("start %s rank %d step %d\n", getenv("GRIDSPAN_RESTARTS"), rank, step);
   while (step < steps) {
-    while (step == steps / 2 && rank == 0 && access(words[3], F_OK)) usleep(20000);
+    while (step == half_way && rank == 0 && access(words[3], F_OK)) usleep(20000);
     own = sum * (rank + 3) + ++step;
     MPI_Allreduce(&own, &sum, 1, MPI_UNSIGNED_LONG, MPI_SUM, MPI_COMM_WORLD);
     if (for_all && rank != 0) continue;

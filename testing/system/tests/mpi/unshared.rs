@@ -23,33 +23,27 @@ fn every_file_is_copied_and_every_change_comes_back() {
     a_folder_of_python_modules_can_be_moved(user);
     stores_through_a_mapping_come_back_also_after_a_checkpoint(user);
     links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user);
-    a_checkpoint_holds_all_of_an_ended_ranks_changes_or_none(user);
+    no_checkpoint_holds_part_of_an_ended_ranks_changes(user);
 }
 
-/// Rank 0 takes its checkpoint as rank 1's copy is being returned.
-fn a_checkpoint_holds_all_of_an_ended_ranks_changes_or_none(user: &User) {
+/// Rank 0 calls for a checkpoint as rank 1's copy is being returned.
+fn no_checkpoint_holds_part_of_an_ended_ranks_changes(user: &User) {
     user.run("mkdir parts; for n in $(seq 500); do echo old >parts/$n; done");
     let gate = format!("{}-ended", user.gate());
     let first = format!(
         "if [ $GRIDSPAN_RANK = 1 ]; then for part in parts/*; do echo new >$part; done; echo up; exit; fi
-         until [ -e {gate} ]; do sleep .02; done; sleep .2; :>$GRIDSPAN_CHECKPOINT/step; exec sleep 600"
+         until [ -e {gate} ]; do sleep .02; done; {}; exec sleep 600", user.lab.checkpoint()
     );
-    let options = format!("{COPIED} -n 2 --sites east,west --checkpoint-on step");
+    let options = format!("{COPIED} -n 2 --sites east,west");
     let script = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}");
     let mut job = user.start("ended", &format!("{options} sh -c '{script}'"));
     job.wait_for_lines(1);
     fs::write(gate, "").unwrap();
-    wait_until("the checkpoint is saved or skipped", || {
-        job.status()["mpi"]["checkpoint"] == 1 || user.read("ended.err").contains("is skipped")
-    });
+    wait_until("it is skipped", || user.read("ended.err").contains("is skipped"));
     signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
-    wait_until("mpirun has ended", || job.command.try_wait().unwrap().is_some());
+    job.expect_exit(0);
     assert_eq!(user.run("ls -A | grep -m3 gridspan-job || true"), "");
-    let parts = user.run("cat parts/*; rm -r parts");
-    assert!(["old\n", "new\n"].iter().any(|it| parts == it.repeat(500)), "{parts}");
-    // On a slow machine the checkpoint may come before the return has begun.
-    let is_named = user.read("ended.err").contains("share no folder: parts/");
-    job.expect_exit(is_named.into());
+    assert_eq!(user.run("cat parts/*; rm -r parts"), "old\n".repeat(500));
 }
 
 fn links_lead_into_the_users_folder_and_hard_links_do_not_part_unnoticed(user: &User) {
@@ -68,14 +62,21 @@ fn a_folder_that_another_rank_has_removed_costs_no_file(user: &User) {
         user.gate()
     );
     let script = format!(
-        "[ $GRIDSPAN_RANK = 1 ] || rmdir spare; :>state$GRIDSPAN_RANK; [ $GRIDSPAN_RANK = 0 ] || {{ {second}; }}"
+        "[ $GRIDSPAN_RANK = 1 ] || rmdir spare; {}; [ $GRIDSPAN_RANK = 0 ] || {{ {second}; }}",
+        user.lab.checkpoint()
     );
-    let mut job = user.start("spare", &format!("{COPIED} -n 2 --checkpoint-each 'state*' sh -c '{script}; until [ -e {} ]; do sleep 0.05; done'", user.gate()));
+    let mut job = user.start(
+        "spare",
+        &format!(
+            "{COPIED} -n 2 sh -c '{script}; until [ -e {} ]; do sleep 0.05; done'",
+            user.gate()
+        ),
+    );
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
     user.open_gate();
     job.expect_exit(1);
     assert_eq!(user.run("cat tables/* spare/file"), "precious\nmore\n".repeat(40) + "new\n");
-    user.run("rm -r spare* tables state*");
+    user.run("rm -r spare* tables");
 }
 
 fn a_folder_of_python_modules_can_be_moved(user: &User) {
@@ -93,14 +94,14 @@ fn a_private_folder_stays_private_when_it_is_moved(user: &User) {
 fn stores_through_a_mapping_come_back_also_after_a_checkpoint(user: &User) {
     let gate = format!("{}-mapped", user.gate());
     let program = format!(
-        "import mmap, os, time
+        "import ctypes, mmap, os, time
 file = open('image', 'w+b'); file.truncate(3); image = mmap.mmap(file.fileno(), 0)
-image[:] = b'one'; open('state', 'w').close()
+image[:] = b'one'; ctypes.CDLL(None).gridspan_checkpoint()
 while not os.path.exists('{gate}'): time.sleep(0.05)
 image[:] = b'two'"
     );
     fs::write(user.path("mapped.py"), program).unwrap();
-    let options = format!("{COPIED} -n 1 --mpi mpich --checkpoint-each state");
+    let options = format!("{COPIED} -n 1 --mpi mpich");
     let mut job = user.start("mapped", &format!("{options} /usr/bin/python3 mapped.py"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
     fs::write(gate, "").unwrap();
@@ -165,44 +166,29 @@ fn nothing_of_the_hosts_comes_back(user: &User) {
 #[test]
 fn a_restart_keeps_a_ranks_changes_up_to_its_checkpoint_or_fails_the_job_by_name() {
     let user = User::at("north");
-    let first = "echo 1 >early; echo 1 >log; echo 1 >again; echo >$GRIDSPAN_CHECKPOINT/state; \
-                 echo late >>log; exec sleep 600";
+    let take = user.lab.checkpoint();
+    let first = format!(
+        "echo 1 >early; echo 1 >log; echo 1 >again; {take}; echo late >>log; exec sleep 600"
+    );
     let script =
         format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; echo 2 >>log; seq 2 >again");
     for site in ["east", "north"] {
-        let mut job = user.start(
-            site,
-            &format!("{COPIED} -n 1 --sites {site} --checkpoint-each state sh -c '{script}'"),
-        );
+        let mut job = user.start(site, &format!("{COPIED} -n 1 --sites {site} sh -c '{script}'"));
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
         signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
         job.expect_exit(0);
         assert_eq!(user.run("cat early log again; rm early log again"), "1\n1\n2\n1\n2\n");
     }
     // A restart does not make one rank's file another's.
-    let first =
-        "[ $GRIDSPAN_RANK = 1 ] || echo 0 >both; echo >$GRIDSPAN_CHECKPOINT/state; exec sleep 600";
+    let first = format!("[ $GRIDSPAN_RANK = 1 ] || echo 0 >both; {take}; exec sleep 600");
     let script = format!(
         "[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; [ $GRIDSPAN_RANK = 0 ] || echo 1 >both"
     );
-    let mut job =
-        user.start("two", &format!("{COPIED} -n 2 --checkpoint-each state sh -c '{script}'"));
+    let mut job = user.start("two", &format!("{COPIED} -n 2 sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
     signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
     job.expect_exit(1);
     assert_eq!(user.run("cat both both.from-rank-1"), "0\n1\n");
-    let first = format!(
-        "if [ $GRIDSPAN_RANK = 1 ]; then echo 1 >early; echo up; else until [ -e {} ]; do sleep .05; done; :>state; fi; exec sleep 600",
-        user.gate()
-    );
-    let mut job = user
-        .start("on", &format!("{COPIED} -n 2 --checkpoint-on state sh -c '{}'", at_first(&first)));
-    job.wait_for_lines(1);
-    user.open_gate();
-    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
-    job.expect_exit(1);
-    assert!(user.read("on.err").contains("share no folder: early\n"), "{}", user.read("on.err"));
 }
 
 /// Fresh disks give the same inodes to folders that are made in the same tick of the clock.

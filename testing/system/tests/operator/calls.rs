@@ -113,7 +113,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::LargeMessage { bytes: 1 }, "*g>r *r>r"),
         (gang(GangCall::Join(NodeId(1))), "n>g"),
         (gang(GangCall::Fences), "*g>g"),
-        (gang(GangCall::Mark(1)), "*g>g"),
+        (gang(GangCall::Cut), "*g>g"),
         (gang(GangCall::Console(user, Console::Input { is_attached: false })), "*g>g"),
         (Call::Request { user, request: Request::Cluster }, "*g>r *r>r"),
         (Call::Membership, "*g>g *r>g n>g *u>g"),

@@ -22,7 +22,7 @@ static void log_file(const char *path) {
   MUST(dprintf(file_log, "%s %lu %lx\n", path, length, hash));
 }
 
-/* These need no other rank, so a fast rank makes them before a slow one takes the last checkpoint. */
+/* These need no other rank. */
 static void change_own_files(int step, int words) {
   if (!file_log) file_log = MUST(open(PATH("log%d", rank), O_WRONLY | O_CREAT | O_APPEND, 0644));
   MUST(dprintf(file_log, "step %d\n", step));

@@ -113,12 +113,12 @@ int main(int count, char **words) {
   note("resumed");
 
   for (int step = saved.step + 1; step <= steps; step++) {
-    int length = step == heavy_step ? HEAVY : step % 3 ? LIGHT : MEDIUM, is_on = !strcmp(words[1], "on");
-    if (getenv("FILES") && !is_on) change_own_files(step, length / 2);
+    int length = step == heavy_step ? HEAVY : step % 3 ? LIGHT : MEDIUM, is_call = !strcmp(words[1], "call");
+    if (getenv("FILES") && is_call) change_own_files(step, length / 2);
     exchange(step, length, half);
-    if (getenv("FILES") && is_on) change_own_files(step, length / 2);
+    /* Every rank has finished its restart file by now. */
+    if (getenv("FILES") && !is_call) change_own_files(step, length / 2);
     if (getenv("FILES")) change_shared_files(step);
-    if (getenv("FILES") && is_on) MUST(fsync(file_log));
     checkpoint(step, words[1]);
     reach(step, "pause");
     usleep(PAUSE_US);

@@ -11,13 +11,16 @@ use crate::{
 const SILENT_LOSS: &str = "--outage-limit 5";
 const KNOWN_DEATH: &str = "--outage-limit 600";
 
-/// Returns once these ranks wait at that phase of the heavy step, with the step before it saved.
+/// The one before the heavy step. A restart file is saved only once the next is begun.
+const LAST_STEP: u64 = HEAVY_STEP - 1;
+
+/// Returns once these ranks wait at that phase of the heavy step, with all that can be saved.
 fn held(mpi: &str, way: &str, options: &str, phase: &str, first_rank: usize) -> Trial {
     let (mut trial, phase) = (Trial::prepare(mpi), format!("{HEAVY_STEP}-{phase}"));
     trial.logs.hold(&phase, first_rank..RANKS.end);
     trial.start(way, options);
     trial.wait_until_reached(0, &phase);
-    trial.wait_until_saved(HEAVY_STEP - 1);
+    trial.wait_until_saved(if way == "call" || first_rank > 0 { LAST_STEP } else { LAST_STEP - 1 });
     trial
 }
 
@@ -37,10 +40,10 @@ fn inject_within(trial: &Trial, phase: &str, next: &str, inject: impl FnOnce()) 
 }
 
 #[track_caller]
-fn expect_one_restart(mut trial: Trial) {
+fn expect_one_restart(mut trial: Trial, from: u64) {
     let run = trial.finish();
     let resumed: Vec<_> = run.incarnations.iter().map(|it| it.from_checkpoint).collect();
-    assert_eq!(resumed, [0, HEAVY_STEP - 1], "{}", trial.said());
+    assert_eq!(resumed, [0, from], "{}", trial.said());
 }
 
 #[test]
@@ -50,7 +53,7 @@ fn the_root_dies_in_mid_broadcast() {
         assert!(trial.logs.signal(0, 1, libc::SIGKILL))
     });
     trial.lab.event(r#"{ do = "heal" }"#);
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP);
 }
 
 #[test]
@@ -58,7 +61,7 @@ fn the_rank_that_leads_a_site_dies_in_mid_reduce() {
     let trial = held("mpich", "each", KNOWN_DEATH, "reduce", 0);
     inject_within(&trial, "reduce", "rest", || assert!(trial.logs.signal(0, 2, libc::SIGKILL)));
     trial.lab.event(r#"{ do = "heal" }"#);
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP - 1);
 }
 
 #[test]
@@ -67,7 +70,7 @@ fn the_gateway_that_leads_a_site_dies_in_mid_reduce() {
     let kill = r#"{ do = "kill", what = "leader", site = "east" }"#;
     inject_within(&trial, "reduce", "rest", || assert_eq!(trial.lab.event(kill).len(), 1));
     trial.lab.event(r#"{ do = "heal" }"#);
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP - 1);
 }
 
 #[test]
@@ -85,10 +88,12 @@ fn links_choked_in_mid_reduce_cost_only_time() {
     assert_eq!(trial.finish().incarnations.len(), 1, "{}", trial.said());
 }
 
-/// Ranks 0 to 2 have taken the heavy step's checkpoint, and ranks 3 to 5 have not.
+/// Ranks 0 to 2 have written the heavy step's restart file, and ranks 3 to 5 have not.
 fn half_written(mpi: &str, way: &str) -> Trial {
     let trial = held(mpi, way, SILENT_LOSS, "checkpoint", 3);
-    let taken = || trial.logs.count(0, &format!("reached {HEAVY_STEP}-pause"));
+    // The call itself returns only once all have made it.
+    let (note, phase) = if way == "call" { ("passed", "checkpoint") } else { ("reached", "pause") };
+    let taken = || trial.logs.count(0, &format!("{note} {HEAVY_STEP}-{phase}"));
     wait_until("half have taken it", || taken() == 3);
     trial
 }
@@ -98,7 +103,7 @@ fn a_site_dies_while_half_the_ranks_have_written_a_checkpoint() {
     let trial = half_written("mpich", "call");
     trial.lab.event(r#"{ do = "kill", what = "site", site = "east" }"#);
     trial.logs.release(&format!("{HEAVY_STEP}-checkpoint"));
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP);
 }
 
 #[test]
@@ -113,9 +118,9 @@ fn a_paused_site_wakes_and_cannot_complete_a_checkpoint_of_the_old_incarnation()
     trial.lab.event(r#"{ do = "heal" }"#);
     wait_until("the old ranks are gone", || trial.logs.living(0) == 0);
     trial.lab.wait_until_whole().unwrap();
-    trial.wait_until_saved(HEAVY_STEP - 1);
+    trial.wait_until_saved(LAST_STEP);
     trial.logs.release(&broadcast);
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP);
 }
 
 #[test]
@@ -123,7 +128,7 @@ fn the_site_that_wrote_the_last_checkpoint_dies_for_good() {
     let trial = held("openmpi", "on", SILENT_LOSS, "broadcast", 0);
     trial.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
     trial.logs.release(&format!("{HEAVY_STEP}-broadcast"));
-    expect_one_restart(trial);
+    expect_one_restart(trial, LAST_STEP - 1);
 }
 
 #[test]
@@ -142,5 +147,5 @@ fn the_scheduler_dies_as_the_job_halts_and_again_as_the_new_ranks_start() {
     assert_eq!(trial.logs.count(trial.logs.latest(), "resumed"), 0, "the restart was over");
     trial.logs.release("0-start");
     trial.logs.release(&format!("{HEAVY_STEP}-broadcast"));
-    assert_eq!(trial.finish().incarnations.last().unwrap().from_checkpoint, HEAVY_STEP - 1);
+    assert_eq!(trial.finish().incarnations.last().unwrap().from_checkpoint, LAST_STEP - 1);
 }

@@ -28,7 +28,7 @@ fn a_mixed_checkpoint_is_caught() {
     trial.logs.hold("5-broadcast", RANKS);
     trial.start("call", "-x GRIDSPAN_PLANT=mixed-checkpoint");
     trial.wait_until_reached(0, "5-broadcast");
-    trial.wait_until_saved(3);
+    trial.wait_until_saved(4);
     assert!(trial.logs.signal(0, 0, libc::SIGKILL));
     wait_until("the ranks have resumed", || trial.logs.count(1, "resumed") == RANKS.len());
     trial.logs.release("5-broadcast");

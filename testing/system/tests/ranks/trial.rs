@@ -78,8 +78,10 @@ impl Trial {
     /// Unless the options say otherwise, north has ranks 0 and 1, east 2 and 3, and west 4 and 5.
     pub fn start(&mut self, way: &str, options: &str) {
         let (folder, ranks) = (self.logs.0.display(), RANKS.len());
+        // With files, each step changes all of them before its restart file.
+        let state = if self.files.is_some() { "--restart-files '*'" } else { "" };
         let trigger =
-            if way == "call" { "".into() } else { format!("--checkpoint-{way} 'state*'") };
+            if way == "call" { "".into() } else { format!("--checkpoint-{way} 'state*' {state}") };
         let (enter, files, up) = match self.files {
             Some(_) => ("cd work", "-x FILES=1", ".."),
             None => (":", "", "."),

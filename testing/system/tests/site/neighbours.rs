@@ -98,15 +98,14 @@ fn a_checkpoint_copies_a_file_once_and_no_more_than_the_scratch_limit() {
         ("truncate -s 2M 1 2 3", 1, "exceed the node's limit of scratch space"),
     ];
     for (files, code, words) in cases {
-        let script = format!("cd $GRIDSPAN_CHECKPOINT; {files}; :>state");
-        let job =
-            format!("timeout 120 gridspan mpirun -n 1 --checkpoint-each state sh -c '{script}'");
+        let script = format!("cd $GRIDSPAN_CHECKPOINT; {files}; {}", lab.checkpoint());
+        let job = format!("timeout 120 gridspan mpirun -n 1 sh -c '{script}'");
         let output = lab.attempt("north", &job);
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(code) && said.contains(words), "{said}");
     }
     // The user's own file is no scratch space.
-    let job = "gridspan mpirun -n 1 --checkpoint-on state bash -c 'echo 1<>state'";
+    let job = "gridspan mpirun -n 1 --checkpoint-on state bash -c 'echo 1<>state; echo 1<>state'";
     lab.run("north", &format!("head -c 6M /dev/urandom >state; timeout 120 {job}"));
 }
 

@@ -89,8 +89,8 @@ fn a_node_saves_nothing_for_a_rank_from_an_export_that_is_closed_to_its_user() {
     let world = World::with_survey(THREE_SITES, "users = ['user']");
     let (survey, export) = (world.exported("survey"), world.exported(""));
     let (survey, export) = (survey.display(), export.display());
-    let mpirun = "timeout 120 gridspan mpirun -n 1 --sites north --checkpoint-each state";
-    let checkpoint = "echo >$GRIDSPAN_CHECKPOINT/state; sleep 600";
+    let mpirun = "timeout 120 gridspan mpirun -n 1 --sites north";
+    let checkpoint = format!("{}; sleep 600", world.lab.checkpoint());
     let attack = format!("sh -c 'ln -s {export} $GRIDSPAN_CHECKPOINT; {checkpoint}'");
     expect(&world.as_bob("east", &format!("{mpirun} {attack}")), 1, "the node hides it");
     // A copy's links come back as links, also one that has taken the copy's own place.

@@ -93,8 +93,8 @@ impl Command {
         }
         if has_restarted_from_a_file(&status) {
             eprintln!(
-                "gridspan: job {id} went on from a restart file. What that file's step wrote or \
-                 printed after it was undone, and may be missing"
+                "gridspan: job {id} went on from a restart file. What the ranks had printed \
+                 after that file may be in the output twice"
             );
         }
         let delivery = client.deliver(&status).await;

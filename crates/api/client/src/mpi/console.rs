@@ -9,11 +9,12 @@ use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use gridspan_model::{
     Peer,
-    mpi::{Incarnation, Printer},
+    job::Work,
+    mpi::{Incarnation, Printer, Trigger},
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
-    gang::{Console, GangId, InputBlock, Mark, Printed, Receipt, RecordKind},
+    gang::{Console, GangId, InputBlock, Printed, Receipt, RecordKind},
     request::JobStatus,
 };
 use tokio::{
@@ -57,7 +58,8 @@ struct Terminal<'a, R> {
 /// What has been read of one site's stream, and bears on its next record.
 #[derive(Default)]
 struct StreamState {
-    mark: Mark,
+    /// How many checkpoints had been taken.
+    mark: u64,
     /// Held back until its last line ends, so that no other site's rows cut into that.
     unfinished: Option<(RecordKind, Vec<u8>)>,
 }
@@ -76,6 +78,8 @@ impl Client {
     ) -> Result<(JobStatus, Result<(), Error>), Error> {
         let (id, is_attached) = (&*submitted.status.spec.name, submitted.attached);
         let input = Input::new(input, is_terminal && is_attached).map_err(Error::in_scratch)?;
+        let may_repeat =
+            matches!(&submitted.status.spec.work, Work::Mpi(work) if work.trigger != Trigger::Call);
         let terminal = &Terminal {
             client: self,
             id,
@@ -86,7 +90,7 @@ impl Client {
             seen: Positions::default(),
             latest: watch::Sender::new(0),
             streams: Mutex::default(),
-            rollback: Rollback::of_standard_output().map(Mutex::new),
+            rollback: Rollback::of_standard_output(may_repeat).map(Mutex::new),
             output_failure: OnceLock::new(),
             error_failure: OnceLock::new(),
         };
@@ -259,7 +263,7 @@ impl<R: AsyncRead + Unpin> Terminal<'_, R> {
             self.write_unfinished(printer, stream);
         }
         if printed.kind == RecordKind::Mark {
-            stream.mark = Mark::decode(&printed.bytes);
+            stream.mark = printed.bytes[..].try_into().map_or(0, u64::from_le_bytes);
             return Ok(());
         }
         stream.unfinished.get_or_insert((printed.kind, Vec::new())).1.extend(&printed.bytes[..]);

@@ -2,8 +2,6 @@
 
 mod console;
 pub(crate) mod folder;
-mod followers;
-mod gaps;
 mod input;
 mod marker;
 mod named;
@@ -17,7 +15,6 @@ mod sharing;
 mod variables;
 
 pub use folder::Delivery;
-pub(crate) use gaps::Listings;
 pub use marker::DirectoryMarker;
 pub use options::MpiOptions;
 pub use printed::echo;

@@ -12,6 +12,7 @@ use std::{
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::future::try_join_all;
+use gridspan_folder::RestartFiles;
 use gridspan_launcher::Linkage;
 use gridspan_model::{
     Site,
@@ -76,12 +77,15 @@ pub struct MpiOptions {
     #[arg(long, value_parser = PossibleValuesParser::new(["openmpi", "mpich", "standard"])
         .map(|name| match &*name { "openmpi" => Abi::OpenMpi, "mpich" => Abi::Mpich, _ => Abi::STANDARD }))]
     mpi: Option<Abi>,
-    /// Checkpoint each rank's $GRIDSPAN_CHECKPOINT folder whenever it has written such a file
-    #[arg(long, value_name = "GLOB", conflicts_with = "checkpoint_on")]
+    /// The restart file that every rank writes. A checkpoint is taken just before the next are begun
+    #[arg(long, value_name = "GLOB", group = "trigger")]
     checkpoint_each: Option<String>,
-    /// Checkpoint each such file that rank 0 writes; after a restart every rank has the last one
-    #[arg(long, value_name = "GLOB")]
+    /// The program's restart file. A checkpoint is taken just before the next is begun
+    #[arg(long, value_name = "GLOB", group = "trigger")]
     checkpoint_on: Option<String>,
+    /// More files or folders that belong to the restart state, and that a step changes before its restart file
+    #[arg(long, value_name = "GLOB", requires = "trigger")]
+    restart_files: Vec<String>,
     /// How often to restart after losing a rank, a node or a site [default: 5 since the last new checkpoint, or 0 with --in-place]
     #[arg(long, value_name = "N")]
     max_restarts: Option<u32>,
@@ -104,6 +108,7 @@ impl Client {
     ) -> Result<Work, Error> {
         let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
         let (mut segments, mut needs) = (options.segments(&directory)?, options.needs.check()?);
+        let trigger = options.trigger()?;
         needs.ranks_per_node = options.ranks_per_node;
         let sharing = &options.sharing;
         *needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
@@ -216,7 +221,6 @@ impl Client {
             tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
         pins.extend(self.without_outputs(id, further).await?);
         let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
-        let on = options.checkpoint_on.clone().map(Trigger::On);
         Ok(Work::Mpi(Arc::new(Mpi {
             ranks,
             needs,
@@ -230,9 +234,8 @@ impl Client {
             files: files.into_iter().chain(software).collect(),
             pins,
             abi: options.mpi,
-            trigger: on
-                .or(options.checkpoint_each.clone().map(Trigger::Each))
-                .unwrap_or(Trigger::Call),
+            trigger,
+            restart_files: options.restart_files.clone(),
             output_dir: None,
             max_restarts: options.max_restarts.unwrap_or(if sharing.in_place {
                 0
@@ -324,6 +327,27 @@ impl MpiOptions {
             }
         }
         Ok(segments)
+    }
+
+    fn trigger(&self) -> Result<Trigger, Error> {
+        let on = self.checkpoint_on.clone().map(Trigger::On);
+        let Some(trigger) = on.or(self.checkpoint_each.clone().map(Trigger::Each)) else {
+            return Ok(Trigger::Call);
+        };
+        if self.sharing.in_place || self.sharing.no_shared_folder {
+            return Err(Error::Invalid(
+                "--checkpoint-on and --checkpoint-each need the shared folder, which alone sees when \
+                 a restart file is written. Leave out --in-place and --no-shared-folder, or have all \
+                 ranks call gridspan_checkpoint()"
+                    .into(),
+            ));
+        }
+        match RestartFiles::new(&trigger, &self.restart_files) {
+            Ok(_) => Ok(trigger),
+            Err(error) => {
+                Err(Error::Invalid(format!("a pattern of restart files is invalid: {}", error.msg)))
+            }
+        }
     }
 
     fn exported(&self) -> Result<Vec<(String, String)>, Error> {

@@ -27,9 +27,8 @@ pub enum GangCall {
     Blocks,
     /// Another site follows the log of the shared folder, or wants what a rank here wrote to it.
     Folder(Requires<3>),
-    /// Rank 0 is taking this checkpoint for all ranks. Answered with `()` once the site's ranks'
-    /// output is marked.
-    Mark(u64),
+    /// Another site takes part in a checkpoint.
+    Cut,
 }
 
 /// What a site says to another about the blocks of a job's base layer.
@@ -107,43 +106,8 @@ pub enum RecordKind {
     Error,
     /// A [`Receipt`], encoded.
     Input,
-    /// A [`Mark`], encoded.
+    /// How many checkpoints had been taken before the output that follows, as a little-endian `u64`.
     Mark,
-}
-
-/// How many checkpoints had been taken when a rank printed something. `None` if that is not known.
-pub type Checkpoints = Option<u64>;
-
-/// Says when the output that follows it was printed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    pub taken: Checkpoints,
-    /// The rank that printed it, if rank 0 takes the checkpoints for that rank.
-    pub follower: Option<Rank>,
-}
-
-impl Mark {
-    /// A follower's takes seven bytes. An earlier client would take eight for the mark of a rank that
-    /// has checkpoints of its own, and cut out rows that never come again.
-    pub fn encode(self) -> Vec<u8> {
-        match (self.taken, self.follower) {
-            (Some(taken), None) => taken.to_le_bytes().into(),
-            (Some(taken), Some(rank)) if taken < 1 << 32 && rank < 1 << 24 => {
-                (taken | u64::from(rank) << 32).to_le_bytes()[..7].into()
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    pub fn decode(bytes: &[u8]) -> Self {
-        match *bytes {
-            [a, b, c, d, e, f, g] => Self {
-                taken: Some(u32::from_le_bytes([a, b, c, d]).into()),
-                follower: Some(Rank::from_le_bytes([e, f, g, 0])),
-            },
-            _ => Self { taken: bytes.try_into().ok().map(u64::from_le_bytes), follower: None },
-        }
-    }
 }
 
 /// A record that rank 0 was given these bytes of standard input, or with no bytes its end. It
@@ -243,18 +207,7 @@ impl GangCall {
             | Self::Console(..)
             | Self::Blocks
             | Self::Folder(_)
-            | Self::Mark(_) => caller.role == Role::Gateway,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_followers_mark_is_too_short_for_an_earlier_client_to_read() {
-        for (follower, bytes) in [(None, 8), (Some(70_000), 7)] {
-            let mark = super::Mark { taken: Some(300), follower };
-            assert_eq!((super::Mark::decode(&mark.encode()), mark.encode().len()), (mark, bytes));
+            | Self::Cut => caller.role == Role::Gateway,
         }
     }
 }

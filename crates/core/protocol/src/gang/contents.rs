@@ -38,13 +38,9 @@ pub struct Contents {
     /// What else is to be known of the ranks' own folders in `folders`.
     #[serde(default)]
     pub layouts: Ignorable<BTreeMap<Rank, Layout>>,
-    /// Digests of when ranks had closed a matching file that they could have written, and did not, or
-    /// zero for never. Such a rank may only have looked, or may have had nothing to write at a step.
+    /// Only in the log of release 0.4.
     #[serde(default)]
     pub looks: Ignorable<BTreeSet<u64>>,
-    /// Digests of the collective call after which ranks took the checkpoint, and of their closes since.
-    #[serde(default)]
-    pub moments: Ignorable<BTreeSet<u64>>,
     /// Only from a node to its gateway: the sizes of the files in folders that go with the job.
     #[serde(default)]
     pub scratch_sizes: Ignorable<BTreeSet<u64>>,
@@ -77,18 +73,10 @@ impl Layout {
         }
     }
 
-    /// Whether a file is listed only for earlier builds, which know no links, and so restore a copy
-    /// under each name that leads to it.
-    pub fn is_by_link(&self, file: &Path) -> bool {
-        let mut shapes = file.ancestors().filter_map(|name| self.links_and_empty_folders.get(name));
-        shapes.any(|shape| matches!(shape, Shape::Link(_) | Shape::HardLink(_)))
-    }
-
     /// Every name in the folder that has these files, with what it is and when it was last written.
     pub fn names(&self, files: &Folder) -> BTreeMap<PathBuf, (Shape, Modified)> {
         let mut shapes = BTreeMap::<&Path, &Shape>::new();
-        let files =
-            files.keys().filter(|name| !self.is_by_link(name)).map(|name| (name, &Shape::File));
+        let files = files.keys().map(|name| (name, &Shape::File));
         for (name, shape) in files.chain(&self.links_and_empty_folders) {
             shapes.insert(name, shape);
             for folder in name.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
@@ -143,12 +131,14 @@ pub enum Loss {
     Temporary,
     /// Ranks read this file of the user's, and nobody could confirm that it has not changed since.
     Unchecked,
+    /// It had grown after the restart file from which the job went on, and was then appended to again.
+    Repeated,
 }
 
 impl Loss {
     /// Whether it fails the job. Otherwise the job is done, and its commands exit with 5.
     pub fn is_fatal(self) -> bool {
-        !matches!(self, Self::Temporary | Self::Unchecked)
+        !matches!(self, Self::Temporary | Self::Unchecked | Self::Repeated)
     }
 }
 
@@ -167,8 +157,6 @@ impl Contents {
         self.lost.extend(other.lost);
         self.changes.extend(other.changes.0);
         self.layouts.extend(other.layouts.0);
-        self.looks.extend(other.looks.0);
-        self.moments.extend(other.moments.0);
         self.scratch_sizes.extend(other.scratch_sizes.0);
         *self.has_strays |= *other.has_strays;
     }
@@ -179,20 +167,10 @@ impl Contents {
             || self.lost.iter().any(|(loss, _)| matches!(loss, Loss::Uncollected | Loss::Temporary))
     }
 
-    /// Whether the ranks of these lists of one checkpoint may have taken it at different steps.
-    pub fn may_be_out_of_step<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> bool {
-        let looks = BTreeSet::from_iter(lists.clone().flat_map(|list| list.looks.iter()));
-        let moments = BTreeSet::from_iter(lists.flat_map(|list| list.moments.iter()));
-        looks.len() > 1 && moments.len() != 1
-    }
-
     /// Why it cannot go into the log, if it cannot.
     pub fn excess(&self) -> Option<String> {
-        let count_files = |(group, folder): (&FileGroup, &Folder)| {
-            let layout = self.layouts.get(&group.rank());
-            folder.keys().filter(|name| !layout.is_some_and(|it| it.is_by_link(name))).count()
-        };
-        if self.folders.iter().map(count_files).sum::<usize>() + self.written.len() > MAX_FILES {
+        if self.folders.values().map(BTreeMap::len).sum::<usize>() + self.written.len() > MAX_FILES
+        {
             return Some(format!("the ranks have left over {MAX_FILES} files to be saved at once"));
         }
         (codec::encode(self).len() > MAX_LIST_BYTES).then(|| {
@@ -270,6 +248,11 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
             "your site could not confirm that these inputs stayed as the ranks read them, so check \
              that nobody changed them while the job ran",
         ),
+        (
+            Loss::Repeated,
+            "the job went on from a restart file, and appended again to files that had grown after \
+             it, as it would after a crash on one cluster. These may have some rows twice",
+        ),
     ];
     let at_home = "ranks left these in their own home, which is gone. To keep them, name their \
                    folder with --share";
@@ -294,8 +277,7 @@ mod tests {
 
     use super::*;
 
-    /// Each file lies in a folder of its own. There are also an empty folder and a link, by which one more
-    /// name is listed.
+    /// Each file lies in a folder of its own. There are also an empty folder and a link.
     fn checkpoint(files: usize, name_bytes: usize) -> Contents {
         let file = File { blob: Blob { digest: Digest([7; 32]), bytes: 1 }, executable: false };
         let (mut folder, mut names) = (Folder::new(), BTreeMap::new());
@@ -308,7 +290,6 @@ mod tests {
         names.insert("0-empty".into(), (Shape::Folder, 1));
         names.insert("links".into(), (Shape::Folder, 2));
         names.insert("links/up".into(), (Shape::Link(RawPath::new("..")), 3));
-        folder.insert("links/up/a".into(), file);
         let layout = Layout::new(names.clone());
         assert!(layout.names(&folder) == names);
         let mut contents = Contents::default();

@@ -37,9 +37,6 @@ pub struct GangDirective {
     /// The job has been cancelled, so its saving does without files of the user's that are out of reach.
     #[serde(default)]
     pub is_cancelled: bool,
-    /// The scheduler compares the ranks' [looks](Contents::looks). One of an earlier build does not.
-    #[serde(default)]
-    pub compares_looks: bool,
 }
 
 /// What a gateway needs to start its site's ranks of one incarnation.
@@ -80,8 +77,6 @@ pub enum GangCommand {
     Store(FileSet),
     /// A rank has failed: end all of them, and say whether anything was lost.
     Stop,
-    /// Give up this checkpoint, since the ranks differ in their [looks](Contents::looks).
-    Skip(u64),
 }
 
 /// What a gateway reports about gangs.
@@ -126,7 +121,7 @@ impl Availability {
 pub struct GangStatus {
     /// Every site's nodes are drained, and the ranks have been started.
     pub started: bool,
-    /// The latest checkpoint that every rank here has taken. `None` where no rank takes any.
+    /// The latest checkpoint that every node here has taken.
     pub taken: Option<u64>,
     pub listed: Option<(FileSet, Arc<Contents>)>,
     pub stored: Option<FileSet>,
@@ -139,10 +134,6 @@ pub struct GangStatus {
     pub loss: Option<String>,
     /// Of the ranks that have finished.
     pub waiting: Waiting,
-    /// The latest checkpoint that this site was asked for and will not list, since a restart from
-    /// it might go wrong.
-    #[serde(default)]
-    pub skipped: u64,
     /// The gateway's own disk has had no room for the gang.
     #[serde(default)]
     pub is_gateway_full: bool,

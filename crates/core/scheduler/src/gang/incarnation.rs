@@ -76,8 +76,6 @@ impl LiveIncarnation {
         let listed = self.sites.get(&gateway)?.listed.as_ref();
         self.command.filter(|&command| match command {
             GangCommand::List(wanted) => listed.is_none_or(|(file_set, _)| *file_set != wanted),
-            // A gateway of an earlier build counts no looks, and does not know this command.
-            GangCommand::Skip(_) => listed.is_some_and(|(_, list)| !list.looks.is_empty()),
             GangCommand::Store(_) | GangCommand::Stop => true,
         })
     }
@@ -109,22 +107,12 @@ impl LiveIncarnation {
             (None, _) => self.next_command(record, finished),
         };
         match self.command? {
-            GangCommand::List(FileSet::Checkpoint(number)) if self.may_be_out_of_step(number) => {
-                self.command = Some(GangCommand::Skip(number));
-                None
-            }
             GangCommand::List(file_set) => self.draft(file_set),
             GangCommand::Store(file_set) if self.is_stored(file_set) => {
                 Some(Verdict::Commit(Step::Seal(file_set)))
             }
-            GangCommand::Store(_) | GangCommand::Stop | GangCommand::Skip(_) => None,
+            GangCommand::Store(_) | GangCommand::Stop => None,
         }
-    }
-
-    fn may_be_out_of_step(&self, number: u64) -> bool {
-        let lists = self.sites.values().filter_map(|site| site.listed.as_ref());
-        let lists = lists.filter(|(file_set, _)| *file_set == FileSet::Checkpoint(number));
-        Contents::may_be_out_of_step(lists.map(|(_, list)| &**list))
     }
 
     fn is_stored(&self, file_set: FileSet) -> bool {
@@ -143,19 +131,15 @@ impl LiveIncarnation {
     }
 
     /// One file set is saved at a time. Checkpoints taken meanwhile are passed over for the latest.
-    /// So is one that any site has skipped.
     fn next_command(&self, record: &Record, finished: bool) -> Option<GangCommand> {
-        let skipped = self.statuses().map(|status| status.skipped);
-        let passed = skipped.fold(record.checkpoint.number, u64::max);
-        let is_new = |&number: &u64| number > passed;
+        let is_new = |&number: &u64| number > record.checkpoint.number;
         match (record.draft.as_ref().map(|&(file_set, _)| file_set), self.command) {
             (Some(FileSet::Outputs), _) => Some(GangCommand::Store(FileSet::Outputs)),
             _ if finished => Some(GangCommand::List(FileSet::Outputs)),
             (Some(file_set), _) => Some(GangCommand::Store(file_set)),
-            (
-                None,
-                Some(GangCommand::List(FileSet::Checkpoint(number)) | GangCommand::Skip(number)),
-            ) if is_new(&number) => self.command,
+            (None, Some(GangCommand::List(FileSet::Checkpoint(number)))) if is_new(&number) => {
+                self.command
+            }
             (None, _) if self.has_started() => {
                 let taken = self.statuses().filter_map(|status| status.taken).min();
                 taken.filter(is_new).map(|number| GangCommand::List(FileSet::Checkpoint(number)))

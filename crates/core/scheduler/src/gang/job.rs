@@ -140,7 +140,7 @@ impl GangJob {
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
         let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
-        Some(GangDirective { gang, launch, command, is_cancelled, compares_looks: true })
+        Some(GangDirective { gang, launch, command, is_cancelled })
     }
 
     pub fn follow(&mut self, now: Time, wall_clock: Duration, record: &Record) {

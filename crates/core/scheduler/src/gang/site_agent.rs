@@ -21,7 +21,6 @@ struct Gang {
     lease: Option<std::time::Duration>,
     command: Option<GangCommand>,
     is_cancelled: bool,
-    are_looks_compared: bool,
     status: GangStatus,
 }
 
@@ -60,7 +59,6 @@ impl SiteAgent {
                 let lease = launch.work.outage_limit.saturating_add(RECOVERY_TIME);
                 Gang { lease: Some(lease), ..Gang::default() }
             });
-            gang.are_looks_compared = directive.compares_looks;
             if directive.is_cancelled && !std::mem::replace(&mut gang.is_cancelled, true) {
                 effects.extend(gang.lease.map(|_| (directive.gang, GangEffect::Cancel)));
             }
@@ -97,17 +95,13 @@ impl SiteAgent {
         }
     }
 
-    /// A list of files is long, so it goes only while it is asked for. A scheduler that does not
-    /// compare looks gets no list that has any, since it would save ranks that are out of step.
+    /// A list of files is long, so it goes only while it is asked for.
     pub fn report(&self) -> BTreeMap<GangId, GangStatus> {
         let status = |gang: &Gang| {
             let mut status = gang.status.clone();
             status
                 .listed
                 .take_if(|(file_set, _)| gang.command != Some(GangCommand::List(*file_set)));
-            status.listed.take_if(|(_, list)| {
-                !gang.are_looks_compared && list.looks.iter().any(|&looks| looks != 0)
-            });
             status
         };
         self.gangs.iter().map(|(&id, gang)| (id, status(gang))).collect()

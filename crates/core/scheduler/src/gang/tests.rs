@@ -66,6 +66,7 @@ impl Consortium {
             files: Folder::new(),
             abi: None,
             trigger: Trigger::Call,
+            restart_files: Vec::new(),
             mark: None,
             pins: Default::default(),
             output_dir: Some("out".into()),
@@ -251,34 +252,6 @@ fn a_checkpoint_counts_only_once_every_site_has_stored_the_one_that_all_have_tak
     all.set_status(1, |it| it.loss = Some("a node died".into()));
     all.pass(3);
     assert_eq!(all.launches(0), [(0, 0), (1, 3)]);
-}
-
-#[test]
-fn a_checkpoint_that_one_site_skips_replaces_none_and_holds_up_none() {
-    let mut all = Consortium::running();
-    all.save(1);
-    (0..2).for_each(|site| all.set_status(site, |it| it.taken = Some(2)));
-    let listed = Some((FileSet::Checkpoint(2), folders(FileGroup::Rank(0), 2)));
-    all.set_status(0, |it| it.listed = listed);
-    all.set_status(1, |it| it.skipped = 2);
-    assert_eq!((all.record().checkpoint.number, all.record().drafted().count()), (1, 0));
-    all.save(3);
-}
-
-#[test]
-fn a_scheduler_that_does_not_compare_looks_gets_no_list_that_has_any() {
-    let mut all = Consortium::running();
-    (0..2).for_each(|site| all.set_status(site, |it| it.taken = Some(1)));
-    let mut directives = all.gang_scheduler.directives(&all.catalog, gateway("a"));
-    for (compares_looks, looks, is_sent) in [(true, 7, true), (false, 0, true), (false, 7, false)] {
-        let (agent, gang) = (&mut all.site_agents[0], directives[0].gang);
-        directives[0].compares_looks = compares_looks;
-        agent.apply_directives(all.now, gateway("a"), &directives, |_, _, _| None);
-        let list = Contents { looks: Since([looks].into()), ..Contents::default() };
-        let listed = Some((FileSet::Checkpoint(1), Arc::new(list)));
-        agent.note(gang, GangStatus { listed, ..GangStatus::default() });
-        assert_eq!(agent.report()[&gang].listed.is_some(), is_sent);
-    }
 }
 
 #[test]

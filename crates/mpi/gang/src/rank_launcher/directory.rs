@@ -38,7 +38,7 @@ impl Directory {
             sites: spec.parts.iter().map(|part| part.gateway.site).collect(),
             addresses: vec![Ipv4Addr::UNSPECIFIED; site_of.len()],
             site_of,
-            first_site_of: None,
+            first_site_of: spec.work.map_by.assign(&spec.first_parts),
         };
         Self {
             world,
@@ -68,10 +68,6 @@ impl Directory {
         require_one_mpi(&self.unannounced)
     }
 
-    pub fn note_earlier_library(&mut self) {
-        self.unannounced.has_earlier_library = true;
-    }
-
     pub fn announce(&mut self) -> Contribution {
         // Ranks say where they listen only if the job spans sites. Any rank here stands for them.
         let first = self.world.rank;
@@ -86,7 +82,6 @@ impl Directory {
     /// Sites may use the same private addresses, unless two ranks then also draw the same port.
     pub fn learn(&mut self, combined: &Contribution) -> Result<()> {
         require_one_mpi(combined)?;
-        self.world.first_site_of.take_if(|_| combined.has_earlier_library);
         for &(rank, address) in &combined.addresses {
             self.world.addresses.get_mut(rank as usize).into_iter().for_each(|at| *at = address);
         }

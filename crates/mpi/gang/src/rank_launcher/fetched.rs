@@ -127,9 +127,7 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
     for (&rank, folder) in &launcher.spec.ranks {
         let root = launcher.scratch.checkpoint(rank);
         fs::create_dir(&root)?;
-        let layout = launcher.spec.layouts.get(&rank);
-        let is_by_link = |name: &Path| layout.is_some_and(|layout| layout.is_by_link(name));
-        for (name, &file) in folder.iter().filter(|(name, _)| !is_by_link(name)) {
+        for (name, &file) in folder {
             ensure!(
                 stays_inside(name),
                 "the checkpoint names {name:?}, which is outside its folder"
@@ -137,7 +135,7 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
             create_parent(&root.join(name))?;
             fetch(launcher, file, &root.join(name)).await?;
         }
-        if let Some(layout) = layout {
+        if let Some(layout) = launcher.spec.layouts.get(&rank) {
             lay_out(&root, &layout.names(folder))?;
         }
     }

@@ -8,7 +8,7 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use gridspan_executor::sandbox::View;
 use gridspan_model::folder::{Modified, RawPath};
 use gridspan_protocol::gang::{Layout, MAX_FILES, Shape};
@@ -24,9 +24,6 @@ pub struct Listing {
     /// Each file's name within the folder, and its path on the host. One with several names is
     /// here once.
     pub files: Vec<(PathBuf, PathBuf)>,
-    /// Each name that leads to one of those by a link, and the name that it has there. Earlier builds
-    /// drop the layout, and would otherwise restore the folder without these names.
-    pub other_names: Vec<(PathBuf, PathBuf)>,
     pub layout: Layout,
 }
 
@@ -37,8 +34,7 @@ pub fn list(view: &View, root: &Path) -> Result<Listing> {
     let (ancestors, first_names, files, names) = Default::default();
     let mut lister = Lister { view, root: resolved.clone(), ancestors, first_names, files, names };
     lister.list(resolved, Path::new(""))?;
-    let other_names = lister.other_names()?;
-    Ok(Listing { files: lister.files, other_names, layout: Layout::new(lister.names) })
+    Ok(Listing { files: lister.files, layout: Layout::new(lister.names) })
 }
 
 struct Lister<'a> {
@@ -77,33 +73,6 @@ impl Lister<'_> {
         }
         self.ancestors.pop();
         Ok(())
-    }
-
-    fn other_names(&self) -> Result<Vec<(PathBuf, PathBuf)>> {
-        let links = self
-            .names
-            .iter()
-            .filter(|(_, (shape, _))| matches!(shape, Shape::Link(_) | Shape::HardLink(_)));
-        // Each comes with the folders on its way, to which a link may lead back.
-        let start = |name: &PathBuf| {
-            let way = name.ancestors().skip(1).flat_map(|it| self.follow(&self.root.join(it)));
-            (name.clone(), Vec::from_iter(way))
-        };
-        let mut unvisited = Vec::from_iter(links.map(|(name, _)| start(name)));
-        let mut other_names = Vec::new();
-        for _ in 0..MAX_NAMES {
-            let Some((name, mut way)) = unvisited.pop() else { return Ok(other_names) };
-            let Ok(end) = self.follow(&self.root.join(&name)) else { continue };
-            let Ok(found) = end.metadata() else { continue };
-            if let Some(first) = self.first_names.get(&(found.dev(), found.ino())) {
-                other_names.push((name, first.clone()));
-            } else if found.is_dir() && !way.contains(&end) {
-                let entries = end.read_dir().into_iter().flatten().flatten();
-                way.push(end);
-                unvisited.extend(entries.map(|entry| (name.join(entry.file_name()), way.clone())));
-            }
-        }
-        bail!("its links lead to over {MAX_NAMES} names")
     }
 
     /// What is to be saved under a name, with its target if that is a link.

@@ -2,8 +2,8 @@
 //! ranks and their files with it when it is dropped.
 
 mod base;
-mod closes;
 mod colleagues;
+mod cuts;
 mod directory;
 mod fetched;
 mod folder;
@@ -25,7 +25,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr},
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
     time::SystemTime,
 };
 
@@ -79,6 +79,8 @@ struct RankLauncher {
     directory: Mutex<Directory>,
     inboxes: BTreeMap<Rank, Inbox>,
     snapshots: Snapshots,
+    /// A rank here has entered `MPI_Finalize`, or has exited.
+    has_left: AtomicBool,
     /// What the ranks can see, once their sandbox has started.
     view: OnceLock<View>,
     private: OnceLock<Arc<PrivateFolders>>,
@@ -205,7 +207,8 @@ impl RankLauncher {
             scratch: Scratch::new(&node, gang)?,
             directory: Mutex::new(Directory::new(gang, &spec)),
             inboxes: spec.ranks.keys().map(|&rank| (rank, Inbox::new())).collect(),
-            snapshots: Snapshots::new(&spec),
+            snapshots: Snapshots::new(spec.checkpoint),
+            has_left: AtomicBool::new(false),
             view: OnceLock::new(),
             private: OnceLock::new(),
             fetched: OnceLock::new(),
@@ -253,8 +256,7 @@ impl RankLauncher {
         }
     }
 
-    /// Whether the ranks were stopped because the user has cancelled the job. A gateway of an earlier
-    /// build does not say.
+    /// Whether the ranks were stopped because the user has cancelled the job.
     async fn is_cancelled(&self) -> bool {
         let ask =
             async { wire::read(&mut self.mux.open(&ChannelToProxy::IsCancelled).await?).await };

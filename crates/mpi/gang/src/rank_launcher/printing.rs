@@ -4,7 +4,6 @@ use std::{fs::File, io::Read, os::fd::AsFd, sync::Mutex, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use gridspan_model::mpi::Rank;
-use gridspan_protocol::gang::Mark;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     net::unix::pipe,
@@ -43,19 +42,10 @@ pub struct Flushes(Mutex<Forwarders>);
 
 #[derive(Default)]
 struct Forwarders {
-    all: Vec<(Source, mpsc::UnboundedSender<Flush>)>,
-    /// The latest checkpoint that rank 0 has taken for the others, some of which may start later.
-    followed: u64,
-}
-
-/// What a task forwards.
-#[derive(Clone, Copy, PartialEq)]
-enum Source {
-    Error,
-    /// The standard output of a rank that takes checkpoints.
-    Taker(Rank),
-    /// That of a rank for which rank 0 takes them.
-    Follower(Rank),
+    /// Each with the rank whose standard output it forwards, or `None` for standard error.
+    all: Vec<(Option<Rank>, mpsc::UnboundedSender<Flush>)>,
+    /// The latest checkpoint, which some ranks may start after.
+    taken: u64,
 }
 
 /// A request to send all that has been printed. A task answers it by dropping it.
@@ -66,31 +56,31 @@ struct Flush {
 
 #[derive(Clone, Copy)]
 enum Reason {
-    Listing,
-    /// What is printed next belongs after the rank's next checkpoint.
-    OwnCheckpoint,
-    /// It belongs after this one of rank 0's.
-    Followed(u64),
+    WholeLines,
+    /// The start of a line goes too.
+    Everything,
+    /// What is printed next belongs after this checkpoint.
+    Checkpoint(u64),
 }
 
 impl Flushes {
     /// Returns once all that the ranks have printed until now is on its way to the site proxy.
     pub async fn flush(&self) {
-        self.ask(Reason::Listing, |_| true).await;
+        self.ask(Reason::WholeLines, |_| true).await;
     }
 
-    /// The rank is taking a checkpoint. A restart from it undoes what the rank prints from now on.
-    pub async fn mark_checkpoint(&self, rank: Rank) {
-        self.ask(Reason::OwnCheckpoint, |source| source == Source::Taker(rank)).await;
+    /// The same for one rank's standard output, even if its last line has not ended.
+    pub async fn flush_all_of(&self, rank: Rank) {
+        self.ask(Reason::Everything, |source| source == Some(rank)).await;
     }
 
-    /// The same for all ranks that take none, when rank 0 takes this one.
-    pub async fn follow_checkpoint(&self, number: u64) {
-        lock(&self.0).followed = number;
-        self.ask(Reason::Followed(number), |source| matches!(source, Source::Follower(_))).await;
+    /// A restart from this checkpoint undoes what the ranks print from now on.
+    pub async fn mark_checkpoint(&self, number: u64) {
+        lock(&self.0).taken = number;
+        self.ask(Reason::Checkpoint(number), |source| source.is_some()).await;
     }
 
-    async fn ask(&self, reason: Reason, is_asked: impl Fn(Source) -> bool) {
+    async fn ask(&self, reason: Reason, is_asked: impl Fn(Option<Rank>) -> bool) {
         let mut answers = Vec::new();
         for (_, forwarder) in lock(&self.0).all.iter().filter(|(source, _)| is_asked(*source)) {
             let (_answer, answer) = oneshot::channel();
@@ -105,22 +95,13 @@ impl Flushes {
 #[derive(Clone, Copy)]
 struct Sender<'a> {
     launcher: &'a RankLauncher,
-    source: Source,
-    taken: u64,
+    stream: Stream,
 }
 
 impl Sender<'_> {
     async fn send(self, bytes: Bytes) {
-        let taken = Some(self.taken);
-        let (stream, mark) = match self.source {
-            Source::Error => (Stream::Error, None),
-            Source::Taker(_) => (Stream::Output(taken), None),
-            Source::Follower(rank) => {
-                (Stream::Output(None), Some(Mark { taken, follower: Some(rank) }))
-            }
-        };
         if !bytes.is_empty() {
-            self.launcher.say(FromRankLauncher::Printed { stream, bytes, mark }).await;
+            self.launcher.say(FromRankLauncher::Printed(self.stream, bytes)).await;
         }
     }
 }
@@ -133,18 +114,12 @@ pub fn forward(
     rank: Option<Rank>,
     ended: CancellationToken,
 ) -> impl Future<Output = ()> {
-    let source = match rank {
-        None => Source::Error,
-        Some(rank) if launcher.spec.work.trigger.checkpointing_rank(rank) == rank => {
-            Source::Taker(rank)
-        }
-        Some(rank) => Source::Follower(rank),
-    };
     let (forwarder, requests) = mpsc::unbounded_channel();
     let mut forwarders = lock(&launcher.flushes.0);
-    forwarders.all.push((source, forwarder));
-    let taken = launcher.spec.checkpoint.max(forwarders.followed);
-    send_all(Sender { launcher, source, taken }, pipe, requests, ended)
+    forwarders.all.push((rank, forwarder));
+    let taken = launcher.spec.checkpoint.max(forwarders.taken);
+    let stream = rank.map_or(Stream::Error, |_| Stream::Output(taken));
+    send_all(Sender { launcher, stream }, pipe, requests, ended)
 }
 
 async fn send_all(
@@ -171,13 +146,14 @@ async fn send_all(
             let _ = Read::take(File::from(source), FINAL_OUTPUT_BYTES).read_to_end(&mut waiting);
             pending.extend(waiting);
         }
-        let (end, taken) = match request.reason {
-            Reason::Listing => (whole_lines(&pending), sender.taken),
-            Reason::OwnCheckpoint => (pending.len(), sender.taken + 1),
-            Reason::Followed(number) => (whole_lines(&pending), number),
+        let end = match request.reason {
+            Reason::Everything => pending.len(),
+            Reason::WholeLines | Reason::Checkpoint(_) => whole_lines(&pending),
         };
         sender.send(pending.split_to(end).freeze()).await;
-        sender.taken = taken;
+        if let Reason::Checkpoint(number) = request.reason {
+            sender.stream = Stream::Output(number);
+        }
     }
     let mut rest = Vec::new();
     let _ =

@@ -183,21 +183,12 @@ async fn first_fence(
         .say(FromRankLauncher::Fence(Contribution {
             addresses,
             data: mpi.introduction(),
-            informed_ranks: if spec.first_parts.is_empty() { 0 } else { spec.ranks.len() },
-            discerning_ranks: spec.ranks.len(),
             ..Contribution::default()
         }))
         .await;
     let combined = fences.recv().await.context("the gateway has gone")?;
-    if combined.discerning_ranks.max(spec.ranks.len()) < spec.work.ranks as usize {
-        launcher.snapshots.note_earlier_build();
-    }
     mpi.share_memory(&combined.data);
-    let mut directory = lock(&launcher.directory);
-    if combined.informed_ranks == spec.work.ranks as usize {
-        directory.world.first_site_of = Some(spec.work.map_by.assign(&spec.first_parts));
-    }
-    directory.learn(&combined)
+    lock(&launcher.directory).learn(&combined)
 }
 
 impl LocalRanks<'_> {
@@ -249,6 +240,7 @@ impl LocalRanks<'_> {
             }
             _ => {}
         }
+        super::cuts::leave(self.launcher).await;
         self.stages.insert(rank, Stage::Exited);
     }
 

@@ -22,7 +22,7 @@ use tokio::{
     sync::{Mutex, mpsc},
 };
 
-use super::{RankLauncher, snapshots};
+use super::{RankLauncher, cuts};
 use crate::{
     folder_protocol::send_block,
     lock,
@@ -97,8 +97,8 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
                     Err(error) => folder.halt(error, true).await,
                 }
             }
-            (ChannelToLauncher::Mark(number), mut channel) => {
-                launcher.flushes.follow_checkpoint(number).await;
+            (ChannelToLauncher::Sweep(sweep), mut channel) => {
+                cuts::obey(&launcher, sweep).await;
                 wire::write(&mut channel, &()).await?;
                 channel.shutdown().await
             }
@@ -162,13 +162,6 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             wire::write(&mut stream, &()).await
         }
         Request::Loaded(build) => {
-            // This build's library has first named its process.
-            if !lock(&launcher.in_mpi).contains_key(&from) {
-                lock(&launcher.directory).note_earlier_library();
-                if launcher.spec.work.ranks > 1 {
-                    launcher.snapshots.note_earlier_build();
-                }
-            }
             let checked = lock(&launcher.directory).loaded(build, launcher.site());
             if let Err(error) = checked {
                 launcher.give_up(error).await;
@@ -181,15 +174,13 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             wire::write(&mut stream, &()).await
         }
         Request::Connect(address) => connect(launcher, from, address, stream).await,
-        Request::Checkpoint(file) => match snapshots::take(launcher, from, file).await {
-            Ok(()) => wire::write(&mut stream, &()).await,
-            Err(error) => {
-                launcher.give_up_on_disk(error.context("a checkpoint could not be taken")).await;
-                std::future::pending().await
-            }
-        },
-        Request::CheckpointsTaken => {
-            wire::write(&mut stream, &launcher.snapshots.counts(from)).await
+        Request::Checkpoint => {
+            cuts::join(launcher, from).await;
+            wire::write(&mut stream, &()).await
+        }
+        Request::Leaving => {
+            cuts::leave(launcher).await;
+            wire::write(&mut stream, &()).await
         }
         Request::Calls(calls) => {
             launcher.mux.open(&ChannelToProxy::Calls(from, calls)).await?.shutdown().await?;
@@ -200,24 +191,8 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             wire::write(&mut stream, &()).await
         }
         Request::CollectiveCalls(calls) => {
-            snapshots::follow_calls(launcher, from, calls).await;
+            launcher.folder.get().inspect(|folder| folder.note_collective_calls(from, calls));
             wire::write(&mut stream, &()).await
-        }
-        Request::Looked => {
-            launcher.snapshots.count_look(from);
-            wire::write(&mut stream, &()).await
-        }
-        Request::SkipCheckpoints { last, looks } => {
-            launcher.snapshots.agree_on_looks(from, looks);
-            snapshots::skip(launcher, from, last).await;
-            wire::write(&mut stream, &()).await
-        }
-        Request::CheckpointFailed { file, errno } => {
-            let error = anyhow::Error::from(io::Error::from_raw_os_error(errno));
-            launcher
-                .give_up(error.context(format!("{} could not be written", file.display())))
-                .await;
-            std::future::pending().await
         }
         Request::ClientApi => relay(launcher, &mut stream, ChannelToProxy::ClientApi).await,
     }

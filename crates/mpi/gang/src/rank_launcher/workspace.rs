@@ -12,6 +12,7 @@ use gridspan_executor::{
     Slot,
     sandbox::{Command, Sandbox},
 };
+use gridspan_folder::Tree;
 use gridspan_model::{
     Capacity,
     folder::SharedFolder,
@@ -19,8 +20,7 @@ use gridspan_model::{
     software::Software,
 };
 use gridspan_rank::protocol::{
-    CHECKPOINT_VARIABLE, DIRECTORY_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE,
-    ON_VARIABLE,
+    CHECKPOINT_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
 };
 use gridspan_software::Installed;
 use tokio::task::spawn_blocking;
@@ -151,12 +151,16 @@ impl Workspace {
             command.env("PWD", directory_of(launcher, rank));
         }
         command.env("GRIDSPAN_RANK", rank.to_string());
-        command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank));
-        command.env(DIRECTORY_VARIABLE, directory_of(launcher, rank));
-        match &launcher.spec.work.trigger {
-            Trigger::Each(pattern) => command.env(EACH_VARIABLE, pattern),
-            Trigger::On(pattern) => command.env(ON_VARIABLE, pattern),
-            Trigger::Call => &mut command,
+        // Only the shared folder sees when a restart file is finished.
+        let in_folder = work.directory.join(Tree::OWN_FOLDERS_NAME);
+        match &work.trigger {
+            Trigger::Each(pattern) => command
+                .env(EACH_VARIABLE, pattern)
+                .env(CHECKPOINT_VARIABLE, in_folder.join(rank.to_string())),
+            Trigger::On(pattern) => {
+                command.env(ON_VARIABLE, pattern).env(CHECKPOINT_VARIABLE, in_folder)
+            }
+            Trigger::Call => command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank)),
         };
         command
     }

@@ -7,10 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_model::{
-    NodeId,
-    mpi::{Rank, Trigger},
-};
+use gridspan_model::{NodeId, mpi::Trigger};
 use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, Waiting};
 use gridspan_transport::wire;
 use tokio::{
@@ -26,7 +23,7 @@ use super::{
     files,
     folder::{self, Folder},
 };
-use crate::protocol::{FromRankLauncher, ToRankLauncher, UNEQUAL_LOOKS};
+use crate::protocol::{FromRankLauncher, ToRankLauncher};
 
 /// A node that was told to start its rank launcher and has not done so by now is dead or frozen.
 const JOINING_TIME: Duration = Duration::from_secs(15);
@@ -40,7 +37,6 @@ struct Aggregator<'a> {
     status: GangStatus,
     fences: Fences,
     launchers: BTreeMap<NodeId, UnboundedSender<Bytes>>,
-    /// Only for the rank launchers that take checkpoints.
     taken: BTreeMap<NodeId, u64>,
     finished: BTreeMap<NodeId, Waiting>,
     /// The rank launchers that have stopped. `Some` once all are to stop, or one is lost.
@@ -99,10 +95,7 @@ pub fn note_own_loss(status: &mut GangStatus, why: String) {
 
 impl<'a> Aggregator<'a> {
     fn new(proxy: &'a Arc<SiteProxy>) -> Self {
-        let takes =
-            |ranks: &[Rank]| proxy.launch.work.trigger.checkpointing_rank(ranks[0]) == ranks[0];
-        let takers = proxy.launchers.iter().filter(|(_, launcher)| takes(&launcher.ranks));
-        let taken: BTreeMap<_, _> = takers.map(|(&node, _)| (node, 0)).collect();
+        let taken = BTreeMap::from_iter(proxy.launchers.keys().map(|&node| (node, 0)));
         Self {
             proxy,
             status: GangStatus { taken: taken.values().copied().min(), ..GangStatus::default() },
@@ -130,20 +123,16 @@ impl<'a> Aggregator<'a> {
             Event::Shared(gateway, contribution) => self.fences.add_site(gateway, contribution),
             Event::Command(GangCommand::List(file_set)) => self.list(file_set),
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
-            Event::Command(GangCommand::Skip(number)) => self.skip(number, UNEQUAL_LOOKS),
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
                 self.status.stored = Some(file_set);
-                self.proxy.is_saving.send_replace(false);
             }
             Event::NotStored(file_set, why) if self.has_listed(file_set) => {
                 self.handle(Event::Lost(why))
             }
             Event::Listed(file_set, listing) if self.asked == Some(file_set) => {
                 self.status.listed = Some((file_set, Arc::new(listing)));
-                self.proxy.is_saving.send_replace(false);
             }
-            Event::Skipped(number, why) => self.skip(number, &why),
             Event::Listed(..) | Event::Stored(_) | Event::NotStored(..) => {}
             Event::Lost(why) => note_own_loss(&mut self.status, why),
         }
@@ -155,7 +144,7 @@ impl<'a> Aggregator<'a> {
 
     fn hear(&mut self, node: NodeId, message: FromRankLauncher) {
         match message {
-            FromRankLauncher::Heartbeat | FromRankLauncher::Printed { .. } => {}
+            FromRankLauncher::Heartbeat | FromRankLauncher::Printed(..) => {}
             FromRankLauncher::Fence(contribution) => self.fences.add_launcher(node, contribution),
             FromRankLauncher::Taken(number) => {
                 self.taken.entry(node).and_modify(|taken| *taken = number.max(*taken));
@@ -177,7 +166,6 @@ impl<'a> Aggregator<'a> {
                 }
                 self.finish_listing();
             }
-            FromRankLauncher::Skipped(number, why) => self.skip(number, &why),
             FromRankLauncher::Finished(waiting) => {
                 self.finished.insert(node, waiting);
                 self.status.waiting = self.finished.values().copied().sum();
@@ -208,27 +196,15 @@ impl<'a> Aggregator<'a> {
         self.proxy.folder.iter().for_each(Folder::end);
     }
 
-    /// The last checkpoint that was saved stays. Only the first is explained, since a program may
-    /// do the same at every step.
-    fn skip(&mut self, number: u64, why: &str) {
-        if self.asked != Some(FileSet::Checkpoint(number)) {
-            return;
-        }
-        if self.status.skipped == 0 {
-            let note = format!("checkpoint {number} is skipped, and later ones may be: {why}");
-            self.proxy.print_note(&note);
-        }
-        (self.status.skipped, self.listing) = (number, None);
-        self.proxy.is_saving.send_replace(false);
-    }
-
     fn say_if_none_was_taken(&self) {
-        let (launch, site) = (&self.proxy.launch, self.proxy.me().site);
+        let launch = &self.proxy.launch;
         if let Trigger::Each(pattern) | Trigger::On(pattern) = &launch.work.trigger
             && (launch.checkpoint.number, self.status.taken) == (0, Some(0))
+            && launch.parts[0].gateway == self.proxy.me()
         {
             self.proxy.print_note(&format!(
-                "the job took no checkpoint: a rank at {site} wrote no file that matches `{pattern}`"
+                "the job took no checkpoint: one is taken when a finished file that matches \
+                 `{pattern}` is about to be rewritten, or followed by another"
             ));
         }
     }
@@ -242,7 +218,6 @@ impl<'a> Aggregator<'a> {
             return;
         }
         std::mem::take(&mut self.superseded).cancel();
-        self.proxy.is_saving.send_replace(true);
         if let FileSet::Checkpoint(number) = file_set {
             folder::pass_over(self.proxy, number);
         }
@@ -269,7 +244,6 @@ impl<'a> Aggregator<'a> {
     fn store(&mut self, file_set: FileSet) {
         match self.status.listed.clone().filter(|(listed, _)| *listed == file_set) {
             Some((_, folders)) => {
-                self.proxy.is_saving.send_replace(true);
                 self.proxy.spawn(files::store(self.proxy.clone(), file_set, folders))
             }
             None => {

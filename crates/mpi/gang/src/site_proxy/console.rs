@@ -10,12 +10,10 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
-use gridspan_model::{NodeId, Peer, Priority, Route, job::Blob, mpi::Segment};
+use gridspan_model::{NodeId, job::Blob, mpi::Segment};
 use gridspan_protocol::{
-    call::Call,
     client_api::ApiError,
-    gang::{Console, Failure, GangCall, Mark, Printed, Receipt, RecordKind},
+    gang::{Console, Failure, Printed, Receipt, RecordKind},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::{NamedTempFile, TempPath};
@@ -24,8 +22,7 @@ use tokio::{io::AsyncWriteExt, sync::watch};
 use super::{SiteProxy, event::Event, input};
 use crate::{
     identify, lock,
-    mux::Mux,
-    protocol::{self, ChannelToLauncher, FromRankLauncher},
+    protocol::{self, FromRankLauncher},
 };
 
 /// A program that prints without end must not fill the gateway's disk.
@@ -40,7 +37,7 @@ pub struct Terminal {
     listing: std::sync::Mutex<()>,
     extent: watch::Sender<Extent>,
     /// The stream's latest mark.
-    mark: std::sync::Mutex<Mark>,
+    mark: std::sync::Mutex<u64>,
     pub(super) input: input::Input,
 }
 
@@ -69,10 +66,10 @@ impl Terminal {
         outcome
     }
 
-    fn append_output(&self, mark: Mark, bytes: &[u8]) -> io::Result<()> {
+    fn append_output(&self, mark: u64, bytes: &[u8]) -> io::Result<()> {
         let mut latest = lock(&self.mark);
         if *latest != mark {
-            self.append(&Printed::encode(RecordKind::Mark, &mark.encode()))?;
+            self.append(&Printed::encode(RecordKind::Mark, &mark.to_le_bytes()))?;
             *latest = mark;
         }
         self.append(&Printed::encode(RecordKind::Output, bytes))
@@ -122,17 +119,9 @@ impl Terminal {
 
 impl SiteProxy {
     /// Output is never dropped: too much of it fails the job, and a disk's fault restarts it.
-    pub(super) fn print(
-        &self,
-        node: NodeId,
-        stream: protocol::Stream,
-        mark: Option<Mark>,
-        bytes: &[u8],
-    ) {
+    pub(super) fn print(&self, node: NodeId, stream: protocol::Stream, bytes: &[u8]) {
         let appended = match stream {
-            protocol::Stream::Output(taken) => {
-                self.terminal.append_output(mark.unwrap_or(Mark { taken, follower: None }), bytes)
-            }
+            protocol::Stream::Output(taken) => self.terminal.append_output(taken, bytes),
             protocol::Stream::Error => {
                 self.terminal.append(&Printed::encode(RecordKind::Error, bytes))
             }
@@ -146,26 +135,6 @@ impl SiteProxy {
         self.note(Event::Said(node, FromRankLauncher::Failed(failure)));
     }
 
-    /// Returns once whatever any rank prints next belongs after this checkpoint of rank 0's. A site
-    /// or a node that does not answer is lost, which halts the job, or is of an earlier build.
-    pub(super) async fn mark_all_output(&self, number: u64) {
-        let ask = async |gateway| {
-            let mut site = self.services.fabric().open(gateway, Priority::Urgent, Route::Any)?;
-            wire::write(&mut site, &Call::Gang(self.gang, GangCall::Mark(number))).await?;
-            wire::read::<()>(&mut site).await
-        };
-        let others = self.launch.parts.iter().map(|it| it.gateway).filter(|&it| it != self.me());
-        tokio::join!(join_all(Vec::from_iter(others.map(&ask))), self.mark_output_here(number));
-    }
-
-    async fn mark_output_here(&self, number: u64) {
-        let ask = async |mux: &Mux| {
-            wire::read::<()>(&mut mux.open(&ChannelToLauncher::Mark(number)).await?).await
-        };
-        join_all(Vec::from_iter(self.launchers.values().filter_map(|it| it.mux.get()).map(&ask)))
-            .await;
-    }
-
     pub(super) fn note_input(&self, receipt: Receipt) -> io::Result<()> {
         let record = Printed::encode(RecordKind::Input, &receipt.encode());
         self.terminal.append(&record).inspect_err(|error| self.lose_output(error))
@@ -174,20 +143,6 @@ impl SiteProxy {
     fn lose_output(&self, error: &io::Error) {
         self.note(Event::Lost(format!("{} cannot keep what the ranks print: {error}", self.me())));
     }
-}
-
-pub async fn serve_mark(
-    proxy: &SiteProxy,
-    from: Peer,
-    number: u64,
-    mut stream: Stream,
-) -> io::Result<()> {
-    if proxy.gateway_of(0) != Some(from) {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    proxy.mark_output_here(number).await;
-    wire::write(&mut stream, &()).await?;
-    stream.shutdown().await
 }
 
 pub async fn serve(proxy: Option<&SiteProxy>, what: Console, user: &mut Stream) -> io::Result<()> {

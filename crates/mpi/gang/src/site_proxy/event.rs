@@ -15,8 +15,6 @@ pub enum Event {
     Shared(Peer, Contribution),
     Command(GangCommand),
     Listed(FileSet, Contents),
-    /// This checkpoint is not to be saved, for this reason.
-    Skipped(u64, String),
     Stored(FileSet),
     NotStored(FileSet, String),
     Lost(String),

@@ -28,9 +28,6 @@ const LEASE: Duration = Duration::from_secs(10);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// Outlasts the scheduler's turn between two steps of saving.
-const IDLE_TIME: Duration = Duration::from_secs(5);
-
 /// A rank launcher that is frozen is given up by its heartbeat, not here.
 const NO_LIMIT: Duration = Duration::MAX;
 
@@ -112,24 +109,10 @@ async fn load(proxy: &SiteProxy, blob: Blob) -> io::Result<Arc<StoredBlob>> {
     }
 }
 
-/// Returns once the site has been saving nothing for a while. A rank that is far ahead of the saving
-/// would from then on be waiting for another rank, which may be waiting for it.
-pub async fn idle(proxy: &SiteProxy) {
-    let mut is_saving = proxy.is_saving.subscribe();
-    while is_saving.wait_for(|is_saving| !is_saving).await.is_ok()
-        && tokio::time::timeout(IDLE_TIME, is_saving.changed()).await.is_ok()
-    {}
-}
-
 /// Adds the changes to the shared folder, and what the ranks have printed, to the rank launchers' contents.
 pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Contents) {
     if let Some(why) = contents.excess() {
         return proxy.fail(why);
-    }
-    if let FileSet::Checkpoint(number) = file_set
-        && let Some(why) = folder::doubt(&proxy, number).await
-    {
-        return proxy.note(Event::Skipped(number, why));
     }
     match folder::list(&proxy, file_set, &mut contents).await {
         Ok(changes) => contents.changes.0 = changes,

@@ -5,6 +5,7 @@ mod aggregator;
 mod base;
 mod calls;
 mod console;
+mod cuts;
 mod event;
 mod fences;
 mod files;
@@ -60,8 +61,7 @@ struct SiteProxy {
     terminal: Terminal,
     calls: Mutex<calls::Calls>,
     cache: files::Cache,
-    /// Whether the site is listing or storing a file set.
-    is_saving: watch::Sender<bool>,
+    cuts: cuts::Cuts,
     spool: Arc<Spool>,
     base: Base,
     folder: Option<folder::Folder>,
@@ -136,12 +136,12 @@ impl SiteProxies {
                 return console::serve(proxy.as_deref(), what, &mut stream).await;
             }
             // Sites hear of a gang at different times.
-            GangCall::Fences | GangCall::Join(_) | GangCall::Blocks | GangCall::Folder(_) => {
-                within(INTER_SITE_STALL, self.wait_for(gang)).await?
-            }
-            GangCall::Tunnel(_) | GangCall::Mark(_) => {
-                self.get(gang).ok_or(io::ErrorKind::PermissionDenied)?
-            }
+            GangCall::Fences
+            | GangCall::Join(_)
+            | GangCall::Blocks
+            | GangCall::Folder(_)
+            | GangCall::Cut => within(INTER_SITE_STALL, self.wait_for(gang)).await?,
+            GangCall::Tunnel(_) => self.get(gang).ok_or(io::ErrorKind::PermissionDenied)?,
         };
         let serve = async {
             match call {
@@ -149,7 +149,7 @@ impl SiteProxies {
                 GangCall::Tunnel(request) => tunnel::deliver(&proxy, caller, request, stream).await,
                 GangCall::Blocks => proxy.base.serve_site(caller, stream).await,
                 GangCall::Folder(_) => folder::serve_site(&proxy, caller, stream).await,
-                GangCall::Mark(number) => console::serve_mark(&proxy, caller, number, stream).await,
+                GangCall::Cut => cuts::serve(&proxy, caller, stream).await,
                 _ => fences::receive(&proxy, caller, stream).await,
             }
         };
@@ -194,6 +194,7 @@ impl SiteProxy {
         let over = CancellationToken::new();
         Ok(Self {
             folder: folder::Folder::new(&launch, services.fabric().peer()),
+            cuts: cuts::Cuts::new(launch.checkpoint.number),
             spool: Arc::new(Spool::new(services.store())),
             services,
             gang,
@@ -208,7 +209,6 @@ impl SiteProxy {
             cache,
             base: Base::default(),
             cancelled: CancellationToken::new(),
-            is_saving: watch::Sender::default(),
         })
     }
 
@@ -253,7 +253,6 @@ impl SiteProxy {
         self.print(
             self.any_node(),
             protocol::Stream::Error,
-            None,
             format!("gridspan: {line}\n").as_bytes(),
         );
     }

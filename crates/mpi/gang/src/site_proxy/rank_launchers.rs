@@ -12,7 +12,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{SiteProxy, event::Event, files, folder, tunnel};
+use super::{SiteProxy, cuts, event::Event, files, folder, tunnel};
 use crate::{
     lock,
     mux::{self, Channel, Incoming},
@@ -73,14 +73,12 @@ async fn answer(proxy: Arc<SiteProxy>, node: NodeId, incoming: Incoming) -> io::
         ChannelToProxy::IsCancelled => {
             wire::write(&mut channel, &proxy.cancelled.is_cancelled()).await?
         }
-        ChannelToProxy::Idle => {
-            files::idle(&proxy).await;
+        ChannelToProxy::Arrive(rank) if proxy.node_of.get(&rank) == Some(&node) => {
+            cuts::arrive(&proxy, rank).await;
             wire::write(&mut channel, &()).await?
         }
-        ChannelToProxy::Mark(number) => {
-            proxy.mark_all_output(number).await;
-            wire::write(&mut channel, &()).await?
-        }
+        ChannelToProxy::Arrive(_) => return Err(io::ErrorKind::PermissionDenied.into()),
+        ChannelToProxy::Leave => cuts::leave(&proxy).await,
         ChannelToProxy::Calls(rank, calls) => {
             let disagreement = lock(&proxy.calls).compare(rank, calls);
             disagreement.into_iter().for_each(|it| proxy.fail(it));
@@ -108,9 +106,7 @@ async fn control(proxy: &SiteProxy, node: NodeId, channel: &mut Channel) -> io::
         loop {
             match within(patience, wire::read(&mut reader)).await? {
                 FromRankLauncher::Heartbeat => {}
-                FromRankLauncher::Printed { stream, bytes, mark } => {
-                    proxy.print(node, stream, mark, &bytes)
-                }
+                FromRankLauncher::Printed(stream, bytes) => proxy.print(node, stream, &bytes),
                 message => proxy.note(Event::Said(node, message)),
             }
         }
@@ -136,22 +132,13 @@ async fn speak(
 fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
     let (work, checkpoint) = (proxy.launch.work.clone(), &proxy.launch.checkpoint);
     let restored = |&rank: &Rank| {
-        let writer = work.trigger.checkpointing_rank(rank);
-        (
-            rank,
-            checkpoint.contents.folders.get(&FileGroup::Rank(writer)).cloned().unwrap_or_default(),
-        )
+        (rank, checkpoint.contents.folders.get(&FileGroup::Rank(rank)).cloned().unwrap_or_default())
     };
     let ranks = proxy.launchers[&node].ranks.iter().map(restored).collect();
     let (owner, parts) = (proxy.launch.owner, proxy.launch.parts.clone());
     let first_parts = proxy.launch.first_parts.clone();
     let slots = proxy.launchers[&node].slots;
-    let layout = |&rank: &Rank| {
-        Some((
-            rank,
-            checkpoint.contents.layouts.get(&work.trigger.checkpointing_rank(rank))?.clone(),
-        ))
-    };
+    let layout = |&rank: &Rank| Some((rank, checkpoint.contents.layouts.get(&rank)?.clone()));
     let layouts = proxy.launchers[&node].ranks.iter().filter_map(layout).collect();
     LaunchSpec {
         owner,
@@ -162,6 +149,5 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
         checkpoint: checkpoint.number,
         layouts,
         first_parts,
-        hears_skips: true,
     }
 }

@@ -44,9 +44,8 @@ fn notes() -> MutexGuard<'static, Notes> {
     NOTES.lock().expect("a panic aborts")
 }
 
-/// The checksum is itself a collective call, which ranks of an earlier build would not make.
 fn is_checked(process: &Process) -> bool {
-    process.world.first_site_of.is_some() && process.site_ranks.len() > 1
+    process.site_ranks.len() > 1
 }
 
 /// Notes a call, unless its communicator spans sites.

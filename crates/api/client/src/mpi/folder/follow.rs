@@ -100,7 +100,6 @@ impl Client {
         loop {
             connection.send(&None::<WrittenRange>).await?;
             let listing = connection.answer::<Vec<Written>>().await?;
-            self.listings.note(gang, listing.iter().map(|it| it.path.clone()).collect());
             for written in listing {
                 let Written { path, bytes, version, modes } = written;
                 let has_new_modes =

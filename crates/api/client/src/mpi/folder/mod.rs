@@ -184,7 +184,6 @@ impl Client {
             changes.as_ref().is_some_and(|it| !it.changes.is_empty()) || target.has_state();
         let marker = self.own_folder(job).filter(|_| is_own).and_then(|it| marker(it.0));
         let mut conflicts = commit::Conflicts::default();
-        let in_gaps = self.files_in_gaps(job, changes.as_ref());
         if has_work {
             conflicts = claim(&mut target, job).await.map_err(undelivered)?;
             let committed =
@@ -192,23 +191,7 @@ impl Client {
             conflicts.extend(committed.map_err(undelivered)?);
         }
         let _ = marker.map(fs::remove_file);
-        if in_gaps.is_empty() {
-            return conflicts.into_result();
-        }
-        let names = Vec::from_iter(in_gaps.iter().map(|it| it.display().to_string())).join(", ");
-        let also = conflicts.into_result().err().map(|it| format!(". Also, {it}"));
-        Err(Error::incomplete(format!(
-            "a restart has undone files that the ranks did not write again: {names}. Have each \
-             step write its restart file last{}",
-            also.unwrap_or_default()
-        )))
-    }
-
-    fn files_in_gaps(&self, job: &JobStatus, changes: Option<&ChangeSet>) -> Vec<RawPath> {
-        let incarnations = job.job_record.progress.mpi.iter().flat_map(|mpi| &mpi.incarnations);
-        let starts = Vec::from_iter(incarnations.map(|it| it.from_checkpoint));
-        let left = changes.iter().flat_map(|it| &it.changes).filter(|it| it.now.is_some());
-        self.listings.take_in_gaps(job.job, &starts, &Vec::from_iter(left.map(|it| &*it.path)))
+        conflicts.into_result()
     }
 
     /// A file that the job has only moved or linked is downloaded only if the commit asks for it.

@@ -5,8 +5,7 @@
 //! one, so a name that no longer has the inode that a rank copied shows that another has changed it.
 //!
 //! All of a copy's changed files are first **staged** under names of their own. Only when none can
-//! fail any more do they take the place of what the rank copied. A checkpoint that has a staged
-//! file would hold part of a return, and is skipped.
+//! fail any more do they take the place of what the rank copied.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +26,7 @@ use gridspan_model::{
     folder::{Kind, Original, RawPath},
     mpi::Rank,
 };
-use gridspan_protocol::gang::{FileSet, Loss};
+use gridspan_protocol::gang::Loss;
 use gridspan_storage::{
     base::{is_state, original},
     exports::has_writer,
@@ -37,13 +36,13 @@ use tokio::sync::Mutex;
 
 use super::{
     super::{RankLauncher, snapshots::print_note},
-    Folder, Resolved,
+    Folder,
     open_file::OpenFile,
     server::inode_in,
     unlocked::Unlocked,
 };
 use crate::{
-    folder_protocol::{BLOCK_BYTES, PAGE, STAGED_PREFIX, is_staged},
+    folder_protocol::{BLOCK_BYTES, PAGE, STAGED_PREFIX},
     lock,
     tasks::blocking,
 };
@@ -53,10 +52,6 @@ const FILES_AT_ONCE: usize = 32;
 
 /// A file that is written again within one tick of the file system's clock keeps its stamp.
 const TICK: Duration = Duration::from_millis(20);
-
-/// How long a checkpoint waits for other ranks' copies to be returned, and how often it looks.
-const RETURN_PATIENCE: Duration = Duration::from_secs(60);
-const RETURN_POLL: Duration = Duration::from_millis(100);
 
 /// No more are named, since the list goes into the log.
 const MAX_LOST: usize = 32;
@@ -188,17 +183,7 @@ impl Folder {
         }
         policy.readable.push(launcher.scratch.pieces());
         policy.counted.push(launcher.scratch.pieces());
-        let top = match folder.resolve(&work.directory).await {
-            Resolved::Shared { inode, .. } => inode,
-            _ => {
-                folder
-                    .roots
-                    .iter()
-                    .find(|it| it.0 == work.directory)
-                    .context("the job's folder is gone")?
-                    .1
-            }
-        };
+        let top = folder.top().await?;
         let is_left_out = |name: &Path| {
             let path = work.directory.join(name);
             name.ends_with(COMPILED)
@@ -362,18 +347,6 @@ impl Folder {
         Ok(())
     }
 
-    /// A checkpoint that counts for all ranks would be skipped while another's copy is being returned.
-    pub async fn wait_for_returns(&self, rank: Rank) {
-        let top = self.copies.get(&rank).and_then(|it| Some(lock(&it.known).get(Path::new(""))?.0));
-        let Some(top) = top else { return };
-        let returned = async {
-            while self.entries(top).await.is_ok_and(|all| all.iter().any(|it| is_staged(&it.0))) {
-                tokio::time::sleep(RETURN_POLL).await;
-            }
-        };
-        let _ = tokio::time::timeout(RETURN_PATIENCE, returned).await;
-    }
-
     async fn stage(
         &self,
         copy: &RankCopy,
@@ -521,7 +494,7 @@ impl Folder {
     }
 
     /// The job's working directory, as the user knows it.
-    fn directory(&self) -> Result<PathBuf> {
+    pub(super) fn directory(&self) -> Result<PathBuf> {
         Ok(self.launcher.upgrade().context("the ranks have ended")?.spec.work.directory.clone())
     }
 
@@ -568,22 +541,10 @@ impl Folder {
         Ok(is_open)
     }
 
-    /// The conflicts so far. A checkpoint also lacks the changes of ranks that take none.
-    pub async fn losses_of_copies(&self, file_set: FileSet) -> Result<Vec<(Loss, PathBuf)>> {
-        let launcher = self.launcher.upgrade().context("the ranks have ended")?;
-        let mut lost = Vec::new();
-        for (&rank, copy) in &self.copies {
-            lost.extend(lock(&copy.conflicts).iter().map(|name| (Loss::Conflict, name.clone())));
-            if file_set != FileSet::Outputs
-                && launcher.spec.work.trigger.checkpointing_rank(rank) != rank
-            {
-                let _alone = copy.returning.lock().await;
-                let (differences, _unlocked) = copy.differences().await?;
-                lost.extend(differences.into_iter().map(|(name, _)| (Loss::Restart, name)));
-            }
-        }
-        lost.truncate(MAX_LOST);
-        Ok(lost)
+    /// The files that several ranks have changed so far.
+    pub fn conflicts(&self) -> Vec<(Loss, PathBuf)> {
+        let names = self.copies.values().flat_map(|copy| lock(&copy.conflicts).clone());
+        names.take(MAX_LOST).map(|name| (Loss::Conflict, name)).collect()
     }
 }
 

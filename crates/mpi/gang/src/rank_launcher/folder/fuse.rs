@@ -11,7 +11,7 @@ use std::{
 
 use fuser::*;
 use futures::FutureExt;
-use gridspan_folder::{InodeId, Lock, LockKind, Operation};
+use gridspan_folder::{InodeId, Intent, Lock, LockKind, Operation};
 use gridspan_model::folder::{Kind, RawPath};
 use gridspan_rank::protocol::{LOCK_FOLDER_IOCTL, ORIGINAL_STAMP_IOCTL};
 use tokio::runtime;
@@ -47,7 +47,7 @@ pub fn serve(
     let locked_folders = Default::default();
     let (folder, runtime, ended) = (folder.clone(), runtime.clone(), ended.clone());
     let mut config = Config::default();
-    config.n_threads = Some(lock(&folder.points).len().min(MOST_THREADS));
+    config.n_threads = Some(folder.ranks.len().min(MOST_THREADS));
     let server = Arc::new(Server {
         folder,
         root,
@@ -190,7 +190,7 @@ impl Filesystem for Mount {
     }
 
     fn setattr(
-        &self, request: &Request, inode: INodeNo, set: SetAttr, _: Option<FileHandle>, _: bool,
+        &self, request: &Request, inode: INodeNo, set: SetAttr, number: Option<FileHandle>, _: bool,
         reply: ReplyAttr,
     ) {
         let (thread, id) = (request.pid(), self.0.id_reached(request, inode));
@@ -216,7 +216,10 @@ impl Filesystem for Mount {
                     lock(&folder.handles).file(id).unwrap_or_else(|| OpenFile::new(id).into());
                 let (rank, mode) =
                     (folder.rank_of(thread).await, set.mode.map(|it| it.bits().into()));
-                file.set(folder, rank, set.size, mode, modified).await
+                let change = file.set(folder, rank, set.size, mode, modified);
+                let Some(bytes) = set.size else { return change.await };
+                let handle = number.and_then(|number| folder.handle(number.0).ok());
+                folder.truncating((&file, handle), rank, bytes, change).await
             },
             |found| reply.attr(&it.lease(&found), &file_attributes(&found))
         )
@@ -363,9 +366,10 @@ impl Filesystem for Mount {
             |it| {
                 let (mode, is_exclusive) = (mode.bits().into(), flags & libc::O_EXCL != 0);
                 let made = it
-                    .operate(
+                    .operate_to(
                         thread,
                         Operation::Make { at: at?, kind: Kind::File, mode, is_exclusive },
+                        true,
                     )
                     .await;
                 // Linux then looks the name up again, and finds the folder or follows the link.
@@ -424,8 +428,14 @@ impl Filesystem for Mount {
         }
         let offset = (flags.0 & libc::O_APPEND == 0).then_some(offset);
         // The usual write waits for nothing, so its bytes need no copy.
-        let plain = handle.as_ref().ok().filter(|it| !it.is_uncached());
+        let plain = handle.as_ref().ok().filter(|it| !it.is_uncached() && folder.restarts.permits(it));
         let failure = match plain.and_then(|it| it.file.write_now(folder, it.rank, offset, bytes)) {
+            Some(Ok(())) if folder.restarts.writes_through() => {
+                return answer!(self, reply, |it| {
+                    handle?.file.publish(&it.folder, None).await;
+                    Ok(())
+                }, |()| reply.written(length));
+            }
             Some(Ok(())) => return reply.written(length),
             outcome => outcome.and_then(Result::err),
         };
@@ -480,7 +490,9 @@ impl Filesystem for Mount {
             self,
             reply,
             |it| {
-                let Handle { file, rank, .. } = it.folder.handle(number.0)?;
+                let handle = it.folder.handle(number.0)?;
+                it.folder.prepare_change(&handle, Intent::Continue(handle.file.id)).await;
+                let Handle { file, rank, .. } = handle;
                 let keeps_size = how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
                 let end = (offset + bytes).min(if keeps_size {
                     file.refresh(&it.folder).await?.bytes

@@ -7,7 +7,7 @@ use std::{
 
 use fuser::Errno;
 use futures::future::join_all;
-use gridspan_folder::{Freed, InodeId, Lock, LockKind, LockOwner, Refusal, Stretch};
+use gridspan_folder::{Freed, InodeId, Intent, Lock, LockKind, LockOwner, Refusal, Role, Stretch};
 use gridspan_model::mpi::Rank;
 use tokio_util::sync::CancellationToken;
 
@@ -35,6 +35,10 @@ pub struct Handle {
     pub file: Arc<OpenFile>,
     pub rank: Rank,
     pub flags: i32,
+    /// Only if it can write.
+    pub role: Option<Role>,
+    /// Closing one of its descriptors has finished a restart file.
+    pub has_finished: bool,
     /// The file's version when it was opened, until Linux has surely dropped any older pages.
     version: Option<u64>,
     /// What has been read without a jump.
@@ -88,6 +92,15 @@ impl Handles {
         handles.filter(|it| it.flags & libc::O_ACCMODE == libc::O_RDWR).map(|it| it.rank)
     }
 
+    /// Whether the rank has a handle through which it may change this file.
+    pub fn is_written_by(&self, id: InodeId, rank: Rank, besides: Option<u64>) -> bool {
+        let numbers = self.files.get(&id).into_iter().flat_map(|file| &file.handles);
+        let numbers = numbers.filter(|&&number| Some(number) != besides);
+        numbers
+            .map(|number| &self.handles[number])
+            .any(|it| it.rank == rank && it.flags & libc::O_ACCMODE != libc::O_RDONLY)
+    }
+
     /// Takes out what belongs to a removed file that is open here, until that is closed.
     pub fn hold_back(&mut self, freed: &mut Vec<Freed>) {
         freed.retain(|it| {
@@ -129,7 +142,15 @@ impl Folder {
             shared.handles.insert(*opened);
             handles.insert(
                 *opened,
-                Handle { file: shared.file.clone(), rank, flags, version: None, run: (0, 0) },
+                Handle {
+                    file: shared.file.clone(),
+                    rank,
+                    flags,
+                    role: None,
+                    has_finished: false,
+                    version: None,
+                    run: (0, 0),
+                },
             );
             (*opened, shared.file.clone())
         };
@@ -141,7 +162,12 @@ impl Folder {
         match found.and_then(|it| self.admit(&it, flags, is_new).map(|()| it)) {
             Ok(attributes) => {
                 let version = attributes.version;
+                let role = match flags & libc::O_ACCMODE {
+                    libc::O_RDONLY => None,
+                    _ => self.role_in(&Intent::Continue(id)).await,
+                };
                 lock(&self.handles).handles.entry(number).and_modify(|it| {
+                    it.role = role;
                     (it.version, it.flags) = (Some(version), effective(flags, &attributes))
                 });
                 Ok((number, attributes, self.is_cached(id, version)))
@@ -184,17 +210,25 @@ impl Folder {
 
     /// A process has closed a descriptor, which ends its `fcntl` locks on the file.
     pub(super) async fn close(&self, number: u64, process: u64) -> Outcome<()> {
-        let Handle { file, rank, .. } = self.handle(number)?;
+        let Handle { file, rank, role, .. } = self.handle(number)?;
         file.publish(self, Some(rank)).await;
         file.recall_stores(self).await;
+        if role.is_some() && self.finish(&file, rank).await {
+            lock(&self.handles).handles.entry(number).and_modify(|it| it.has_finished = true);
+        }
         self.unlock_where(file.id, |owner, _| owner.id == process && !owner.is_flock).await;
         Ok(())
     }
 
     /// The last descriptor and the last mapping of a handle are gone.
     pub(super) async fn release(self: &Arc<Self>, number: u64) {
-        let Ok(Handle { file, rank, .. }) = self.handle(number) else { return };
+        let Ok(Handle { file, rank, role, .. }) = self.handle(number) else { return };
         file.publish(self, Some(rank)).await;
+        // Linux reports this late, when the rank may be writing the file through its next handle.
+        let is_only = || !lock(&self.handles).is_written_by(file.id, rank, Some(number));
+        if role.is_some() && is_only() {
+            self.finish(&file, rank).await;
+        }
         self.unlock_where(file.id, |_, through| through == number).await;
         let mut handles = lock(&self.handles);
         handles.handles.remove(&number);

@@ -12,6 +12,7 @@ mod names;
 mod open_file;
 mod pieces;
 mod proxy;
+mod restarts;
 mod server;
 mod unlocked;
 
@@ -30,7 +31,7 @@ use anyhow::{Context, Result, ensure};
 use fuser::Errno;
 use gridspan_executor::sandbox::{Policy, Programs, Sandbox};
 use gridspan_folder::{Change, Freed, InodeId, Refusal, mount_points};
-use gridspan_model::mpi::Rank;
+use gridspan_model::mpi::{Rank, Trigger};
 use tokio::{
     sync::{SetOnce, watch},
     task::spawn_blocking,
@@ -39,7 +40,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 pub use self::names::Resolved;
-use self::{handles::Handles, names::Stubs, open_file::OpenFile, pieces::Pieces, proxy::Proxy};
+use self::{
+    handles::Handles, names::Stubs, open_file::OpenFile, pieces::Pieces, proxy::Proxy,
+    restarts::Restarts,
+};
 use super::{
     RankLauncher,
     base::{self, Base},
@@ -90,10 +94,8 @@ pub struct Folder {
     programs: SetOnce<Programs>,
     /// By the ids that they have in their sandbox.
     started: watch::Sender<BTreeMap<i32, Rank>>,
-    /// How many checkpoints each rank has taken.
-    points: Mutex<BTreeMap<Rank, u64>>,
-    /// The points that may hold a rank's later writes to a mapping, counted as in `points`.
-    blurred: Mutex<BTreeSet<u64>>,
+    ranks: BTreeSet<Rank>,
+    restarts: Restarts,
     /// Pages of a mapping have been written back since this was last cleared.
     has_stored: AtomicBool,
     /// The ranks have been stopped, and no more of their pages are waited for.
@@ -146,7 +148,7 @@ impl Folder {
             proxy: Proxy::new(launcher.mux.clone()),
             base: base::start(launcher),
             pieces: Pieces::new(launcher.scratch.pieces())?,
-            points: Mutex::new(spec.ranks.keys().map(|&rank| (rank, 0)).collect()),
+            ranks: spec.ranks.keys().copied().collect(),
             roots,
             kept,
             handles: Mutex::default(),
@@ -155,7 +157,7 @@ impl Folder {
             stubs: Mutex::default(),
             programs: SetOnce::new(),
             started: watch::Sender::default(),
-            blurred: Mutex::default(),
+            restarts: Restarts::new(&spec.work.trigger),
             has_stored: AtomicBool::new(false),
             storing_ended: launcher.over.child_token(),
             notes: Mutex::default(),
@@ -178,6 +180,9 @@ impl Folder {
         launcher.spawn(folder.clone().publish_regularly());
         for path in &folder.kept {
             folder.make_room_for(path).await;
+        }
+        if launcher.spec.work.trigger != Trigger::Call {
+            folder.show_own_folders(&launcher.spec.work.trigger).await?;
         }
         // The sandbox can count only what it sees.
         policy.readable.push(launcher.scratch.pieces());
@@ -218,37 +223,6 @@ impl Folder {
         self.started.send_modify(|started| _ = started.insert(id, rank));
     }
 
-    /// Puts the rank's checkpoint in the log, after all that it has written.
-    pub async fn mark_point(&self, rank: Rank) {
-        for file in self.open_files() {
-            #[cfg(feature = "planted")]
-            if self.launcher.upgrade().is_some_and(|it| super::planted::forgets_open_files(&it)) {
-                continue;
-            }
-            self.publish_with_mappings(&file, rank).await;
-        }
-        lock(&self.points).entry(rank).and_modify(|points| *points += 1);
-        self.record(rank, Change::Point);
-        self.proxy.all_recorded().await;
-    }
-
-    /// Linux does not say whose mapping a page was written through. The bytes count as those of the
-    /// rank that has taken the fewest checkpoints, so that none misses them. The checkpoints that only
-    /// the other ranks have taken may then hold too much.
-    fn attribute_mapped_write(&self, file: InodeId) -> Option<Rank> {
-        let mappers = Vec::from_iter(lock(&self.handles).mappers(file));
-        let points = lock(&self.points);
-        let taken = || mappers.iter().map(|rank| (points[rank], *rank));
-        let ((fewest, rank), (most, _)) = (taken().min()?, taken().max()?);
-        lock(&self.blurred).extend(fewest + 1..=most);
-        Some(rank)
-    }
-
-    /// Whether this incarnation's checkpoint may hold what a rank wrote after taking it.
-    pub fn is_blurred(&self, point: u64) -> bool {
-        lock(&self.blurred).contains(&point)
-    }
-
     /// Returns once the site proxy has all that the ranks have written.
     pub async fn publish_all(&self) {
         for file in self.open_files() {
@@ -271,12 +245,12 @@ impl Folder {
     }
 
     fn first_rank(&self) -> Rank {
-        *lock(&self.points).keys().next().expect("a rank launcher has ranks")
+        *self.ranks.first().expect("a rank launcher has ranks")
     }
 
     /// The rank to which the thread of this id belongs.
     async fn rank_of(&self, thread: u32) -> Rank {
-        let (first, ranks) = (self.first_rank(), lock(&self.points).len());
+        let (first, ranks) = (self.first_rank(), self.ranks.len());
         let Some(programs) = self.programs.get().filter(|_| ranks > 1) else { return first };
         let known = self.started.borrow().get(&(thread as i32)).copied();
         let Some(id) = known.is_none().then(|| programs.ancestor_of(thread as i32)).flatten()
@@ -327,7 +301,7 @@ impl Folder {
             && notes.insert(why.into())
         {
             let bytes = format!("gridspan: {}: {why}\n", launcher.name(self.first_rank())).into();
-            let note = FromRankLauncher::Printed { stream: Stream::Error, bytes, mark: None };
+            let note = FromRankLauncher::Printed(Stream::Error, bytes);
             launcher.clone().spawn(async move { launcher.say(note).await });
         }
         errno
@@ -341,8 +315,8 @@ impl Folder {
             Refusal::IsFolder => Errno::EISDIR,
             Refusal::NotEmpty => Errno::ENOTEMPTY,
             Refusal::Loop => Errno::EINVAL,
+            Refusal::OtherDevice => Errno::EXDEV,
             Refusal::Locked => Errno::EAGAIN,
-            // It has no variant of its own, which an older node could not read.
             Refusal::Denied(why) if why == gridspan_folder::TOO_LONG => {
                 self.refuse(Errno::ENAMETOOLONG, &why)
             }

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use fuser::Errno;
 use gridspan_folder::{InodeId, Operation, Place, Refusal};
 use gridspan_model::{
@@ -34,6 +34,13 @@ const MAX_NAME_BYTES: usize = 255;
 /// Empty folders that only this node shows. Its own folders are mounted on them.
 #[derive(Default)]
 pub struct Stubs(BTreeMap<Place, InodeId>);
+
+impl Stubs {
+    /// Shows an inode of the folder's that no folder lists.
+    pub fn insert(&mut self, at: Place, id: InodeId) {
+        self.0.insert(at, id);
+    }
+}
 
 /// Where an absolute path leads, once the links in the shared folder have been followed.
 pub enum Resolved {
@@ -195,6 +202,16 @@ impl Folder {
             },
             None => Resolved::Elsewhere(found),
         }
+    }
+
+    /// The working directory.
+    pub(super) async fn top(&self) -> Result<InodeId> {
+        let directory = self.directory()?;
+        if let Resolved::Shared { inode, .. } = self.resolve(&directory).await {
+            return Ok(inode);
+        }
+        let root = self.roots.iter().find(|(path, _)| *path == directory);
+        Ok(root.context("the job's folder is gone")?.1)
     }
 
     /// Writes out a file as the ranks here would read it.

@@ -17,7 +17,7 @@ use gridspan_folder::{
 };
 use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
-use tokio::sync::{Mutex, RwLock};
+use tokio::sync::{Mutex, RwLock, watch};
 
 use super::{Folder, Outcome};
 use crate::{
@@ -47,6 +47,8 @@ pub struct OpenFile {
     pub kernel: OnceLock<Notifier>,
     /// Held during a recall, which a second rank's sync must wait for too.
     recalling: Mutex<()>,
+    /// How many of its requests wait for the sequencer's leave, perhaps with a page locked.
+    held: watch::Sender<usize>,
 }
 
 #[derive(Default)]
@@ -77,8 +79,8 @@ struct Draft {
 
 impl OpenFile {
     pub fn new(id: InodeId) -> Self {
-        let (state, reading, kernel, recalling) = Default::default();
-        Self { id, state, reading, kernel, recalling }
+        let (state, reading, kernel, recalling, held) = Default::default();
+        Self { id, state, reading, kernel, recalling, held }
     }
 
     /// Takes in what other nodes have published.
@@ -300,7 +302,7 @@ impl OpenFile {
         let mut foreign = state.stretches(folder, self.id, 0..state.bytes).await?;
         foreign.retain(|(_, source)| {
             matches!(source, Some(Source { store: Store::Piece(piece), .. })
-                if !lock(&folder.points).contains_key(&piece.rank))
+                if !folder.ranks.contains(&piece.rank))
         });
         if foreign.is_empty() {
             return Ok(());
@@ -360,7 +362,25 @@ impl OpenFile {
         self.drop_pages_in(None).await
     }
 
-    /// The same, for the pages that hold a range.
+    /// Runs a wait that may last until a cut has been made.
+    pub async fn hold<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.held.send_modify(|held| *held += 1);
+        let outcome = wait.await;
+        self.held.send_modify(|held| *held -= 1);
+        outcome
+    }
+
+    /// For a cut, which would otherwise wait for a request that waits for it.
+    pub async fn drop_pages_unless_held(&self) {
+        let mut held = self.held.subscribe();
+        tokio::select! {
+            biased;
+            _ = held.wait_for(|&held| held > 0) => {}
+            () = self.drop_pages() => {}
+        }
+    }
+
+    /// As `drop_pages`, for the pages that hold a range.
     pub async fn drop_pages_in(&self, range: Option<Range<u64>>) {
         let (start, bytes) = range.map_or((0, 0), |it| (it.start, it.end.saturating_sub(it.start)));
         // Linux waits for locked pages, and a thread that waits so cannot be killed.
@@ -420,7 +440,7 @@ impl OpenFile {
                     _ => return Err(Errno::EIO),
                 }
             }
-            Store::Piece(piece) if lock(&folder.points).contains_key(&piece.rank) => {
+            Store::Piece(piece) if folder.ranks.contains(&piece.rank) => {
                 return match folder.pieces.read(piece, range) {
                     Ok(bytes) => Ok(bytes.map(|it| to.copy_from_slice(&it)).is_some()),
                     Err(error) => folder.halt(error, true).await,

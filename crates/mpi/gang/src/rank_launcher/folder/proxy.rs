@@ -78,7 +78,7 @@ impl Proxy {
         let _ = unrecorded.wait_for(|it| it.first().is_none_or(|&oldest| oldest > made)).await;
     }
 
-    /// If this fails, the site proxy is gone or of an earlier build.
+    /// If this fails, the site proxy is gone.
     pub async fn recall(&self, recall: Recall) -> io::Result<()> {
         wire::read(&mut self.mux.open(&ChannelToProxy::Recall(recall)).await?).await
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use fuser::*;
-use gridspan_folder::{InodeId, Lock, LockKind, Operation, Stretch};
+use gridspan_folder::{InodeId, Intent, Lock, LockKind, Operation, Role, Stretch};
 use gridspan_model::folder::{Kind, RawPath};
 use tokio::runtime;
 use tokio_util::sync::CancellationToken;
@@ -87,8 +87,18 @@ impl Server {
     }
 
     pub async fn operate(&self, thread: u32, operation: Operation) -> Outcome<Reply> {
+        self.operate_to(thread, operation, false).await
+    }
+
+    /// The same, for a call that `opens` the file which it makes.
+    pub async fn operate_to(
+        &self,
+        thread: u32,
+        operation: Operation,
+        opens: bool,
+    ) -> Outcome<Reply> {
         lock(&self.aliases).note_arrival(thread);
-        self.folder.operate_for(self.folder.rank_of(thread).await, operation).await
+        self.folder.operate_in_order(self.folder.rank_of(thread).await, operation, opens).await
     }
 
     pub async fn open(
@@ -136,19 +146,21 @@ impl Server {
         bytes: &[u8],
         is_mapped: bool,
     ) -> Outcome<()> {
-        let (folder, file, mut rank) = (&*self.folder, &handle.file, handle.rank);
+        let (folder, file, rank) = (&*self.folder, &handle.file, handle.rank);
+        // Nobody knows when a page was stored to, so one of the other state spoils a cut and fires none.
+        if !is_mapped || handle.role == Some(Role::Restart) {
+            let write = |start| Intent::Write(file.id, start..start + bytes.len() as u64);
+            folder.prepare_change(&handle, offset.map_or(Intent::Continue(file.id), write)).await;
+        }
         let written = match offset.filter(|_| is_mapped) {
-            Some(offset) => {
-                rank = folder.attribute_mapped_write(file.id).unwrap_or(rank);
-                file.write_pages(folder, rank, offset, bytes).await?
-            }
+            Some(offset) => file.write_pages(folder, rank, offset, bytes).await?,
             None => file.write(folder, rank, offset, bytes).await,
         };
         if let Err(error) = written {
             return folder.halt(error, true).await;
         }
         // No `close` need follow the end of a mapping.
-        if is_mapped || handle.is_uncached() {
+        if is_mapped || handle.is_uncached() || folder.restarts.writes_through() {
             file.publish(folder, Some(rank)).await;
         }
         Ok(())

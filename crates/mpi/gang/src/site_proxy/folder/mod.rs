@@ -8,7 +8,7 @@ mod blocks;
 mod mounts;
 pub mod recall;
 mod saving;
-mod sequencer;
+pub mod sequencer;
 pub mod written;
 
 use std::{
@@ -18,12 +18,8 @@ use std::{
     time::SystemTime,
 };
 
-use gridspan_folder::{Change, Clock, Freed, InodeId, Logged, Mirror, Tree};
-use gridspan_model::{
-    NodeId, Peer, Priority, Route,
-    mpi::{Rank, Trigger},
-    version::Requires,
-};
+use gridspan_folder::{Arming, Change, Clock, Freed, InodeId, Logged, Mirror, RestartFiles, Tree};
+use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank, version::Requires};
 use gridspan_protocol::{
     call::Call,
     gang::{GangCall, Launch},
@@ -39,7 +35,7 @@ use self::{blocks::Blocks, saving::Saving, sequencer::Sequencer};
 pub use self::{
     blocks::supply,
     mounts::serve_mount,
-    saving::{doubt, list, pass_over, store},
+    saving::{list, pass_over, store},
 };
 use super::{SiteProxy, event::Event};
 use crate::{
@@ -61,6 +57,7 @@ pub struct Folder {
     applied: watch::Sender<Clock>,
     /// The tickets that this site's ranks may know of, by their own calls or from a message.
     pub known: watch::Sender<Clock>,
+    restart_files: Option<RestartFiles>,
     sequencer: Option<Sequencer>,
     blocks: Blocks,
     saving: Saving,
@@ -86,15 +83,20 @@ impl Folder {
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
         let (waiting, pending, mounts) = Default::default();
-        let (mirror, to_send) = (mirror_of(launch, tree), Some(to_send));
+        let (mirror, to_send) = (Mirror::new(tree, launch.checkpoint.number), Some(to_send));
         let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts };
+        // `mpirun` refuses a pattern that is invalid.
+        let restart_files =
+            RestartFiles::new(&launch.work.trigger, &launch.work.restart_files).ok().flatten();
+        let arming = restart_files.clone().map(|files| Arming::new(files, launch.work.ranks));
         Some(Self {
+            restart_files,
             site,
             state: Mutex::new(state),
             is_restored: SetOnce::new(),
             applied: watch::Sender::default(),
             known: watch::Sender::default(),
-            sequencer: (site == 0).then(|| Sequencer::new(launch.parts.len())),
+            sequencer: (site == 0).then(|| Sequencer::new(launch.parts.len(), arming)),
             blocks: Blocks::new(launch.parts.len()),
             saving: Saving::default(),
         })
@@ -103,6 +105,11 @@ impl Folder {
     /// All of this site's ranks have ended, and their rank launchers have published what they wrote.
     pub fn end(&self) {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
+    }
+
+    /// Returns once the mirror has these tickets.
+    pub async fn wait_for(&self, clock: &Clock) {
+        let _ = self.applied.subscribe().wait_for(|applied| applied.covers(clock)).await;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -172,11 +179,6 @@ impl State {
     }
 }
 
-fn mirror_of(launch: &Launch, tree: Tree) -> Mirror {
-    let takers = if matches!(launch.work.trigger, Trigger::On(_)) { 1 } else { launch.work.ranks };
-    Mirror::new(tree, launch.checkpoint.number, takers)
-}
-
 impl SiteProxy {
     fn shared_folder(&self) -> io::Result<&Folder> {
         self.folder.as_ref().ok_or(io::ErrorKind::PermissionDenied.into())
@@ -199,7 +201,7 @@ pub async fn run(proxy: Arc<SiteProxy>) {
     let Some(folder) = &proxy.folder else { return };
     match saving::restore(&proxy).await {
         Ok(None) => {}
-        Ok(Some(tree)) => folder.state().mirror = mirror_of(&proxy.launch, tree),
+        Ok(Some(tree)) => folder.state().mirror = Mirror::new(tree, proxy.launch.checkpoint.number),
         Err(error) => {
             let why = format!("{} could not load the job's folder: {error}", proxy.me());
             return proxy.note(Event::Lost(why));

@@ -48,7 +48,7 @@ impl Folder {
         // This site's own changes are waited for file by file.
         let others = self.known.borrow().clone();
         others.tickets().filter(|it| it.0 != self.site).for_each(|(it, n)| heard.raise(it, n));
-        let _ = self.applied.subscribe().wait_for(|applied| applied.covers(&heard)).await;
+        self.wait_for(&heard).await;
     }
 
     /// Includes this site's own changes that have not yet come back in the log. They will follow all
@@ -102,6 +102,10 @@ impl Folder {
                 });
                 Ok(Reply::Entries(entries.take(PAGE / 4).collect()))
             }
+            Request::Role(intent) => match &self.restart_files {
+                Some(files) => files.role_in(self.state().mirror.head(), &intent).map(Reply::Role),
+                None => Ok(Reply::Role(None)),
+            },
             Request::Submit(rank, submission) => {
                 self.submit(rank, submission).await.expect("the folder keeps the sender")
             }

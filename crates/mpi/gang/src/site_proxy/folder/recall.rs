@@ -3,8 +3,7 @@
 //! A node finds a rank's stores by comparing a page with what it gave to Linux. In a stale page it
 //! would miss a store that puts the old bytes back.
 //!
-//! No error is passed on. A node or a site that is lost halts the job anyway, and one of an earlier
-//! build does not know the request.
+//! No error is passed on. A node or a site that is lost halts the job anyway.
 
 use std::io;
 

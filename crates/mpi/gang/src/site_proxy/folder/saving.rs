@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridspan_folder::{Entangled, Packed, Span, Store, Tree};
+use gridspan_folder::{Packed, Span, Store, Tree};
 use gridspan_model::{
     Digest, codec,
     folder::{Change, ChangeSet, Content, Entry, Kind, RawPath, SavedChanges},
@@ -25,7 +25,7 @@ use tokio::{io::AsyncReadExt, sync::watch, task::spawn_blocking};
 
 use super::{Folder, blocks, sequencer};
 use crate::{
-    folder_protocol::{BLOCK_BYTES, PAGE, Submission, blocks_of, is_staged},
+    folder_protocol::{BLOCK_BYTES, PAGE, Submission, blocks_of},
     identify_bytes, lock,
     site_proxy::{SiteProxy, files},
 };
@@ -39,7 +39,7 @@ const PACKS_AT_ONCE: usize = 8;
 const BLOCKS_AT_ONCE: usize = 8;
 
 /// No more are named, since the list goes into the log.
-const MAX_UNCHECKED: usize = 32;
+const MAX_NAMED: usize = 32;
 
 /// The user's site reads this much at most of the files that a job has replaced or removed, so
 /// that the end of a job does not wait for a large one to be hashed.
@@ -124,7 +124,7 @@ pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
     Ok(Some(tree))
 }
 
-/// Gives up the checkpoints before this one, which may have been listed and then skipped.
+/// Gives up the checkpoints before this one, which the scheduler has passed over.
 pub fn pass_over(proxy: &SiteProxy, number: u64) {
     let Some(folder) = &proxy.folder else { return };
     // A pack that was never stored would be made of bytes that may now be freed.
@@ -135,28 +135,21 @@ pub fn pass_over(proxy: &SiteProxy, number: u64) {
     state.free(proxy, freed);
 }
 
-/// Why the folder has no such checkpoint, if it has none. All sites come to the same answer.
-pub async fn doubt(proxy: &SiteProxy, number: u64) -> Option<String> {
-    let tree = tree_if_any(proxy, proxy.folder.as_ref()?, FileSet::Checkpoint(number)).await;
-    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
-    match tree {
-        Ok(tree) => (is_copied && tree.names().any(|it| is_staged(it)))
-            .then(|| "the changes of a rank that had ended were only partly returned".into()),
-        Err(Entangled { name, .. }) => Some(format!(
-            "a rank changed {name:?} before its checkpoint, on top of what another had done after its own"
-        )),
-    }
-}
-
 /// Names the blobs that this site answers for in a file set, and adds to what `contents` has lost.
 pub async fn list(
     proxy: &Arc<SiteProxy>,
     file_set: FileSet,
     contents: &mut Contents,
 ) -> io::Result<SavedChanges> {
-    let scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
+    let mut scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
+    if file_set != FileSet::Outputs {
+        scratch_sizes.extend(tree.own_sizes());
+    }
+    if !matches!(file_set, FileSet::Checkpoint(_)) {
+        tree.drop_own_folders();
+    }
     let mut own = tree.written();
     own.retain(
         |(store, _)| matches!(store, Store::Piece(it) if proxy.node_of.contains_key(&it.rank)),
@@ -178,6 +171,9 @@ pub async fn list(
     if folder.sequencer.is_none() {
         return Ok(SavedChanges { packs, ..SavedChanges::default() });
     }
+    if file_set == FileSet::Outputs {
+        contents.lost.extend(tree.repeated().take(MAX_NAMED).map(|path| (Loss::Repeated, path)));
+    }
     // A copy is of every file, and nobody knows which of them ranks have read.
     let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
     if file_set != FileSet::Printed && !is_copied {
@@ -189,7 +185,7 @@ pub async fn list(
             return std::future::pending().await;
         };
         // A checkpoint's inputs are checked again at the end.
-        let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_UNCHECKED);
+        let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_NAMED);
         contents.lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
     }
     let Collected { mut packed, has_strays, .. } =
@@ -311,21 +307,13 @@ pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) 
     Ok(())
 }
 
-async fn tree_of(proxy: &SiteProxy, folder: &Folder, file_set: FileSet) -> Tree {
-    tree_if_any(proxy, folder, file_set).await.expect("a checkpoint that is in doubt is not listed")
-}
-
 /// Waits until the log has every change that belongs to the file set.
-async fn tree_if_any(
-    proxy: &SiteProxy,
-    folder: &Folder,
-    file_set: FileSet,
-) -> Result<Tree, Entangled> {
+async fn tree_of(proxy: &SiteProxy, folder: &Folder, file_set: FileSet) -> Tree {
     let mut applied = folder.applied.subscribe();
     loop {
         let tree = match file_set {
             FileSet::Checkpoint(number) => folder.state().mirror.checkpoint(number),
-            _ => folder.state().mirror.last(proxy.launch.parts.len()).map(Ok),
+            _ => folder.state().mirror.last(proxy.launch.parts.len()),
         };
         match tree {
             Some(tree) => return tree,

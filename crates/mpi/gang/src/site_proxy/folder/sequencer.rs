@@ -4,11 +4,12 @@
 
 use std::{
     io,
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use gridspan_folder::{Change, InodeId, Lock, Locks, Logged, Refusal};
+use gridspan_folder::{Arming, Change, InodeId, Lock, Locks, Logged, Refusal, Tree};
 use gridspan_model::base;
 use gridspan_transport::Stream;
 use tokio::{
@@ -20,7 +21,7 @@ use super::{Folder, mounts::description};
 use crate::{
     folder_protocol::{Answer, FromSequencer, Reply, Submission, Ticket, exchange},
     lock,
-    site_proxy::SiteProxy,
+    site_proxy::{SiteProxy, cuts},
 };
 
 /// A request that waits for a lock is refused after this long, so that a signal can end the wait.
@@ -43,6 +44,8 @@ struct Order {
     queue: Vec<(u16, u64, Lock)>,
     /// How many stretches have been written since the extents were last counted.
     uncounted: usize,
+    /// If the job has restart files.
+    arming: Option<Arming>,
 }
 
 /// The sequencer, held for one step.
@@ -53,10 +56,11 @@ struct Turn<'a> {
 }
 
 impl Sequencer {
-    pub fn new(sites: usize) -> Self {
+    pub fn new(sites: usize, arming: Option<Arming>) -> Self {
         let (streams, unopened): (_, Vec<_>) =
             (0..sites).map(|_| mpsc::unbounded_channel()).unzip();
-        let order = Order { streams, locks: Locks::default(), queue: Vec::new(), uncounted: 0 };
+        let order =
+            Order { streams, locks: Locks::default(), queue: Vec::new(), uncounted: 0, arming };
         Self {
             order: Mutex::new(order),
             unopened: Mutex::new(unopened.into_iter().map(Some).collect()),
@@ -94,10 +98,24 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
             Ok(turn.order.locks.conflict(&lock).map_or(Reply::Done, Reply::Conflict))
         }
         Submission::List(folder) => {
-            let proxy_of_task = proxy.clone();
-            return proxy.spawn(async move {
-                let answer = list(&proxy_of_task, folder).await;
-                Turn::take(&proxy_of_task).answer(site, number, answer);
+            let own = proxy.clone();
+            return answer_later(proxy, site, number, async move { list(&own, folder).await });
+        }
+        Submission::Announce(..) | Submission::End { .. } if turn.order.arming.is_none() => {
+            Ok(Reply::Done)
+        }
+        Submission::Announce(role, intent) => {
+            let own = proxy.clone();
+            return answer_later(proxy, site, number, async move {
+                cuts::announce(&own, rank, role, intent).await;
+                Ok(Reply::Done)
+            });
+        }
+        Submission::End { finished, calls } => {
+            let own = proxy.clone();
+            return answer_later(proxy, site, number, async move {
+                cuts::end(&own, rank, finished, calls).await;
+                Ok(Reply::Done)
             });
         }
         Submission::Operate(operation) => {
@@ -115,6 +133,35 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
         }
     };
     turn.answer(site, number, answer);
+}
+
+fn answer_later(
+    proxy: &Arc<SiteProxy>,
+    site: u16,
+    ticket: u64,
+    answer: impl Future<Output = Answer> + Send + 'static,
+) {
+    let own = proxy.clone();
+    proxy.spawn(async move {
+        let answer = answer.await;
+        Turn::take(&own).answer(site, ticket, answer);
+    });
+}
+
+pub fn with_arming<T>(proxy: &Arc<SiteProxy>, act: impl FnOnce(&mut Arming, &Tree) -> T) -> T {
+    let mut turn = Turn::take(proxy);
+    let state = turn.folder.state();
+    act(turn.order.arming.as_mut().expect("the job has restart files"), state.mirror.head())
+}
+
+/// Makes the log so far the next checkpoint, or names the file that spoils it. One that `is_called`
+/// for by all ranks is a state of the program's, whatever they have done since their restart files.
+pub fn cut(proxy: &Arc<SiteProxy>, is_called: bool) -> Result<(), PathBuf> {
+    let mut turn = Turn::take(proxy);
+    let concluded = turn.order.arming.as_mut().map(Arming::conclude);
+    let grown = concluded.filter(|_| !is_called).transpose()?.unwrap_or_default();
+    turn.append(0, 0, Some(Logged { rank: 0, time: 0, change: Change::Cut { grown } }));
+    Ok(())
 }
 
 /// Puts the entries of one of the user's folders in the log, unless they are there.
@@ -169,6 +216,9 @@ impl<'a> Turn<'a> {
             Some(Change::Listed { entries, .. }) => entries.len(),
             _ => 1,
         };
+        if let Some((arming, logged)) = self.order.arming.as_mut().zip(logged.as_ref()) {
+            arming.observe(self.folder.state().mirror.head(), logged);
+        }
         // This site's ranks may speak of it as soon as their mirror has it, so that comes last.
         for to in (0..self.order.streams.len() as u16).rev() {
             self.send(to, FromSequencer::Applied { site, ticket, logged: logged.clone() });

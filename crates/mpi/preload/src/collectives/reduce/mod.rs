@@ -100,9 +100,7 @@ impl Reduction {
         let world = &communicator.process.world;
         if world.reproducible || !self.operator.commutes() {
             Groups::All
-        } else if world.first_site_of.is_some()
-            && order_matters(self.operator.handle, self.operator.datatype.handle)
-        {
+        } else if order_matters(self.operator.handle, self.operator.datatype.handle) {
             Groups::FirstSites
         } else {
             Groups::Sites

@@ -23,10 +23,10 @@ impl Groups {
     /// Each rank's group.
     fn of_ranks(self, communicator: &Communicator) -> Vec<u16> {
         let world = &communicator.process.world;
-        let site_of = match (self, &world.first_site_of) {
-            (Self::All, _) => return vec![0; communicator.size()],
-            (Self::FirstSites, Some(first)) => first,
-            _ => &world.site_of,
+        let site_of = match self {
+            Self::All => return vec![0; communicator.size()],
+            Self::FirstSites => &world.first_site_of,
+            Self::Sites => &world.site_of,
         };
         communicator.in_world.iter().map(|&rank| site_of[rank as usize]).collect()
     }

@@ -1,0 +1,249 @@
+//! When to cut the log of a program that writes restart files, and whether that cut may be saved.
+//!
+//! Finishing the restart files **arms** a cut. It **fires** just before the next ones are begun, so
+//! it has all that was written in between, as after a crash at that instant. It is **spoiled** if
+//! anything else that was there when it was armed has been overwritten or removed: a restart would
+//! then pair old restart files with newer state.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+    path::PathBuf,
+};
+
+use gridspan_model::mpi::Rank;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, InodeId, Logged, Operation, Place, RestartFiles, Role, Tree,
+    restart_files::is_of_mpi_io,
+};
+
+/// A change to a file that has a [`Role`]. Its rank waits until the sequencer has heard of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Intent {
+    Operate(Operation),
+    Write(InodeId, Range<u64>),
+    Truncate(InodeId, u64),
+    /// An append, or a change through a descriptor of which the rank has only closed a duplicate.
+    Continue(InodeId),
+}
+
+/// The sequencer's view of the restart files since the last cut.
+pub struct Arming {
+    files: RestartFiles,
+    ranks: Rank,
+    writers: BTreeMap<Rank, Writer>,
+    /// For the ranks that have finished no restart file themselves.
+    others: Option<Aftermath>,
+    history: History,
+}
+
+/// One rank that changes restart files.
+#[derive(Default)]
+struct Writer {
+    /// How many of its announced changes have not ended.
+    unfinished: u32,
+    finished: BTreeSet<InodeId>,
+    aftermath: Option<Aftermath>,
+    /// It has begun its next restart file before the other ranks had finished theirs.
+    is_ahead: bool,
+    /// How many sets of restart files it has finished since the last cut.
+    steps: u64,
+    /// How many collective calls of all ranks came before its latest set, and before the one before.
+    calls: u64,
+    earlier_calls: u64,
+}
+
+/// What has been done to other files since a restart file was finished.
+#[derive(Default)]
+struct Aftermath {
+    position: u64,
+    spoiled_by: Option<PathBuf>,
+    grown: BTreeSet<InodeId>,
+}
+
+/// Tells what existed at a position of the log.
+#[derive(Default)]
+struct History {
+    position: u64,
+    /// Where the latest [`Aftermath`] began. No earlier position than the first will be asked about.
+    latest_mark: Option<u64>,
+    made: HashMap<InodeId, u64>,
+    /// The position at which a file first grew after each mark, with its length before that.
+    lengths: HashMap<InodeId, Vec<(u64, u64)>>,
+}
+
+impl History {
+    fn mark(&mut self) -> Aftermath {
+        self.latest_mark = Some(self.position);
+        Aftermath { position: self.position, ..Aftermath::default() }
+    }
+
+    /// `tree` does not have the change yet.
+    fn record(&mut self, tree: &Tree, change: &Change) {
+        let position = self.position;
+        self.position += 1;
+        let (Some(mark), (Some(inode), ..)) = (self.latest_mark, change.touches()) else { return };
+        let (length, links) = tree.inode(inode).map_or((0, 0), |file| (file.bytes, file.links));
+        match change {
+            Change::Make { .. } => _ = self.made.insert(inode, position),
+            Change::Remove { .. } if links == 1 => {
+                self.made.remove(&inode);
+                self.lengths.remove(&inode);
+            }
+            _ if change.span(length).is_some_and(|span| span.end > length) => {
+                let lengths = self.lengths.entry(inode).or_default();
+                if lengths.last().is_none_or(|&(grew, _)| grew < mark) {
+                    lengths.push((position, length));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn existed(&self, inode: InodeId, position: u64) -> bool {
+        self.made.get(&inode).is_none_or(|&made| made < position)
+    }
+
+    fn length_at(&self, inode: InodeId, position: u64) -> Option<u64> {
+        let lengths = self.lengths.get(&inode)?;
+        Some(lengths.get(lengths.partition_point(|&(changed, _)| changed < position))?.1)
+    }
+}
+
+impl Arming {
+    pub fn new(files: RestartFiles, ranks: Rank) -> Self {
+        Self { files, ranks, writers: BTreeMap::new(), others: None, history: History::default() }
+    }
+
+    /// Returns whether the change fires a cut, which must be concluded before the change is made.
+    /// One that has [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
+    pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent) -> bool {
+        let begins = role == Role::State || self.begins(tree, rank, intent);
+        let fires = begins && self.is_armed();
+        let writer = self.writers.entry(rank).or_default();
+        writer.unfinished += u32::from(role == Role::Restart);
+        if begins && !fires && !writer.finished.is_empty() {
+            (writer.is_ahead, writer.aftermath) = (true, None);
+            writer.finished.clear();
+        }
+        fires
+    }
+
+    /// Whether a change to a restart file begins the next one. Otherwise it adds a part to the
+    /// present one, or removes an earlier one.
+    fn begins(&self, tree: &Tree, rank: Rank, intent: &Intent) -> bool {
+        let own = self.writers.get(&rank).map(|writer| &writer.finished);
+        let is_present = |inode| self.writers.values().any(|it| it.finished.contains(&inode));
+        let is_restart = |place| self.files.role_at(tree, place) == Some(Role::Restart);
+        let has_finished = own.is_some_and(|finished| !finished.is_empty());
+        match intent {
+            Intent::Continue(_) => false,
+            Intent::Write(inode, range) => {
+                let stretches = tree.inode(*inode).map(|file| file.stretches(range.clone()));
+                own.is_some_and(|finished| finished.contains(inode))
+                    && stretches.into_iter().flatten().any(|(_, source)| source.is_some())
+            }
+            &Intent::Truncate(inode, bytes) => {
+                is_present(inode) && tree.inode(inode).is_some_and(|it| bytes < it.bytes.max(1))
+            }
+            Intent::Operate(operation) => match &tree.decide(operation.clone()) {
+                Ok((_, Some(Change::Make { .. } | Change::Link { .. }))) => has_finished,
+                Ok((inode, Some(Change::Move { from, to, .. }))) if is_restart(to) => {
+                    tree.at(to).is_some_and(is_present)
+                        || has_finished && !is_present(*inode) && !is_restart(from)
+                }
+                Ok((inode, Some(_))) => is_present(*inode),
+                _ => false,
+            },
+        }
+    }
+
+    /// Ends an announced change, which may have `finished` a file after so many collective `calls`.
+    pub fn end(&mut self, rank: Rank, finished: Option<InodeId>, calls: u64) {
+        let writer = self.writers.entry(rank).or_default();
+        writer.unfinished = writer.unfinished.saturating_sub(1);
+        let Some(inode) = finished else { return };
+        if writer.finished.is_empty() {
+            writer.steps += 1;
+            writer.earlier_calls = writer.calls;
+        }
+        writer.finished.insert(inode);
+        (writer.calls, writer.is_ahead) = (calls, false);
+        writer.aftermath = Some(self.history.mark());
+        self.others = None;
+    }
+
+    /// Whether all nodes must now publish what they hold, so that [`arm`](Self::arm) knows what exists.
+    pub fn awaits_others(&self) -> bool {
+        !self.files.is_for_each && self.others.is_none() && self.is_armed()
+    }
+
+    pub fn arm(&mut self) {
+        self.others = Some(self.history.mark());
+    }
+
+    fn is_armed(&self) -> bool {
+        let finishers = || self.writers.values().filter(|writer| !writer.finished.is_empty());
+        let Some(first) = finishers().next() else { return false };
+        // Only the collective calls tell a rank that had nothing to write at one step from one that lags.
+        let is_in_step = || {
+            finishers().all(|writer| writer.calls == first.calls)
+                && (finishers().all(|writer| writer.calls > writer.earlier_calls)
+                    || finishers().all(|writer| writer.steps == first.steps))
+        };
+        self.writers.values().all(|writer| writer.unfinished == 0 && !writer.is_ahead)
+            && (!self.files.is_for_each
+                || finishers().count() == self.ranks as usize && is_in_step())
+    }
+
+    /// Must be shown each change of the log before `tree` has it.
+    pub fn observe(&mut self, tree: &Tree, Logged { rank, change, .. }: &Logged) {
+        self.judge(tree, *rank, change);
+        self.history.record(tree, change);
+    }
+
+    fn judge(&mut self, tree: &Tree, rank: Rank, change: &Change) {
+        let Self { files, writers, others, history, .. } = self;
+        let (Some(inode), taken, given) = change.touches() else { return };
+        let length = tree.inode(inode).map_or(0, |file| file.bytes);
+        let span = change.span(length);
+        let own = writers.get_mut(&rank).and_then(|writer| writer.aftermath.as_mut());
+        let Some(aftermath) = own.or(others.as_mut()) else { return };
+        let is_other = |place: &Place| {
+            !is_of_mpi_io(&place.name) && files.role_at(tree, place) != Some(Role::Restart)
+        };
+        let existed = |place: &&Place| {
+            tree.at(place).is_some_and(|inode| history.existed(inode, aftermath.position))
+        };
+        let mut destroyed = taken.into_iter().chain(given).filter(existed).find(|it| is_other(it));
+        let written = span.zip(tree.place_of(inode)).filter(|(_, place)| is_other(place));
+        if let Some((span, place)) = &written {
+            if span.start < history.length_at(inode, aftermath.position).unwrap_or(length) {
+                destroyed = Some(place);
+            } else if span.end > length {
+                aftermath.grown.insert(inode);
+            }
+        }
+        if let Some(place) = destroyed {
+            aftermath.spoiled_by.get_or_insert_with(|| files.name_of(tree, place));
+        }
+    }
+
+    /// Ends the round at a cut. Returns the files that have grown since it was armed, or the name of
+    /// one that spoils it.
+    pub fn conclude(&mut self) -> Result<BTreeSet<InodeId>, PathBuf> {
+        let mut aftermaths = Vec::from_iter(self.others.take());
+        for writer in self.writers.values_mut() {
+            aftermaths.extend(writer.aftermath.take());
+            *writer =
+                Writer { unfinished: writer.unfinished, calls: writer.calls, ..Writer::default() };
+        }
+        self.history = History::default();
+        match aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take()) {
+            Some(name) => Err(name),
+            None => Ok(aftermaths.into_iter().flat_map(|aftermath| aftermath.grown).collect()),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Every short log, against the contract of a restart.
+
+use gridspan_model::mpi::Trigger;
+
+use super::*;
+
+/// A file, its length, and where its bytes are stored.
+type Layout = (InodeId, u64, Vec<Stretch>);
+
+/// Calls `check` with every sequence of this length.
+fn sequences<T: Clone>(alphabet: &[T], length: u32, mut check: impl FnMut(&[T])) {
+    for number in 0..alphabet.len().pow(length) {
+        let letter = |place| alphabet[number / alphabet.len().pow(place) % alphabet.len()].clone();
+        check(&Vec::from_iter((0..length).map(letter)));
+    }
+}
+
+fn write(path: &str, offset: Option<u64>) -> Act {
+    Act::Write(path.into(), offset, "new".into())
+}
+
+#[test]
+fn the_restored_folder_is_the_live_folder_at_the_instant_of_its_cut() {
+    let alphabet = [
+        (0, Act::Cut),
+        (0, write("0/a", Some(2))),
+        (1, write("0/a", None)),
+        (1, Act::Truncate("0/a".into(), 1)),
+        (2, Act::Move("0/a".into(), "1/a".into())),
+        (0, Act::Remove("1/a".into())),
+        (1, Act::Remove("0".into())),
+    ];
+    sequences(&alphabet, 5, |log| {
+        let (mut job, mut files, mut instants) = (Job::new(), submitted(), Vec::new());
+        for (rank, act) in log {
+            assert_eq!(job.perform(*rank, act).is_some(), model(&mut files, act), "{log:?}");
+            instants.extend(matches!(act, Act::Cut).then(|| files.clone()));
+        }
+        for (number, instant) in (1..).zip(instants) {
+            assert_eq!(job.save_checkpoint(number), Some(instant), "{log:?}");
+        }
+    });
+}
+
+impl Job {
+    fn watching(trigger: Trigger, state: &[&str]) -> Self {
+        let state = Vec::from_iter(state.iter().map(|pattern| pattern.to_string()));
+        let files = RestartFiles::new(&trigger, &state).unwrap().unwrap();
+        let mut job = Self::new();
+        job.arming = Some(Arming::new(files, 2));
+        job
+    }
+
+    /// Returns how the cut ended that this fired, if it fired one.
+    fn announce(&mut self, rank: Rank, role: Role, intent: Intent) -> Option<Result<(), PathBuf>> {
+        let arming = self.arming.as_mut().unwrap();
+        let fires = arming.announce(self.mirror.head(), rank, role, &intent);
+        let concluded = fires.then(|| arming.conclude())?;
+        Some(concluded.map(|grown| self.log(0, Change::Cut { grown })))
+    }
+
+    /// Writes a restart file from its start, after so many collective calls, and closes it.
+    fn save(&mut self, rank: Rank, path: &str, calls: u64) -> Option<Result<(), PathBuf>> {
+        let intent = match (self.find(path), self.place(path).unwrap()) {
+            (Some((inode, _)), _) => Intent::Write(inode, 0..3),
+            (None, at) => Intent::Operate(Operation::Make {
+                at,
+                kind: Kind::File,
+                mode: 0,
+                is_exclusive: true,
+            }),
+        };
+        let fired = self.announce(rank, Role::Restart, intent);
+        self.perform(rank, &write(path, Some(0)));
+        let finished = self.find(path).map(|(inode, _)| inode);
+        let arming = self.arming.as_mut().unwrap();
+        arming.end(rank, finished, calls);
+        if arming.awaits_others() {
+            arming.arm();
+        }
+        fired
+    }
+}
+
+/// `None` is rank 0's restart file. Every other act of a step is made by either rank.
+#[test]
+fn a_cut_is_saved_just_if_all_that_existed_at_the_last_restart_file_is_still_there() {
+    let others = [
+        write("1/a", Some(0)),
+        write("1/a", None),
+        write("frame", None),
+        Act::Remove("frame".into()),
+        Act::Truncate("frame".into(), 3),
+        Act::Move("frame".into(), "kept".into()),
+    ];
+    let alphabet = Vec::from_iter(others.into_iter().map(Some).chain([None]));
+    sequences(&alphabet, 5, |program| {
+        let mut job = Job::watching(Trigger::On("restart".into()), &[]);
+        job.find("1/a");
+        // Each file's bytes are told apart by where they are stored.
+        let layout = |job: &mut Job, path| {
+            let id = job.find(path)?.0;
+            let file = job.mirror.head().inode(id)?;
+            Some((id, file.bytes, Vec::from_iter(file.stretches(0..file.bytes))))
+        };
+        let (mut armed, mut saved) = (None::<[_; 3]>, 0);
+        for (turn, act) in program.iter().chain([&None]).enumerate() {
+            if let Some(act) = act {
+                job.perform(turn as Rank % 2, act);
+                continue;
+            }
+            let live = job.files(job.mirror.head());
+            let now = ["1/a", "frame", "kept"].map(|path| layout(&mut job, path));
+            let is_kept = |(then, now): (&Option<Layout>, &Option<Layout>)| {
+                let Some((id, bytes, stretches)) = then else { return true };
+                let file = job
+                    .mirror
+                    .head()
+                    .inode(*id)
+                    .filter(|_| now.as_ref().is_some_and(|now| now.0 == *id));
+                file.is_some_and(|file| {
+                    file.bytes >= *bytes && file.stretches(0..*bytes).eq(stretches.clone())
+                })
+            };
+            let is_sound = armed.as_ref().map(|armed| armed.iter().zip(&now).all(is_kept));
+            let fired = job.save(0, "restart", 0);
+            assert_eq!(fired.as_ref().map(Result::is_ok), is_sound, "{program:?}: {fired:?}");
+            if is_sound == Some(true) {
+                saved += 1;
+                assert_eq!(job.save_checkpoint(saved), Some(live), "{program:?}");
+            }
+            armed = Some(now);
+        }
+    });
+}
+
+#[test]
+fn only_a_file_that_grew_after_the_restart_file_and_is_appended_to_again_is_named() {
+    let (append, rewrite) = (write("1/a", None), write("1/a", Some(GIVEN.len() as u64)));
+    let cut_back = Act::Truncate("1/a".into(), GIVEN.len() as u64);
+    for (has_grown, later, is_named) in [
+        (true, vec![append.clone()], true),
+        (false, vec![append.clone()], false),
+        (true, vec![], false),
+        (true, vec![rewrite, append.clone()], false),
+        (true, vec![cut_back, append.clone()], false),
+    ] {
+        let mut job = Job::watching(Trigger::On("restart".into()), &[]);
+        job.save(0, "restart", 0);
+        has_grown.then(|| job.perform(1, &append));
+        assert_eq!(job.save(0, "restart", 0), Some(Ok(())));
+        job.mirror = Mirror::new(job.mirror.checkpoint(1).unwrap(), 1);
+        later.iter().for_each(|act| job.perform(1, act).unwrap());
+        let named = Vec::from_iter(job.mirror.head().repeated());
+        assert_eq!(named, Vec::from_iter(is_named.then(|| PathBuf::from("1/a"))), "{later:?}");
+    }
+}
+
+/// Two ranks take four steps, in any order that a barrier before each step allows, or with no barrier.
+/// With one, a rank may also have nothing to write at a step.
+#[test]
+fn ranks_own_restart_files_are_cut_only_at_one_step() {
+    let mut cuts = 0;
+    let mut check = |writes: &[(Rank, u64)], has_barriers: bool| {
+        let (mut job, mut steps) = (Job::watching(Trigger::Each("own.*".into()), &[]), [0; 2]);
+        for &(rank, step) in writes {
+            if job.save(rank, &format!("own.{rank}"), step * u64::from(has_barriers)).is_some() {
+                assert_eq!(steps[0], steps[1], "{writes:?}");
+                cuts += 1;
+            }
+            steps[rank as usize] = step;
+        }
+    };
+    sequences(&[&[0, 1][..], &[1, 0], &[0], &[1]], 5, |orders| {
+        let steps =
+            (1..).zip(orders).flat_map(|(step, ranks)| ranks.iter().map(move |&rank| (rank, step)));
+        check(&Vec::from_iter(steps), true);
+    });
+    sequences(&[0, 1], 9, |ranks| {
+        let mut steps = [0; 2];
+        let next = |&rank: &Rank| {
+            steps[rank as usize] += 1;
+            (rank, steps[rank as usize])
+        };
+        check(&Vec::from_iter(ranks.iter().map(next)), false);
+    });
+    assert!(cuts > 1000, "{cuts}");
+}
+
+#[test]
+fn a_rank_that_changes_the_restart_state_before_the_others_have_finished_takes_no_checkpoint() {
+    let mut job = Job::watching(Trigger::Each("own.*".into()), &["1"]);
+    let field = Intent::Continue(job.find("1/a").unwrap().0);
+    job.save(0, "own.0", 1);
+    assert_eq!(job.announce(0, Role::State, field.clone()), None);
+    job.save(1, "own.1", 1);
+    assert_eq!(job.announce(1, Role::State, field.clone()), None);
+    assert_eq!([0, 1].map(|rank| job.save(rank, &format!("own.{rank}"), 2)), [None, None]);
+    assert_eq!(job.announce(1, Role::State, field), Some(Ok(())));
+}

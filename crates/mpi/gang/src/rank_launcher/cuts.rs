@@ -1,0 +1,79 @@
+//! A node's part in taking a checkpoint.
+
+use std::{io, sync::atomic::Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use gridspan_model::mpi::{Rank, Trigger};
+use gridspan_transport::wire;
+use tokio::io::AsyncWriteExt;
+
+use super::{RankLauncher, snapshots};
+use crate::protocol::{ChannelToProxy, FromRankLauncher, Sweep};
+
+/// Serves `gridspan_checkpoint()`. Returns once all ranks have called it, or one never will.
+pub async fn join(launcher: &RankLauncher, rank: Rank) {
+    if let Err(error) = hand_in(launcher, rank).await {
+        return give_up(launcher, error).await;
+    }
+    let meet =
+        async { wire::read(&mut launcher.mux.open(&ChannelToProxy::Arrive(rank)).await?).await };
+    // Without its site proxy, the rank is about to be killed.
+    let Ok(()) = meet.await else { return std::future::pending().await };
+}
+
+async fn hand_in(launcher: &RankLauncher, rank: Rank) -> Result<()> {
+    require_room(launcher).await?;
+    if launcher.spec.work.trigger == Trigger::Call {
+        snapshots::take(launcher, rank).await?;
+    }
+    if let Some(folder) = launcher.folder.get() {
+        folder.return_copy(rank, false).await?;
+        folder.publish_for(Some(rank)).await;
+    }
+    launcher.flushes.flush_all_of(rank).await;
+    Ok(())
+}
+
+/// A rank here will call `gridspan_checkpoint()` no more, so no other may wait for it.
+pub async fn leave(launcher: &RankLauncher) {
+    if !launcher.has_left.swap(true, Relaxed)
+        && let Ok(mut proxy) = launcher.mux.open(&ChannelToProxy::Leave).await
+    {
+        let _ = proxy.shutdown().await;
+    }
+}
+
+pub async fn obey(launcher: &RankLauncher, sweep: Sweep) {
+    if let Some(folder) = launcher.folder.get() {
+        folder.write_through(sweep == Sweep::Prepare);
+        if sweep == Sweep::Arm {
+            folder.withdraw_permits(None);
+        }
+        if matches!(sweep, Sweep::Arm | Sweep::Prepare) {
+            folder.publish_for(None).await;
+        }
+    }
+    let Sweep::Taken(number) = sweep else { return };
+    launcher.flushes.mark_checkpoint(number).await;
+    if let Err(error) = require_room(launcher).await {
+        return give_up(launcher, error).await;
+    }
+    snapshots::file(launcher, number).await;
+    launcher.say(FromRankLauncher::Taken(number)).await;
+    snapshots::wait_for_room(launcher).await;
+}
+
+/// A write that failed for lack of room leaves a file that is cut short, and closes well.
+async fn require_room(launcher: &RankLauncher) -> Result<()> {
+    if launcher.node.services.is_disk_full(None).await {
+        // The error itself must tell, since the disk may have room again when it is judged.
+        return Err(io::Error::from_raw_os_error(libc::ENOSPC)).context("the node's disk is full");
+    }
+    Ok(())
+}
+
+/// Never returns.
+async fn give_up(launcher: &RankLauncher, error: anyhow::Error) {
+    launcher.give_up_on_disk(error.context("a checkpoint could not be taken")).await;
+    std::future::pending().await
+}

@@ -1,0 +1,220 @@
+//! Takes checkpoints. The site proxy of rank 0 leads: it has all nodes publish what they hold, puts a
+//! cut in the folder's log, and then tells them its number.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use futures::future::{join_all, try_join_all};
+use gridspan_folder::{Clock, InodeId, Intent, Role};
+use gridspan_model::{Peer, Priority, Route, mpi::Rank};
+use gridspan_protocol::{call::Call, gang::GangCall};
+use gridspan_transport::{Stream, wire};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::{self, watch},
+};
+
+use super::{SiteProxy, folder::sequencer};
+use crate::{
+    lock,
+    protocol::{ChannelToLauncher, CutCall, Sweep},
+};
+
+/// One site's part in a gang's checkpoints.
+pub struct Cuts {
+    /// The number of the latest. It is locked while the leader deals with a restart file or a cut.
+    latest: sync::Mutex<u64>,
+    /// The ranks that are inside `gridspan_checkpoint()`.
+    arrived: Mutex<BTreeSet<Rank>>,
+    /// Counts the calls that all ranks have made. `None` once a rank will make no more.
+    meetings: watch::Sender<Option<u64>>,
+    /// A rank of this site has said so.
+    has_left: AtomicBool,
+    has_explained: AtomicBool,
+}
+
+impl Cuts {
+    pub fn new(checkpoint: u64) -> Self {
+        let (arrived, has_left, has_explained) = Default::default();
+        let (latest, meetings) = (sync::Mutex::new(checkpoint), watch::Sender::new(Some(0)));
+        Self { latest, arrived, meetings, has_left, has_explained }
+    }
+}
+
+/// Returns once the checkpoint for which this rank of the site has called is taken.
+pub async fn arrive(proxy: &Arc<SiteProxy>, rank: Rank) {
+    require(proxy, leader(proxy), CutCall::Arrive(rank, clock(proxy))).await;
+}
+
+pub async fn leave(proxy: &Arc<SiteProxy>) {
+    if !proxy.cuts.has_left.swap(true, Relaxed) {
+        // The gang may be over by now. If not, a lost leader is noticed in other ways.
+        let _ = ask(proxy, leader(proxy), CutCall::Leave).await;
+    }
+}
+
+/// Returns once a rank may change a file of the restart state.
+pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: Intent) {
+    let mut latest = proxy.cuts.latest.lock().await;
+    if !sequencer::with_arming(proxy, |arming, tree| arming.announce(tree, rank, role, &intent)) {
+        return;
+    }
+    sweep(proxy, Sweep::Prepare).await;
+    match sequencer::cut(proxy, false) {
+        Ok(()) => count(proxy, &mut latest).await,
+        Err(name) => {
+            explain(
+                proxy,
+                &format!(
+                    "{} was overwritten or removed after the restart file was finished, so a \
+                     restart would mix two steps. Name it with --restart-files, if each step \
+                     changes it before the restart file",
+                    name.display()
+                ),
+            );
+            sweep(proxy, Sweep::Skipped).await
+        }
+    }
+}
+
+/// Returns once whatever any rank does next comes after the end of a change to a restart file.
+pub async fn end(proxy: &Arc<SiteProxy>, rank: Rank, finished: Option<InodeId>, calls: u64) {
+    let _turn = proxy.cuts.latest.lock().await;
+    sequencer::with_arming(proxy, |arming, _| arming.end(rank, finished, calls));
+    if sequencer::with_arming(proxy, |arming, _| arming.awaits_others()) {
+        sweep(proxy, Sweep::Arm).await;
+        sequencer::with_arming(proxy, |arming, _| arming.arm());
+    }
+}
+
+/// Answers another site.
+pub async fn serve(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) -> io::Result<()> {
+    if proxy.launch.parts.iter().all(|part| part.gateway != from) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    let clock = answer(proxy, wire::read(&mut stream).await?).await;
+    wire::write(&mut stream, &clock).await?;
+    stream.shutdown().await
+}
+
+async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> Clock {
+    match call {
+        CutCall::Arrive(rank, clock) => {
+            catch_up(proxy, &clock).await;
+            meet(proxy, rank).await;
+        }
+        CutCall::Leave => _ = proxy.cuts.meetings.send_replace(None),
+        CutCall::Sweep(sweep) => sweep_site(proxy, sweep).await,
+    }
+    clock(proxy)
+}
+
+async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
+    let Cuts { arrived, meetings, .. } = &proxy.cuts;
+    let (mut news, earlier) = (meetings.subscribe(), *meetings.borrow());
+    let is_last = earlier.is_some() && {
+        let mut arrived = lock(arrived);
+        arrived.insert(rank);
+        (arrived.len() == proxy.launch.work.ranks as usize).then(|| arrived.clear()).is_some()
+    };
+    if is_last {
+        let proxy = proxy.clone();
+        proxy.clone().spawn(async move {
+            take_called(&proxy).await;
+            proxy.cuts.meetings.send_modify(|count| *count = count.map(|count| count + 1));
+        });
+    }
+    let _ = news.wait_for(|count| count.is_none() || *count != earlier).await;
+    // A rank may have left since, but only one that has passed this checkpoint.
+    if earlier.is_none() || lock(arrived).contains(&rank) {
+        explain(proxy, "not all ranks have called gridspan_checkpoint() equally often");
+    }
+}
+
+/// Every rank has published its own files.
+fn take_called(proxy: &Arc<SiteProxy>) -> futures::future::BoxFuture<'_, ()> {
+    Box::pin(async move {
+        let mut latest = proxy.cuts.latest.lock().await;
+        if proxy.folder.is_some() {
+            sequencer::cut(proxy, true).expect("no file spoils a checkpoint that ranks call for");
+        }
+        count(proxy, &mut latest).await;
+    })
+}
+
+async fn count(proxy: &Arc<SiteProxy>, latest: &mut u64) {
+    *latest += 1;
+    sweep(proxy, Sweep::Taken(*latest)).await;
+}
+
+/// Only the first is explained, since a program may do the same at every step.
+fn explain(proxy: &SiteProxy, why: &str) {
+    if !proxy.cuts.has_explained.swap(true, Relaxed) {
+        proxy.print_note(&format!("a checkpoint is skipped, and later ones may be: {why}"));
+    }
+}
+
+/// Returns once all nodes have obeyed, and the log has what they have published.
+async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) {
+    let sites = proxy.launch.parts.iter().map(|part| async move {
+        catch_up(proxy, &require(proxy, part.gateway, CutCall::Sweep(sweep)).await).await
+    });
+    join_all(Vec::from_iter(sites)).await;
+}
+
+async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) {
+    let nodes = proxy.launchers.values().map(|launcher| async move {
+        let mut node =
+            proxy.mux_of(launcher.ranks[0])?.open(&ChannelToLauncher::Sweep(sweep)).await?;
+        wire::read::<()>(&mut node).await
+    });
+    if let Err(error) = try_join_all(Vec::from_iter(nodes)).await {
+        // The node's own death is the better reason, if it is known by now.
+        tokio::time::sleep(crate::protocol::HEARTBEAT).await;
+        let why = format!("a node at {} took no part in a checkpoint: {error}", proxy.me().site);
+        proxy.note(super::event::Event::Lost(why));
+        std::future::pending().await
+    }
+}
+
+/// No checkpoint can be taken without the answer, so the job is halted if none comes.
+async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> Clock {
+    match ask(proxy, gateway, call).await {
+        Ok(clock) => clock,
+        Err(error) => {
+            proxy.lose_path(gateway, Err(error));
+            std::future::pending().await
+        }
+    }
+}
+
+async fn ask(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> io::Result<Clock> {
+    if gateway == proxy.me() {
+        return Ok(answer(proxy, call).await);
+    }
+    let mut site = proxy.services.fabric().open(gateway, Priority::Urgent, Route::Any)?;
+    wire::write(&mut site, &Call::Gang(proxy.gang, GangCall::Cut)).await?;
+    wire::write(&mut site, &call).await?;
+    wire::read(&mut site).await
+}
+
+fn leader(proxy: &SiteProxy) -> Peer {
+    proxy.launch.parts[0].gateway
+}
+
+/// Covers all that this site's nodes have published.
+fn clock(proxy: &SiteProxy) -> Clock {
+    proxy.folder.as_ref().map(|folder| folder.known.borrow().clone()).unwrap_or_default()
+}
+
+async fn catch_up(proxy: &SiteProxy, clock: &Clock) {
+    if let Some(folder) = &proxy.folder {
+        folder.wait_for(clock).await;
+    }
+}
