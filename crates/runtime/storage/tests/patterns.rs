@@ -142,3 +142,11 @@ fn a_glob_that_leads_through_the_same_folders_in_countless_ways_is_refused() {
     let tail = export.path().join("*/../".to_owned() + &"0/../".repeat(300) + "shots");
     assert!(source.find(&tail).is_err_and(|why| why.contains("the same folders too often")));
 }
+
+#[test]
+fn a_glob_too_deep_for_the_stack_is_refused() {
+    let export = export_with(&[b"shot"]);
+    assert_eq!(find(&export, &("**/".repeat(100) + "shot")).as_deref(), Ok("shot"));
+    let refusal = find(&export, &("**/".repeat(30_000) + "shot")).unwrap_err();
+    assert!(refusal.ends_with("more than 200 wildcards or nested folders"), "{refusal}");
+}

@@ -28,6 +28,9 @@ const MAX_REPEATED_NAMES: usize = 10_000_000;
 /// Bounds the memory in which a search notes where it has been.
 const MAX_FOLDERS: usize = 4_000_000;
 
+/// How many wildcards, and folders under `**`, a search may be within. Each takes room on its stack.
+const MAX_DEPTH: usize = 200;
+
 const ANY_DEPTH: &str = "**";
 
 const AS_A_SHELL: MatchOptions = MatchOptions {
@@ -118,10 +121,28 @@ pub struct Walk {
     /// The same as `listed`, for each folder that a recent step has reached.
     reached: HashSet<(u64, u64, usize)>,
     repeated_names: usize,
+    depth: usize,
 }
 
 impl Walk {
     fn follow(&mut self, path: &Path, parts: &[Pattern]) -> io::Result<()> {
+        if self.depth == MAX_DEPTH {
+            let why = format!("it leads through more than {MAX_DEPTH} wildcards or nested folders");
+            return Err(io::Error::other(why));
+        }
+        self.depth += 1;
+        let mut taken = 0;
+        let mut next = self.step(path, parts)?;
+        while let Some(path) = next {
+            taken += 1;
+            next = self.step(&path, &parts[taken..])?;
+        }
+        self.depth -= 1;
+        Ok(())
+    }
+
+    /// Returns where the first part leads if it is a plain name, and else searches all that follows.
+    fn step(&mut self, path: &Path, parts: &[Pattern]) -> io::Result<Option<PathBuf>> {
         let mut found = self.stat(path, fs::symlink_metadata)?;
         if found.as_ref().is_some_and(Metadata::is_symlink) {
             (self.is_plain, found) = (false, self.stat(path, fs::metadata)?);
@@ -136,7 +157,7 @@ impl Walk {
         if let Some(folder) = &folder {
             self.count_step(path, folder, parts)?;
         }
-        match (folder, parts) {
+        let searched = match (folder, parts) {
             (None, []) => self.add(path),
             (None, _) | (Some(_), []) => Ok(()),
             (Some(folder), [part, ..]) if part.as_str() == ANY_DEPTH => {
@@ -151,11 +172,12 @@ impl Walk {
                     },
                 )
             }
-            (Some(_), [part, rest @ ..]) => {
+            (Some(_), [part, ..]) => {
                 let path = path.join(part.as_str());
-                self.stat(&path, fs::symlink_metadata)?.map_or(Ok(()), |_| self.follow(&path, rest))
+                return Ok(self.stat(&path, fs::symlink_metadata)?.map(|_| path));
             }
-        }
+        };
+        searched.map(|()| None)
     }
 
     fn count_step(&mut self, path: &Path, folder: &Metadata, parts: &[Pattern]) -> io::Result<()> {
