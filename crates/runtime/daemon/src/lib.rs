@@ -5,6 +5,7 @@ mod backoff;
 mod blob_store;
 mod cache;
 mod calls;
+mod claims;
 mod download;
 mod file_lister;
 pub mod gateway;

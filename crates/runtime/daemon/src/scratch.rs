@@ -13,13 +13,15 @@ use gridspan_blob::{Budget, Store};
 use gridspan_model::config::Config;
 
 use crate::{
-    health, private,
+    claims, health, private,
     tasks::{blocking, ticks},
 };
 
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
     let scratch = data.join("scratch");
+    fs::create_dir_all(data).with_context(|| format!("cannot prepare {}", data.display()))?;
+    claims::claim(data, claims::SCRATCH)?;
     let removed = gridspan_executor::remove_tree(&scratch);
     removed
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })

@@ -179,3 +179,21 @@ fn a_gateway_hashes_the_chunks_of_all_files_or_of_none_and_so_never_too_many() {
     };
     assert_eq!([digests("part1"), digests("part*")], [9, 0]);
 }
+
+#[test]
+fn a_daemon_refuses_a_folder_in_which_it_would_clear_what_it_did_not_make() {
+    let world = World::whole("");
+    for (member, role, file) in [
+        ("a/node/n0", "node", "scratch/ada/survey"),
+        ("a/node/n0", "node", "host/jobs/12/survey"),
+        ("a/gateway/g0", "gateway", "cache/index"),
+        ("a/replica/r0", "replica", "blob_store/survey"),
+    ] {
+        let disk = world.path(&file.replace('/', "-"));
+        fs::create_dir_all(disk.join(file).parent().unwrap()).unwrap();
+        fs::write(disk.join(file), "the only copy").unwrap();
+        let start = format!("timeout 120 gridspan {role} --data {}", disk.display());
+        world.fails(member, &start, "holds what Gridspan did not put there");
+        assert_eq!(fs::read_to_string(disk.join(file)).unwrap(), "the only copy");
+    }
+}

@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
 use super::log::Log;
-use crate::health;
+use crate::{claims, health};
 
 const OBJECTS: &str = "objects";
 pub const LOG: &str = "index";
@@ -61,7 +61,10 @@ pub struct Reader {
 impl Disk {
     /// Fails with `WouldBlock` if another process has the folder.
     pub fn open(folder: &Path, quota_bytes: Option<u64>, most_entries: usize) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder.join(OBJECTS))?;
+        let create = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
+        create(folder)?;
+        claims::claim(folder, claims::CACHE)?;
+        create(&folder.join(OBJECTS))?;
         let lock = File::options().create(true).append(true).open(folder.join(LOCK))?;
         lock.try_lock()?;
         crate::private::keep_from_jobs(folder);

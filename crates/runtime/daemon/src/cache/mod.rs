@@ -29,6 +29,7 @@ use tokio::{
 use self::disk::Disk;
 pub use self::disk::Writer;
 use crate::{
+    claims,
     get::{self, Refusal},
     tasks::blocking,
     transfer::{self, INTRA_SITE_STALL, within},
@@ -59,7 +60,7 @@ pub struct Cache {
 }
 
 impl Cache {
-    /// Refuses the folders of a release whose format this one cannot read. It changes nothing.
+    /// Refuses the folders of a release whose format this one cannot read, and those that are no cache.
     pub fn check_formats(disks: &[CacheDisk], data: &Path) -> anyhow::Result<()> {
         disks.iter().map(|disk| folder_of(disk, data)).try_for_each(|folder| {
             log::Log::check_format(&folder.join(disk::LOG)).map_err(|why| {
@@ -68,7 +69,8 @@ impl Cache {
                      release, or remove the folder, which holds only copies",
                     folder.display()
                 )
-            })
+            })?;
+            Ok(claims::claim(&folder, claims::CACHE)?)
         })
     }
 

@@ -24,7 +24,7 @@ use gridspan_storage::hidden::memory_folder_name;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use tempfile::NamedTempFile;
 
-use crate::private;
+use crate::{claims, private};
 
 /// A copy in memory may take this part of the memory that its job's chunks leave spare, and of what
 /// its file system has free. Unlike a copy on a disk, it cannot be evicted when they need the room.
@@ -59,6 +59,8 @@ pub struct SharedFolder {
 impl Host {
     /// `memory` is a folder such as `/dev/shm`, which other users may share.
     pub fn open(folder: &Path, memory: Option<&Path>) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        claims::claim(folder, claims::HOST)?;
         fs::create_dir_all(folder.join("jobs"))?;
         private::keep_from_jobs(folder);
         for name in ["jobs", "software", "folders"] {

@@ -19,6 +19,7 @@ use gridspan_wal::{Found, LogFile};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Input;
+use crate::claims;
 
 const RENEW_MARK_EVERY: Duration = Duration::from_secs(1);
 
@@ -44,7 +45,7 @@ pub fn found(home: &Home, data: &Path) -> anyhow::Result<()> {
     let durable = durable.with_context(|| {
         format!("{me} is not one of the first replicas: start it without --found")
     })?;
-    let (mut log, found) = LogFile::open(data).with_context(|| data.display().to_string())?;
+    let (mut log, found) = open_file(data)?;
     if found != Found::Empty {
         bail!("{}: this replica has a log already", data.display());
     }
@@ -59,8 +60,17 @@ pub fn refound(home: &Home, data: &Path) -> anyhow::Result<()> {
     Ok(log.write(&[Write::Replace(durable)])?)
 }
 
+/// Claims all that a replica keeps in the folder, and not only its log.
+fn open_file(data: &Path) -> anyhow::Result<(LogFile, Found)> {
+    claims::claim(data, claims::REPLICA)?;
+    let opened = LogFile::open(data).with_context(|| data.display().to_string())?;
+    // A folder that was missing is there now.
+    claims::claim(data, claims::REPLICA)?;
+    Ok(opened)
+}
+
 pub fn open(data: &Path) -> anyhow::Result<(LogFile, Option<Durable>)> {
-    let (log, found) = LogFile::open(data).with_context(|| data.display().to_string())?;
+    let (log, found) = open_file(data)?;
     match found {
         Found::Sound(durable) => {
             let (term, index) = durable.end();
