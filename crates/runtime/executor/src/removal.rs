@@ -8,6 +8,8 @@ use std::{
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use rustix::{
@@ -19,6 +21,10 @@ use tempfile::TempDir;
 
 /// What lies deeper is moved to the top, and removed from there.
 const MOST_LEVELS: usize = 32;
+
+/// The pause before each further try doubles, so that these span about an hour.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MOST_PAUSES: u32 = 18;
 
 /// A new folder for users' programs, which goes when this is dropped.
 pub struct ScratchFolder(PathBuf);
@@ -34,8 +40,22 @@ impl ScratchFolder {
 }
 
 impl Drop for ScratchFolder {
+    /// Programs that are being killed may still make files in it, and nobody waits for their death.
     fn drop(&mut self) {
-        let _ = remove_tree(&self.0);
+        let folder = std::mem::take(&mut self.0);
+        let is_gone = |folder: &Path| remove_tree(folder).is_ok() || !folder.exists();
+        if is_gone(&folder) {
+            return;
+        }
+        let _ = thread::Builder::new().spawn(move || {
+            let is_gone_later = |pauses| {
+                thread::sleep(FIRST_PAUSE * 2u32.pow(pauses));
+                is_gone(&folder)
+            };
+            if !(0..MOST_PAUSES).any(is_gone_later) {
+                tracing::warn!(?folder, "cannot remove a job's folder");
+            }
+        });
     }
 }
 
@@ -100,4 +120,40 @@ fn enter(parent: BorrowedFd, name: impl Arg) -> rustix::io::Result<OwnedFd> {
     let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
     let _ = chmod(&path, Mode::RWXU);
     open(path, flags, Mode::empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs,
+        sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_folder_goes_although_a_program_made_files_in_it_while_it_was_being_removed() {
+        let parent = tempfile::tempdir().unwrap();
+        // The first try succeeds only if no writer runs during it, which all the rounds will not see.
+        for _ in 0..5 {
+            let folder = ScratchFolder::new("job-1-", parent.path()).unwrap();
+            let (path, made) = (folder.path().to_owned(), AtomicU64::new(0));
+            let is_killed = AtomicBool::new(false);
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    while !is_killed.load(Relaxed) {
+                        let _ = fs::File::create(path.join(made.fetch_add(1, Relaxed).to_string()));
+                    }
+                });
+                while made.load(Relaxed) < 1000 {
+                    thread::yield_now();
+                }
+                drop(folder);
+                is_killed.store(true, Relaxed);
+            });
+        }
+        let left = || Vec::from_iter(fs::read_dir(parent.path()).unwrap().flatten());
+        let mut looks = (0..3000).inspect(|_| thread::sleep(FIRST_PAUSE));
+        assert!(looks.any(|_| left().is_empty()), "{:?}", left());
+    }
 }
