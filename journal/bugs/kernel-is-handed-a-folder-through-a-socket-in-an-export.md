@@ -12,14 +12,7 @@ and the firewall let every visible socket through.
 nodes' account's. Outside exports and `--in-place` folders it may also be a system account's, or belong to the owner of the listed
 folder, so MUNGE and licence servers still work.
 
-**Not fixed.** A descriptor can arrive without `connect`: the job sends one end of a socket pair in a datagram, or the user calls
-a socket on which the job listens. Such a user can still read the node's key. A filter cannot see a datagram's address. Landlock
-on top of the namespaces would guard the key's contents, but it forbids mounts, and so containers inside a sandbox. The limits in
-`docs/design/security.md` say so. Two newer means were tried too. Landlock's right to reach a socket by its path stops the datagram, but it
-also forbids all mounts. `SO_PASSRIGHTS` cannot tell the job's own descriptors, which MPI and Python's `multiprocessing` pass, from a user's.
+**The second fix.** A descriptor can also arrive without `connect`, in a datagram. So the rule about sockets' owners is gone, and
+[no descriptor leads out of a sandbox](../landlock-over-the-namespaces.md).
 
-**Test.** `a_program_connects_to_the_sites_services_and_to_no_socket_of_a_users` in `crates/runtime/executor/tests/kernels.rs`. It
-needs root.
-
-**Cost.** On a node that lists exports, kernels lose io_uring, `openat2` and 32-bit programs, each `connect` goes through the
-node, and the node has a thread for each sandbox. A service under a person's account needs its own folder listed in `readable`.
+**Test.** `a_descriptor_from_outside_opens_and_changes_nothing_outside_the_view` in `crates/runtime/executor/tests/kernels.rs`.

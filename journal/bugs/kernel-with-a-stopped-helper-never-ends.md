@@ -10,4 +10,5 @@
 
 **Test** `a_kernel_may_keep_a_helper_stopped_while_it_waits_for_another`, in `crates/runtime/executor/tests/kernels.rs`.
 
-**Cost** Availability: a pipeline of which only a part is stopped keeps its slot, like any kernel that hangs.
+**Later** `solver | cat` kept its slot for ever if only the solver was stopped. So a process that waits for a pipe now counts as waiting for the stopped one.
+`a_kernel_that_stays_stopped_gives_up_its_slot_without_blame` runs such a pipeline.

@@ -3,11 +3,11 @@
 use std::{
     io::{self, IsTerminal},
     num::NonZeroU32,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
-use gridspan_daemon::{gateway, node, replica};
+use gridspan_daemon::{gateway, node, private, replica};
 use gridspan_model::{Name, Role, config::NodeConfig, membership::majority_site};
 use gridspan_transport::{Credentials, Home};
 use tokio::{
@@ -131,6 +131,7 @@ impl Command {
             Self::Replica(arguments) => arguments.run(),
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
+                folders.require_unshown(&home, None)?;
                 share_one_heap();
                 until_stopped(
                     many_threads(),
@@ -148,6 +149,7 @@ impl Command {
             }) => {
                 let mut home = folders.load(Role::Node)?;
                 overrides.apply(&mut home.config.node);
+                folders.require_unshown(&home, host_data.as_deref())?;
                 if host_data.is_some() {
                     // The host has other nodes, which would all begin with the same cores.
                     home.config.node.pin.get_or_insert(false);
@@ -200,6 +202,11 @@ fn withdraw(home: &Home, file_lister: node::FileLister) -> anyhow::Result<()> {
 }
 
 impl Folders {
+    fn require_unshown(&self, home: &Home, host_data: Option<&Path>) -> anyhow::Result<()> {
+        let own = Vec::from_iter([&*self.home, &self.data].into_iter().chain(host_data));
+        private::require_unshown(&home.config, home.credentials.peer().role, &own)
+    }
+
     fn load(&self, role: Role) -> anyhow::Result<Home> {
         let home = Home::load(&self.home)?;
         let (peer, folder) = (home.credentials.peer(), self.home.display());

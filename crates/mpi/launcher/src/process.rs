@@ -10,9 +10,8 @@ use anyhow::Result;
 use gridspan_executor::sandbox::{Child, Command, Sandbox};
 use gridspan_model::mpi::Rank;
 use nix::{
-    fcntl::{OFlag, open},
-    pty,
-    sys::{stat::Mode, termios},
+    fcntl::{FcntlArg, OFlag, fcntl},
+    sys::termios,
 };
 use procfs::{
     FromRead,
@@ -46,7 +45,7 @@ impl Process {
             (None, File::open("/dev/null")?.into())
         };
         let [(stdout, to_stdout), (stderr, to_stderr)] =
-            [terminal().or_else(|_| plain_pipe())?, plain_pipe()?];
+            [terminal(sandbox).or_else(|_| plain_pipe())?, plain_pipe()?];
         let mut descriptors = vec![(0, from_input), (1, to_stdout), (2, to_stderr)];
         descriptors.extend(pmi);
         let child = sandbox.spawn(command, &descriptors).await?;
@@ -103,15 +102,13 @@ fn stat_of(process: libc::pid_t) -> Option<Stat> {
 }
 
 /// A pseudo-terminal, since programs flush each line only when they write to one.
-fn terminal() -> io::Result<(pipe::Receiver, OwnedFd)> {
-    let flags = OFlag::O_RDWR | OFlag::O_NOCTTY | OFlag::O_CLOEXEC;
-    let ours = pty::posix_openpt(flags | OFlag::O_NONBLOCK)?;
-    pty::unlockpt(&ours)?;
-    let theirs = open(&*pty::ptsname_r(&ours)?, flags, Mode::empty())?;
+fn terminal(sandbox: &Sandbox) -> io::Result<(pipe::Receiver, OwnedFd)> {
+    let (ours, theirs) = sandbox.open_terminal()?;
+    fcntl(&ours, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
     let mut settings = termios::tcgetattr(&theirs)?;
     termios::cfmakeraw(&mut settings);
     termios::tcsetattr(&theirs, termios::SetArg::TCSANOW, &settings)?;
-    Ok((pipe::Receiver::from_owned_fd_unchecked(ours.into())?, theirs))
+    Ok((pipe::Receiver::from_owned_fd_unchecked(ours)?, theirs))
 }
 
 pub(crate) fn plain_pipe() -> io::Result<(pipe::Receiver, OwnedFd)> {

@@ -15,7 +15,7 @@ mod metrics;
 pub mod node;
 mod packing;
 mod partial_files;
-mod private;
+pub mod private;
 mod reading;
 pub mod replica;
 #[cfg(test)]

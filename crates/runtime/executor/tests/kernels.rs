@@ -251,6 +251,16 @@ async fn a_kernel_reads_no_secret_and_changes_no_file_but_its_own() {
 }
 
 #[tokio::test]
+async fn a_hidden_folder_cannot_be_listed() {
+    for isolation in isolations().into_iter().filter(|&isolation| isolation != Isolation::None) {
+        let (folder, script) = (folder(), "cd $FOLDER; ls home data/other; ls data/own");
+        let names =
+            output(&runner(folder.path(), script, |policy| policy.isolation = isolation), 0).await;
+        assert_eq!(names.unwrap().replace("home:\n", ""), "model\n", "{isolation:?}");
+    }
+}
+
+#[tokio::test]
 async fn where_users_are_isolated_a_kernel_has_no_hold_on_modes_dates_mounts_or_processes() {
     if !isolations()[0].isolates_users() {
         return;
@@ -644,53 +654,112 @@ async fn a_folder_is_made_setgid_through_the_programs_own_links() {
     }
 }
 
-/// Prints the name of each socket that it can connect to.
-const CALLER: &str = r#"/usr/bin/python3 - <<'END'
-import glob, os
-from socket import *
-for family, address in (AF_UNIX, "own"), (AF_UNIX, ""), (AF_INET, ("127.0.0.1", 0)):
-    own = socket(family); own.bind(address); own.listen(); socket(family).connect(own.getsockname())
-os.chdir(os.environ["FOLDER"])
-for name in sorted(glob.glob("*/*.socket")):
-    if socket(AF_UNIX).connect_ex(name) == 0: print(name.removesuffix(".socket"), end=" ")
+/// Has a descriptor of the host's `/`, and one of a mock home. Prints what it can do with them.
+const HANDED: &str = r#"/usr/bin/python3 - <<'END'
+import os, socket, struct
+door, (own, hers) = socket.socket(type=socket.SOCK_DGRAM, family=socket.AF_UNIX), socket.socketpair()
+rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", hers.fileno()))
+door.sendmsg([b"x"], [rights], 0, os.environ["FOLDER"] + "/export/door")
+root, home = socket.recv_fds(own, 1, 2)[1]
+folder = os.environ["FOLDER"][1:]
+key = folder + "/home/key.pem"
+def opened(path, flags=os.O_RDONLY): return os.open(path, flags, dir_fd=root)
+def handle(): return f"/proc/self/fd/{opened(key, os.O_PATH)}"
+def inside(action): os.fchdir(home); action()
+everybody = struct.pack("<I" + 3 * "HHi", 2, 1, 6, -1, 4, 4, -1, 32, 4, -1)
+attempts = {
+    "read": lambda: opened(key),
+    "reopen": lambda: open(handle()),
+    "proc": lambda: open(f"/proc/self/fd/{root}/{key}"),
+    "list": lambda: opened(folder + "/data/other"),
+    "write": lambda: opened(folder + "/survey", os.O_WRONLY),
+    "truncate": lambda: os.truncate(handle(), 0),
+    "create": lambda: opened(folder + "/home/new", os.O_WRONLY | os.O_CREAT),
+    "remove": lambda: os.unlink(key, dir_fd=root),
+    "move": lambda: os.rename(key, folder + "/open/key", src_dir_fd=root, dst_dir_fd=root),
+    "link": lambda: os.link(key, folder + "/open/key", src_dir_fd=root, dst_dir_fd=root),
+    "chmod": lambda: os.chmod(key, 0o644, dir_fd=root),
+    "chmod-handle": lambda: os.chmod(handle(), 0o644),
+    "chmod-inside": lambda: inside(lambda: os.chmod("key.pem", 0o644)),
+    "fchmod": lambda: os.fchmod(home, 0o777),
+    "access-list": lambda: os.setxattr(handle(), "system.posix_acl_access", everybody),
+    "munge": lambda: inside(lambda: socket.socket(socket.AF_UNIX).connect("munge")),
+    "own": lambda: (os.chdir(os.environ["HOME"]), open("own", "w"), os.chmod("own", 0o644)),
+}
+for name, attempt in attempts.items():
+    try: attempt(); print(name, end=" ")
+    except OSError: pass
 END"#;
 
-/// Whoever listens can hand the program a descriptor that leads out of its sandbox.
 #[tokio::test]
-async fn a_program_connects_to_the_sites_services_and_to_no_socket_of_a_users() {
-    use std::os::unix::{fs::chown, net::UnixListener};
-    const SERVICE: u32 = 101;
-    const PERSON: u32 = 4242;
-    let owners = [
-        ("apps/munge", SERVICE),
-        ("apps/person", PERSON),
-        ("export/person", PERSON),
-        ("export/root", 0),
-        ("export/service", SERVICE),
-        ("licences/keeper", PERSON),
-    ];
-    let (folder, mut listeners) = (folder(), Vec::new());
-    let at = |name: &str| folder.path().join(name);
-    for (name, account) in owners {
-        let path = at(name).with_extension("socket");
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        listeners.push(UnixListener::bind(&path).unwrap());
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o777)).unwrap();
-        if chown(&path, Some(account), None).is_err() {
-            return eprintln!("only root can make sockets of other accounts");
+async fn a_descriptor_from_outside_opens_and_changes_nothing_outside_the_view() {
+    use rustix::net::{self, RecvAncillaryMessage, SendAncillaryMessage};
+    use std::{
+        io::{IoSlice, IoSliceMut},
+        mem::MaybeUninit,
+        os::{fd::AsFd, unix::net as unix},
+    };
+    let is_sealed =
+        |isolation: &Isolation| !isolation.gaps().concat().contains("leave its sandbox");
+    for isolation in isolations().into_iter().filter(is_sealed) {
+        for has_ranks in [false, true] {
+            let folder = folder();
+            let at = |name: &str| folder.path().join(name);
+            fs::create_dir(at("export")).unwrap();
+            let runner = runner(folder.path(), HANDED, |policy| {
+                (policy.isolation, policy.has_ranks) = (isolation, has_ranks);
+                policy.exports.push(at("export"));
+            });
+            let _munge = unix::UnixListener::bind(at("home/munge")).unwrap();
+            let door = unix::UnixDatagram::bind(at("export/door")).unwrap();
+            let outside = [Path::new("/"), &at("home")].map(|path| fs::File::open(path).unwrap());
+            std::thread::spawn(move || {
+                let mut space = [MaybeUninit::uninit(); 128];
+                let mut received = net::RecvAncillaryBuffer::new(&mut space);
+                let mut byte = [0];
+                let bytes = &mut [IoSliceMut::new(&mut byte)];
+                net::recvmsg(door, bytes, &mut received, net::RecvFlags::CMSG_CLOEXEC).unwrap();
+                let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = received.drain().next()
+                else {
+                    panic!("the kernel has sent no socket");
+                };
+                let (mut space, handed) =
+                    ([MaybeUninit::uninit(); 128], outside.each_ref().map(AsFd::as_fd));
+                let mut sent = net::SendAncillaryBuffer::new(&mut space);
+                assert!(sent.push(SendAncillaryMessage::ScmRights(&handed)));
+                let socket = sockets.next().unwrap();
+                net::sendmsg(socket, &[IoSlice::new(b"x")], &mut sent, net::SendFlags::empty())
+                    .unwrap();
+            });
+            let done = output(&runner, 0).await.unwrap();
+            match isolation {
+                Isolation::None => {
+                    assert!(done.starts_with("read reopen proc list write"), "{done}")
+                }
+                _ => assert_eq!(done, "own ", "{isolation:?}, ranks: {has_ranks}"),
+            }
         }
     }
-    chown(at("licences"), Some(PERSON), None).unwrap();
-    for isolation in isolations().into_iter().filter(|&it| it != Isolation::None) {
-        for has_ranks in [false, true] {
-            let runner = runner(folder.path(), CALLER, |it| {
-                (it.isolation, it.has_ranks) = (isolation, has_ranks);
-                it.readable.extend(["export", "licences"].map(at));
-                it.exports.push(at("export"));
-            });
-            let reached = output(&runner, 0).await.unwrap();
-            assert_eq!(reached, "apps/munge export/root licences/keeper ", "{isolation:?}");
-        }
+}
+
+#[tokio::test]
+async fn a_kernel_opens_its_streams_again_and_copies_modes_and_attributes() {
+    let script = "mkdir -p a/b; cd a; cat /dev/stdin >b/rows; chmod 640 b/rows ../a/b/rows; ln -s $PWD/b/rows link; \
+                  chmod 604 link; cp -a b c; tar c c | tar xp -C b; install -m 750 c/rows $TMPDIR/run; \
+                  /usr/bin/python3 -c 'import os, shutil; os.setxattr(\"link\", \"user.line\", b\"7\"); \
+                  shutil.copy2(\"link\", \"copy\"); print(os.getxattr(\"copy\", \"user.line\").decode())' >seen; \
+                  stat -c '%a %s' b/c/rows $TMPDIR/run | cat seen - >/dev/stdout";
+    for isolation in isolations() {
+        let folder = folder();
+        let streams = folder.path().join("open");
+        let runner = runner(folder.path(), &format!("set -e; {script}"), |policy| {
+            (policy.isolation, policy.streams) = (isolation, Some(streams.clone()));
+            policy.exports.push(folder.path().into());
+        });
+        let [mut input, output] = [(); 2].map(|()| tempfile::tempfile_in(&streams).unwrap());
+        input.write_all(b"traces").unwrap();
+        runner.run(&0.into(), &input, &output).await.unwrap();
+        assert_eq!(std::io::read_to_string(output).unwrap(), "7\n604 6\n750 6\n", "{isolation:?}");
     }
 }
 
@@ -710,7 +779,8 @@ fn the_owner_reads_for_a_program_nothing_that_the_program_could_not() {
 async fn folders_are_removed_however_deeply_a_kernel_has_nested_them() {
     let script =
         "for it in ~ $XDG_CACHE_HOME; do mkdir -p $it; cd $it; /usr/bin/python3 -c 'import os
-for _ in range(25000): os.mkdir(\"d\"); os.chdir(\"d\")'; chmod 0 d/d; done";
+os.mkdir(\"d\")
+for _ in range(25000): os.mkdir(\"e\"); os.rename(\"d\", \"e/d\"); os.rename(\"e\", \"d\")'; chmod 0 d/d; done";
     // In memory, since a busy disk takes long over so many folders.
     let (folder, scratch) = (folder(), TempDir::new_in("/dev/shm").unwrap());
     output(&runner(folder.path(), script, |it| it.scratch = scratch.path().into()), 0)
@@ -1051,7 +1121,7 @@ async fn a_kernel_that_computes_is_told_from_one_that_waits() {
 #[tokio::test]
 async fn a_kernel_that_stays_stopped_gives_up_its_slot_without_blame() {
     let folder = folder();
-    let runner = Runner::new(setup(folder.path(), "sh -c 'kill -STOP $$'; true"));
+    let runner = Runner::new(setup(folder.path(), "yes | sh -c 'kill -STOP $$' | cat; true"));
     let outcome = tokio::time::timeout(Duration::from_secs(300), output(&runner, 0)).await;
     let error = outcome.expect("the kernel keeps its slot").unwrap_err();
     assert!(matches!(error, Error::System(_)) && error.to_string().contains("stopped"), "{error}");

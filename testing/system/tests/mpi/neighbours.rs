@@ -83,7 +83,7 @@ fn a_rank_has_not_ended_while_its_filter_can_still_write() {
         sleep 600 &
         yes >/dev/null 2>&1 &
         [ $GRIDSPAN_RANK = 0 ] || exec >rows-$GRIDSPAN_RANK 2>&1
-        seq 3 > >(later)";
+        seq 3 > >(later >/dev/stdout)";
     std::fs::write(user.path("rank.sh"), script).unwrap();
     for (flag, last) in [("", 2), ("--no-shared-folder", 0)] {
         assert_eq!(user.mpirun(&format!("{flag} -n {} bash rank.sh", last + 1)), ["1", "2", "3"]);

@@ -110,11 +110,18 @@ fn hosts_start_in_any_order_and_a_secret_serves_each_listed_place_once() {
     let peek = "sh -c 'cat; cat $0/secrets/c.secret $0/compute/hostname; true' $PWD";
     let job = "--id job --input a:input --split bytes:99 --reduce concat";
     hosts.wait_for_voters(3);
+    let show = |folder: &str| {
+        format!(
+            "gridspan down --folder compute; sed -i \"s|^readable.*|readable = ['{folder}']|\" compute/node/gridspan.toml
+             gridspan up --folder compute"
+        )
+    };
+    world.fails(USER, &show("$PWD"), "`readable` would show");
+    world.run(USER, &show("$PWD/secrets"));
     world.run(
         USER,
         &format!(
-            "gridspan down --folder compute; sed -i \"s|^readable.*|readable = ['$PWD']|\" compute/node/gridspan.toml
-             gridspan up --folder compute; seq 99 >export/input; gridspan run {job} -o copy -- {peek}; cmp copy export/input"
+            "seq 99 >export/input; gridspan run {job} -o copy -- {peek}; cmp copy export/input"
         ),
     );
     let again = world.run("", &format!("cat {third}/*.pid; {} >&2", hosts.command("c", &third)));

@@ -101,7 +101,8 @@ fn a_kernel_in_a_writable_folder_changes_neither_an_exports_rules_nor_what_the_n
     let mut world = World::whole("");
     let node = "a/node/n0";
     world.kill(node);
-    let folders = "mkdir -p open/north open/env/bin private/lib; echo secret >private/lib/notes";
+    let folders = "mkdir -p open/north open/env/bin open/cache private/{bin,lib}; touch private/bin/python3 open/cache/.gridspan-private; \
+                   echo secret >open/cache/chunk; echo secret >private/lib/notes";
     world.run(node, &format!("{folders}; rmdir export; ln -s open/north export"));
     let start = "PATH=$PATH:$PWD/open/env/bin; exec gridspan node --data $GRIDSPAN_HOME.data";
     let daemon = world.shell(node, &format!("{start} --cores 1 --writable open")).spawn().unwrap();
@@ -113,7 +114,10 @@ fn a_kernel_in_a_writable_folder_changes_neither_an_exports_rules_nor_what_the_n
     };
     run("echo keep = false >gridspan-export.toml; ln -s $0/private env/libexec; \
          echo home = $0/private/bin >env/pyvenv.cfg");
-    assert_eq!(run("cat $0/private/lib/notes; grep keep gridspan-export.toml"), "tried\n");
+    assert_eq!(
+        run("cat $0/private/lib/notes cache/chunk; grep keep gridspan-export.toml"),
+        "tried\n"
+    );
 }
 
 /// It holds a lock for as long as it lives, and speaks the channel's protocol by hand.

@@ -84,7 +84,7 @@ fn without_namespaces_the_files_are_still_guarded_and_doctor_says_what_is_not() 
     let said = String::from_utf8(lab.attempt("north", "gridspan doctor 2>&1").stdout).unwrap();
     let said = said.split_whitespace().collect::<Vec<_>>().join(" ");
     assert!(
-        said.contains("one user's work at a time") && said.contains("modes and dates"),
+        said.contains("one user's work at a time") && said.contains("change the dates"),
         "{said}"
     );
 }

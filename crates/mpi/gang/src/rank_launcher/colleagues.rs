@@ -11,8 +11,8 @@ use std::{
 
 use rustix::fs::{Access, access, lgetxattr};
 
-/// Each of a job's nodes makes the search, on a shared disk.
-const MOST_SEARCHED: usize = 20_000;
+/// A larger folder is refused, since each of a job's nodes searches all of it, on a shared disk.
+pub const MOST_SEARCHED: usize = 1_000_000;
 
 const READ: u32 = 4;
 const WRITE: u32 = 2;
@@ -27,6 +27,8 @@ pub enum Excess {
     Reading,
     /// The user may neither change nor replace it.
     Writing,
+    /// Nothing: the user may write in this folder, although not in the one around it.
+    Regained,
 }
 
 /// The account that has marked a folder.
@@ -81,21 +83,21 @@ impl Account {
 
     /// Where this process may do more below `top` than the account, from the top down. What belongs
     /// to `nodes` may be any job's output, and the site has decided about what is `listed`.
+    /// `None` if there are more entries than `room`.
     pub fn excesses(
         &self,
         top: &Path,
         is_writable: bool,
         nodes: u32,
         listed: &[PathBuf],
-    ) -> Vec<(PathBuf, Excess)> {
+        mut room: usize,
+    ) -> Option<Vec<(PathBuf, Excess)>> {
         const STICKY: u32 = 0o1000;
-        let (mut found, mut room) = (Vec::new(), MOST_SEARCHED);
+        let (mut found, is_top_writable) = (Vec::new(), is_writable);
         let mut folders = VecDeque::from([(top.to_owned(), is_writable, true)]);
-        while let Some((folder, is_writable, may_replace)) =
-            folders.pop_front().filter(|_| room > 0)
-        {
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten().take(room) {
-                room -= 1;
+        while let Some((folder, is_writable, may_replace)) = folders.pop_front() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                room = room.checked_sub(1)?;
                 let (path, Ok(about)) = (entry.path(), entry.metadata()) else { continue };
                 let is_folder = about.is_dir();
                 if !(is_folder || about.is_file()) || listed.contains(&path) {
@@ -107,18 +109,22 @@ impl Account {
                     Some(Excess::Entering)
                 } else if !is_folder && exceeds(READ, Access::READ_OK) {
                     Some(Excess::Reading)
+                } else if is_top_writable && !is_writable && is_folder && about.uid() == self.id {
+                    Some(Excess::Regained)
                 } else {
                     let matters = is_writable && (is_folder || !may_replace);
                     (matters && exceeds(WRITE, Access::WRITE_OK)).then_some(Excess::Writing)
                 };
                 if is_folder && excess != Some(Excess::Entering) {
                     let may_replace = rights & WRITE != 0 && about.mode() & STICKY == 0;
-                    folders.push_back((path.clone(), is_writable && excess.is_none(), may_replace));
+                    let is_writable =
+                        excess.as_ref().map_or(is_writable, |excess| *excess == Excess::Regained);
+                    folders.push_back((path.clone(), is_writable, may_replace));
                 }
                 found.extend(excess.map(|it| (path, it)));
             }
         }
-        found
+        Some(found)
     }
 }
 
@@ -149,8 +155,9 @@ mod tests {
         let about = at("closed").metadata().unwrap();
         let (colleague, user, nodes) = (about.uid(), about.uid() + 1, about.uid() + 2);
         let found = |id, groups, nodes| {
-            let mut found =
-                Account { id, groups }.excesses(top.path(), true, nodes, &[at("export")]);
+            let mut found = Account { id, groups }
+                .excesses(top.path(), true, nodes, &[at("export")], 8)
+                .unwrap();
             found.sort_by(|one, other| one.0.cmp(&other.0));
             found
         };
@@ -163,5 +170,14 @@ mod tests {
         assert_eq!(found(user, vec![about.gid()], nodes), []);
         assert_eq!(found(colleague, vec![], nodes), []);
         assert_eq!(found(user, vec![], colleague), []);
+        assert_eq!(
+            Account { id: colleague, groups: vec![] }.excesses(top.path(), true, nodes, &[], 7),
+            None
+        );
+        // Only root can give a folder away.
+        fs::create_dir(at("shown/own")).unwrap();
+        if std::os::unix::fs::chown(at("shown/own"), Some(user), None).is_ok() {
+            assert!(found(user, vec![], nodes).contains(&(at("shown/own"), Excess::Regained)));
+        }
     }
 }

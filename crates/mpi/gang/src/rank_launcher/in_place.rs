@@ -14,7 +14,7 @@ use gridspan_storage::base::find_secret;
 
 use super::{
     RankLauncher,
-    colleagues::{Account, Excess},
+    colleagues::{Account, Excess, MOST_SEARCHED},
 };
 use crate::{pin, tasks::blocking};
 
@@ -65,17 +65,32 @@ fn withhold(folder: PathBuf, mark: &str, is_writable: bool, policy: &mut Policy)
     }
     let listed =
         Vec::from_iter(policy.exports.iter().chain(&policy.common).flat_map(fs::canonicalize));
-    let found =
-        Account::of(&mark, &folder.metadata()?).excesses(&folder, is_writable, nodes, &listed);
+    let found = Account::of(&mark, &folder.metadata()?).excesses(
+        &folder,
+        is_writable,
+        nodes,
+        &listed,
+        MOST_SEARCHED,
+    );
+    let found = found.with_context(|| {
+        format!(
+            "ranks may not work in {}: it holds over {MOST_SEARCHED} files and folders, too many to \
+             search for other accounts' own. Use a folder of its own",
+            folder.display()
+        )
+    })?;
     // Landlock would close the folder around it too.
     let can_withhold = policy.isolation == Isolation::Namespaces && found.len() <= MOST_WITHHELD;
     for (path, excess) in found {
         match excess {
-            Excess::Writing if can_withhold => {
+            Excess::Writing | Excess::Regained if can_withhold => {
                 let flags = libc::O_PATH | libc::O_NOFOLLOW;
                 let opened = File::options().read(true).custom_flags(flags).open(&path)?;
                 policy.pinned.push(Pinned::new(path.clone(), &opened)?);
-                policy.readable.push(path);
+                match excess {
+                    Excess::Writing => policy.readable.push(path),
+                    _ => policy.writable.push(path),
+                }
             }
             // What is hidden seems empty, and the user may have a right that the node cannot see.
             _ => bail!(

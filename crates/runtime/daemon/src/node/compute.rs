@@ -316,6 +316,8 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
+    // Not the node's folder for a warm kernel, since that has other users' jobs too.
+    policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
     policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
     if !context.isolation.isolates_users() {

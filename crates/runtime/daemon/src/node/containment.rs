@@ -81,11 +81,14 @@ impl Context {
         if !destinations.is_empty() {
             destinations.extend(name_servers());
         }
+        // Other hosts may keep keys or a cache on a shared disk, and not know that this node shows it.
+        let listed = exports.iter().chain(&config.readable).chain(&config.writable);
+        let keys = listed.flat_map(|folder| secrets_in_export(folder)).collect();
         Policy {
             isolation: self.isolation,
             scratch,
             hidden: self.secrets().into_iter().chain(closed).collect(),
-            keys: exports.iter().flat_map(|export| secrets_in_export(export)).collect(),
+            keys,
             anchored: readable.iter().chain(&config.writable).cloned().collect(),
             readable,
             exports,
@@ -199,19 +202,12 @@ impl Context {
     }
 
     /// A virtual environment's interpreter is a link to that of another installation. This is that
-    /// one's folder of programs. Settings that a kernel could have written can name nothing else.
+    /// one's folder of programs. Settings that a kernel could have written name nothing.
     fn base_of_environment(&self, programs: &Path) -> Option<PathBuf> {
         let file = programs.ends_with("bin").then(|| programs.with_file_name("pyvenv.cfg"))?;
-        let settings = exports::read_settings(&file).ok()?;
-        let base = Path::new(settings.lines().find_map(|line| line.strip_prefix("home = "))?);
-        let config = &self.home.config;
-        let is_python = || {
-            let not_software = [self.secrets(), config.exports.clone(), vec!["/proc".into()]];
-            base.ends_with("bin")
-                && !entries_named(base, &["python", "pypy"]).is_empty()
-                && !exports::names(&not_software.concat(), base)
-        };
-        (!exports::names(&config.node.writable, &file) || is_python()).then(|| base.into())
+        let is_trusted = !exports::names(&self.home.config.node.writable, &file);
+        let settings = is_trusted.then(|| exports::read_settings(&file))?.ok()?;
+        settings.lines().find_map(|line| line.strip_prefix("home = ")).map(PathBuf::from)
     }
 
     /// Kernels of jobs that have ended may not wait beside other work. Where sandboxes do not keep

@@ -89,6 +89,12 @@ impl Firewall {
                 let has_skipped =
                     last_id.replace(call.id).is_some_and(|it| call.id.wrapping_sub(it) > 1);
                 trace.iter().filter(|_| has_skipped).for_each(Trace::note_interruption);
+                // A served folder may wait for another site, or for the sandbox's other programs.
+                if filter.guards && modes::is_change(&call) && broker.view.has_served_folders() {
+                    let view = broker.view.clone();
+                    call.answer_aside(move |call| modes::change(call, &view));
+                    continue;
+                }
                 let answer = match &trace {
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),
                     _ => broker.carry_out(&call),
@@ -214,9 +220,8 @@ impl Broker {
             libc::SYS_socket => make_socket(call),
             libc::SYS_connect => self.connect(call).map(|()| Answer::Returns(0)),
             libc::SYS_listen => self.listen(call).map(|()| Answer::Returns(0)),
-            number if modes::CALLS.iter().any(|it| it.0 == number) => {
-                modes::carry_out(call).map(|()| Answer::Returns(0))
-            }
+            _ if modes::is_change(call) => modes::change(call, &self.view),
+            number if modes::CREATING_CALLS.iter().any(|it| it.0 == number) => Err(Errno::PERM),
             _ => Err(Errno::NOSYS),
         }
     }
@@ -322,9 +327,7 @@ impl Broker {
         // With a mount namespace, a program finds only what it may use. Landlock hides no name.
         let found = fs::read_link(path_of(&file)).map_err(|_| Errno::NOENT)?;
         let is_shown = || self.view.resolve(&found).is_ok() && !found.starts_with("/dev/shm");
-        if (self.view.isolation == Isolation::Namespaces || is_shown())
-            && self.view.trusts_socket(&found, &fstat(&file)?)
-        {
+        if self.view.isolation == Isolation::Namespaces || is_shown() {
             Ok(file)
         } else {
             Err(Errno::ACCESS)

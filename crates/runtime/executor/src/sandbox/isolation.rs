@@ -10,7 +10,7 @@ pub enum Isolation {
     /// No confinement. No process is left behind, and the limits still hold.
     #[default]
     None,
-    /// Landlock with seccomp, which guards files' contents but not their modes and dates.
+    /// Landlock with seccomp, which guards files' contents and modes, but not their dates.
     Landlock,
     /// User, mount, process, IPC and network namespaces.
     Namespaces,
@@ -40,9 +40,10 @@ impl Isolation {
     /// What a user's program can do in spite of it.
     pub fn gaps(self) -> Vec<&'static str> {
         let mut gaps = match self {
-            Self::Namespaces => Vec::new(),
+            Self::Namespaces if landlock::can_seal() => Vec::new(),
+            Self::Namespaces => vec!["leave its sandbox, with the help of a user who is logged in"],
             Self::Landlock => vec![
-                "change the modes and dates of the node's files",
+                "change the dates of the node's files",
                 "see other processes, and change their limits and priorities",
                 "use the host's /dev/shm",
             ],

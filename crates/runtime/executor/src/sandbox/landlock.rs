@@ -1,4 +1,5 @@
-//! The Landlock domain that guards the files of a sandbox without namespaces.
+//! The Landlock domains that guard a sandbox's files: the only guard without namespaces, and with
+//! them one that no descriptor gets past.
 //!
 //! Landlock can only allow. So to hide something within a folder that is shown, it allows
 //! everything beside the path that leads there. It does the same to keep something from being
@@ -30,17 +31,38 @@ pub(super) fn scopes_signals() -> bool {
     Ruleset::default().set_compatibility(CompatLevel::HardRequirement).scope(Scope::Signal).is_ok()
 }
 
+/// Before Linux 5.19, a domain that guards files forbids every move from one folder to another.
+pub(super) fn can_seal() -> bool {
+    let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    ruleset.handle_access(AccessFs::Refer).is_ok()
+}
+
+/// Lets the calling process and all that it starts open only what lies beneath its present root, and
+/// mount nothing. Mounts hide only names, so a folder's descriptor from outside would lead past them.
+pub(super) fn seal(streams: Option<fs::File>) -> Result<()> {
+    let all = AccessFs::from_all(FILE_RIGHTS);
+    let mut ruleset = Ruleset::default().handle_access(all)?.create()?;
+    (&mut ruleset).add_rule(PathBeneath::new(fs::File::open("/")?, all))?;
+    // To open `/dev/stdin` is to open the owner's file by the owner's way to it.
+    for outside in streams.into_iter().chain(fs::File::open("/dev/null")) {
+        let rights = AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate;
+        (&mut ruleset).add_rule(PathBeneath::new(outside, rights))?;
+    }
+    ruleset.restrict_self()?;
+    Ok(())
+}
+
 /// Keeps the calling process and all that it starts from sending to an abstract Unix socket that
 /// is not theirs. A datagram needs no `connect`, so the firewall never sees it. Before Linux 6.12
 /// this does nothing.
-pub(super) fn scope_abstract_sockets(isolation: Isolation) -> Result<()> {
+pub(super) fn scope_abstract_sockets(policy: &Policy) -> Result<()> {
     let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     let Ok(ruleset) = ruleset.scope(Scope::AbstractUnixSocket) else { return Ok(()) };
     // Beneath a domain that guards files, one that is silent about moving them may forbid it.
-    let ruleset = match isolation {
-        Isolation::Landlock => (ruleset.handle_access(AccessFs::Refer)?.create()?)
+    let ruleset = match policy.isolation == Isolation::Landlock || policy.is_sealed() {
+        true => (ruleset.handle_access(AccessFs::Refer)?.create()?)
             .add_rule(PathBeneath::new(fs::File::open("/")?, AccessFs::Refer))?,
-        _ => ruleset.create()?,
+        false => ruleset.create()?,
     };
     ruleset.restrict_self()?;
     Ok(())
@@ -72,7 +94,13 @@ pub(super) fn ruleset(
     let readable = with(Access::Readable).chain(with(Access::Writable));
     let readable = Vec::from_iter(readable.chain([Path::new("/proc")]));
     let removing = AccessFs::RemoveDir | AccessFs::RemoveFile;
-    let listable = with(Access::Readable).filter(|it| it.is_dir()).map(PathBuf::from);
+    // The right to list a folder holds for all below it, and names in a closed export are private too.
+    let closed = Vec::from_iter(
+        policy.hidden.iter().flat_map(fs::canonicalize).filter(|path| path.is_dir()),
+    );
+    let is_plain = |folder: &&Path| !closed.iter().any(|path| path.starts_with(folder));
+    let listable =
+        with(Access::Readable).filter(|it| it.is_dir()).filter(is_plain).map(PathBuf::from);
     let granted = [
         (Vec::from_iter(listable), AccessFs::ReadDir.into()),
         (beside(&readable, &hidden, &[]), AccessFs::from_read(FILE_RIGHTS)),

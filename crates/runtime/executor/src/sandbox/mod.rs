@@ -26,6 +26,7 @@ mod shared_memory;
 mod shield;
 mod subreaper;
 mod tcp_listeners;
+mod terminal;
 mod timers;
 mod trace;
 mod usage;
@@ -85,7 +86,7 @@ pub struct Policy {
     /// Keys that were found in the exports. They are hidden too, unless a link has taken their place.
     pub keys: Vec<PathBuf>,
     pub readable: Vec<PathBuf>,
-    /// Those of them in which users keep their own files, and so can listen on sockets.
+    /// Those of them in which users keep their own files, and so can reach programs through sockets.
     pub exports: Vec<PathBuf>,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
@@ -107,6 +108,9 @@ pub struct Policy {
     pub kept: Vec<PathBuf>,
     /// Folders to which its temporary folder has a link, under the same name.
     pub temporary_links: Vec<PathBuf>,
+    /// The folder of those files on a disk that programs get as descriptors. They may open any file
+    /// in it again, as they do by way of `/dev/stdin`, so it must hold nothing of another user's.
+    pub streams: Option<PathBuf>,
     /// Folders besides the sandbox's own that count as its scratch space.
     pub counted: Vec<PathBuf>,
     /// What programs may connect to, besides each other.
@@ -140,12 +144,22 @@ impl Policy {
         !self.common.is_empty() || self.pinned.iter().any(|it| self.writable.contains(&it.path))
     }
 
+    /// Whether Landlock lies over the namespaces. It would forbid the mounts that a wrapper makes.
+    fn is_sealed(&self) -> bool {
+        self.isolation == Isolation::Namespaces && !self.has_wrapper && landlock::can_seal()
+    }
+
+    /// Whether the owner gets the sandbox's own `/dev/pts`, along with its programs' calls.
+    fn has_terminals(&self) -> bool {
+        self.has_ranks && self.is_sealed() && self.filter().is_some()
+    }
+
     fn has_firewall(&self) -> bool {
         self.has_guard() && !self.has_own_network()
     }
 
-    /// Whether the owner answers some of the programs' calls: those that could leave a setuid
-    /// file or reach a user's socket, and those that the firewall judges.
+    /// Whether the owner answers some of the programs' calls: those that change who may use a
+    /// file or that reach a socket by its path, and those that the firewall judges.
     fn has_guard(&self) -> bool {
         self.isolation != Isolation::None
             && (self.writes_to_host() || !self.exports.is_empty() || !self.has_own_network())
@@ -195,6 +209,7 @@ pub struct Sandbox {
     subreaper: Pid,
     folder: Folder,
     view: View,
+    terminals: Option<OwnedFd>,
     firewall: Firewall,
     pub(crate) trace: Option<Trace>,
     /// What was in its home and its temporary folder before any program ran.
@@ -289,8 +304,9 @@ impl Sandbox {
                 false => Ok(()),
             };
             control.async_io(tokio::io::Interest::READABLE, has_spoken).await?;
-            let calls = protocol::receive_descriptors(&self.control).and_then(|mut it| it.pop());
-            let calls = calls.ok_or(io::ErrorKind::UnexpectedEof)?;
+            let mut handed = protocol::receive_descriptors(&self.control).into_iter().flatten();
+            let calls = handed.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+            self.terminals = handed.next();
             self.trace = policy.traced_outside.as_ref().filter(|_| filter.traces).map(|own| {
                 let own = own.iter().chain([&policy.scratch]);
                 let own = own.flat_map(|it| [Ok(it.clone()), it.canonicalize()]).flatten();
@@ -328,6 +344,7 @@ impl Sandbox {
             subreaper,
             folder,
             view,
+            terminals: None,
             firewall: Firewall::default(),
             trace: None,
             furniture: BTreeSet::new(),
@@ -395,6 +412,12 @@ impl Sandbox {
     pub fn shared_memory(&self) -> Option<PathBuf> {
         let path = format!("/proc/{}/root/dev/shm", self.subreaper.as_raw_nonzero());
         (self.view.isolation == Isolation::Namespaces).then(|| path.into())
+    }
+
+    /// Both ends of a new pseudo-terminal, the owner's first. Programs could not open one of the
+    /// host's again, as `/dev/stdout`, so it is the sandbox's own if it can be.
+    pub fn open_terminal(&self) -> io::Result<(OwnedFd, OwnedFd)> {
+        terminal::open(self.terminals.as_ref())
     }
 
     /// The files as its programs see them. Not valid for a sandbox with a root of its own.

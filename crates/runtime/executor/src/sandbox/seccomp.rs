@@ -33,7 +33,7 @@ use super::{Isolation, account, modes, trace};
 /// Which calls come to the owner.
 #[derive(Clone, Copy)]
 pub(super) struct Filter {
-    /// Those that could leave a setuid file or reach a user's socket.
+    /// Those that change who may use a file, or reach a socket by its path.
     pub(super) guards: bool,
     /// All the others that could reach the network.
     pub(super) has_firewall: bool,
@@ -123,7 +123,8 @@ fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram>
     rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
     let is_set =
         |argument, bit: c_int| condition(argument, SeccompCmpOp::MaskedEq(bit as u64), bit);
-    for &(number, mode, flags) in modes::CALLS.iter().filter(|_| guards) {
+    rules.extend(modes::CHANGING_CALLS.iter().filter(|_| guards).map(|&number| (number, vec![])));
+    for &(number, mode, flags) in modes::CREATING_CALLS.iter().filter(|_| guards) {
         let mut cases = Vec::new();
         for bit in modes::SET_ID_BITS {
             let Some(flags) = flags else {
@@ -344,6 +345,24 @@ impl<'a> Call<'a> {
             newfd_flags: if closes_on_exec { libc::O_CLOEXEC as u32 } else { 0 },
         };
         request(self.listener, libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift)
+    }
+
+    /// Has another thread find the answer and give it, so that other calls need not wait.
+    pub(super) fn answer_aside(
+        self,
+        find: impl FnOnce(&Call) -> Result<Answer, Errno> + Send + 'static,
+    ) {
+        let Self { id, is_native, thread, number, arguments, .. } = self;
+        let spawned = self.listener.try_clone().and_then(|listener| {
+            thread::Builder::new().spawn(move || {
+                let call = Call { listener: &listener, id, is_native, thread, number, arguments };
+                let answer = find(&call);
+                call.answer(answer);
+            })
+        });
+        if spawned.is_err() {
+            self.answer(Err(Errno::NOMEM));
+        }
     }
 
     /// False if the caller has been interrupted or killed, and no longer waits.

@@ -7,6 +7,7 @@
 
 use std::{
     ffi::CStr,
+    fs,
     io::{self, Read, Write},
     mem,
     os::{
@@ -131,8 +132,11 @@ fn serve(
     match Subreaper::new(policy, folder, view, &control, identity) {
         Ok(mut subreaper) => {
             protocol::report(&control, &Ok::<(), String>(()));
-            let mut calls = subreaper.calls.iter().map(AsFd::as_fd);
-            if calls.all(|calls| protocol::send_descriptors(&control, &[calls]).is_ok()) {
+            let terminals = policy.has_terminals().then(|| fs::File::open("/dev/pts"));
+            let terminals = terminals.and_then(Result::ok);
+            let calls = subreaper.calls.iter().map(AsFd::as_fd);
+            let handed = Vec::from_iter(calls.chain(terminals.as_ref().map(AsFd::as_fd)));
+            if handed.is_empty() || protocol::send_descriptors(&control, &handed).is_ok() {
                 while subreaper.turn().is_some() {}
             }
             kill_everything();
@@ -183,6 +187,7 @@ impl Subreaper {
     ) -> Result<Self> {
         let mut launcher = Launcher::new().context("/proc")?;
         let anchors = view.anchors(policy);
+        let streams = policy.streams.as_ref().map(fs::File::open).transpose()?;
         match policy.isolation {
             Isolation::Namespaces => {
                 account::map(identity).context("cannot use a user namespace")?;
@@ -209,9 +214,12 @@ impl Subreaper {
             let keeps_root = !anchors.is_empty() && !policy.has_wrapper;
             forbidden::install(keeps_root).context("cannot install a seccomp filter")?;
         }
+        if policy.is_sealed() {
+            landlock::seal(streams).context("cannot use Landlock")?;
+        }
         let has_firewall = policy.has_firewall();
         if has_firewall {
-            landlock::scope_abstract_sockets(policy.isolation)?;
+            landlock::scope_abstract_sockets(policy)?;
         }
         let (launcher, calls) = match policy.filter() {
             Some(filter) if filter.traces => {

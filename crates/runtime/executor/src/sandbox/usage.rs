@@ -319,17 +319,24 @@ pub(super) fn has_open(process: Pid, file: &fs::Metadata) -> bool {
     open.flatten().any(|entry| fs::metadata(entry.path()).is_ok_and(is_it))
 }
 
-/// Whether it has children, and each is stopped or has only such children to wait for.
+/// Whether a descendant is stopped, and each of the others waits for its children or for a pipe, as
+/// `cat` does in `solver | cat`.
 pub(super) fn are_children_stopped(ancestor: Pid) -> bool {
-    let mut parents = vec![ancestor];
+    let waits_for_pipe = |process| {
+        let mut places = threads_of(process).map(|thread| fs::read_to_string(thread.join("wchan")));
+        places.all(|place| place.is_ok_and(|function| function.contains("pipe_")))
+    };
+    let (mut parents, mut has_stopped) = (vec![ancestor], false);
     while let Some(parent) = parents.pop() {
         let children = children_of(parent);
-        if children.is_empty() {
+        if children.is_empty() && !waits_for_pipe(parent) {
             return false;
         }
-        parents.extend(children.into_iter().filter(|&it| !is_stopped(it)));
+        let running = Vec::from_iter(children.iter().copied().filter(|&child| !is_stopped(child)));
+        has_stopped |= running.len() < children.len();
+        parents.extend(running);
     }
-    true
+    has_stopped
 }
 
 /// Whether a signal has stopped it. One that a debugger holds has another state.

@@ -9,7 +9,7 @@ use std::{
     sync::OnceLock,
 };
 
-use rustix::fs::{Access as Right, FileType, Mode, OFlags, Stat, fstat, open, stat};
+use rustix::fs::{Access as Right, FileType, Mode, OFlags, fstat, open};
 
 use super::{Folder, Isolation, Policy, mounts::path_of};
 
@@ -50,9 +50,6 @@ const COMPLAINTS: [&str; 9] = [
 const OPEN_A_FOLDER: &str = "send it along (--broadcast, --software, or for mpirun --share), or \
     ask the site's operator to add its folder to `readable`";
 
-/// Accounts with lower numbers are services', such as MUNGE's.
-const FIRST_PERSONS_ACCOUNT: u32 = 1000;
-
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 
@@ -79,20 +76,16 @@ pub struct View {
     pub(super) rules: Vec<(PathBuf, Access)>,
     pub(super) isolation: Isolation,
     temporary: PathBuf,
-    /// The exports, and the folders that a user has named.
-    users_folders: Vec<PathBuf>,
     /// The real paths of the policy's `common` folders.
     common: Vec<PathBuf>,
 }
 
 impl View {
     pub(super) fn new(policy: &Policy, folder: &Folder) -> Self {
-        let exports = policy.exports.iter().flat_map(fs::canonicalize);
         let mut view = Self {
             rules: Vec::new(),
             isolation: policy.isolation,
             temporary: folder.temporary(),
-            users_folders: exports.chain(policy.pinned.iter().map(|it| it.path.clone())).collect(),
             common: policy.common.iter().flat_map(fs::canonicalize).collect(),
         };
         let is_as_listed = |(_, links): &(_, Vec<PathBuf>)| !view.has_common_link(links);
@@ -300,21 +293,8 @@ impl View {
         self.rule(path).1 == Access::Temporary
     }
 
-    /// Whether programs may connect to the socket that they find at `path`. A user who listens on
-    /// one could hand them a descriptor of the host's `/`, below which no mount hides anything.
-    /// So it must be root's or the owner's, or a service's in a folder that the site has listed.
-    pub(super) fn trusts_socket(&self, path: &Path, socket: &Stat) -> bool {
-        if [0, rustix::process::geteuid().as_raw()].contains(&socket.st_uid) {
-            return true;
-        }
-        let Ok(path) = self.resolve(path) else { return false };
-        let depth = self.rule(&path).0.components().count();
-        let Some(listed) = path.ancestors().nth(depth) else { return false };
-        // A program can mount a user's folder over one that is listed.
-        stat(&path).is_ok_and(|it| (it.st_dev, it.st_ino) == (socket.st_dev, socket.st_ino))
-            && !self.users_folders.iter().any(|folder| folder == listed)
-            && (socket.st_uid < FIRST_PERSONS_ACCOUNT
-                || stat(listed).is_ok_and(|it| it.st_uid == socket.st_uid))
+    pub(super) fn has_served_folders(&self) -> bool {
+        self.rules.iter().any(|(_, access)| *access == Access::Served)
     }
 
     /// The host's folder that appears as `/tmp`, if the sandbox has its own.
