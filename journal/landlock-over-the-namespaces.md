@@ -34,4 +34,13 @@ and at a site with one account nothing else keeps a copy of the root key, or `.s
 
 ## What it costs
 
+Sandboxes with and without the rule were started in turn, 200 of each, in an unoptimised build on a loaded machine. These are medians.
+
+| | without | with |
+| --- | --- | --- |
+| a new sandbox, once for each slot and job | 10.34 ms | 10.59 ms |
+| a start of `/bin/true` in it, once for each chunk | 1.73 ms | 1.75 ms |
+
+A `chmod` that the node carries out took 0.2 ms there.
+
 Programs cannot mount, so they cannot start containers of their own. Those that the site's wrapper starts go without Landlock. Before Linux 5.19 Landlock forbids every move between folders, so it is not used there.

@@ -207,6 +207,21 @@ if os.fork() == 0: time.sleep(0.3); ctypes.memmove(place, b\"rows\\n\", 5)'";
 }
 
 #[tokio::test]
+async fn a_daemon_that_logs_to_tmp_is_no_writer_on_a_node_or_on_the_users_own_machine() {
+    let script = "exec 3>/tmp/log; (sleep 600; echo late) >&3 & echo rows";
+    for (isolation, is_shielded) in [(Isolation::Namespaces, false), (Isolation::None, true)] {
+        if isolations()[0] == Isolation::Namespaces {
+            let folder = folder();
+            let runner = runner(folder.path(), script, |policy| {
+                (policy.isolation, policy.is_shielded) = (isolation, is_shielded);
+                policy.readable.clear();
+            });
+            assert_eq!(output(&runner, 0).await.unwrap(), "rows\n", "{isolation:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_kernel_fails_if_it_leaves_an_idle_process_that_can_write_its_output() {
     let folder = folder();
     let fault = async |script| {

@@ -279,8 +279,13 @@ impl View {
     /// the folders that go with the sandbox or its job.
     pub(super) fn outlasts_sandbox(&self, path: &Path, scratch: &[PathBuf]) -> bool {
         let is_device = ["/dev", "/sys"].iter().any(|folder| path.starts_with(folder));
-        match self.rule(path).1 {
+        let (rest, access) = self.rule(path);
+        match access {
             Access::Served => true,
+            // As on a node, unless a longer rule has shown a folder there.
+            _ if TEMPORARY_FOLDERS.iter().any(|folder| path.strip_prefix(folder) == Ok(rest)) => {
+                false
+            }
             Access::Readable | Access::Writable => {
                 !is_device && !scratch.iter().any(|folder| path.starts_with(folder))
             }
