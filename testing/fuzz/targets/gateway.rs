@@ -67,11 +67,7 @@ fn opening() -> Vec<Step> {
         finish_in: Duration::from_secs(60),
         saved: ChunkSet::default(),
         computed: ChunkSet::default(),
-        clearance: <_>::default(),
-        reference: None,
-        is_alone: false,
-        judges_hosts: true,
-        check: None,
+        comparisons: <_>::default(),
     };
     let hello = |n| Hello {
         node: NodeId(n),
@@ -91,8 +87,8 @@ fn opening() -> Vec<Step> {
 
 fn examples() -> Vec<Step> {
     let computed = |chunk| {
-        let (extent, took, stderr, fingerprint) = Default::default();
-        let outcome = Ok(Computed { extent, took, stderr, fingerprint, build: 0 });
+        let (extent, took, stderr, digest) = Default::default();
+        let outcome = Ok(Computed { extent, took, stderr, digest });
         Step::Said(chunk % 2 == 1, FromNode::Computed { job: JOB, chunk, outcome })
     };
     opening().into_iter().chain((0..CHUNKS).map(computed)).collect()

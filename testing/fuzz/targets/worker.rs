@@ -22,8 +22,8 @@ fn end_of(effect: Effect) -> Option<Event> {
         Effect::Prepare { job, .. } => Event::Prepared { job, outcome: Ok(()) },
         Effect::Load { job, chunk, .. } => Event::Loaded { job, chunk, outcome: Ok(()) },
         Effect::Run { job, chunk, .. } => {
-            let (stderr, fingerprint) = Default::default();
-            let computed = Computed { extent, took: Duration::ZERO, stderr, fingerprint, build: 0 };
+            let (stderr, digest) = Default::default();
+            let computed = Computed { extent, took: Duration::ZERO, stderr, digest };
             Event::Ran { job, chunk, outcome: Ok(computed) }
         }
         Effect::Combine { job, target, .. } => Event::Combined { job, target, outcome: Ok(extent) },

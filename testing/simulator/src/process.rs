@@ -48,17 +48,10 @@ pub struct Machine {
     /// Kernels take this many times as long.
     pub slowness: Option<f64>,
     pub kernels_fail: bool,
-    /// Kernels exit 0 at once, and every byte of their outputs is this.
-    pub kernels_skip_work: Option<u8>,
+    /// A kernel that needs longer than this fails then.
+    pub longest_kernel: Option<Duration>,
     /// Kernels take their usual time, and every byte of their outputs is this.
     pub kernels_miscompute: Option<u8>,
-    /// Kernels do as with `kernels_skip_work` only with this chance, and otherwise compute rightly.
-    pub skipping_chance: Option<f64>,
-    /// Kernels write nothing for a chunk that any has finished before, or fail on it.
-    pub kernels_skip_repeats: bool,
-    pub kernels_refuse_repeats: bool,
-    /// Stands for the installed programs that kernels use.
-    pub build: u64,
     /// What a node that starts here offers besides its cores.
     pub gpus: u32,
     pub cannot_isolate: bool,

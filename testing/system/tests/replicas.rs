@@ -269,7 +269,9 @@ fn a_result_that_outgrows_the_disks_after_it_was_accepted_waits_and_says_why() {
     lab.run("north", "echo > input");
     // Each result takes 80 MB, and is submitted while the disks are still empty.
     for (id, cells) in [("one", 10_000_000), ("two", 10_000_001)] {
-        let job = format!("-i input --split file --reduce sum:f64 --cells {cells} --windows");
+        let job = format!(
+            "-i input --split file --reduce sum:f64 --cells {cells} --windows --allow-empty"
+        );
         let kernel = format!("sh -c 'until [ -e {gates}/{id} ]; do sleep .05; done'");
         lab.run("north", &format!("gridspan submit --id {id} {job} -- {kernel}"));
     }
@@ -283,7 +285,7 @@ fn a_result_that_outgrows_the_disks_after_it_was_accepted_waits_and_says_why() {
 #[test]
 fn a_partial_that_the_replicas_have_no_room_for_waits_and_says_why() {
     let lab = TestLab::up_with(BINARY, THREE_SITES, |options| options.disk_mib = Some(128));
-    let filler = "--tasks 1 --reduce sum:f64 --cells 13000000 --windows -- true";
+    let filler = "--tasks 1 --reduce sum:f64 --cells 13000000 --windows --allow-empty -- true";
     lab.run("north", &format!("gridspan submit --id one {filler} && gridspan wait one"));
     let job = "--tasks 1 --reduce concat -- head -c 30000000 /dev/zero";
     lab.run("north", &format!("gridspan submit --id two {job}"));

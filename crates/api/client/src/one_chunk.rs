@@ -91,6 +91,7 @@ impl Client {
         let scratch = tempfile::tempdir_in(folder).map_err(Error::unwritable)?;
         let runner = Runner::new(Setup {
             kernel: work.kernel.clone(),
+            acceptance: work.acceptance.clone(),
             files: contents.files.clone(),
             software: contents.software.clone(),
             box_folder: None,

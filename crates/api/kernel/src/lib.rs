@@ -15,9 +15,10 @@ pub mod channel;
 
 use std::{
     env,
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Write},
     os::{fd::AsFd, unix::net::UnixStream},
+    time::SystemTime,
 };
 
 use channel::Message;
@@ -76,7 +77,11 @@ impl Chunks {
                     Message::Closed => None,
                 }
             }
-            None if has_taken => None,
+            None if has_taken => {
+                // If it cannot be said, the attempt fails and asks for --allow-empty.
+                let _ = declare_complete();
+                None
+            }
             None => {
                 let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
                 let own = names.filter(|name| name.starts_with("GRIDSPAN_"));
@@ -104,6 +109,22 @@ impl Chunks {
     pub fn next_job(&mut self) -> bool {
         std::mem::take(&mut self.has_next_job)
     }
+}
+
+/// An ordinary kernel's output is refused if it is empty, unless its time says that this is meant.
+/// A later write sets the time anew.
+fn declare_complete() -> io::Result<()> {
+    let output = copy(io::stdout())?;
+    if output.metadata().is_ok_and(|about| about.is_file() && about.len() == 0) {
+        output.set_modified(SystemTime::UNIX_EPOCH)?;
+    }
+    Ok(())
+}
+
+/// For nodes: whether a kernel has left this output empty through the library.
+#[doc(hidden)]
+pub fn is_declared_empty(output: &Metadata) -> bool {
+    output.modified().is_ok_and(|time| time == SystemTime::UNIX_EPOCH)
 }
 
 fn copy(stream: impl AsFd) -> io::Result<File> {

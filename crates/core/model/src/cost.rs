@@ -45,9 +45,6 @@ pub struct Measurements {
     /// `costs` has every chunk's own cost, and not only the costly stretches.
     #[serde(default)]
     pub has_each_cost: bool,
-    /// A site whose pace is that of outputs which no other site's were compared with.
-    #[serde(default)]
-    pub uncompared: Option<Site>,
 }
 
 impl Measurements {
@@ -63,9 +60,7 @@ impl Measurements {
     pub fn for_job(&self, work: &Divisible) -> Self {
         match self.program == work.program_digest() {
             true => self.clone(),
-            false => {
-                Self { paces: BTreeMap::new(), output_bytes: 0, uncompared: None, ..self.clone() }
-            }
+            false => Self { paces: BTreeMap::new(), output_bytes: 0, ..self.clone() },
         }
     }
 }

@@ -13,7 +13,6 @@ pub mod config;
 pub mod cost;
 pub mod destination;
 pub mod export;
-mod fingerprint;
 pub mod folder;
 pub mod graph;
 mod ids;
@@ -38,7 +37,6 @@ pub mod volume;
 pub mod workload;
 
 pub use chunks::*;
-pub use fingerprint::*;
 pub use ids::*;
 pub use input_digest::*;
 pub use network::*;

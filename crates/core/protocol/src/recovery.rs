@@ -19,7 +19,6 @@ use gridspan_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    message::Precedent,
     reads::{self, Reads, Report},
     series::Keys,
 };
@@ -107,15 +106,9 @@ pub struct Record {
     /// For each site, the number of the catalog's list of the software that was used there.
     #[serde(default)]
     pub shared_reads: BTreeMap<Site, u64>,
-    /// Unused. It holds its place in the snapshots of earlier builds.
-    #[serde(default)]
-    pub uncompared: Option<Site>,
     /// A later job of its series has failed for wrong work, which it may have taken from this one.
     #[serde(default)]
     pub is_discredited: bool,
-    /// Dropped when the job ends, unless another may take over its work.
-    #[serde(default)]
-    pub precedent: Precedent,
 }
 
 impl Record {
@@ -127,9 +120,8 @@ impl Record {
     /// For the job that takes over this one's partials. It remembers the files and the builds that
     /// those were computed with, and fails if it finds others.
     pub fn for_successor(self) -> Self {
-        let Self { programs, named_files, file_digests, mut precedent, .. } = self;
-        precedent.warrants.values_mut().for_each(|it| it.is_forgotten = true);
-        Self { programs, named_files, file_digests, precedent, ..Self::default() }
+        let Self { programs, named_files, file_digests, .. } = self;
+        Self { programs, named_files, file_digests, ..Self::default() }
     }
 
     /// Whether the job may use what a node of this site computes with this installation.

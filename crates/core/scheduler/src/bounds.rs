@@ -53,10 +53,6 @@ impl Bounded for JobReport {
         cap(LONGEST, [&mut self.stalled, &mut self.running_for]);
         cap(LONGEST, &mut self.since_computed);
         cap(LONGEST, self.times.iter_mut().map(|(_, took)| took));
-        cap(LONGEST, self.outputs.iter_mut().flat_map(|it| [&mut it.mean, &mut it.specimen.took]));
-        cap(LONGEST, self.findings.dissent.iter_mut().map(|it| &mut it.took));
-        let specimens = self.outputs.iter_mut().map(|it| &mut it.specimen);
-        cap(Tree::MAX_CHUNKS, specimens.map(|it| &mut it.chunk));
         cap(
             LONGEST,
             self.stragglers.iter_mut().flat_map(|it| it.left.iter_mut().chain([&mut it.age])),
@@ -89,7 +85,6 @@ impl Bounded for Directive {
                 spec.work.divisible().is_none_or(|it| validate_divisible(it).is_err())
             });
             cap(LONGEST, [&mut directive.saving_interval]);
-            cap(LONGEST, directive.reference.iter_mut().map(|it| &mut it.specimen.took));
             cap_chunks(
                 directive.share.iter_mut().chain([&mut directive.saved, &mut directive.computed]),
             );
@@ -99,6 +94,8 @@ impl Bounded for Directive {
                 &mut directive.delivered,
                 &mut directive.backups,
                 &mut directive.left_out,
+                &mut directive.comparisons.open,
+                &mut directive.comparisons.on_another_host,
                 &mut directive.preempted.once,
                 &mut directive.preempted.twice,
             ]);
@@ -115,8 +112,6 @@ impl Bounded for FromNode {
                     .values_mut()
                     .flat_map(|inventory| inventory.partials.values_mut())
                     .for_each(bound);
-                let specimens = inventories.values_mut().flat_map(|it| it.specimens.values_mut());
-                cap(LONGEST, specimens.map(|it| &mut it.took));
             }
             Self::Computed { outcome: Ok(computed), .. } => {
                 bound(&mut computed.extent);

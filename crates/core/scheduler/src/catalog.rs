@@ -22,7 +22,7 @@ use gridspan_model::{
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
     version::{Ignorable, InForce, ProtocolVersion, Requires, Since},
 };
-use gridspan_protocol::message::{Leadership, Precedent, TAINTED};
+use gridspan_protocol::message::{Leadership, TAINTED};
 use serde::{Deserialize, Serialize};
 
 use gridspan_protocol::{
@@ -65,9 +65,6 @@ pub enum Command {
     Skip {
         job: JobId,
         chunks: ChunkSet,
-        /// Replaces the job's. An earlier build ignores it, and could not read a new kind of entry.
-        #[serde(default)]
-        precedent: Option<Precedent>,
     },
     /// The replicas have all that they will get of a stopped job: this many chunks, held or
     /// skipped.
@@ -163,7 +160,7 @@ impl Entry {
         self.ending.as_ref().map_or(0, |ending| ending.job_record.progress.saved)
     }
 
-    /// Whether it has failed because the cross-check found, too late, that its work may be wrong.
+    /// Whether it has failed because two outputs of one chunk differed, so that any of its work may be wrong.
     pub(crate) fn is_tainted(&self) -> bool {
         let outcome = self.ending.as_ref().map(|it| &it.outcome);
         matches!(outcome, Some(Outcome::Failed(why)) if why.ends_with(TAINTED))
@@ -275,12 +272,7 @@ impl Catalog {
                     self.leaderships.insert(site, leadership);
                 }
             }
-            Command::Skip { job, chunks, precedent } => {
-                self.skip(job, &chunks);
-                if let Some((entry, precedent)) = self.open_mut(job).zip(precedent) {
-                    entry.kept.precedent = precedent;
-                }
-            }
+            Command::Skip { job, chunks } => self.skip(job, &chunks),
             Command::FileRead(job, file, digest) => {
                 self.jobs
                     .entry(job)
@@ -380,11 +372,7 @@ impl Catalog {
         }
         let keys = earlier.as_ref().and_then(|earlier| earlier.keys_for_resumption(&spec));
         let earlier = earlier.filter(|_| !inheritance.partials.is_empty());
-        let mut kept = earlier.map(|it| self.record_after(&it.kept)).unwrap_or_default();
-        // Any other chunk may have been repaired by now.
-        let reused = spec.work.divisible().map(|work| inheritance.chunks(work.tree()));
-        let reused = reused.unwrap_or_default();
-        kept.precedent.reference.take_if(|(_, it)| !reused.contains(it.specimen.chunk));
+        let kept = earlier.map(|it| self.record_after(&it.kept)).unwrap_or_default();
         self.admit(spec, recovery::Record { inheritance: Some(inheritance), keys, ..kept });
     }
 
@@ -420,9 +408,6 @@ impl Catalog {
         entry.kept.is_salvaging = entry.resumable().is_some();
         let has_inherited = entry.kept.inheritance.take().is_some_and(|it| !it.partials.is_empty());
         let may_have_inherited_taint = has_inherited && entry.is_tainted();
-        if entry.resumable().is_none() && entry.kept.keys.is_none() {
-            entry.kept.precedent = Precedent::default();
-        }
         entry.gang.close();
         if let Work::Mpi(work) = &mut Arc::make_mut(&mut entry.spec).work {
             Arc::make_mut(work).inherited.0.clear();

@@ -10,7 +10,6 @@ pub mod copies;
 pub mod gang;
 pub mod gateway;
 pub mod message;
-mod patience;
 pub mod reducer;
 pub mod replica;
 pub mod scheduler;

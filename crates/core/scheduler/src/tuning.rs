@@ -17,18 +17,8 @@ pub const OUTLIER: u32 = 2;
 /// third of the speed.
 pub const HUNG: f64 = 64.0;
 
-/// Outputs that come this many times sooner than another site's are cross-checked. Sites' slots
-/// differ less, and a needless check costs only one chunk.
-pub const FAR_SOONER: u32 = 8;
-
-/// The shortest time that slots' speeds and a busy machine's delays explain, beside a `usual` one.
-pub fn least_usual(usual: Duration) -> Duration {
-    usual.saturating_sub(JITTER) / FAR_SOONER
-}
-
-pub fn is_far_sooner(time: Duration, usual: Duration) -> bool {
-    time < least_usual(usual)
-}
+/// Sites' slots differ in speed by less than this factor.
+pub const SPEED_RANGE: u32 = 8;
 
 /// A site knows its pace once no more than this part of its chunks can be longer than any so far.
 pub const UNSEEN: f64 = 0.25;
@@ -122,13 +112,6 @@ pub const DEFAULT_WAIT: Duration = Duration::from_secs(5);
 /// The same where giving up costs more: a job's only chunks are attempted again, or a chunk is
 /// condemned although a site that could try it is away.
 pub const LONG_WAIT: Duration = Duration::from_secs(30);
-
-/// Kernels that have finished nothing, and have not used the processor for this long, are taken to
-/// hang. Other hosts' outputs are then used without a comparison.
-pub const IDLE_WAIT: Duration = Duration::from_secs(60);
-
-/// The same if those outputs came with complaints.
-pub const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
 
 /// A job that has been kept from its share for this long preempts jobs of lower priority.
 pub const STARVATION: Duration = Duration::from_secs(10);

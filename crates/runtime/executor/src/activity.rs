@@ -1,21 +1,15 @@
-//! Whether a job's kernels use the processor, which tells one that is slow from one that hangs.
+//! Ends a kernel that a signal keeps stopped.
 
 use std::{
     io,
-    sync::{
-        Mutex,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
 };
 
 use crate::{Error, sandbox::Sandbox};
 
 /// A kernel is first looked at after this time, so short chunks cost nothing.
 const INTERVAL: Duration = Duration::from_secs(2);
-
-/// A hundredth of a core. A script that polls uses less.
-const LEAST_USE: Duration = Duration::from_millis(20);
 
 /// A kernel that a signal has kept stopped at so many looks in a row gives up its slot, since there
 /// may be no other on which to repeat its chunk. Looks are counted, and not time, because the whole
@@ -25,17 +19,12 @@ const MOST_STOPPED_LOOKS: u32 = 15;
 /// What has been seen of one runner's kernels.
 #[derive(Default)]
 pub(crate) struct Activity {
-    computed_at: Mutex<Option<Instant>>,
     /// The next kernel gets so many more looks, since those that were ended may have paused on
     /// purpose.
     extra_looks: AtomicU32,
 }
 
 impl Activity {
-    pub(crate) fn is_recent(&self) -> bool {
-        self.computed_at.lock().unwrap().is_some_and(|at| at.elapsed() < 2 * INTERVAL)
-    }
-
     /// Watches the sandbox's programs until the `chunk` ends, or has long been stopped.
     pub(crate) async fn during<T>(
         &self,
@@ -52,9 +41,6 @@ impl Activity {
             }
             let used = sandbox.processor_time();
             let change = earlier.replace(used).map(|it| used.abs_diff(it));
-            if change >= Some(LEAST_USE) {
-                *self.computed_at.lock().unwrap() = Some(Instant::now());
-            }
             let is_stopped = change == Some(Duration::ZERO) && sandbox.is_stopped();
             stopped_looks = if is_stopped { stopped_looks + 1 } else { 0 };
         }

@@ -16,17 +16,11 @@ use crate::{
 
 type Files = [(String, PathBuf)];
 
+/// A program and its arguments.
+type Words = (OsString, Vec<OsString>);
+
 impl Setup {
-    /// Builds the kernel's command. Where a variable is set twice, the later value wins.
-    /// `files` are the job's, where this kernel finds them. Those in `links` may be replaced.
-    pub(crate) fn command(
-        &self,
-        sandbox: &Sandbox,
-        slot: &Slot,
-        files: &Files,
-        links: Option<&Path>,
-    ) -> Result<Command, Error> {
-        let folder = &*sandbox.home();
+    pub(crate) fn kernel_words(&self, files: &Files) -> Result<Words, Error> {
         let program = match &self.kernel.program {
             Program::Installed(name) => self.substitute(files, name),
             Program::Sent(name) => self
@@ -36,8 +30,29 @@ impl Setup {
                 })?
                 .into(),
         };
+        Ok((
+            program,
+            self.kernel.arguments.iter().map(|word| self.substitute(files, word)).collect(),
+        ))
+    }
+
+    pub(crate) fn shell_words(&self, files: &Files, line: &str) -> Words {
+        ("sh".into(), vec!["-c".into(), self.substitute(files, line)])
+    }
+
+    /// Builds a command with the kernel's environment. Where a variable is set twice, the later value wins.
+    /// `files` are the job's, where this kernel finds them. Those in `links` may be replaced.
+    pub(crate) fn command(
+        &self,
+        (program, arguments): Words,
+        sandbox: &Sandbox,
+        slot: &Slot,
+        files: &Files,
+        links: Option<&Path>,
+    ) -> Result<Command, Error> {
+        let folder = &*sandbox.home();
         let mut command = Command::new(program, folder);
-        command.arguments.extend(self.kernel.arguments.iter().map(|it| self.substitute(files, it)));
+        command.arguments.extend(arguments);
         command.envs(env::var_os("PATH").map(|path| ("PATH", path)));
         let is_in_image = self.kernel.software == Some(software::Software::Image);
         let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };

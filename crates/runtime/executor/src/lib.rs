@@ -5,6 +5,7 @@ mod command;
 mod compiled;
 mod disk;
 pub mod host;
+mod judgement;
 mod long_lived;
 mod process;
 mod removal;
@@ -23,7 +24,11 @@ use std::{
     },
 };
 
-use gridspan_model::{Capacity, Site, job::Kernel, software::Software};
+use gridspan_model::{
+    Capacity, Site,
+    job::{Acceptance, Kernel},
+    software::Software,
+};
 use gridspan_software::Installed;
 use tokio::net::unix::pipe;
 
@@ -46,6 +51,7 @@ pub use self::{
 /// All that a [`Runner`] needs to know of its job and its host.
 pub struct Setup {
     pub kernel: Kernel,
+    pub acceptance: Acceptance,
     /// The job's files on this machine, by name. Like every path here, they are absolute.
     pub files: Vec<(String, PathBuf)>,
     pub software: Option<Installed>,
@@ -107,6 +113,7 @@ impl Runner {
         static RUNNERS: AtomicU64 = AtomicU64::new(0);
         setup.slots.register(&idle);
         let policy = &mut setup.policy;
+        policy.watches_processes = true;
         policy.has_wrapper = setup
             .software
             .as_ref()
@@ -125,12 +132,8 @@ impl Runner {
         Self { setup, clean: Mutex::default(), compiled, idle, activity: Activity::default(), id }
     }
 
-    /// Whether a chunk that has run for some seconds is using the processor.
-    pub fn is_computing(&self) -> bool {
-        self.activity.is_recent()
-    }
-
-    /// Returns the end of the kernel's standard error. Dropping the future kills the kernel.
+    /// Returns the end of the kernel's standard error, for [`accept`](Self::accept). Dropping the
+    /// future kills the kernel.
     pub async fn run(&self, task: &Task, mut input: &File, output: &File) -> Result<String, Error> {
         if self.setup.kernel.long_lived {
             input.rewind()?;
@@ -150,7 +153,17 @@ impl Runner {
 
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
     pub async fn prepare(&self, task: &Task) -> Result<Prepared, Error> {
-        let slot = self.setup.slots.take(self.setup.demand).await;
+        self.prepare_command(task, self.setup.demand, None).await
+    }
+
+    /// For the kernel, or for a line of shell that is to run in its place.
+    async fn prepare_command(
+        &self,
+        task: &Task,
+        demand: Capacity,
+        line: Option<&str>,
+    ) -> Result<Prepared, Error> {
+        let slot = self.setup.slots.take(demand).await;
         let is_fit = |it: &Sandbox| it.is_alive() && !it.trace.iter().any(|it| it.is_outdated());
         let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| is_fit(it));
         let (mut sandbox, mut compiled) = match clean {
@@ -166,7 +179,11 @@ impl Runner {
         sandbox.trace.iter().for_each(|trace| trace.restart(task.writes.clone()));
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
-        let mut command = self.setup.command(&sandbox, &slot, &files, None)?;
+        let words = match line {
+            Some(line) => self.setup.shell_words(&files, line),
+            None => self.setup.kernel_words(&files)?,
+        };
+        let mut command = self.setup.command(words, &sandbox, &slot, &files, None)?;
         command.env("GRIDSPAN_CHUNK", task.number.to_string());
         command.envs(task.variables.iter().cloned());
         // An image's wrapper shows the kernel only its own folder and the job's files.
@@ -180,7 +197,7 @@ impl Runner {
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, mut sandbox, mut compiled, printed, sightings, _slot }: Prepared,
+        Prepared { command, sandbox, compiled, printed, sightings, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -195,8 +212,19 @@ impl Runner {
         if let Some(seen) = sandbox.sightings().await {
             *sightings.lock().unwrap() = seen;
         }
+        let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
+        self.recycle(sandbox, compiled, &mut process).await.map(|()| stderr)
+    }
+
+    /// Keeps the sandbox in which the `process` has succeeded, if it can be cleared for another.
+    async fn recycle(
+        &self,
+        mut sandbox: Sandbox,
+        mut compiled: Lease,
+        process: &mut Process,
+    ) -> Result<(), Error> {
         sandbox.gpu_memory.clear();
         let left_shared_memory = process.child.wait().await?.left_shared_memory;
         // The next kernel must find fresh copies.
@@ -204,7 +232,7 @@ impl Runner {
         if compiled.close().await && !is_spent && sandbox.clear().is_ok() {
             self.clean.lock().unwrap().push((sandbox, compiled));
         }
-        Ok(stderr)
+        Ok(())
     }
 
     /// Ends the kernels that wait for a chunk.

@@ -117,6 +117,7 @@ impl Runner {
         if let Some(seen) = kernel.sandbox.sightings().await {
             *task.sightings.lock().unwrap() = seen;
         }
+        let done = self.judge_processes(&kernel.sandbox, done);
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         self.idle.kernels.lock().unwrap().push(kernel);
@@ -189,7 +190,8 @@ impl Runner {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let folder = links.as_ref().map(TempDir::path);
-        let mut command = self.setup.command(&sandbox, &slot, &files, folder)?;
+        let words = self.setup.kernel_words(&files)?;
+        let mut command = self.setup.command(words, &sandbox, &slot, &files, folder)?;
         command.env(channel::VARIABLE, "1");
         let process = start(&sandbox, &command, theirs.into(), None, None).await;
         let process = process.map_err(|error| self.explain(error, &sandbox))?;

@@ -49,6 +49,7 @@ fn setup(folder: &Path, script: &str) -> Setup {
     fs::write(folder.join("survey"), "shots").unwrap();
     Setup {
         software: None,
+        acceptance: Default::default(),
         kernel: Kernel {
             arguments: vec!["-c".into(), script.into()],
             environment: vec![("FOLDER".into(), folder.to_str().unwrap().into())],
@@ -114,6 +115,71 @@ async fn a_kernel_gets_its_chunk_its_files_and_a_clean_environment() {
     let script = "cat - {model}; echo ${GRIDSPAN_CHUNK} $GRIDSPAN_CHUNKS $GRIDSPAN_SITE {x}; \
                   ls -A; env | grep -c CARGO; ulimit -c; echo kept > file; mv ~/file $TMPDIR; cat $TMPDIR/file";
     assert_eq!(run(script).await.unwrap(), "tracesvelocities4 9 north {x}\n0\n0\nkept\n");
+}
+
+/// Under every isolation, traced or not: the fault of a script that then exits with 0.
+async fn faults_behind_a_wrapper(script: &str) -> Vec<Option<String>> {
+    let (folder, mut faults) = (folder(), Vec::new());
+    let mut all = vec![(isolations()[0], Some(Vec::new()))];
+    all.extend(isolations().into_iter().map(|isolation| (isolation, None)));
+    for (isolation, traced_outside) in all {
+        let adjust = |policy: &mut Policy| {
+            (policy.isolation, policy.traced_outside) = (isolation, traced_outside);
+        };
+        let runner = runner(folder.path(), &format!("{script}\necho done"), adjust);
+        faults.push(output(&runner, 0).await.err().map(|fault| fault.to_string()));
+    }
+    faults
+}
+
+#[tokio::test]
+async fn a_program_that_cannot_be_started_fails_the_attempt_whatever_its_wrapper_does() {
+    for script in [
+        "/nowhere/solver",
+        "no-such-solver",
+        "no-such-solver >/dev/null 2>&1 || true",
+        "no-such-solver | cat",
+        "bash -c 'no-such-solver 2>/dev/null; true'",
+        "touch solver; ./solver",
+        "touch solver; PATH=. solver",
+        "python3 -c 'import os; os.system(\"no-such-solver\")'",
+    ] {
+        for fault in faults_behind_a_wrapper(script).await {
+            let names_it = |why: &String| why.contains("--allow-missing-programs");
+            assert!(fault.as_ref().is_some_and(names_it), "{script}: {fault:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn so_does_a_crash_where_linux_tells_of_it() {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok());
+    let is_seen = version.ge([6, 15]);
+    for (script, signal) in [
+        ("sh -c 'kill -SEGV $$' | cat", "SIGSEGV"),
+        ("sh -c 'kill -FPE $$'; for n in $(seq 300); do /bin/true; done", "SIGFPE"),
+        ("python3 -c 'import os; os.wait() if os.fork() else os.abort()'", "SIGABRT"),
+    ] {
+        for fault in faults_behind_a_wrapper(script).await {
+            let names_it = fault.as_ref().is_some_and(|why| why.contains(signal));
+            assert_eq!(names_it, is_seen, "{script}: {fault:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn ordinary_scripts_have_neither_fault() {
+    for script in [
+        "yes | head -n 1",
+        "command -v no-such-solver; type no-such-solver; false; cat <nothing",
+        "sleep 100 & kill -9 $!; wait; timeout 0.01 sleep 100",
+        "bash -lc true; sh -lc true",
+        "python3 -c 'import sys; sys.stderr.write(\"model: not found\")'",
+    ] {
+        let faults = faults_behind_a_wrapper(script).await;
+        assert!(faults.iter().all(Option::is_none), "{script}: {faults:?}");
+    }
 }
 
 #[tokio::test]
@@ -1119,18 +1185,6 @@ os.fork() or (time.sleep(0.3), os._exit(0))
 os.read(os.pipe()[0], 1)'";
     let folder = folder();
     assert_eq!(traced(&tracing_runner(folder.path(), isolations()[0], script)).await.0, "1\n");
-}
-
-#[tokio::test]
-async fn a_kernel_that_computes_is_told_from_one_that_waits() {
-    let folders = [folder(), folder()];
-    let busy = Runner::new(setup(folders[0].path(), "(while :; do :; done); true"));
-    let idle = Runner::new(setup(folders[1].path(), "sleep 1000"));
-    tokio::select! {
-        outcome = output(&busy, 0) => panic!("{outcome:?}"),
-        outcome = output(&idle, 0) => panic!("{outcome:?}"),
-        () = until(|| busy.is_computing()) => assert!(!idle.is_computing()),
-    }
 }
 
 #[tokio::test]

@@ -6,11 +6,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, Fingerprint, JobId, NodeId, PartialId, Peer, Resources};
+use gridspan_model::{Chunk, Digest, JobId, NodeId, PartialId, Peer, Resources};
 use gridspan_nemesis::{Fault, Phase};
-use gridspan_protocol::message::{
-    ChunkFault, CombineFault, Computed, FromNode, Hello, Part, Usage,
-};
+use gridspan_protocol::message::{ChunkFault, CombineFault, Computed, Hello, Part};
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
 use rand::Rng;
 
@@ -28,12 +26,6 @@ use crate::{
 
 /// How long a kernel that hangs takes, if nothing stops it.
 const HANG: Duration = Duration::from_secs(15);
-
-/// A machine that is so much slower uses no processor: its kernels hang.
-const HUNG: f64 = 1e6;
-
-/// A kernel that has run for so long is reported to be computing. Nothing depends on earlier reports.
-const USAGE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A node's state machine, and its sessions and jobs.
 pub struct NodeDriver {
@@ -276,16 +268,13 @@ impl World {
     }
 
     fn run_kernel(&mut self, task: Task) {
-        let machine = self.machine_for(task);
+        let machine = self.processes[task.node.pid].machine;
         let (took, outcome) = self.play_kernel(task, machine);
         let Task { node, job, chunk, .. } = task;
         self.totals.sites[self.processes[node.pid].site].first_start.get_or_insert(self.now);
         let name = self.node(node).open_job(job).job.name.clone();
         let run = KernelRun { job: name, chunk, node: node.pid, began: self.now, ended: None };
         self.totals.kernels.as_mut().map(|kernels| kernels.insert(task.number, run));
-        if took > USAGE_INTERVAL && machine.slowness.is_none_or(|it| it < HUNG) {
-            self.report_usage(task);
-        }
         let bytes = self.node(node).open_job(job).job.work.mean_chunk_bytes();
         self.after_disk(node, took, bytes, move |world| {
             if world.end(task) {
@@ -297,23 +286,9 @@ impl World {
         });
     }
 
-    fn report_usage(&mut self, task: Task) {
-        let Task { node, job, chunk, number } = task;
-        self.later(node, USAGE_INTERVAL, move |world| {
-            let driver = world.node(node);
-            if driver.jobs.get(&job).is_some_and(|it| it.tasks.get(&chunk) == Some(&number)) {
-                if let Some(leader) = driver.worker.leader() {
-                    let usage = Usage { computing: vec![job], ..Usage::default() };
-                    world.say(node, leader, FromNode::Usage(usage));
-                }
-                world.report_usage(task);
-            }
-        });
-    }
-
     /// A helper says nothing unless its rank fails.
     fn run_helper(&mut self, task: Task) {
-        let machine = self.machine_for(task);
+        let machine = self.processes[task.node.pid].machine;
         let (took, Err(fault)) = self.play_kernel(task, machine) else { return };
         let Task { node, job, chunk, .. } = task;
         self.later(node, took, move |world| {
@@ -321,21 +296,6 @@ impl World {
                 world.tell_worker(node, Event::Ran { job, chunk, outcome: Err(fault) });
             }
         });
-    }
-
-    /// The node's machine, as this one run finds it.
-    fn machine_for(&mut self, Task { node, job, chunk, .. }: Task) -> Machine {
-        let mut machine = self.processes[node.pid].machine;
-        if machine.skipping_chance.is_some_and(|chance| !self.chance(chance)) {
-            machine.kernels_skip_work = None;
-        }
-        if self.totals.computed.get(&job).is_some_and(|(done, _)| done.contains(chunk)) {
-            machine.kernels_fail |= machine.kernels_refuse_repeats;
-            if machine.kernels_skip_repeats {
-                machine.kernels_skip_work = Some(0);
-            }
-        }
-        machine
     }
 
     fn play_kernel(
@@ -351,8 +311,8 @@ impl World {
         let fails = |why: &str| Err(ChunkFault::Kernel(why.into()));
         if !self.hosts.has_files(node.pid, id) {
             (Duration::ZERO, Err(ChunkFault::Unprepared))
-        } else if machine.kernels_skip_work.is_some() {
-            (took / 100, Ok(()))
+        } else if let Some(limit) = machine.longest_kernel.filter(|&limit| took > limit) {
+            (limit, fails("out of memory"))
         } else if job.is_flaky(chunk) && !machine.kernels_fail && self.chance(0.15) {
             (took * 2, Ok(()))
         } else if machine.kernels_fail || job.doomed.contains(&chunk) {
@@ -376,15 +336,13 @@ impl World {
         took: Duration,
         machine: Machine,
     ) -> Computed {
-        let filler = machine.kernels_skip_work.or(machine.kernels_miscompute);
         let open = self.node(node).open_job(job);
         let (mut leaf, chunks) = (open.job.leaf(chunk, number), open.job.work.chunks());
-        if let Some(filler) = filler {
+        if let Some(filler) = machine.kernels_miscompute {
             leaf.values = vec![filler; leaf.values.len()].into();
         }
-        // An output that has only a size is not empty.
-        let fingerprint =
-            Fingerprint::of(None, if leaf.values.is_empty() { b"full" } else { &leaf.values });
+        let digest =
+            open.job.work.acceptance.verify.map(|_| Digest(blake3::hash(&leaf.values).into()));
         if open.stale.remove(&chunk) {
             leaf.values = vec![0; leaf.values.len()].into();
         }
@@ -407,7 +365,7 @@ impl World {
             .into_iter()
             .filter(|(_, percent)| count == (chunks * percent).div_ceil(100))
             .for_each(|(m, _)| self.reach(m));
-        Computed { extent, took, stderr: String::new(), fingerprint, build: machine.build }
+        Computed { extent, took, stderr: String::new(), digest }
     }
 
     /// Reads the parts one by one, from the last.

@@ -159,6 +159,16 @@ fn a_bad_chunk_is_condemned_although_the_last_site_to_try_it_hangs() {
     assert_eq!(last.map(|run| run.chunk), Some(0));
 }
 
+/// It fails at one site, as for want of memory, and takes 2,000 times the usual at the other.
+#[test]
+fn a_chunk_is_not_condemned_while_a_site_that_computes_others_runs_it() {
+    let mut world = consortium(&[2, 2, 0], 1);
+    let hot = vec![Hot { from: 0.0, to: 1.0 / 60.0, factor: 2000.0 }];
+    world.alter(0, |machine| machine.longest_kernel = Some(seconds(1.0)));
+    Submission { hot, ..job("job", 60, 0.05) }.follow(&mut world);
+    world.saves_within("job", 200.0);
+}
+
 #[test]
 fn status_tells_of_the_failures_of_a_chunk_that_hangs_at_the_last_site() {
     let mut world = consortium(&[2, 2, 2], 1);

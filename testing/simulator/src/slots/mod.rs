@@ -3,8 +3,9 @@
 mod allocations;
 mod blame;
 mod costs;
-mod cross_check;
+mod kept_work;
 mod large_sites;
+mod mishaps;
 mod node_sets;
 mod preemption;
 mod queue;
@@ -12,6 +13,7 @@ mod ranks;
 mod shapes;
 mod shares;
 mod stalls;
+mod verify;
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
@@ -19,6 +21,7 @@ use gridspan_checkers::CheckedJob;
 use gridspan_model::{
     Needs, Role,
     cost::Costs,
+    job::Percentage,
     status::{JobRecord, Outcome},
     workload::{Compute, Dtype, Hot, Image, Topology},
 };
@@ -75,6 +78,7 @@ struct Submission {
     needs: Needs,
     doomed: BTreeSet<u64>,
     skip_failed: u64,
+    verify: Option<Percentage>,
     /// With any, the job runs on the same survey as the world's first, if that is as long.
     hot: Vec<Hot>,
     /// What the user says of them.
@@ -95,6 +99,7 @@ fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
         needs,
         doomed,
         skip_failed,
+        verify: None,
         hot,
         costs,
         image: None,
@@ -125,6 +130,7 @@ impl Submission {
             needs,
             doomed,
             skip_failed,
+            verify,
             hot,
             costs,
             image,
@@ -135,6 +141,7 @@ impl Submission {
         Arc::make_mut(&mut work).needs = needs;
         Arc::make_mut(&mut work).costs = costs;
         Arc::make_mut(&mut work).skip_failed = skip_failed;
+        Arc::make_mut(&mut work).acceptance.verify = verify;
         if let Some(first) =
             world.jobs.first().filter(|it| !hot.is_empty() && it.work.chunks() == chunks)
         {

@@ -117,8 +117,9 @@ fn an_input_that_changes_during_the_run_fails_the_job() {
         let kernel = format!("touch {started}; until [ -e {gate} ]; do sleep .05; done");
         let change =
             format!("until [ -e {started} ]; do sleep .05; done; echo >>survey; touch {gate}");
-        let job =
-            format!("-i survey --split bytes:100kB --reduce concat -o out -- sh -c '{kernel}'");
+        let job = format!(
+            "-i survey --split bytes:100kB --reduce concat --allow-empty -o out -- sh -c '{kernel}'"
+        );
         workstation.fails(
             &format!("({change}) & gridspan run {flag} {job}"),
             1,

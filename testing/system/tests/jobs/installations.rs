@@ -109,7 +109,7 @@ fn one_environment_can_be_submitted_many_times_at_once() {
     let workstation = Workstation::new();
     workstation.run(
         "mkdir env; head -c 9M /dev/zero >env/data; export XDG_CACHE_HOME=$PWD/cache
-         submit() { gridspan submit --tasks 1 --reduce concat --software env -- true; }
+         submit() { gridspan submit --tasks 1 --reduce concat --software env --allow-empty -- true; }
          submit || exit; for it in $(seq 8); do (submit || touch refused) & done; wait; test ! -e refused",
     );
 }

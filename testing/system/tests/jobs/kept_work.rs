@@ -93,6 +93,21 @@ impl Night {
 }
 
 #[test]
+fn a_cancel_keeps_what_was_shown_as_computed_although_the_sites_leader_is_killed_just_after() {
+    let workstation = Workstation::new();
+    // Chunk 1 is large, and waits on its node for chunk 0, with which it would be combined.
+    workstation.run(
+        "gridspan submit --id night --tasks 2 --sites east --reduce sum:u32 --cells 3000000 \
+         -- sh -c '[ $GRIDSPAN_CHUNK = 1 ] || exec sleep 600; yes | head -c 12000000'",
+    );
+    workstation.wait_until_computed("night", 1);
+    workstation.run("gridspan cancel night");
+    workstation.lab.event(r#"{ do = "kill", what = "leader", site = "east" }"#);
+    workstation.fails("gridspan fetch night --partial --output kept", 5, &[]);
+    assert!(workstation.read("kept") == b"y\n".repeat(6_000_000));
+}
+
+#[test]
 fn a_job_is_not_resumed_with_another_program_than_the_nodes_had_installed() {
     let night = Night::with_bad_shots(&[41]);
     let (folder, installed) =

@@ -50,7 +50,7 @@ fn a_script_whose_interpreter_is_found_on_the_path_gets_gridspans_library() {
 fn a_kernel_that_cannot_have_gridspans_library_runs_and_is_told_why() {
     let workstation = Workstation::new();
     workstation.write("inside.c", "int MPI_Init() { return 0; } int main(int n) { return n - 1; }");
-    let run = format!("gridspan run {EIGHT} --nodes 2");
+    let run = format!("gridspan run {EIGHT} --nodes 2 --allow-empty");
     workstation.run(&format!("cc -w -o inside inside.c && {run} --id inside -- ./inside"));
     let why = ["without Gridspan's MPI library", "statically linked"];
     let logs = workstation.run("gridspan logs inside");

@@ -1,11 +1,10 @@
-//! Sites at which the kernel exits 0 without doing its work.
+//! Kernels that exit with 0 without having done their work, at some sites or everywhere.
 
 use super::*;
 
-/// A job of 12 chunks that each print their number after two seconds, unless `shortcut` exits.
-fn job(id: &str, shortcut: &str) -> String {
-    let kernel = format!("{shortcut}; sleep 2; echo $GRIDSPAN_CHUNK");
-    format!("gridspan run --id {id} --tasks 12 --reduce concat --output {id} -- sh -c '{kernel}'")
+/// Twelve chunks that each print their number, unless `shortcut` exits.
+fn job(options: &str, shortcut: &str) -> String {
+    format!("--tasks 12 --reduce concat {options} -- sh -c '{shortcut}; echo $GRIDSPAN_CHUNK'")
 }
 
 fn numbers(chunks: std::ops::Range<u32>) -> Vec<u8> {
@@ -13,65 +12,66 @@ fn numbers(chunks: std::ops::Range<u32>) -> Vec<u8> {
 }
 
 #[test]
-fn an_empty_output_never_outvotes_a_full_one_and_rightly_empty_ones_are_kept() {
+fn sites_that_write_nothing_or_lack_a_program_cost_only_time() {
     let workstation = Workstation::new();
-    workstation.run(&job("missing", "[ $GRIDSPAN_SITE = west ] || exit 0"));
-    assert_eq!(workstation.read("missing"), numbers(0..12));
-    let log = workstation.run("gridspan logs missing");
-    assert!(log.contains("north is set aside, and its work is dropped"), "{log}");
-
-    workstation.run(&job("stretch", "[ $GRIDSPAN_CHUNK -lt 8 ] && exit 0"));
-    assert_eq!(workstation.read("stretch"), numbers(8..12));
-    workstation.run(&job("nothing", "exit 0"));
-    assert_eq!(workstation.read("nothing"), b"");
+    for (options, fault) in [
+        ("", "true"),
+        ("", "echo header; /nowhere/solver"),
+        ("", "echo header; no-such-solver 2>/dev/null"),
+        ("--check 'grep -q ^[0-9]'", "echo no licence"),
+    ] {
+        let shortcut = format!("[ $GRIDSPAN_SITE = west ] || {{ {fault}; exit 0; }}");
+        workstation.run(&format!("gridspan run --output out {}", job(options, &shortcut)));
+        assert_eq!(workstation.read("out"), numbers(0..12), "{fault}");
+    }
 }
 
 #[test]
-fn a_quick_and_wrong_site_is_outvoted_or_else_fails_the_job_for_good() {
+fn a_job_that_lacks_an_allowance_names_it_and_resumes_with_it() {
     let workstation = Workstation::new();
-    let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0; sleep 2";
-    workstation.run(&job("outvoted", stub));
-    assert_eq!(workstation.read("outvoted"), numbers(0..12));
-
-    let at_two_sites = job("tied", stub).replace("--tasks", "--sites north,west --tasks");
-    workstation.fails(&at_two_sites, 1, &["north and west give different outputs"]);
-    workstation.fails("gridspan resume tied", 2, &["may have kept wrong work"]);
+    for (id, allowance, shortcut, first) in [
+        ("quiet", "--allow-empty", "[ $GRIDSPAN_CHUNK -lt 8 ] && exit 0", 8),
+        ("probing", "--allow-missing-programs", "no-such-tool --version || true", 0),
+    ] {
+        for place in ["--local".into(), format!("--id {id}")] {
+            let run = format!("gridspan run --output out {}", job(&place, shortcut));
+            workstation.fails(&run, 1, &[allowance]);
+        }
+        workstation.run(&format!("gridspan resume {id} {allowance} && gridspan wait {id}"));
+        workstation.run(&format!("gridspan fetch {id} --output {id}"));
+        assert_eq!(workstation.read(id), numbers(first..12));
+        workstation.expect(&job(allowance, shortcut), &numbers(first..12));
+    }
+    workstation.expect(&job("--allow-empty", "exit 0"), b"");
 }
 
-/// Only north has nodes at first, and it writes nothing. Returns once some of that is saved.
-fn begin_at_a_lone_wrong_site() -> Workstation {
+#[test]
+fn a_check_is_sent_and_sees_each_output_beside_its_chunks_files() {
     let workstation = Workstation::new();
-    for site in ["east", "west"] {
-        let event =
-            format!(r#"{{ do = "kill", what = "nodes", site = "{site}", fraction = 1.0 }}"#);
-        workstation.lab.event(&event);
-    }
-    workstation.run(
-        "gridspan submit --id night --tasks 400 --reduce concat \
-             -- sh -c 'sleep 1; [ $GRIDSPAN_SITE = north ] || echo $GRIDSPAN_CHUNK'",
-    );
-    wait_until("empty outputs are saved", || {
-        workstation.json("gridspan status night --json")["saved"].as_u64() >= Some(4)
-    });
     workstation
-}
-
-#[test]
-fn a_resumed_job_fails_if_it_finds_the_site_wrong_whose_work_it_has_taken_over() {
-    let workstation = begin_at_a_lone_wrong_site();
-    workstation.run("gridspan cancel night");
-    workstation.lab.event(r#"{ do = "heal" }"#);
-    workstation.lab.wait_until_whole().unwrap();
-    workstation.run("gridspan resume night");
-    workstation.fails("gridspan wait night", 1, &["north computes wrongly"]);
-}
-
-#[test]
-fn so_does_one_whose_wrong_site_has_another_leader_by_then() {
-    let workstation = begin_at_a_lone_wrong_site();
-    workstation.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
-    for site in ["east", "west"] {
-        workstation.lab.event(&format!(r#"{{ do = "add", site = "{site}", nodes = 2 }}"#));
+        .write("sound", "#!/bin/sh\n[ \"$(cat) $(cat $1)\" = \"$GRIDSPAN_CHUNK abcdefgh\" ]\n");
+    workstation.write("job.toml", "check = './sound {model}'\nbroadcast = { model = 'eight' }");
+    workstation.run("chmod +x sound");
+    workstation.expect(&job("job.toml", "true"), &numbers(0..12));
+    let picky = job("--check '[ $(cat) != 5 ] || ! echo five is odd'", "true");
+    for place in ["", "--local"] {
+        let run = format!("gridspan run {place} --output out {picky}");
+        workstation.fails(&run, 1, &["chunk 5", "--check has refused", "five is odd"]);
     }
-    workstation.fails("gridspan wait night", 1, &["north computes wrongly"]);
+}
+
+#[test]
+fn verify_names_both_sides_of_a_disagreement_and_the_job_cannot_be_resumed() {
+    let workstation = Workstation::new();
+    workstation.expect(&job("--verify all", "true"), &numbers(0..12));
+    workstation.expect(&job("--verify 10", "true"), &numbers(0..12));
+
+    let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0";
+    let tied = job("--id tied --sites north,west --verify all --output out", stub);
+    let words = ["at north", "at west", "different outputs"];
+    workstation.fails(&format!("gridspan run {tied}"), 1, &words);
+    workstation.fails("gridspan resume tied", 2, &["may have kept wrong work"]);
+
+    let random = job("--local --verify 1 --output out", "head -c 16 /dev/urandom");
+    workstation.fails(&format!("gridspan run {random}"), 1, &["not repeatable"]);
 }

@@ -129,7 +129,7 @@ fn a_local_kernel_cannot_change_the_users_files() {
     workstation.run("ln -s model link");
     for (nodes, name) in [(1, "model"), (1, "link"), (2, "model")] {
         let kernel = "sh -c 'chmod u+w $0; echo slow >$0; rm -f $0; true' {model}";
-        let job = format!("--local --nodes {nodes} {ONE} -b model={name}");
+        let job = format!("--local --nodes {nodes} {ONE} --allow-empty -b model={name}");
         workstation.run(&format!("gridspan run {job} -- {kernel}"));
         assert_eq!(workstation.read(name), b"fast");
     }
@@ -262,7 +262,7 @@ fn a_local_kernel_can_write_to_a_scratch_file_that_a_trial_by_hand_has_left() {
 fn a_local_job_on_several_nodes_makes_no_copy_of_its_model() {
     alone(
         "mkdir /mnt/small; mount -t tmpfs -o size=64m tmpfs /mnt/small; truncate -s 128M model
-         export TMPDIR=/mnt/small; run --nodes 2 --tasks 1 -b m=model -o out -- test -s {m}",
+         export TMPDIR=/mnt/small; run --nodes 2 --tasks 1 -b m=model -o out --allow-empty -- test -s {m}",
     );
 }
 

@@ -139,7 +139,7 @@ fn a_job_file_is_relative_to_its_folder_and_yields_to_the_command_line() {
     workstation.write("job/night.toml", job);
     workstation.expect("job/night.toml", b"abcd+.efgh+.");
     workstation.expect("job/night.toml --split bytes:6 -x END=!", b"abcdef+!gh+!");
-    workstation.expect("job/night.toml -- true", b"");
+    workstation.expect("job/night.toml --allow-empty -- true", b"");
 }
 
 #[test]

@@ -19,7 +19,7 @@ impl Workstation {
         self.write(&format!("endless-{letter}"), [0; ENDLESS_CHUNKS]);
         let job = format!(
             "submit --id {letter} --priority {priority} -i endless-{letter} --split bytes:1 \
-             --reduce concat -- sh -c"
+             --reduce concat --allow-empty -- sh -c"
         );
         let kernel = format!("printf {letter} >> {}; sleep 0.2", self.outside("turns").display());
         let mut client = self.lab.gridspan_as(site("north"), user);

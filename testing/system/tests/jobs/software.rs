@@ -204,7 +204,7 @@ fn a_root_file_system_is_entered_and_hides_the_hosts_own() {
             &expected,
         );
     }
-    workstation.run(&format!("gridspan run {EIGHT} --software root -o out -- sh -c '! (echo >/etc/new || echo >/bin/cat)'"));
+    workstation.run(&format!("gridspan run {EIGHT} --software root -o out --allow-empty -- sh -c '! (echo >/etc/new || echo >/bin/cat)'"));
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn filtered_gathers_make_one_valid_file_even_if_some_are_dropped() {
         let filter =
             format!("case $GRIDSPAN_CHUNK in 0) ;; 1) head -c {header_bytes};; *) cat; esac");
         let rest = [&survey[..header_bytes], &survey[header_bytes + 2 * gather_bytes..]].concat();
-        workstation.expect(&format!("{job} sh -c '{filter}'"), &rest);
+        workstation.expect(&format!("--allow-empty {job} sh -c '{filter}'"), &rest);
         workstation.fails(&format!("gridspan run {job} head -c -1"), 1, &["truncated"]);
     }
     workstation.write("ieee", Kind::Ieee.survey());

@@ -49,7 +49,7 @@ fn chunks_run_beside_ranks_on_the_slots_that_they_leave_and_never_preempt_them()
 /// Ranks that hold every slot. Once the gate is open, one of them runs a job that needs a file.
 fn ranks_that_run_a_job(user: &User) -> String {
     let shared = user.lab.shared().display().to_string();
-    let job = "gridspan run --id inner --tasks 8 --reduce concat -o $TMPDIR/out";
+    let job = "gridspan run --id inner --tasks 8 --reduce concat --allow-empty -o $TMPDIR/out";
     let script = format!(
         "echo up
          until [ -e {shared}/gate ]; do sleep .05; done
@@ -68,7 +68,7 @@ fn a_ranks_job_does_not_queue_behind_jobs_that_wait_for_the_ranks() {
     let user = User::at("north");
     let mut ranks = user.start("ranks", &ranks_that_run_a_job(&user));
     ranks.wait_for_lines(6);
-    user.run("for n in 1 2 3; do gridspan submit --id $n --tasks 20 --reduce concat -- true; done");
+    user.run("for n in 1 2 3; do gridspan submit --id $n --tasks 20 --reduce concat --allow-empty -- true; done");
     std::fs::write(user.lab.shared().join("go"), "").unwrap();
     user.open_gate();
     ranks.expect_exit(0);

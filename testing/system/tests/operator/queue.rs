@@ -48,7 +48,10 @@ fn operators_list_cap_and_cancel_jobs_and_a_revoked_users_jobs_end() {
     assert!(world.run(BOB, "gridspan logs b1").contains("its owner has been revoked"));
     world.run(AUTHORITY, "gridspan queue cancel ada --all");
     assert_eq!(queue(&world), json!([]));
-    world.run(BOB, "gridspan run -i a:input --split file --reduce concat -o out -- sleep 2");
+    world.run(
+        BOB,
+        "gridspan run -i a:input --split file --reduce concat -o out --allow-empty -- sleep 2",
+    );
 }
 
 #[test]

@@ -528,7 +528,7 @@ fn a_survey_on_a_disk_that_is_written_to_through_a_mapping_in_mid_run_fails_its_
     let mut survey = Mapping::of(&path);
     let kernel = "touch $OUTSIDE/begun; until [ -e $OUTSIDE/go ]; do sleep 0.02; done";
     // More chunks than a site reads ahead.
-    it.world.submit("job", "-i long --split bytes:8 --reduce concat", kernel);
+    it.world.submit("job", "-i long --split bytes:8 --reduce concat --allow-empty", kernel);
     it.world.wait_for_word("begun");
     survey.change(0);
     fs::write(it.world.outside("go"), "").unwrap();

@@ -28,7 +28,11 @@ fn failure_after(world: &World, id: &str, change: impl FnOnce(&Path)) -> String 
     let survey = world.exported(id);
     fs::File::create(&survey).unwrap().set_len(100 << 30).unwrap();
     let kernel = format!("cd $OUTSIDE; touch {id}; until [ -e {id}.go ]; do sleep 0.02; done");
-    world.submit(id, &format!("-i {id} --split bytes:10000 --reduce concat"), &kernel);
+    world.submit(
+        id,
+        &format!("-i {id} --split bytes:10000 --reduce concat --allow-empty"),
+        &kernel,
+    );
     world.wait_for_word(id);
     change(&survey);
     fs::write(world.outside(&format!("{id}.go")), "").unwrap();

@@ -57,7 +57,10 @@ fn an_upload_that_exceeds_the_gateways_disk_budget_is_refused_before_it_is_sent(
     let world = World::with_disks(ONE_BUSY_SITE, Some(64));
     let model = world.outside("model");
     fs::File::create(&model).unwrap().set_len(40 << 20).unwrap();
-    let job = format!("--tasks 1 --broadcast model={} --reduce concat -- true", model.display());
+    let job = format!(
+        "--tasks 1 --broadcast model={} --reduce concat --allow-empty -- true",
+        model.display()
+    );
     let output = world.lab.attempt("north", &format!("gridspan submit {job}"));
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("too large to send"), "{said}");

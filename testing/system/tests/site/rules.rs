@@ -150,7 +150,7 @@ fn kernels_that_start_after_an_export_is_closed_do_not_see_it() {
         "if [ -e {} ]; then touch $OUTSIDE/began; else touch $OUTSIDE/blind; fi; sleep .2",
         world.exported("letters").display()
     );
-    world.submit("long", "--tasks 100000 --sites north --reduce concat", &kernel);
+    world.submit("long", "--tasks 100000 --sites north --reduce concat --allow-empty", &kernel);
     world.wait_for_word("began");
     world.set_rules("users = ['ada']");
     world.wait_for_word("blind");
@@ -181,7 +181,7 @@ fn kernels_that_start_after_a_closed_export_is_replaced_do_not_see_it() {
          elif [ -e private/shots ]; then touch $OUTSIDE/saw; else touch $OUTSIDE/blind; fi; sleep .2",
         outer.path().display()
     );
-    world.submit("long", "--tasks 100000 --sites north --reduce concat", &kernel);
+    world.submit("long", "--tasks 100000 --sites north --reduce concat --allow-empty", &kernel);
     world.wait_for_word("began");
     fs::rename(at("private"), at("earlier")).unwrap();
     fs::rename(at("next"), at("private")).unwrap();

@@ -310,6 +310,7 @@ impl LocalJob {
         let limits = Limits { memory_bytes, ..Limits::default() };
         Runner::new(Setup {
             kernel: self.work.kernel.clone(),
+            acceptance: self.work.acceptance.clone(),
             files: self.contents.files.clone(),
             software: self.contents.software.clone(),
             box_folder: (!self.crops.is_empty()).then(|| self.scratch.path().join(BOX_FOLDER)),
@@ -362,6 +363,7 @@ impl LocalJob {
     ) -> Result<Result<(), String>, Error> {
         let (mut fault, mut failures, mut label) = (String::new(), 0, Label::default());
         let number = self.work.survey.number_of(chunk);
+        let mut first_digest = None;
         while failures < ATTEMPTS {
             let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
             let mut task = self.blocking(move |job| job.task(number)).await?;
@@ -390,6 +392,7 @@ impl LocalJob {
                         .await
                 }
             };
+            let ran = runner.accept(&task, (&self.work.output, output.file()), ran).await;
             let mut is_whole = true;
             for output in others.iter().chain([&output]) {
                 is_whole &= self.outputs.measure(output).map_err(scratch_failed)?.is_some();
@@ -404,6 +407,9 @@ impl LocalJob {
                     continue;
                 }
             };
+            if !self.is_verified(chunk, &output, &mut first_digest)? {
+                continue;
+            }
             let adopt = move |job: &Self| {
                 job.partials.adopt_leaf(chunk, UNHASHED, output.store(&job.partials)?)
             };
@@ -419,6 +425,27 @@ impl LocalJob {
             failures += 1;
         }
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    /// False for the first output of a chunk that `--verify` chooses. With one machine, computing
+    /// it again shows only that the kernel is repeatable.
+    fn is_verified(
+        &self,
+        chunk: Chunk,
+        output: &KernelOutput,
+        first: &mut Option<Digest>,
+    ) -> Result<bool, Error> {
+        if !self.work.acceptance.verify.is_some_and(|part| part.includes(chunk)) {
+            return Ok(true);
+        }
+        let digest = output.digest().map_err(scratch_failed)?;
+        match first.replace(digest) {
+            Some(first) if first != digest => Err(Error::Failed(format!(
+                "--verify: two runs give different outputs for chunk {}, so the kernel is not repeatable",
+                self.work.survey.number_of(chunk)
+            ))),
+            first => Ok(first.is_some()),
+        }
     }
 
     fn locate(&self, chunk: Chunk) -> ChunkLocation {

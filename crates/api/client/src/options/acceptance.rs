@@ -6,7 +6,10 @@ use gridspan_model::{
     version::Since,
 };
 
-use super::{JobOptions, job::one};
+use super::{
+    JobOptions, Location,
+    job::{one, send},
+};
 use crate::Error;
 
 /// The user's word on what would otherwise not be accepted.
@@ -59,16 +62,32 @@ impl ResumeOptions {
     }
 }
 
-pub(super) fn acceptance(options: &JobOptions) -> Result<Acceptance, Error> {
+/// Splits a check that begins with a program's path into that and the rest.
+fn split_program(check: &str) -> Option<(&str, &str)> {
+    let check = check.trim_start();
+    let (word, rest) =
+        check.split_at(check.find([' ', '\t', '\n', ';', '|', '&']).unwrap_or(check.len()));
+    let is_plain = !word.contains(['{', '$', '=', '"', '\'', '(', '<', '>', '`', '~']);
+    (is_plain && word.contains('/')).then_some((word, rest))
+}
+
+/// A check's program is added to `files` if it is named by a path, as a kernel's is.
+pub(super) fn acceptance(
+    options: &JobOptions,
+    files: &mut Vec<(String, Location)>,
+) -> Result<Acceptance, Error> {
     if options.check.as_ref().is_some_and(|command| command.trim().is_empty()) {
         return Err(Error::Invalid("--check is empty: give a shell command".into()));
     }
     let verify = options.verify.as_deref().map(|text| one("--verify", text, percentage));
-    Ok(Acceptance {
-        allowed: options.allowed.allowances(),
-        check: options.check.clone(),
-        verify: verify.transpose()?,
-    })
+    let check = match options.check.as_deref().and_then(split_program) {
+        Some((path, rest)) => {
+            let path = options.check_folder.join(path);
+            Some(format!("\"{{{}}}\"{rest}", send("--check", &path.to_string_lossy(), files)?))
+        }
+        None => options.check.clone(),
+    };
+    Ok(Acceptance { allowed: options.allowed.allowances(), check, verify: verify.transpose()? })
 }
 
 fn percentage(text: &str) -> Result<Percentage, String> {

@@ -204,6 +204,7 @@ impl JobFile {
                 site_builds: self.site_builds,
             },
             check: self.check,
+            check_folder: folder.into(),
             verify: self.verify.map(|percent| match percent {
                 Percent::Number(number) => number.to_string(),
                 Percent::Text(text) => text,

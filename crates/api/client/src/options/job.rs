@@ -105,7 +105,7 @@ impl ValidJob {
             chosen: chosen.map_err(|why| Error::Invalid(format!("--chunks: {why}")))?,
             output,
             kernel: kernel(&options, &mut files)?,
-            acceptance: acceptance(&options)?,
+            acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
             files,
             crops,
@@ -303,7 +303,6 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
     })
 }
 
-/// A program that is sent keeps its file's name where it can, since some act on that name.
 fn program(text: &str, files: &mut Vec<(String, Location)>) -> Result<Program, Error> {
     if let Some((name, _)) = files.iter().find(|(name, _)| text == format!("{{{name}}}")) {
         return Ok(Program::Sent(name.clone()));
@@ -311,13 +310,22 @@ fn program(text: &str, files: &mut Vec<(String, Location)>) -> Result<Program, E
     if !text.contains('/') {
         return Ok(Program::Installed(text.into()));
     }
+    send("the kernel", text, files).map(Program::Sent)
+}
+
+/// Adds a program to the job's files. It keeps its name where it can, since some act on that name.
+pub(super) fn send(
+    what: &str,
+    text: &str,
+    files: &mut Vec<(String, Location)>,
+) -> Result<String, Error> {
     let name = Path::new(text).file_name().and_then(|name| values::word(name.to_str()?).ok());
     let mut name = name.unwrap_or_else(|| "kernel".into());
     while files.iter().any(|(taken, _)| *taken == name) {
         name.push('_');
     }
-    files.push((name.clone(), one("the kernel", text, Location::parse)?));
-    Ok(Program::Sent(name))
+    files.push((name.clone(), one(what, text, Location::parse)?));
+    Ok(name)
 }
 
 pub(crate) fn one<T>(

@@ -90,6 +90,9 @@ pub struct JobOptions {
     /// A shell command that reads each attempt's output. If it fails, the attempt has failed
     #[arg(long, value_name = "COMMAND")]
     pub check: Option<String>,
+    /// Where a relative path to the check's program starts.
+    #[arg(skip)]
+    pub check_folder: PathBuf,
     /// Compute this share of the chunks at two sites, and fail unless the outputs are the same
     #[arg(long, value_name = "PERCENT|all")]
     pub verify: Option<String>,
@@ -190,6 +193,11 @@ impl JobOptions {
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
             skip_failed: other.skip_failed.or(self.skip_failed),
             allowed: self.allowed.with(other.allowed),
+            check_folder: if other.check.is_some() {
+                other.check_folder
+            } else {
+                self.check_folder
+            },
             check: other.check.or(self.check),
             verify: other.verify.or(self.verify),
             expect_chunks: other.expect_chunks.or(self.expect_chunks),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::version::Since;
+use crate::{Chunk, version::Since};
 
 /// The options that decide whether an attempt's output counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +51,13 @@ impl Percentage {
         (percent > 0.0 && percent <= 100.0).then_some(Self { millionths })
     }
 
-    /// How many of `count` things it is, rounded up.
-    pub fn of(self, count: u64) -> u64 {
+    /// Whether this chunk is in it. Those that are begin with the first, and are evenly spaced.
+    pub fn includes(self, chunk: Chunk) -> bool {
+        self.of(chunk + 1) > self.of(chunk)
+    }
+
+    /// How many of `count` chunks it is, rounded up.
+    fn of(self, count: u64) -> u64 {
         let millionths = u128::from(self.millionths.min(Self::MILLION));
         (u128::from(count) * millionths).div_ceil(Self::MILLION.into()) as u64
     }

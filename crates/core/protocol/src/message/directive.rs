@@ -7,7 +7,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Check, Clearance, Reducers, Reference};
+use super::{Comparisons, Reducers};
 use crate::{estimate::Estimate, gang};
 
 /// The scheduler's instructions to one gateway, for all jobs.
@@ -83,22 +83,12 @@ pub struct JobDirective {
     /// The chunks that another site started first. Attempts at them are speculative.
     #[serde(default)]
     pub backups: ChunkSet,
-    #[serde(default)]
-    pub clearance: Clearance,
-    #[serde(default)]
-    pub check: Option<Check>,
-    #[serde(default)]
-    pub reference: Option<Reference>,
-    /// No two sites have given outputs, so only this site's hosts can be compared with each other.
-    #[serde(default)]
-    pub is_alone: bool,
+    /// Empty without `--verify`.
+    pub comparisons: Comparisons,
     /// The chunks that the result lacks, in a job that verifies its input. The site hashes those
     /// that it holds.
     #[serde(default)]
     pub left_out: ChunkSet,
-    /// The site is to judge its hosts. False from a scheduler of an earlier build, which judges whole sites by itself.
-    #[serde(default)]
-    pub judges_hosts: bool,
     /// The MPI job whose nodes it may use now, which need not be the one in its description.
     #[serde(default)]
     pub parent: Option<JobId>,

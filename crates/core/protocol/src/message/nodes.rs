@@ -3,13 +3,12 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Capacity, Chunk, Epoch, Extent, Fingerprint, HostId, JobId, NodeId, PartialId, Resources, User,
+    Capacity, Chunk, Digest, Epoch, Extent, HostId, JobId, NodeId, PartialId, Resources, User,
     job::Divisible,
     mpi::{Incarnation, Rank},
 };
 use serde::{Deserialize, Serialize};
 
-use super::Specimen;
 use crate::{exports::Exports, gang::GangId};
 
 /// How a node introduces itself when it opens a session with a gateway.
@@ -144,9 +143,6 @@ pub struct Usage {
     /// With the next field, the host's memory.
     pub used_mib: u64,
     pub total_mib: u64,
-    /// The jobs whose kernels on this node have run for some seconds, and use the processor.
-    #[serde(default)]
-    pub computing: Vec<JobId>,
 }
 
 /// What a node has of one job.
@@ -157,9 +153,8 @@ pub struct JobInventory {
     pub prepared: bool,
     pub dispatched: Vec<Chunk>,
     pub partials: BTreeMap<PartialId, Extent>,
-    /// For those of the partials that are single outputs, which a new leader must judge again.
-    #[serde(default)]
-    pub specimens: BTreeMap<Chunk, Specimen>,
+    /// Under `--verify`, for those of the partials that are single outputs.
+    pub digests: BTreeMap<Chunk, Digest>,
 }
 
 /// The result of computing one chunk. The output itself stays on the node.
@@ -170,24 +165,14 @@ pub struct Computed {
     pub took: Duration,
     /// The end of the kernel's standard error.
     pub stderr: String,
-    #[serde(default)]
-    pub fingerprint: Fingerprint,
-    /// Stands for the installed programs that the kernel used. Zero if there are none.
-    #[serde(default)]
-    pub build: u64,
-}
-
-impl Computed {
-    pub fn specimen(&self, chunk: Chunk) -> Specimen {
-        let fingerprint = self.fingerprint.clone();
-        Specimen { chunk, took: self.took, fingerprint, build: self.build }
-    }
+    /// Of the output as the kernel wrote it. Only `--verify` asks for it.
+    pub digest: Option<Digest>,
 }
 
 /// Why a node could not compute a chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ChunkFault {
-    /// The kernel crashed, ran out of time or wrote malformed output. Ends with its standard error.
+    /// The attempt does not count. Ends with the kernel's standard error.
     Kernel(String),
     /// Nobody is to blame: the chunk could not be had from the gateway, what the kernel read was
     /// damaged, or another of the chunk's nodes is gone.

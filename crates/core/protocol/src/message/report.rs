@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Findings, Outputs, Preempted, Serial};
+use super::{OutputDigest, Preempted, Serial};
 use crate::{estimate::Timing, gang};
 
 /// A gateway's report to the scheduler on its site and its jobs.
@@ -86,16 +86,8 @@ pub struct JobReport {
     /// Of all the site's compute hosts, whichever jobs use it.
     #[serde(default)]
     pub memory: MemoryUse,
-    /// Those of the hosts that have not been set aside.
-    #[serde(default)]
-    pub outputs: Option<Outputs>,
-    /// The site has begun to combine and upload its outputs.
-    #[serde(default)]
-    pub is_released: bool,
-    #[serde(default)]
-    pub answer: Option<Answer>,
-    #[serde(default)]
-    pub findings: Findings,
+    /// Under `--verify`: the outputs that are to be compared with a second.
+    pub unverified: BTreeMap<Chunk, Vec<OutputDigest>>,
     /// The answer to the directive's `left_out`.
     #[serde(default)]
     pub left_out: Option<LeftOut>,

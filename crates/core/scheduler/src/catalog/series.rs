@@ -69,11 +69,7 @@ impl Catalog {
         let inheritance =
             inheritance.filter(|it| offered.iter().any(|earlier| earlier.job == it.from));
         let earlier = inheritance.as_ref().and_then(|inheritance| self.job(inheritance.from));
-        let mut kept = earlier.map(|entry| self.record_after(&entry.kept)).unwrap_or_default();
-        // Any other chunk may have another input by now.
-        let reused = inheritance.as_ref().zip(spec.work.divisible());
-        let reused = reused.map(|(it, work)| it.chunks(work.tree())).unwrap_or_default();
-        kept.precedent.reference.take_if(|(_, it)| !reused.contains(it.specimen.chunk));
+        let kept = earlier.map(|entry| self.record_after(&entry.kept)).unwrap_or_default();
         self.admit(spec, Record { keys, inheritance, file_digests, ..kept });
     }
 

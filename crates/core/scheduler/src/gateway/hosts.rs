@@ -60,11 +60,6 @@ impl Hosts {
         self.ready_count > 0
     }
 
-    /// Whether one host has the files, and others are about to.
-    pub fn is_one_ahead(&self) -> bool {
-        self.ready_count == 1 && self.keepers.len() > 1
-    }
-
     fn keeper(&self, host: HostId) -> Option<NodeId> {
         self.hosts.get(&host)?.keeper()
     }

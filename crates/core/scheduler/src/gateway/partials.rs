@@ -63,8 +63,6 @@ struct Held {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    /// One chunk's output, for which the cross-check has no evidence yet.
-    Withheld,
     Idle,
     Combining {
         at: NodeId,
@@ -108,14 +106,7 @@ impl Partials {
         &self.covered
     }
 
-    /// Returns whether it is new.
-    pub fn accept(
-        &mut self,
-        cx: &mut Context,
-        node: NodeId,
-        id: PartialId,
-        extent: Extent,
-    ) -> bool {
+    pub fn accept(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
         let span = self.tree.span(id);
         if let Some((_, held)) = self.held.range(..=span.start).next_back()
             && self.tree.span(held.id).end >= span.end
@@ -123,7 +114,7 @@ impl Partials {
             if (held.id, held.node) != (id, node) {
                 cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
             }
-            return false;
+            return;
         }
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
         descendants.into_iter().for_each(|at| self.discard(cx, at));
@@ -137,35 +128,6 @@ impl Partials {
         self.changed.push(span.start);
         self.by_node.insert((node, span.start));
         self.covered.insert(span);
-        true
-    }
-
-    /// Keeps an output that has just been accepted from being combined or uploaded.
-    pub fn withhold(&mut self, chunk: Chunk) {
-        self.held.entry(chunk).and_modify(|held| held.state = State::Withheld);
-    }
-
-    pub fn is_withheld(&self, chunk: Chunk) -> bool {
-        self.held.get(&chunk).is_some_and(|held| held.state == State::Withheld)
-    }
-
-    /// The node that has the chunk's own output, which it would lose by computing the chunk again.
-    pub fn holder_of(&self, chunk: Chunk) -> Option<NodeId> {
-        self.held.get(&chunk).filter(|it| it.id == PartialId::leaf(chunk)).map(|it| it.node)
-    }
-
-    pub fn stop_withholding(&mut self, chunk: Chunk) {
-        if let Some(held) = self.held.get_mut(&chunk).filter(|it| it.state == State::Withheld) {
-            held.state = State::Idle;
-            self.changed.push(chunk);
-        }
-    }
-
-    /// The node is to compute the chunk again, and would write over its output if it has that.
-    pub fn make_way(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        if self.holder_of(chunk) == Some(node) {
-            self.discard(cx, chunk);
-        }
     }
 
     /// Frees the nodes of what is safe on the replicas.
@@ -185,7 +147,7 @@ impl Partials {
     }
 
     /// Gives up the entry that begins at this chunk.
-    pub fn discard(&mut self, cx: &mut Context, at: Chunk) {
+    fn discard(&mut self, cx: &mut Context, at: Chunk) {
         if let Some(held) = self.remove(at) {
             cx.tell(held.node, ToNode::Discard { job: cx.job, partial: held.id });
         }
@@ -266,7 +228,7 @@ impl Partials {
         for (&at, held) in self.held.range_mut(slice) {
             let idle = match held.state {
                 State::Idle => true,
-                State::Withheld | State::Combining { .. } => false,
+                State::Combining { .. } => false,
                 State::Uploading { to } => !reducers.contains(&to),
                 State::Sent { .. } if self.delivered.covers(&self.tree.span(held.id)) => false,
                 State::Sent { to, until } => !reducers.contains(&to) || cx.site.now >= until,

@@ -168,10 +168,11 @@ impl Prefetcher {
     }
 
     /// Decides in which order the `waiting` chunks run. `coming` are all the site's unsaved chunks.
+    /// Other outputs are waiting for those that are `urgent`.
     pub fn order(
         &mut self,
         coming: &ChunkSet,
-        waiting: &ChunkSet,
+        (waiting, urgent): (&ChunkSet, &ChunkSet),
         estimate: &Estimate,
         slots: u64,
     ) {
@@ -186,6 +187,7 @@ impl Prefetcher {
             queue.weight = chunks.count();
             let samples: ChunkSet =
                 chunks.ranges().flat_map(|it| estimate.early(it)).map(|it| it..it + 1).collect();
+            let samples = samples.with(&chunks.shared_with(urgent));
             chunks = chunks.without(&samples);
             let stretches =
                 self.assigned.among(&chunks).flat_map(|range| estimate.costs.within(range));

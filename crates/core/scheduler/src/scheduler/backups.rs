@@ -16,7 +16,7 @@ use gridspan_planner::max_flow;
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, share::Share};
-use crate::tuning::{FAR_SOONER, JITTER, LONG_WAIT, SLICE};
+use crate::tuning::{JITTER, LONG_WAIT, SLICE, SPEED_RANGE};
 
 /// While nothing has been timed, a chunk is copied to no more sites than this, its own included.
 const MOST_BLIND_SITES: usize = 3;
@@ -78,7 +78,7 @@ impl ScheduledJob {
         let lagging = attempts.into_iter().filter_map(|(chunk, times)| {
             let &(left, age) = times.iter().min()?;
             // The plan may be waiting for the slot of a chunk that hangs, so its time bounds nothing.
-            let longest = scaled(fastest * FAR_SOONER, self.learner.estimate().costs.of(chunk));
+            let longest = scaled(fastest * SPEED_RANGE, self.learner.estimate().costs.of(chunk));
             let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
             let is_open = self.sites_with(chunk) == times.len();
@@ -139,6 +139,15 @@ impl ScheduledJob {
         };
         let pace = self.pace(site).scaled(self.learner.estimate().costs.of(chunk));
         Some((free + fetching + pace.mean).saturating_add(openings.overhead))
+    }
+
+    pub(super) fn note_first_chunks(&mut self, now: Time) {
+        let unstarted = self.shares.iter_mut().filter(|(_, share)| share.first_chunks_at.is_none());
+        for (&site, share) in unstarted {
+            if share.dispatched() > 0 || share.can_try() && !self.ledger.waiting(site).is_empty() {
+                share.first_chunks_at = Some(now);
+            }
+        }
     }
 
     /// Until some chunk has ended, nothing says whether a copy would be quicker, or whether the

@@ -27,21 +27,15 @@ impl ScheduledJob {
     pub(super) fn with_credits(mut self, now: Time, credits: &Credits) -> Self {
         for (&site, chunks) in credits {
             let share = Share { reported_at: now, present: true, ..Share::default() };
-            self.shares
-                .insert(site, Share { computed: chunks.clone(), is_released: true, ..share });
+            self.shares.insert(site, Share { computed: chunks.clone(), ..share });
         }
         self
     }
 
-    /// Only released work is logged, so that a credit also tells a new scheduler that.
     fn credits_beyond(&self, logged: &Credits) -> Credits {
-        let news =
-            self.shares.iter().filter(|(_, share)| share.is_released).map(|(&site, share)| {
-                (
-                    site,
-                    logged.get(&site).into_iter().fold(share.computed.clone(), |a, b| a.without(b)),
-                )
-            });
+        let news = self.shares.iter().map(|(&site, share)| {
+            (site, logged.get(&site).into_iter().fold(share.computed.clone(), |a, b| a.without(b)))
+        });
         news.filter(|(_, chunks)| !chunks.is_empty()).collect()
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     reducer::Inventory,
     tuning::{ABSENCE, SLOW_ROUND},
 };
-use gridspan_protocol::recovery::TOUCHED;
+use gridspan_protocol::{message::TAINTED, recovery::TOUCHED};
 
 impl ScheduledJob {
     /// Whether to delay the job's end for the sites' counts of chunks, which go into its record. A
@@ -114,11 +114,8 @@ impl ScheduledJob {
             return Some(Command::InputTouched(self.job()));
         }
         self.disk_trouble = self.disk_trouble_among(view, inventories);
-        let is_doubted = self.site_doubted_late().is_some();
-        let taint = self.taint();
-        let saved =
-            self.verified_result(view, inventories).filter(|_| !is_doubted && taint.is_none());
-        self.failure = taint.or(self.failure.take());
+        let is_tainted = self.failure.as_ref().is_some_and(|why| why.ends_with(TAINTED));
+        let saved = self.verified_result(view, inventories).filter(|_| !is_tainted);
         let failure = self
             .failure
             .as_ref()

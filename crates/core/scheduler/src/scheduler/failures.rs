@@ -81,8 +81,7 @@ impl ScheduledJob {
             // A drain waits for the site's ranks, and they may be waiting for this job.
             let is_drained =
                 view.draining.contains(&site) && ranks.iter().all(|part| part.gateway.site != site);
-            let is_odd = share.odd.is_some();
-            if is_odd || is_drained || !self.work.may_reach(view.network, site) {
+            if is_drained || !self.work.may_reach(view.network, site) {
                 share.drain();
                 self.ledger.drain(site);
                 self.failures.able.remove(&site);
@@ -200,7 +199,8 @@ impl ScheduledJob {
     }
 
     /// Whether a chunk may go on waiting for other nodes. If it has failed only where no chunk
-    /// succeeds, a site that has lately computed another is awaited beyond the deadline.
+    /// succeeds, a site that has lately computed another is awaited beyond the deadline. So is an
+    /// attempt at a site that has finished other chunks.
     fn may_wait(&mut self, now: Time, sites: &BTreeMap<Site, Testimony>) -> bool {
         let proven = || sites.iter().filter(|(_, it)| it.record == Record::Proven);
         let is_working = |(site, it): (&Site, &Testimony)| {
@@ -211,7 +211,12 @@ impl ScheduledJob {
         let awaits_working_site = !proven().any(|(_, it)| it.has_failed())
             && proven().any(is_working)
             && !Bug::WorkingSiteNotAwaited.is_planted();
-        now < *self.failures.deadline.get_or_insert(now + LONG_WAIT) || awaits_working_site
+        // Only --chunk-timeout can tell a costly chunk from one that hangs.
+        let may_yet_finish =
+            proven().any(|(_, it)| (it.trial, it.reach) == (Trial::Hung, Reach::Able));
+        now < *self.failures.deadline.get_or_insert(now + LONG_WAIT)
+            || awaits_working_site
+            || may_yet_finish
     }
 
     /// With no other site left, those that are set aside get one chunk: they may have been fixed.

@@ -16,19 +16,18 @@ use gridspan_planner::{
 use gridspan_protocol::estimate::Estimate;
 
 use super::{
-    cross_check::CrossCheck,
     failures::Failures,
     fairness::{FairShare, OpenJob},
     inheritance::Inherited,
     job_history::JobHistory,
     ledger::Ledger,
     planning::{Answer, Question},
-    precedent::Memory,
     reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
     stalls::Stall,
     thrashing::FruitlessMoves,
+    verify::Verifier,
 };
 use crate::tuning::{ABSENCE, SLICE};
 use crate::{View, reducer::Inventory};
@@ -65,8 +64,7 @@ pub struct ScheduledJob {
     pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
-    pub(super) cross_check: CrossCheck,
-    pub(super) memory: Memory,
+    pub(super) verifier: Verifier,
     preempted: Preempted,
 
     pub(super) stall: Stall,
@@ -75,8 +73,6 @@ pub struct ScheduledJob {
     /// What each site should have cached for the next job, once that has been worked out.
     pub(super) best_caches: Option<BTreeMap<Site, ChunkSet>>,
     entitlement: Option<Entitlement>,
-    /// Taken over from an earlier scheduler.
-    pub(super) is_taken_over: bool,
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     pub(super) learning: bool,
     pub(super) failure: Option<String>,
@@ -141,8 +137,7 @@ impl ScheduledJob {
             fruitless_moves: None,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
-            cross_check: CrossCheck::default(),
-            memory: Memory::default(),
+            verifier: Verifier::default(),
             preempted: Preempted::default(),
 
             stall: Stall::default(),
@@ -150,7 +145,6 @@ impl ScheduledJob {
             inherited: Inherited::default(),
             best_caches: None,
             entitlement: None,
-            is_taken_over: inherited,
             learning: inherited,
             failure: None,
             began: now,
@@ -261,13 +255,7 @@ impl ScheduledJob {
         self.failure = self.failure.take().or(report.failure.take());
 
         let mut share = self.shares.remove(&site).unwrap_or_default();
-        let (old, new) = (&share.report, &report);
-        let has_news = (old.outputs.is_some(), &old.answer, &old.findings.dissent)
-            != (new.outputs.is_some(), &new.answer, &new.findings.dissent);
-        if !report.is_released && (share.is_released || !share.has_reported) {
-            self.memory.note_new_leader(site);
-        }
-        share.note_outputs(&mut report);
+        let has_news = share.report.unverified != report.unverified;
         share.times.extend(
             report.times.drain(..).filter(|&(chunk, took)| all.contains(chunk) && !took.is_zero()),
         );
@@ -373,11 +361,12 @@ impl ScheduledJob {
         has_news
     }
 
-    /// Places the single chunks that no plan does: copies, trials and checks. It follows each plan,
+    /// Places the single chunks that no plan does: copies, trials and second outputs. It follows each plan,
     /// which may have moved them.
     fn follow_up(&mut self, now: Time, view: View) {
         self.back_up_lagging(now, view.network);
-        self.cross_check(now, view);
+        self.note_first_chunks(now);
+        self.compare_outputs();
         for (chunk, why) in self.judge_failures(now) {
             self.note_fault(view, None, why.clone());
             self.skips.condemn(chunk, why);
@@ -398,9 +387,7 @@ impl ScheduledJob {
         let elapsed_s = self.elapsed_s(view);
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
-            if present {
-                share.present_at = now;
-            } else if share.present {
+            if share.present && !present {
                 self.ledger.lose(site);
             }
             self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
@@ -420,11 +407,7 @@ impl ScheduledJob {
             spec: with_spec.then(|| self.spec.clone()),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),
-            clearance: share.map(|share| share.clearance).unwrap_or_default(),
-            check: self.check_for(site),
-            reference: self.reference(),
-            is_alone: self.is_alone(),
-            judges_hosts: true,
+            comparisons: self.comparisons_for(site),
             condemned: self.failures.condemned.clone(),
             to_cache: self.to_cache(site),
             backups: self.ledger.backups(site),

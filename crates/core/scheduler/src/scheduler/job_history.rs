@@ -209,10 +209,7 @@ impl ScheduledJob {
             mpi: None,
             reused: self.reused(),
             chunks: self.tree.chunks(),
-            computed: computed
-                .count()
-                .saturating_sub(self.outputs_in_doubt())
-                .max(self.ledger.kept().count()),
+            computed: computed.count(),
             saved: self.ledger.saved().count(),
             elapsed_s,
             forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
@@ -249,7 +246,7 @@ impl ScheduledJob {
                 .without(&self.ledger.saved())
                 .count(),
             planned,
-            set_aside: share.why_set_aside().or(self.failures.set_aside.get(&site)).cloned(),
+            set_aside: self.failures.set_aside.get(&site).cloned(),
             chunk_s: share.report.pace.map(|pace| pace.mean.as_secs_f64()),
             started_s,
             finished_s,
@@ -270,7 +267,8 @@ impl ScheduledJob {
         let has_no_slot = self.present().all(|(_, share)| share.report.slots == 0);
         let shortage = self.present().find_map(|(_, share)| share.report.shortage.clone());
         let obstacle = obstacle.or(shortage.filter(|_| has_no_slot));
-        let obstacle = obstacle.or_else(|| self.awaited_evidence());
+        let obstacle =
+            obstacle.or_else(|| self.awaited_comparison().filter(|_| !self.has_work_left()));
         match self.plan.stranded.first() {
             Some(_) if has_no_slot => {
                 obstacle.or(Some("no site has a node that can run it".into()))

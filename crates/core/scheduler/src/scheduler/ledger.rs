@@ -109,6 +109,10 @@ impl Ledger {
             || self.copies.get(&site).is_some_and(|copies| copies.contains(chunk))
     }
 
+    pub fn has_started_first(&self, chunk: Chunk, site: Site) -> bool {
+        self.is(chunk, |state| state == State::Started(site))
+    }
+
     /// The part of its share that the site has yet to start.
     pub fn waiting(&self, site: Site) -> ChunkSet {
         self.started.get(&site).into_iter().fold(self.share(site), ChunkSet::without)

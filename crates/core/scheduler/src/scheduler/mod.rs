@@ -8,7 +8,6 @@ mod balance;
 mod blame;
 mod census;
 mod credits;
-mod cross_check;
 mod ending;
 mod failures;
 mod fairness;
@@ -20,7 +19,6 @@ mod job_history;
 mod ledger;
 mod paces;
 mod planning;
-mod precedent;
 mod reducers;
 mod salvage;
 mod share;
@@ -30,6 +28,7 @@ mod stalls;
 mod stealing;
 mod thrashing;
 mod verification;
+mod verify;
 mod warming;
 
 use std::{
@@ -148,7 +147,7 @@ impl Scheduler {
         if !is_from_leader {
             return;
         }
-        self.salvages.handle_report(now, from.site, &report.jobs);
+        self.salvages.handle_report(now, from, &report.jobs);
         for (job, report) in report.jobs {
             if let Some(run) = self.jobs.get_mut(&job)
                 && run.handle_report(now, view, from.site, report)
@@ -182,8 +181,6 @@ impl Scheduler {
         if news || now >= self.next_round {
             (self.last_round, self.next_round) = (now, now + ROUND);
             self.revise(now, view, reducer);
-            let unlogged = self.jobs.values_mut().filter_map(|it| it.unlogged_precedent(now, view));
-            self.effects.extend(unlogged.map(Effect::Propose));
             let salvaged =
                 self.salvages.advance(now, view, reducer, &self.selection.reducers.needed);
             self.effects.extend(salvaged.into_iter().map(Effect::Propose));
@@ -218,7 +215,6 @@ impl Scheduler {
                 run.failures.has_waited_in_vain = earlier
                     .is_some_and(|it| self.waited_in_vain.contains(&it))
                     && !Bug::EveryResumptionWaits.is_planted();
-                run.memory = precedent::Memory::of(&entry.kept.precedent);
                 run.with_credits(now, &entry.credits)
             });
         }
@@ -325,12 +321,19 @@ impl Scheduler {
             directive.parent = run.running_parent(view).map(|(parent, _)| parent);
             directive
         });
+        let mut jobs = Vec::from_iter(directives);
+        if leads {
+            jobs.extend(self.salvages.directives(gateway.site, |job| {
+                let spec = &view.catalog.job(job)?.spec;
+                self.sites.needs_spec(now, gateway, job, spec).then(|| spec.clone())
+            }));
+        }
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
             serial: self.serial,
             version: view.catalog.version(),
             leadership,
-            jobs: directives.chain(self.salvages.directives().filter(|_| leads)).collect(),
+            jobs,
             gangs: self.gangs.directives(view.catalog, gateway),
             leaders: self.sites.leaders(),
             reducers: self.selection.for_site(gateway.site, output_bytes.unwrap_or(0)),

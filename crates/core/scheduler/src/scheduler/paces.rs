@@ -9,7 +9,7 @@ use gridspan_model::{
 use gridspan_protocol::message::Straggler;
 
 use super::{job::ScheduledJob, share::Share};
-use crate::tuning::{FAR_SOONER, FEW_ROUNDS, is_far_sooner};
+use crate::tuning::{FEW_ROUNDS, SPEED_RANGE};
 
 impl Share {
     /// What its own chunks have shown, if any has ended.
@@ -119,7 +119,7 @@ impl ScheduledJob {
         // Where most chunks were overtaken, each has its cost from the site that ended it, and so
         // shows how slow this one is at least. But it may only have hung, and must not be shut out.
         let costs = self.cost_of_each_chunk(&paces);
-        let limit = paces.values().map(|pace| pace.mean * FAR_SOONER).min().unwrap_or_default();
+        let limit = paces.values().map(|pace| pace.mean * SPEED_RANGE).min().unwrap_or_default();
         let is_timed = |chunk| self.shares.values().any(|share| share.times.contains_key(chunk));
         for (&site, share) in &self.shares {
             let overtaken =
@@ -155,20 +155,6 @@ impl ScheduledJob {
         Costs::from_steps((1..).zip(costs))
     }
 
-    /// Whether a site has several rounds of chunks for a pace that may come from skipping the work.
-    pub(super) fn is_planned_on_trust(&self) -> bool {
-        let share = self.earlier.as_ref().and_then(|it| self.shares.get(&it.uncompared?));
-        share.is_some_and(|it| it.outputs.is_some() && self.tree.chunks() > it.report.slots)
-    }
-
-    /// The only site with outputs, unless it has been as quick beside another.
-    fn uncompared_site(&self) -> Option<Site> {
-        let (site, outputs) = self.timed_sites().next().filter(|_| self.is_alone())?;
-        let Some(earlier) = &self.earlier else { return Some(site) };
-        let is_new = earlier.paces.get(&site).is_none_or(|it| is_far_sooner(outputs.mean, it.mean));
-        if is_new { Some(site) } else { earlier.uncompared }
-    }
-
     /// What the next job on this survey should know.
     pub(super) fn measurements(&self) -> Measurements {
         let (mut paces, has_each_cost) = (self.paces_to_remember(), self.has_few_rounds());
@@ -176,8 +162,6 @@ impl ScheduledJob {
             true => self.cost_of_each_chunk(&paces),
             false => self.learner.conclusion(self.spread()),
         };
-        // A site that skips its work seems quick, and would be given every chunk.
-        paces.retain(|site, _| self.shares.get(site).is_none_or(|it| it.why_set_aside().is_none()));
         if has_each_cost {
             // The spread of the times is now explained by the costs.
             paces.values_mut().for_each(|pace| pace.slow = pace.mean);
@@ -192,7 +176,6 @@ impl ScheduledJob {
             output_bytes: self.output_bytes(),
             overhead_s: self.job_history.overhead_s(),
             has_each_cost,
-            uncompared: self.uncompared_site(),
         }
     }
 }

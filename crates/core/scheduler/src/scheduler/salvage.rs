@@ -2,9 +2,13 @@
 //!
 //! It only saves time: whatever does not arrive is computed again if the job is resumed.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use gridspan_model::{ChunkSet, JobId, Peer, Site, Time};
+use gridspan_model::{ChunkSet, JobId, Peer, Site, Time, job::JobSpec};
 
 use super::reducers;
 use crate::tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND};
@@ -13,7 +17,10 @@ use crate::{
     catalog::Command,
     reducer::{Inventory, Reducer},
 };
-use gridspan_protocol::message::{JobDirective, JobReport};
+use gridspan_protocol::message::{JobDirective, JobReport, Leadership};
+
+/// Time for a site's leader to be missed, and for the next to hear what its nodes hold.
+const CHANGE_OF_LEADER: Duration = ABSENCE.saturating_mul(3);
 
 /// The jobs that are being salvaged.
 #[derive(Default)]
@@ -21,8 +28,10 @@ pub struct Salvages(BTreeMap<JobId, Salvage>);
 
 struct Salvage {
     began: Time,
-    /// What each site's nodes hold or are still computing, and when it said so.
-    at_sites: BTreeMap<Site, (Time, ChunkSet)>,
+    at_sites: BTreeMap<Site, Holding>,
+    /// The sites with chunks that were shown as computed and not saved. These are awaited through
+    /// a change of leader, and the new one is told of the job.
+    awaited: BTreeSet<Site>,
     saved: ChunkSet,
     /// What some replica has. A second upload of that would only compete with its copies.
     delivered: ChunkSet,
@@ -31,11 +40,26 @@ struct Salvage {
     next_proposal: Time,
 }
 
+/// What a site's nodes hold or are still computing, by its leader's latest report.
+struct Holding {
+    chunks: ChunkSet,
+    leader: Peer,
+    reported_at: Time,
+    /// A new leader's first report on a job may come before its nodes' inventories.
+    is_first: bool,
+}
+
 impl Salvages {
-    pub fn handle_report(&mut self, now: Time, site: Site, reports: &BTreeMap<JobId, JobReport>) {
+    pub fn handle_report(&mut self, now: Time, leader: Peer, reports: &BTreeMap<JobId, JobReport>) {
         for (job, salvage) in &mut self.0 {
+            let is_awaited = salvage.awaited.contains(&leader.site);
             let started = reports.get(job).map(|report| report.started.clone());
-            salvage.at_sites.insert(site, (now, started.unwrap_or_default()));
+            let Some(chunks) = started.or((!is_awaited).then(ChunkSet::default)) else { continue };
+            let earlier = salvage.at_sites.get(&leader.site);
+            let is_first = is_awaited && earlier.is_none_or(|earlier| earlier.leader != leader);
+            salvage
+                .at_sites
+                .insert(leader.site, Holding { chunks, leader, reported_at: now, is_first });
         }
     }
 
@@ -51,7 +75,7 @@ impl Salvages {
         let mut earlier = std::mem::take(&mut self.0);
         let mut commands = Vec::new();
         for job in view.catalog.salvaging_jobs() {
-            let mut salvage = earlier.remove(&job).unwrap_or_else(|| Salvage::new(now));
+            let mut salvage = earlier.remove(&job).unwrap_or_else(|| Salvage::new(now, view, job));
             let inventories = reducer.inventories(now, view, job);
             let anywhere;
             (anywhere, salvage.saved) = reducers::coverage(&inventories);
@@ -73,10 +97,15 @@ impl Salvages {
         commands
     }
 
-    /// The same for every site.
-    pub fn directives(&self) -> impl Iterator<Item = JobDirective> {
-        self.0.iter().map(|(&job, salvage)| JobDirective {
+    /// `describe` gives a job's description, if the site's leader lacks it.
+    pub fn directives(
+        &self,
+        site: Site,
+        mut describe: impl FnMut(JobId) -> Option<Arc<JobSpec>>,
+    ) -> impl Iterator<Item = JobDirective> {
+        self.0.iter().map(move |(&job, salvage)| JobDirective {
             job,
+            spec: salvage.awaited.contains(&site).then(|| describe(job)).flatten(),
             is_stopped: true,
             share: Some(ChunkSet::default()),
             saved: salvage.saved.clone(),
@@ -93,20 +122,35 @@ fn have_all(needed: &[Peer], inventories: &[(Peer, &Inventory)], chunks: &ChunkS
 }
 
 impl Salvage {
-    fn new(now: Time) -> Self {
+    fn new(now: Time, view: View, job: JobId) -> Self {
+        let ending = view.catalog.job(job).and_then(|entry| entry.ending.as_ref());
+        let sites = ending.iter().flat_map(|ending| &ending.job_record.progress.sites);
+        let awaited = sites.filter(|site| site.unsaved > 0).map(|site| site.site).collect();
         let (at_sites, saved, delivered) = Default::default();
-        Self { began: now, at_sites, saved, delivered, most_held: (0, now), next_proposal: now }
+        Self {
+            began: now,
+            at_sites,
+            awaited,
+            saved,
+            delivered,
+            most_held: (0, now),
+            next_proposal: now,
+        }
     }
 
     fn has_emptied_sites(&self, now: Time, view: View) -> bool {
-        view.catalog.leaderships().all(|leadership| {
-            match self.at_sites.get(&leadership.gateway.site) {
-                Some((reported_at, held)) => {
-                    now - *reported_at > ABSENCE || held.clone().without(&self.saved).is_empty()
+        view.catalog.leaderships().all(|Leadership { gateway, .. }| {
+            let is_awaited = self.awaited.contains(&gateway.site);
+            let longest_silence = if is_awaited { CHANGE_OF_LEADER } else { ABSENCE };
+            match self.at_sites.get(&gateway.site) {
+                Some(holding) => {
+                    now - holding.reported_at > longest_silence
+                        || !holding.is_first
+                            && holding.chunks.clone().without(&self.saved).is_empty()
                 }
                 None => {
-                    now - self.began > ABSENCE
-                        || !view.network.reachable.contains(&leadership.gateway)
+                    now - self.began > longest_silence
+                        || !is_awaited && !view.network.reachable.contains(&gateway)
                 }
             }
         })

@@ -46,7 +46,7 @@ impl Skips {
             None => {
                 self.next_proposal = now + SLOW_ROUND;
                 let chunks = due().map(|(&chunk, _)| chunk..chunk + 1).collect();
-                Ok(Some(Command::Skip { job, chunks, precedent: None }))
+                Ok(Some(Command::Skip { job, chunks }))
             }
         }
     }

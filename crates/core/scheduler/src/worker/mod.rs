@@ -7,12 +7,14 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Capacity, Chunk, Epoch, Extent, JobId, PartialId, Peer, Resources, User};
+use gridspan_model::{
+    Capacity, Chunk, Digest, Epoch, Extent, JobId, PartialId, Peer, Resources, User,
+};
 pub use interface::*;
 
 use gridspan_protocol::{
     gang::GangId,
-    message::{ChunkFault, Computed, FromNode, JobInventory, NodeSet, Specimen, ToNode},
+    message::{ChunkFault, Computed, FromNode, JobInventory, NodeSet, ToNode},
 };
 
 /// How often a node tells its leader that it is alive.
@@ -43,8 +45,8 @@ struct WorkerJob {
     demand: Capacity,
     prepared: bool,
     partials: BTreeMap<PartialId, Extent>,
-    /// For those of the partials that are single outputs.
-    specimens: BTreeMap<Chunk, Specimen>,
+    /// Under `--verify`, for those of the partials that are single outputs.
+    digests: BTreeMap<Chunk, Digest>,
     combining: BTreeSet<PartialId>,
 }
 
@@ -154,9 +156,9 @@ impl Worker {
         let inventory = |(&id, job): (&JobId, &WorkerJob)| {
             let dispatched = self.queue.iter().filter(|t| t.job == id).map(|t| t.chunk).collect();
             let partials = job.partials.clone();
-            let specimens = job.specimens.clone();
+            let digests = job.digests.clone();
             let prepared = job.prepared;
-            (id, JobInventory { prepared, dispatched, partials, specimens, ranks: None })
+            (id, JobInventory { prepared, dispatched, partials, digests, ranks: None })
         };
         let ranks = self.gang.map(|(it, holds)| {
             (
@@ -170,11 +172,11 @@ impl Worker {
     fn apply_command(&mut self, leader: Peer, command: ToNode) {
         match command {
             ToNode::Describe { job, work, chunks, owner } if !self.jobs.contains_key(&job) => {
-                let (demand, (partials, specimens, combining)) =
+                let (demand, (partials, digests, combining)) =
                     (work.needs.on(self.capacity), Default::default());
                 self.jobs.insert(
                     job,
-                    WorkerJob { owner, demand, prepared: false, partials, specimens, combining },
+                    WorkerJob { owner, demand, prepared: false, partials, digests, combining },
                 );
                 self.effects.push_back(Effect::Open { job, work, chunks, owner });
             }
@@ -197,7 +199,7 @@ impl Worker {
             {
                 if partial == PartialId::leaf(partial.first_chunk()) {
                     let chunk = partial.first_chunk();
-                    self.jobs.entry(job).and_modify(|it| _ = it.specimens.remove(&chunk));
+                    self.jobs.entry(job).and_modify(|it| _ = it.digests.remove(&chunk));
                 }
                 self.effects.push_back(Effect::Discard { job, partial });
             }
@@ -248,7 +250,7 @@ impl Worker {
         match &outcome {
             Ok(computed) => {
                 state.partials.insert(PartialId::leaf(chunk), computed.extent.clone());
-                state.specimens.insert(chunk, computed.specimen(chunk));
+                state.digests.extend(computed.digest.map(|digest| (chunk, digest)));
             }
             Err(fault) => state.prepared &= *fault != ChunkFault::Unprepared,
         }

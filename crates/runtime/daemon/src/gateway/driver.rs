@@ -128,9 +128,6 @@ impl Driver {
             Notification::Said(id, FromNode::Usage(usage)) => {
                 let memory = MemoryUse { used_mib: usage.used_mib, total_mib: usage.total_mib };
                 self.memory.entry(id.node).and_modify(|known| known.1 = memory);
-                if self.is_current(id) && !usage.computing.is_empty() {
-                    self.handle(Event::NodeSaid(id.node, FromNode::Usage(usage)));
-                }
             }
             Notification::Said(id, message) if self.is_current(id) => {
                 self.handle(Event::NodeSaid(id.node, message));

@@ -10,7 +10,7 @@ use std::{
 use gridspan_executor::{
     Error, Printed, Runner, Setup, Task, is_disk_full, sandbox::Sightings, with_stderr,
 };
-use gridspan_model::{Chunk, Digest, Extent, Fingerprint, PartialId};
+use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
@@ -71,11 +71,11 @@ async fn run(
             .ok_or(ChunkFault::Input)?,
         None => runner.run(&task, streams[0], streams[1]).await,
     };
+    let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
     let (output, bytes) = measure(job, output).await?;
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(job, task).await?;
     let judging = Instant::now();
-    let installation = before.installation.clone();
     let stderr = judge(context, job, &files, &runner, (before, seen), ran).await?;
     // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
     let began = began + judging.elapsed();
@@ -92,11 +92,8 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
-    let build = installation.build().await;
     match adopt(job.clone(), (chunk, digest), output, bytes).await {
-        Ok((extent, fingerprint)) => {
-            Ok(Computed { extent, took: began.elapsed(), stderr, fingerprint, build })
-        }
+        Ok((extent, digest)) => Ok(Computed { extent, took: began.elapsed(), stderr, digest }),
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
     }
@@ -123,15 +120,15 @@ async fn adopt(
     (chunk, input): (Chunk, Digest),
     output: KernelOutput,
     bytes: u64,
-) -> Result<(Extent, Fingerprint), partial::Error> {
+) -> Result<(Extent, Option<Digest>), partial::Error> {
     let leaf = PartialId::leaf(chunk);
     job.adopted(leaf).await;
     blocking(move || {
-        let fingerprint = partial::fingerprint(&job.work.output, output.file())?;
+        let digest = job.work.acceptance.verify.map(|_| output.digest()).transpose()?;
         let may_wait = bytes > SMALL_BYTES && !job.adopts_first.load(Relaxed);
         let checked = may_wait.then(|| job.partials.check_leaf(chunk, input, &output));
         let Some(extent) = checked.transpose()?.flatten() else {
-            return Ok((job.partials.adopt_leaf(chunk, input, output)?, fingerprint));
+            return Ok((job.partials.adopt_leaf(chunk, input, output)?, digest));
         };
         job.adopting.send_modify(|all| _ = all.insert(leaf));
         tokio::task::spawn_blocking(move || {
@@ -141,7 +138,7 @@ async fn adopt(
             }
             job.adopting.send_modify(|all| _ = all.remove(&leaf));
         });
-        Ok((extent, fingerprint))
+        Ok((extent, digest))
     })
     .await
 }
@@ -326,6 +323,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
     }
     Setup {
         kernel: job.work.kernel.clone(),
+        acceptance: job.work.acceptance.clone(),
         files: files
             .contents
             .files

@@ -96,12 +96,6 @@ impl Finding {
         Arc::new(Self { snapshot, is_change, installation, is_admitted, has_failed })
     }
 
-    /// Stands for the installed programs. Zero if the kernel uses none.
-    pub async fn build(&self) -> u64 {
-        let digest = self.installation().await.and_then(|it| it.build);
-        digest.map_or(0, |it| u64::from_le_bytes(it.0.as_chunks().0[0]))
-    }
-
     /// `None` if a file changed before it had been hashed.
     async fn installation(&self) -> Option<&Installation> {
         let hash = || {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use gridspan_model::{JobId, Peer};
+use gridspan_model::Peer;
 use gridspan_protocol::{
     call::Call,
     message::{FromNode, SessionRequest, ToNode, Usage},
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Context, job::NodeJob};
+use super::Context;
 use crate::session;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -63,7 +63,7 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
                 let began = Instant::now();
                 tracing::info!(%gateway, "joined");
                 let error = tokio::select! {
-                    outcome = hold(&context, gateway, stream, &events) => outcome.err(),
+                    outcome = hold(gateway, stream, &events) => outcome.err(),
                     _ = cordoned.wait_for(|&now| now != is_cordoned) => None,
                 };
                 tracing::info!(%gateway, ?error, "the session ended");
@@ -83,28 +83,19 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
 }
 
 async fn hold(
-    context: &Arc<Context>,
     gateway: Peer,
     stream: Stream,
     events: &mpsc::Sender<SessionEvent>,
 ) -> io::Result<()> {
     let began = |queue: mpsc::Sender<FromNode>| {
-        tokio::spawn(report_usage(context.clone(), queue.downgrade()));
+        tokio::spawn(report_usage(queue.downgrade()));
         SessionEvent::Began(gateway, queue)
     };
     session::hold(stream, events, began, |order| SessionEvent::Told(gateway, order)).await
 }
 
-/// It runs beside the heartbeats, so it leaves out a job whose runner is being made.
-fn computing_jobs(context: &Context) -> Vec<JobId> {
-    let is_computing = |job: &&Arc<NodeJob>| {
-        job.runner.try_lock().is_ok_and(|it| it.as_ref().is_some_and(|(.., it)| it.is_computing()))
-    };
-    context.jobs.lock().unwrap().values().filter(is_computing).map(|job| job.id).collect()
-}
-
 /// Ends with the session.
-async fn report_usage(context: Arc<Context>, queue: mpsc::WeakSender<FromNode>) -> Option<()> {
+async fn report_usage(queue: mpsc::WeakSender<FromNode>) -> Option<()> {
     loop {
         let text = std::fs::read_to_string("/proc/meminfo").ok()?;
         let mib = |key: &str| {
@@ -113,7 +104,7 @@ async fn report_usage(context: Arc<Context>, queue: mpsc::WeakSender<FromNode>) 
         };
         let total_mib = mib("MemTotal:")?;
         let used_mib = total_mib.saturating_sub(mib("MemAvailable:")?);
-        let usage = Usage { used_mib, total_mib, computing: computing_jobs(&context) };
+        let usage = Usage { used_mib, total_mib };
         let _ = queue.upgrade()?.try_send(FromNode::Usage(usage));
         sleep(USAGE_INTERVAL).await;
     }

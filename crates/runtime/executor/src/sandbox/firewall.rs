@@ -31,7 +31,7 @@ use rustix::{
 };
 
 use super::{
-    Isolation, Trace, View, modes,
+    Isolation, ProcessWatch, Trace, View, modes,
     mounts::path_of,
     seccomp::{self, Answer, Call, Descriptor, Filter},
     tcp_listeners,
@@ -78,7 +78,7 @@ impl Firewall {
         filter: Filter,
         view: View,
         destinations: Vec<Destination>,
-        trace: Option<Trace>,
+        (trace, processes): (Option<Trace>, ProcessWatch),
     ) -> io::Result<Self> {
         let rules = Arc::<Mutex<Rules>>::default();
         let broker = Broker { rules: rules.clone(), view, destinations };
@@ -96,6 +96,7 @@ impl Firewall {
                     continue;
                 }
                 let answer = match &trace {
+                    _ if processes.note(&call, filter.traces) => Ok(Answer::Proceeds),
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),
                     _ => broker.carry_out(&call),
                 };

@@ -1,4 +1,4 @@
-//! The subreaper's second thread, which starts the programs of a sandbox that is traced.
+//! The subreaper's second thread, which starts the programs of a sandbox that is traced or watched.
 //!
 //! A filter binds only the thread that installs it, and what that starts. The subreaper's own calls
 //! must not wait for the owner: it has to end the programs when the owner is gone.

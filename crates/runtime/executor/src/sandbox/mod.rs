@@ -15,6 +15,7 @@ mod isolation;
 mod landlock;
 mod launching;
 mod leftovers;
+mod mishaps;
 mod modes;
 mod mounts;
 mod pinned;
@@ -49,7 +50,6 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
 use self::cgroup::Cgroup;
-pub(crate) use self::trace::Trace;
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
@@ -66,6 +66,10 @@ pub use self::{
     },
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
+};
+pub(crate) use self::{
+    mishaps::{Mishaps, ProcessWatch},
+    trace::Trace,
 };
 
 /// What the programs in a sandbox may do. Of the host's files they have only the system's programs
@@ -126,6 +130,8 @@ pub struct Policy {
     /// If present, the owner learns which files programs use outside these folders, if the host
     /// lets it.
     pub traced_outside: Option<Vec<PathBuf>>,
+    /// Whether the owner learns of processes that crash or miss a program, if the host lets it.
+    pub watches_processes: bool,
 }
 
 impl Policy {
@@ -175,8 +181,12 @@ impl Policy {
 
     fn filter(&self) -> Option<seccomp::Filter> {
         let (guards, traces) = (self.has_guard(), self.is_traced());
-        let filter = seccomp::Filter { guards, has_firewall: self.has_firewall(), traces };
-        (guards || traces).then_some(filter)
+        // Under a filter nothing is setuid, which an image's wrapper may need.
+        let watches = self.watches_processes
+            && !(self.has_wrapper && self.isolation == Isolation::None)
+            && seccomp::is_available(self.isolation);
+        let filter = seccomp::Filter { guards, has_firewall: self.has_firewall(), traces, watches };
+        (guards || traces || watches).then_some(filter)
     }
 
     /// Whether a folder that a user names may be made writable. Not if a hidden one lies within,
@@ -212,6 +222,7 @@ pub struct Sandbox {
     terminals: Option<OwnedFd>,
     firewall: Firewall,
     pub(crate) trace: Option<Trace>,
+    pub(crate) processes: ProcessWatch,
     /// What was in its home and its temporary folder before any program ran.
     furniture: BTreeSet<PathBuf>,
     /// Given back only once its last process has ended.
@@ -313,7 +324,8 @@ impl Sandbox {
                 Trace::new(self.view.clone(), own.collect())
             });
             let (view, destinations) = (self.view.clone(), policy.destinations.clone());
-            self.firewall = Firewall::start(calls, filter, view, destinations, self.trace.clone())?;
+            let observers = (self.trace.clone(), self.processes.clone());
+            self.firewall = Firewall::start(calls, filter, view, destinations, observers)?;
         }
         Ok(self)
     }
@@ -347,6 +359,7 @@ impl Sandbox {
             terminals: None,
             firewall: Firewall::default(),
             trace: None,
+            processes: ProcessWatch::default(),
             furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
             cgroup,

@@ -1,6 +1,7 @@
 //! Has Linux pass a sandbox's calls about sockets and setuid files to the sandbox's owner, which
 //! answers them in [`firewall`](super::firewall) and [`modes`]. Reading and writing a connected
-//! socket is not slowed. If the sandbox is traced, the calls that name files come to [`trace`] too.
+//! socket is not slowed. If the sandbox is traced, the calls that name files come to [`trace`] too,
+//! and if it is watched, a few go to [`mishaps`].
 
 use std::{
     collections::BTreeMap,
@@ -28,7 +29,7 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account, modes, trace};
+use super::{Isolation, account, mishaps, modes, trace};
 
 /// Which calls come to the owner.
 #[derive(Clone, Copy)]
@@ -38,6 +39,7 @@ pub(super) struct Filter {
     /// All the others that could reach the network.
     pub(super) has_firewall: bool,
     pub(super) traces: bool,
+    pub(super) watches: bool,
 }
 
 /// `AUDIT_ARCH_AARCH64` or `AUDIT_ARCH_X86_64`.
@@ -48,9 +50,8 @@ pub(super) const NATIVE: u32 =
 pub(super) fn is_available(isolation: Isolation) -> bool {
     static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
     // A filter binds only the thread that installs it.
-    let wanted = Filter { guards: true, has_firewall: true, traces: false };
-    let try_filter =
-        move || rustix::thread::set_no_new_privs(true).is_ok() && install(wanted).is_ok();
+    let wanted = Filter { guards: true, has_firewall: true, traces: false, watches: false };
+    let try_filter = move || install(wanted).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
     // The owner needs the right to trace. It has every right over a user namespace of its own.
     let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
@@ -63,6 +64,7 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
 /// Filters the calling thread and all that it starts. Returns the descriptor on which their calls
 /// arrive. While that is open, no program can install a filter that answers in the owner's place.
 pub(super) fn install(wanted: Filter) -> Result<OwnedFd> {
+    rustix::thread::set_no_new_privs(true)?;
     let mut filter = filter(wanted)?;
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr().cast() };
     let attempt = |more_flags: libc::c_ulong| {
@@ -89,7 +91,7 @@ pub(super) fn answer_promptly(listener: &OwnedFd) {
     unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
 }
 
-fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram> {
+fn filter(Filter { guards, has_firewall, traces, watches }: Filter) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
     };
@@ -118,6 +120,7 @@ fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram>
     ];
     // These keep their arguments in memory, where a filter cannot judge them.
     let mut rules = vec![(libc::SYS_io_uring_setup, vec![]), (libc::SYS_openat2, vec![])];
+    rules.retain(|_| guards || traces);
     // A network of its own does not keep a program from a socket that has a path.
     rules.extend(guards.then(|| (libc::SYS_connect, vec![])));
     rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
@@ -137,7 +140,7 @@ fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram>
         }
         rules.push((number, cases));
     }
-    if cfg!(target_arch = "x86_64") {
+    if cfg!(target_arch = "x86_64") && (guards || traces) {
         // The x32 interface has the same calls under other numbers.
         const X32: c_long = 0x4000_0000;
         const X32_SENDMSG: c_long = 518;
@@ -150,6 +153,9 @@ fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram>
     let stand_in = SeccompAction::Trace(0);
     let architecture = std::env::consts::ARCH.try_into()?;
     let mut rules = BTreeMap::from_iter(rules);
+    if watches {
+        rules.extend(mishaps::calls()?);
+    }
     if traces {
         for &(number, .., act) in trace::CALLS {
             let mut cases = Vec::new();
@@ -180,10 +186,13 @@ fn filter(Filter { guards, has_firewall, traces }: Filter) -> Result<BpfProgram>
     let mut program = BpfProgram::try_from(filter)?;
     for instruction in &mut program {
         // Only a guard need kill the programs of another architecture.
-        let passes_on = instruction.k == libc::SECCOMP_RET_TRACE
-            || (instruction.k == libc::SECCOMP_RET_KILL_PROCESS && !guards);
-        if u32::from(instruction.code) == libc::BPF_RET && passes_on {
-            instruction.k = libc::SECCOMP_RET_USER_NOTIF;
+        if u32::from(instruction.code) == libc::BPF_RET {
+            instruction.k = match instruction.k {
+                libc::SECCOMP_RET_TRACE => libc::SECCOMP_RET_USER_NOTIF,
+                libc::SECCOMP_RET_KILL_PROCESS if !guards && traces => libc::SECCOMP_RET_USER_NOTIF,
+                libc::SECCOMP_RET_KILL_PROCESS if !guards => libc::SECCOMP_RET_ALLOW,
+                other => other,
+            };
         }
     }
     Ok(program)

@@ -222,7 +222,7 @@ impl Subreaper {
             landlock::scope_abstract_sockets(policy)?;
         }
         let (launcher, calls) = match policy.filter() {
-            Some(filter) if filter.traces => {
+            Some(filter) if filter.traces || filter.watches => {
                 let install = move || seccomp::install(filter);
                 let (thread, calls) = LaunchingThread::start(launcher, install)?;
                 (Starter::Thread(thread), Some(calls))

@@ -5,7 +5,6 @@
 
 mod cursor;
 mod draft;
-mod fingerprint;
 mod finish;
 mod format;
 mod guard;
@@ -35,7 +34,6 @@ use tempfile::NamedTempFile;
 
 pub use self::{
     draft::Draft,
-    fingerprint::fingerprint,
     guard::Guard,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},

@@ -8,6 +8,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
+use gridspan_model::Digest;
 use nix::{
     fcntl::{FallocateFlags, FcntlArg, SealFlag, fallocate, fcntl},
     sys::{
@@ -147,6 +148,13 @@ impl KernelOutput {
             Self::InMemory(file, _) => file,
             Self::OnDisk { file, .. } => file.as_file(),
         }
+    }
+
+    /// Of all that the kernel has written.
+    pub fn digest(&self) -> io::Result<Digest> {
+        let mut file = self.file();
+        file.rewind()?;
+        Ok(Digest(blake3::Hasher::new().update_reader(file)?.finalize().into()))
     }
 
     /// Makes sure that a kernel which lives on cannot change it. False if that cannot be done: it is

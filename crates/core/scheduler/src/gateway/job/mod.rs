@@ -2,13 +2,10 @@
 //!
 //! A chunk of the site's share is fetched (`prefetcher`), perhaps kept for a node beside its
 //! neighbours (`runs`), placed (`placement`), attempted until it succeeds or is given up
-//! (`attempts`, `outcomes`, `health`), withheld until there is evidence for its output
-//! (`cross_check`, `evidence`), and then combined and uploaded (`partials`).
+//! (`attempts`, `outcomes`, `health`), compared with a second output if the user asks for that
+//! (`verify`), and then combined and uploaded (`partials`).
 
 mod attempts;
-mod cross_check;
-mod evidence;
-mod first_outputs;
 mod health;
 mod margins;
 mod node_sets;
@@ -18,13 +15,12 @@ mod review;
 mod runs;
 #[cfg(test)]
 mod tests;
+mod verify;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
-use evidence::Evidence;
-use first_outputs::FirstOutputs;
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
     job::Growth,
@@ -39,6 +35,7 @@ use placement::Candidates;
 pub use placement::Placed;
 use review::{ReviewStage, SlotCount};
 use runs::Runs;
+use verify::Unverified;
 
 use super::{
     SourceFault, UploadFault,
@@ -53,8 +50,7 @@ use super::{
 };
 use crate::tuning::SLICE;
 use gridspan_protocol::message::{
-    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Specimen, Straggler,
-    ToNode,
+    CombineFault, Entitlement, Hello, JobDirective, JobInventory, JobReport, Straggler, ToNode,
 };
 
 /// All that a site leader knows of one job.
@@ -82,6 +78,8 @@ pub struct SiteJob {
     description: ToNode,
     chunk_bytes: u64,
     share: ChunkSet,
+    /// A scheduler has told this leader the share.
+    knows_share: bool,
     /// It has ended without a result, and only its finished work is still wanted.
     is_stopped: bool,
     saved: ChunkSet,
@@ -124,10 +122,7 @@ pub struct SiteJob {
     condemned: u64,
     margins: Margins,
     health: Health,
-    evidence: Evidence,
-    first_outputs: FirstOutputs,
-    /// No other site has given an output.
-    is_alone: bool,
+    unverified: Unverified,
     prefetcher: Prefetcher,
     hosts: Hosts,
     partials: Partials,
@@ -161,6 +156,7 @@ impl SiteJob {
             description: ToNode::Describe { job, work: work.clone(), chunks: work.chunks(), owner },
             chunk_bytes: work.mean_chunk_bytes(),
             share: ChunkSet::default(),
+            knows_share: false,
             is_stopped: false,
             saved: ChunkSet::default(),
             finish_in: Duration::MAX,
@@ -185,9 +181,7 @@ impl SiteJob {
             condemned: 0,
             margins: Margins::new(now),
             health: Health::default(),
-            evidence: Evidence::default(),
-            first_outputs: FirstOutputs::default(),
-            is_alone: true,
+            unverified: Unverified::new(work.acceptance.verify),
             prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
             hosts: Hosts::default(),
             partials: Partials::new(
@@ -203,14 +197,6 @@ impl SiteJob {
     pub fn apply_directive(&mut self, directive: JobDirective) {
         (self.entitlement, self.is_stale) = (directive.entitlement, true);
         self.is_stopped |= directive.is_stopped;
-        // A new scheduler gives no share until it has heard the sites, and knows nothing till then.
-        if !self.is_stopped && directive.share.is_some() {
-            let check = directive.check.filter(|check| check.chunk < self.tree.chunks());
-            let reference = directive.reference.filter(|it| it.specimen.chunk < self.tree.chunks());
-            self.evidence.apply_directive(directive.clearance, reference, check);
-            self.evidence.is_judged_whole = !directive.judges_hosts;
-            self.is_alone = directive.is_alone;
-        }
         self.status.computed.extend(directive.computed.ranges().take(SLICE));
         self.attempts.preempted.merge(&directive.preempted);
         if let Some(share) = directive.share {
@@ -221,6 +207,7 @@ impl SiteJob {
             self.has_lost_chunks = !lost.is_empty();
             (self.share, self.saved, self.finish_in) =
                 (share, directive.saved, directive.finish_in);
+            (self.knows_share, self.unverified.comparisons) = (true, directive.comparisons);
             self.partials.delivered = directive.delivered;
             self.attempts.set_backups(directive.backups);
             self.saving_interval = directive.saving_interval;
@@ -236,15 +223,11 @@ impl SiteJob {
 
     /// Works out afresh which chunks wait. It looks at ranges of chunks, and at no nodes.
     pub fn refresh(&mut self, cx: &mut Context) {
-        self.review_evidence(cx);
+        self.review_unverified(cx);
         if self.is_stopped {
             self.share = ChunkSet::default();
             let live = self.attempts.live_within(..).map(|(chunk, _)| chunk).take(SLICE);
             self.recall_within(cx, 0..live.last().map_or(0, |chunk| chunk + 1));
-        }
-        if self.evidence.must_discard() {
-            self.partials.release(cx, &(0..self.tree.chunks()).into());
-            self.status.computed = ChunkSet::default();
         }
         self.recall_broken_node_sets(cx);
         for range in self.saved.clone().ranges() {
@@ -269,9 +252,8 @@ impl SiteJob {
         self.update_started();
         self.unplaced = share.clone().without(&self.started);
         self.unplaced.extend(self.attempts.stragglers().map(single));
-        self.unplaced = std::mem::take(&mut self.unplaced).without(&exhausted);
-        let to_check = self.evidence.wanted_repeats(|chunk| self.hosts_at(chunk));
-        self.unplaced.extend(to_check.iter().copied().map(single));
+        let to_repeat = self.unverified.to_repeat().without(self.attempts.live_chunks());
+        self.unplaced = std::mem::take(&mut self.unplaced).with(&to_repeat).without(&exhausted);
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
@@ -282,17 +264,17 @@ impl SiteJob {
         };
         cx.site.cached.get(&cx.job).inspect(|cached| self.prefetcher.note_cached(cached));
         let to_run = self.coming.clone().with(&self.unplaced);
-        self.prefetcher.order(&to_run, &self.unplaced, self.pace.estimate(), self.counts.due);
+        let waiting = (&self.unplaced, &self.unverified.comparisons.open);
+        self.prefetcher.order(&to_run, waiting, self.pace.estimate(), self.counts.due);
         self.prefetcher.review(cx, &self.unplaced, expected, self.buffer_bytes / self.chunk_bytes);
         self.repeats = self
             .attempts
             .repeats()
-            .chain(to_check)
+            .chain(to_repeat.ranges().flatten())
             .filter(|&it| self.prefetcher.ready().contains(it))
             .collect();
         self.repeats.iter().for_each(|&chunk| self.prefetcher.claim(single(chunk)));
         self.is_stale = self.is_stopped && self.attempts.live_count() > 0;
-        self.make_way_for_checks(cx);
     }
 
     /// Follows every event that concerns the job.
@@ -333,17 +315,19 @@ impl SiteJob {
         if self.saved.covers(&(0..self.tree.chunks())) { Duration::ZERO } else { self.finish_in }
     }
 
-    /// Removes from `started` the chunks whose run, attempt or partial has gone, unless they still
-    /// have another of the three.
+    /// Removes from `started` the chunks whose run, attempt, output or partial has gone, unless they
+    /// still have another of those.
     fn update_started(&mut self) {
-        let ended = self.attempts.ended.drain(..).map(|chunk| chunk..chunk + 1);
+        let ended = self.attempts.ended.drain(..).chain(self.unverified.removed.drain(..));
+        let ended = ended.map(|chunk| chunk..chunk + 1);
         let gone: Vec<_> = ended
             .chain(self.runs.dissolved.drain(..))
             .chain(self.partials.removed.drain(..))
             .collect();
         for range in gone.into_iter().filter(|range| !self.partials.covered().covers(range)) {
             self.started.remove(range.clone());
-            for set in [self.runs.chunks(), self.attempts.live_chunks(), self.partials.covered()] {
+            let held = [self.unverified.chunks(), self.partials.covered()];
+            for set in [self.runs.chunks(), self.attempts.live_chunks()].into_iter().chain(held) {
                 self.started.extend(set.within(range.clone()));
             }
         }
@@ -353,7 +337,7 @@ impl SiteJob {
     pub fn check(&mut self) -> usize {
         self.update_started();
         let started = self.partials.covered().clone().with(self.attempts.live_chunks());
-        assert_eq!(self.started, started.with(self.runs.chunks()));
+        assert_eq!(self.started, started.with(self.runs.chunks()).with(self.unverified.chunks()));
         self.attempts.check() + self.node_sets.helper_count()
     }
 
@@ -381,11 +365,10 @@ impl SiteJob {
             given_up: self.attempts.given_up(&self.health),
             site_fault: self.health.site_fault().map(String::from),
             preempted: self.attempts.preempted.clone(),
+            unverified: self.unverified.report(self.counts.slots),
             ..self.status.report(now)
         };
         self.pace.report(now, &mut report);
-        self.evidence.report(&mut report);
-        self.report_first_outputs(now, &mut report.findings);
         report
     }
 
@@ -412,6 +395,7 @@ impl SiteJob {
                 self.attempts.end(task.chunk, node).expect("every task has its attempt");
             }
         }
+        self.unverified.lose(node);
         self.partials.lose(node);
         self.health.lose(node);
         self.pace.lose(node);
@@ -433,15 +417,12 @@ impl SiteJob {
         }
         for (partial, extent) in inventory.partials.into_iter().filter(|it| tree.has(it.0)) {
             let chunk = partial.first_chunk();
-            // Only released outputs are combined. An earlier build's node describes none.
-            match inventory.specimens.get(&chunk).filter(|_| partial == PartialId::leaf(chunk)) {
-                Some(specimen) => {
-                    let specimen = Specimen { chunk, ..specimen.clone() };
-                    // It may be of any age, so it speaks for no other output.
-                    let output = self.witness(cx, hello.host, specimen, Time::default());
-                    self.hold_output(cx, hello, output, extent);
+            match tree.span(partial).end == chunk + 1 {
+                true => {
+                    let digest = inventory.digests.get(&chunk).copied();
+                    self.hold_output(cx, hello, (chunk, extent), digest)
                 }
-                None => _ = self.hold(cx, hello.node, partial, extent),
+                false => self.hold(cx, hello.node, partial, extent),
             }
         }
     }
@@ -467,8 +448,7 @@ impl SiteJob {
 
     pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
         self.prefetcher.fetched(cx.site.now, chunk, outcome.is_ok(), self.unplaced.contains(chunk));
-        let is_repeat = self.attempts.is_repeat(chunk) || self.evidence.is_to_repeat(chunk);
-        if is_repeat && self.prefetcher.ready().contains(chunk) {
+        if self.is_repeat(chunk) && self.prefetcher.ready().contains(chunk) {
             self.prefetcher.claim(chunk..chunk + 1);
             self.repeats.insert(chunk);
             self.candidates = Default::default();
@@ -478,6 +458,11 @@ impl SiteJob {
         }
     }
 
+    /// Whether the chunk's next attempt has to avoid some nodes.
+    fn is_repeat(&self, chunk: Chunk) -> bool {
+        self.attempts.is_repeat(chunk) || self.unverified.chunks().contains(chunk)
+    }
+
     pub fn source_failed(&mut self, now: Time, fault: SourceFault) {
         match fault {
             SourceFault::OutOfReach(why) => self.status.note_obstacle(now, why),
@@ -485,24 +470,22 @@ impl SiteJob {
         }
     }
 
-    /// Enters a partial that a node has, and stops all work that it makes needless. Returns whether
-    /// the entry is new.
-    fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) -> bool {
+    /// Enters a partial that a node has, and stops all work that it makes needless.
+    fn hold(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
         if !self.tree.has(id) {
-            return false;
+            return;
         }
         let span = self.tree.span(id);
-        if self.saved.covers(&span) || self.evidence.must_discard() {
+        if self.saved.covers(&span) {
             cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
-            return false;
+            return;
         }
-        let is_new = self.partials.accept(cx, node, id, extent);
+        self.partials.accept(cx, node, id, extent);
         self.status.computed.insert(span.clone());
         self.coming.insert(span.clone());
         self.stop_waiting(span.clone());
         self.recall_within(cx, span.clone());
         self.attempts.settle(span);
-        is_new
     }
 
     pub fn combined(
@@ -513,7 +496,7 @@ impl SiteJob {
         outcome: Result<Extent, CombineFault>,
     ) {
         match outcome {
-            Ok(extent) => _ = self.hold(cx, node, target, extent),
+            Ok(extent) => self.hold(cx, node, target, extent),
             Err(CombineFault::Mismatch(why)) => self.status.fail(why),
             Err(CombineFault::Unreadable(part)) => {
                 self.partials.abort(cx, node, target, Some(part))

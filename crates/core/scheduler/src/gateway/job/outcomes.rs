@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use gridspan_model::{
-    Chunk, NodeId, PartialId, Time,
+    Chunk, NodeId,
     status::{NoteKind, SlowChunk},
 };
 
@@ -17,7 +17,6 @@ use gridspan_protocol::message::{ChunkFault, Computed, Hello, ToNode};
 
 impl SiteJob {
     pub(super) fn begin_attempt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
-        self.partials.make_way(cx, node, chunk);
         let hello = &cx.node_table.get(node).expect("only known nodes get chunks").hello;
         self.attempts.begin(cx.site.now, chunk, hello);
         cx.node_table.assign(node, &self.request, chunk);
@@ -50,11 +49,7 @@ impl SiteJob {
     }
 
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
-        let needless = self.attempts.live_within(chunks).filter(|&(chunk, it)| {
-            let is_evidence = self.is_awaited(it.host) && !self.saved.contains(chunk);
-            !self.evidence.is_to_repeat(chunk) && !is_evidence
-        });
-        let needless = needless.map(|(chunk, it)| (it.node, chunk));
+        let needless = self.attempts.live_within(chunks).map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {
             self.recall(cx, node, chunk);
         }
@@ -78,8 +73,7 @@ impl SiteJob {
         if attempt.state == State::Running {
             let took = cx.site.now - attempt.since;
             self.loading_time = took.min(self.loading_time + took / LOADING_INERTIA);
-            let is_needed = self.unplaced.contains(chunk) || self.evidence.is_to_repeat(chunk);
-            if self.attempts.live_at(chunk).count() == 1 && !is_needed {
+            if self.attempts.live_at(chunk).count() == 1 && !self.unplaced.contains(chunk) {
                 self.prefetcher.release(cx, chunk);
             }
         }
@@ -129,13 +123,6 @@ impl SiteJob {
             }
             // It had been recalled.
             (Err(_), None) => {}
-            (Err(ChunkFault::Kernel(_)), _) if self.evidence.is_to_repeat(chunk) => {
-                self.evidence.note_failure(hello.host, chunk);
-                self.follow_evidence(cx);
-            }
-            // It was a repeat, and the first output has been released meanwhile.
-            (Err(ChunkFault::Kernel(_)), Some(attempt))
-                if self.partials.covered().contains(chunk) && !self.is_awaited(attempt.host) => {}
             (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
                 self.failed(cx, &hello, chunk, attempt, &why);
                 // Retries go to trusted nodes. If only the node that reported the failure lost its
@@ -151,7 +138,6 @@ impl SiteJob {
         }
     }
 
-    /// `took` includes every delay on the way, so only the kernel's own time is evidence of work.
     fn succeeded(
         &mut self,
         cx: &mut Context,
@@ -160,19 +146,6 @@ impl SiteJob {
         computed: Computed,
         took: Duration,
     ) {
-        let is_check = self.evidence.is_to_repeat(chunk);
-        self.first_outputs.has_stderr |= !computed.stderr.is_empty();
-        let began = Time(cx.site.now.0.saturating_sub(took));
-        let output = self.witness(cx, hello.host, computed.specimen(chunk), began);
-        self.is_stale |= is_check && self.evidence.is_cheap_to_review();
-        let is_wanted = self.share.contains(chunk) || self.partials.covered().contains(chunk);
-        if is_check && !is_wanted || self.evidence.is_set_aside(hello.host) {
-            self.is_stale = true;
-            return cx.tell(
-                hello.node,
-                ToNode::Discard { job: cx.job, partial: PartialId::leaf(chunk) },
-            );
-        }
         self.pace.record(hello.node, chunk, took, self.attempts.is_backup(chunk));
         if self.health.was_at_fault() {
             // The site has been fixed, so the failures since its last success say nothing of their
@@ -188,7 +161,7 @@ impl SiteJob {
         }
         let timed = SlowChunk { chunk, node: hello.address, took };
         self.status.note_output(cx.site.now, timed, computed.extent.bytes);
-        self.hold_output(cx, hello, output, computed.extent);
+        self.hold_output(cx, hello, (chunk, computed.extent), computed.digest);
     }
 
     fn failed(

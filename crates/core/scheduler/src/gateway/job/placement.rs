@@ -92,7 +92,6 @@ impl SiteJob {
     pub(super) fn is_usable(&self, now: Time, node: &Node) -> bool {
         !self.health.is_backed_off(now, node.hello.node)
             && !self.hosts.is_backed_off(node.hello.host)
-            && !self.evidence.is_set_aside(node.hello.host)
             && (self.can_lead(now, node) || self.can_help(now, node))
     }
 
@@ -228,21 +227,13 @@ impl SiteJob {
             !self.is_too_slow(now, id, chunk)
                 && self.can_finish(now, node, || self.pace.expected(id, chunk))
         };
-        let is_suspended = self.evidence.is_suspended(node.hello.host);
         match kind {
-            Kind::First if is_suspended || self.must_leave_chunks(now, node.hello.host) => None,
             Kind::First => self.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time),
             Kind::Repeat => self.repeats.iter().copied().filter(is_in_time).find(|&chunk| {
-                if self.evidence.is_to_repeat(chunk) {
-                    let (host, busy) = (node.hello.host, self.hosts_at(chunk));
-                    let is_holder = self.partials.holder_of(chunk) == Some(id);
-                    return self.evidence.wants_repeat_on(chunk, host, is_holder, &busy);
-                }
                 let wait = (now, self.retry_wait());
                 let usable = self.counts.usable;
-                // It may have been a sample, whose output has been released since.
-                self.attempts.is_repeat(chunk)
-                    && !is_suspended
+                self.is_repeat(chunk)
+                    && !self.unverified.is_on(chunk, node.hello.host)
                     && self.attempts.allows(wait, chunk, &node.hello, &self.health, usable)
             }),
         }

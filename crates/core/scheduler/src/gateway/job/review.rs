@@ -166,8 +166,7 @@ impl SiteJob {
     fn conclude_review(&mut self, cx: &mut Context, mut lagging: Vec<Straggler>) {
         lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
         let late = lagging.iter().filter(|it| self.is_long(it.chunk, it.left.unwrap_or(it.age)));
-        let late: Vec<Chunk> =
-            late.map(|it| it.chunk).filter(|&it| !self.evidence.is_to_repeat(it)).collect();
+        let late: Vec<Chunk> = late.map(|it| it.chunk).collect();
         self.make_way_for_first_attempts(cx);
         let may_repeat = self.counts.usable.nodes > 1 && !self.is_crowded;
         self.attempts.set_stragglers(late.into_iter().filter(|_| may_repeat));
@@ -175,14 +174,14 @@ impl SiteJob {
 
         self.refresh(cx);
         self.candidates = Default::default();
-        self.needs_files |= !self.share.is_empty() || self.evidence.chunk_to_check().is_some();
+        self.needs_files |= !self.share.is_empty();
 
         self.status.review(cx.site.now, self.attempts.live_count() > 0, self.counts.waiting > 0);
         self.is_reviewed = true;
     }
 
     /// Second attempts at a chunk that hangs come to fill every slot. A chunk that needs one after
-    /// that, as when its output is dropped, would wait for ever. So the latest of them is stopped.
+    /// that, as when its output is lost, would wait for ever. So the latest of them is stopped.
     fn make_way_for_first_attempts(&mut self, cx: &mut Context) {
         let is_waiting = self.first_ready().is_some();
         self.is_crowded &= is_waiting;
@@ -209,11 +208,7 @@ impl SiteJob {
         count.fitting_nodes += 1;
         count.nodes_with_time += usize::from(has_time);
         count.last_leaves_at = count.last_leaves_at.max(node.leaves_at);
-        let is_suspended = self.evidence.is_suspended(node.hello.host);
-        if !self.is_usable(now, node)
-            || is_suspended
-            || node_table.is_barred_by_ranks(node, &self.request)
-        {
+        if !self.is_usable(now, node) || node_table.is_barred_by_ranks(node, &self.request) {
             return;
         }
         count.slots_with_time += if has_time { slots } else { 0 };

@@ -334,12 +334,7 @@ impl Leader {
             return;
         }
         match message {
-            FromNode::Inventory(..) => {}
-            FromNode::Usage(usage) => {
-                for job in usage.computing.into_iter().take(crate::tuning::SLICE) {
-                    self.with_job(site, job, |job, cx| job.note_computing(cx, node));
-                }
-            }
+            FromNode::Inventory(..) | FromNode::Usage(_) => {}
             FromNode::Heartbeat(time_left) => {
                 self.node_table.set_time_left(site.now, node, time_left)
             }

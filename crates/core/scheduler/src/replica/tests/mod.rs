@@ -219,37 +219,6 @@ fn work_that_was_found_wrong_is_not_offered_to_its_series() {
 }
 
 #[test]
-fn a_resumed_job_judges_no_host_by_a_chunk_that_may_have_been_repaired() {
-    use gridspan_model::{PartialId, status::Outcome};
-    use gridspan_protocol::{
-        message::{Precedent, Reference, Ruling, Specimen},
-        recovery::{Inheritance, Resumption},
-    };
-
-    use crate::catalog::{Catalog, Command, Ending};
-
-    for (kept_chunk, is_remembered) in [(0, true), (1, false)] {
-        let (mut catalog, spec) = (Catalog::default(), spec("night", |_| {}));
-        let job = catalog.next_job();
-        catalog.apply(Command::Submit(spec.clone()));
-        let (specimen, least) = (Specimen::default(), Default::default());
-        let reference = Reference { number: 1, specimen, least, ruling: Ruling::Open };
-        let reference = Some((spec.owner.site, reference));
-        let precedent = Some(Precedent { reference, ..Precedent::default() });
-        catalog.apply(Command::Skip { job, chunks: Default::default(), precedent });
-        let ending = Ending { outcome: Outcome::Cancelled, job_record: Arc::default() };
-        catalog.apply(Command::End { job, ending });
-
-        let partials = vec![(PartialId::leaf(kept_chunk), Default::default())];
-        let inheritance = Arc::new(Inheritance { from: job, partials });
-        let resumed = catalog.next_job();
-        catalog.apply(Command::Resume(Resumption { spec, inheritance }));
-        let precedent = &catalog.job(resumed).unwrap().kept.precedent;
-        assert_eq!(precedent.reference.is_some(), is_remembered);
-    }
-}
-
-#[test]
 fn nor_is_the_work_of_the_job_from_which_it_was_taken_over() {
     use gridspan_model::{PartialId, status::Outcome};
     use gridspan_protocol::{

@@ -1,14 +1,12 @@
 //! The table of blame: from evidence to a verdict, with no clock and no state.
 //!
 //! A fault is blamed on the smallest thing that explains it. Each site's leader has ruled out its
-//! single nodes, which leaves the site and the chunk. `failures` and `cross_check` gather the
-//! evidence, keep the deadlines and carry the verdicts out. The tests go through every small case.
+//! single nodes, which leaves the site and the chunk. `failures` gathers the evidence,
+//! keeps the deadlines and carries the verdicts out. The tests go through every small case.
 
 mod chunks;
-mod outputs;
 
 pub use chunks::*;
-pub use outputs::*;
 
 #[cfg(test)]
 fn site(place: usize) -> gridspan_model::Site {

@@ -1,0 +1,141 @@
+//! The scheduler's side of `--verify`: it has each output that a site reports computed a second
+//! time, and compares the two. There is no vote and no clock, and nothing here need outlive it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridspan_model::{Chunk, ChunkSet, Site};
+use gridspan_protocol::message::{Comparisons, OutputDigest, TAINTED};
+
+use super::{job::ScheduledJob, share::Share};
+
+/// What has been compared in one job.
+#[derive(Default)]
+pub struct Verifier {
+    /// For each unsaved chunk on which two have agreed: one of them.
+    agreed: BTreeMap<Chunk, (Site, OutputDigest)>,
+    /// The sites that have agreed with another site.
+    verified: BTreeSet<Site>,
+    /// Those of which two hosts have agreed. That will do while no other site can run the job.
+    verified_alone: BTreeSet<Site>,
+    /// The chunks that need a second output.
+    open: ChunkSet,
+    /// Those of them that only the site with the first can run.
+    alone: BTreeMap<Site, ChunkSet>,
+}
+
+impl Share {
+    fn can_verify(&self) -> bool {
+        self.can_try() && self.report.site_fault.is_none()
+    }
+}
+
+impl ScheduledJob {
+    pub(super) fn compare_outputs(&mut self) {
+        let mut reported: BTreeMap<Chunk, Vec<(Site, OutputDigest)>> = BTreeMap::new();
+        for (site, share) in self.present() {
+            for (&chunk, outputs) in share.report.unverified.range(..self.tree.chunks()) {
+                outputs
+                    .iter()
+                    .for_each(|&one| reported.entry(chunk).or_default().push((site, one)));
+            }
+        }
+        (self.verifier.open, self.verifier.alone) = Default::default();
+        let mut asked = BTreeMap::new();
+        for (chunk, outputs) in reported {
+            let first = self.verifier.agreed.get(&chunk).copied().unwrap_or(outputs[0]);
+            if let Some(&other) = outputs.iter().find(|other| other.1.digest != first.1.digest) {
+                self.failure = Some(self.disagreement(chunk, first, other));
+                self.verifier.open.insert(chunk..chunk + 1);
+                continue;
+            }
+            if self.verifier.agreed.contains_key(&chunk) || self.ledger.is_kept(chunk) {
+                continue;
+            }
+            let sites = BTreeSet::from_iter(outputs.iter().map(|&(site, _)| site));
+            if sites.len() > 1 {
+                self.keep_one_output(chunk, &sites);
+                self.verifier.verified.extend(sites);
+            } else if self.ask_another_site(chunk, first.0, &mut asked) {
+                self.verifier.open.insert(chunk..chunk + 1);
+                continue;
+            } else if outputs.iter().any(|other| other.1.host != first.1.host) {
+                self.verifier.verified_alone.insert(first.0);
+            } else {
+                self.verifier.open.insert(chunk..chunk + 1);
+                self.verifier.alone.entry(first.0).or_default().insert(chunk..chunk + 1);
+                continue;
+            }
+            self.verifier.agreed.insert(chunk, first);
+        }
+        if !self.verifier.agreed.is_empty() {
+            let saved = self.ledger.saved();
+            self.verifier.agreed.retain(|&chunk, _| !saved.contains(chunk));
+        }
+    }
+
+    /// False if no other site can run the chunk. `asked` counts each site's second outputs so far.
+    fn ask_another_site(
+        &mut self,
+        chunk: Chunk,
+        first: Site,
+        asked: &mut BTreeMap<Site, u64>,
+    ) -> bool {
+        let able = self.shares.iter().filter(|&(&site, share)| {
+            site != first && share.can_verify() && !share.report.given_up.contains_key(&chunk)
+        });
+        let best = able.min_by_key(|&(&site, share)| {
+            let rounds = asked.get(&site).unwrap_or(&0) / share.report.slots.max(1);
+            (!self.ledger.is_in_share(chunk, site), rounds, share.report.pace.map(|pace| pace.mean))
+        });
+        let Some((&site, _)) = best else { return false };
+        *asked.entry(site).or_default() += 1;
+        self.ledger.add(chunk, site);
+        true
+    }
+
+    /// The site that began the chunk has its neighbours too, so the others drop their outputs.
+    fn keep_one_output(&mut self, chunk: Chunk, sites: &BTreeSet<Site>) {
+        let keeper = sites.iter().min_by_key(|&&site| !self.ledger.has_started_first(chunk, site));
+        for site in sites.iter().filter(|&site| Some(site) != keeper) {
+            self.ledger.withdraw(&(chunk..chunk + 1).into(), *site);
+        }
+    }
+
+    fn disagreement(
+        &self,
+        chunk: Chunk,
+        (site, output): (Site, OutputDigest),
+        (other_site, other): (Site, OutputDigest),
+    ) -> String {
+        format!(
+            "--verify: {} at {site} and {} at {other_site} give different outputs for chunk {}. One \
+             computes wrongly, or the kernel is not repeatable: {TAINTED}",
+            output.address,
+            other.address,
+            self.work.survey.number_of(chunk)
+        )
+    }
+
+    pub(super) fn comparisons_for(&self, site: Site) -> Comparisons {
+        let Verifier { agreed, verified, verified_alone, open, alone } = &self.verifier;
+        let reported = self.shares.get(&site).into_iter().flat_map(|own| &own.report.unverified);
+        let agreed = reported.filter_map(|(chunk, _)| Some((*chunk, agreed.get(chunk)?.1.digest)));
+        let is_alone = || self.present().all(|(other, share)| other == site || !share.can_verify());
+        Comparisons {
+            open: open.clone(),
+            on_another_host: alone.get(&site).cloned().unwrap_or_default(),
+            agreed: agreed.collect(),
+            is_site_verified: verified.contains(&site)
+                || verified_alone.contains(&site) && is_alone(),
+        }
+    }
+
+    pub(super) fn awaited_comparison(&self) -> Option<String> {
+        let chunk = self.verifier.open.ranges().next()?.start;
+        let alone = self.verifier.alone.iter().find(|(_, chunks)| chunks.contains(chunk));
+        let place = alone.map_or("at a second site".into(), |(site, _)| {
+            format!("on a second host at {site}, since no other site can run it")
+        });
+        Some(format!("--verify needs chunk {} computed {place}", self.work.survey.number_of(chunk)))
+    }
+}

@@ -1,0 +1,129 @@
+//! Whether an attempt counts. That depends on the attempt alone, on a node and under `--local`.
+//!
+//! | it counts if | unless the user gives | found by |
+//! | --- | --- | --- |
+//! | it exits with 0, within its limits | | `process` |
+//! | none of its processes crashed | | `sandbox::mishaps` |
+//! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
+//! | it wrote something | `--allow-empty` | [`Runner::accept`] |
+//! | `--check` accepts the output | | [`Runner::accept`] |
+//! | the output has the declared shape | | `gridspan_storage::partial`, as it makes the leaf |
+
+use std::{
+    fs::File,
+    os::{fd::AsRawFd, unix::process::ExitStatusExt},
+    process::ExitStatus,
+};
+
+use gridspan_model::{
+    Capacity,
+    job::{Allowances, Output},
+};
+
+use crate::{
+    Error, Runner, Task,
+    sandbox::{Mishaps, Sandbox},
+    start, with_stderr,
+};
+
+/// Why a kernel that has exited with 0 has failed all the same.
+fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<String> {
+    if let Some(signal) = mishaps.crash {
+        return Some(format!(
+            "a process of the kernel crashed with {}",
+            ExitStatus::from_raw(signal)
+        ));
+    }
+    if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !*allowed.missing_programs) {
+        let name = if name.is_empty() { "a program".into() } else { format!("`{name}`") };
+        return Some(format!(
+            "a process of the kernel could not find or start {name} (status 126 or 127). If the \
+             kernel can do without it, give --allow-missing-programs"
+        ));
+    }
+    let why = "the kernel wrote nothing. If that may be right, give --allow-empty";
+    (is_empty && !allowed.empty).then(|| why.into())
+}
+
+impl Runner {
+    /// For a kernel, or one of its ranks, that has just finished a chunk in this sandbox. `ran` has
+    /// its standard error.
+    pub(crate) fn judge_processes(
+        &self,
+        sandbox: &Sandbox,
+        ran: Result<String, Error>,
+    ) -> Result<String, Error> {
+        self.judge(&sandbox.processes.take(), false, ran?)
+    }
+
+    /// The rest of the judgement, once all of a chunk's output is in `output`.
+    pub async fn accept(
+        &self,
+        task: &Task,
+        (shape, output): (&Output, &File),
+        ran: Result<String, Error>,
+    ) -> Result<String, Error> {
+        let (stderr, written) = (ran?, output.metadata()?);
+        // No allowance would help a whole array that is missing, so its shape is what is wrong.
+        let is_whole_array = shape.sections().is_some() && !shape.has_windows();
+        let is_meant = self.setup.kernel.long_lived || gridspan_kernel::is_declared_empty(&written);
+        let is_empty = written.len() == 0 && !is_meant && !is_whole_array;
+        let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
+        let Some(check) = &self.setup.acceptance.check else { return Ok(stderr) };
+        match self.run_check(check, task, output).await {
+            Err(Error::Kernel(why)) => Err(Error::Kernel(format!(
+                "--check has refused the output: {}",
+                why.replacen("the kernel", "it", 1)
+            ))),
+            outcome => outcome.map(|()| stderr),
+        }
+    }
+
+    fn judge(&self, mishaps: &Mishaps, is_empty: bool, stderr: String) -> Result<String, Error> {
+        match fault(mishaps, is_empty, self.setup.acceptance.allowed) {
+            Some(fault) => Err(Error::Kernel(with_stderr(fault, &stderr))),
+            None => Ok(stderr),
+        }
+    }
+
+    /// It runs as the kernel does, but with no GPU, for which a long-lived kernel would be stopped.
+    async fn run_check(&self, check: &str, task: &Task, output: &File) -> Result<(), Error> {
+        let demand = Capacity { gpu_parts: 0, ..self.setup.demand };
+        let mut prepared = self.prepare_command(task, demand, Some(check)).await?;
+        let read_only = File::open(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
+        let sandbox = &prepared.sandbox;
+        let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;
+        process.printed = std::mem::take(&mut prepared.printed);
+        self.judge_processes(sandbox, process.run_to_end(self.setup.kernel.timeout).await)?;
+        self.recycle(prepared.sandbox, prepared.compiled, &mut process).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::version::Since;
+
+    use super::*;
+
+    #[test]
+    fn each_allowance_excuses_only_its_own_fault_and_is_named_by_it() {
+        for row in 0..64 {
+            let [crashed, is_missing, is_empty, may_miss, empty, site_builds] =
+                [0, 1, 2, 3, 4, 5].map(|bit| row >> bit & 1 == 1);
+            let mishaps = Mishaps {
+                missing_program: is_missing.then(String::new),
+                crash: crashed.then_some(libc::SIGSEGV),
+            };
+            let allowed = Allowances { empty, missing_programs: Since(may_miss), site_builds };
+            let expected = [
+                (crashed, "SIGSEGV"),
+                (is_missing && !may_miss, "--allow-missing-programs"),
+                (is_empty && !empty, "--allow-empty"),
+            ];
+            match (fault(&mishaps, is_empty, allowed), expected.iter().find(|case| case.0)) {
+                (Some(why), Some((_, named))) => assert!(why.contains(named), "{row}: {why}"),
+                (found, expected) => assert!(found.is_none() && expected.is_none(), "{row}"),
+            }
+        }
+    }
+}

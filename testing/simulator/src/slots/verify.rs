@@ -1,0 +1,135 @@
+//! `--verify`: hosts that exit with 0 and write well-formed rubbish are found by computing twice.
+
+use std::collections::BTreeMap;
+
+use super::{
+    mishaps::{counting, under_every_pair},
+    *,
+};
+
+fn write_rubbish(machine: &mut Machine) {
+    machine.kernels_miscompute = Some(7);
+}
+
+fn verified(percent: f64, chunks: u64, chunk_s: f64) -> Submission {
+    Submission { verify: Percentage::new(percent), ..counting(chunks, chunk_s) }
+}
+
+impl World {
+    /// For each chunk, the sites and hosts that have finished it.
+    fn finishers(&self) -> BTreeMap<u64, BTreeSet<(usize, Pid)>> {
+        let mut all: BTreeMap<u64, BTreeSet<_>> = BTreeMap::new();
+        for run in self.kernels("job").filter(|run| run.ended.is_some()) {
+            let site = self.processes[run.node].site;
+            let place = self.at(site, Role::Node).iter().position(|&node| node == run.node);
+            all.entry(run.chunk).or_default().insert((site, place.unwrap() / 2));
+        }
+        all
+    }
+
+    #[track_caller]
+    fn fails_naming(&mut self, site: &str, limit_s: f64) {
+        let outcome = self.is_right_within(limit_s);
+        let names_it =
+            |why: &str| why.contains("different outputs") && why.contains(&format!("at {site} "));
+        assert!(matches!(&outcome, Err(Outcome::Failed(why)) if names_it(why)), "{outcome:?}");
+    }
+}
+
+#[test]
+fn chosen_chunks_are_computed_at_two_sites_and_few_others_are() {
+    for (percent, chunks, slots) in
+        [(100.0, 400, 1), (10.0, 400, 1), (100.0, 20_000, 16), (1.0, 1, 1)]
+    {
+        let mut world = consortium(&[4, 8, 2], slots);
+        verified(percent, chunks, 1.0).follow(&mut world);
+        let rounds = chunks as f64 * (1.0 + percent / 100.0) / (12.0 * f64::from(slots));
+        assert_eq!(world.is_right_within(10.0 + 1.5 * rounds), Ok(()));
+        let mut twice = 0;
+        for (chunk, hosts) in world.finishers() {
+            let sites = BTreeSet::from_iter(hosts.iter().map(|&(site, _)| site)).len();
+            assert!(sites > 1 || !Percentage::new(percent).unwrap().includes(chunk), "{chunk}");
+            twice += u64::from(sites > 1);
+        }
+        assert!(twice as f64 <= chunks as f64 * percent / 100.0 + 14.0, "{twice} at {percent}%");
+    }
+}
+
+#[test]
+fn a_wrong_site_is_named_although_none_of_its_chunks_is_chosen() {
+    for (bad, name) in ["a", "b", "c", "d"].into_iter().enumerate() {
+        let mut world = consortium(&[4; 4], 1);
+        world.alter(bad, write_rubbish);
+        verified(0.001, 200, 1.0).follow(&mut world);
+        world.fails_naming(name, 30.0);
+    }
+}
+
+#[test]
+fn a_lone_site_compares_two_of_its_hosts() {
+    let mut world = consortium(&[4, 0, 0], 1);
+    verified(100.0, 40, 1.0).follow(&mut world);
+    assert_eq!(world.is_right_within(40.0), Ok(()));
+    assert!(world.finishers().values().all(|hosts| hosts.len() == 2));
+
+    let mut world = consortium(&[4, 0, 0], 1);
+    for &node in &world.at(0, Role::Node)[..2] {
+        write_rubbish(&mut world.processes[node].machine);
+    }
+    verified(1.0, 40, 1.0).follow(&mut world);
+    world.fails_naming("a", 20.0);
+}
+
+#[test]
+fn so_does_one_whose_only_partner_is_broken_or_lost() {
+    for is_lost in [false, true] {
+        let mut world = consortium(&[4, 4, 0], 1);
+        verified(100.0, 60, 1.0).follow(&mut world);
+        world.run_for(seconds(3.0));
+        let nodes = world.alter(1, |machine| machine.kernels_fail = true);
+        if is_lost {
+            world.kill_all(nodes, Death::PowerCut, None, None);
+        }
+        assert_eq!(world.is_right_within(60.0), Ok(()));
+    }
+}
+
+#[test]
+fn a_lone_host_says_what_it_waits_for_and_goes_on_when_a_second_comes() {
+    let mut world = consortium(&[2, 2, 0], 1);
+    world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(100.0)));
+    world.run_for(seconds(5.0));
+    verified(100.0, 4, 1.0).follow(&mut world);
+    world.run_for(seconds(60.0));
+    let progress = world.job_record_of("job").progress;
+    assert!(progress.waiting_for.iter().any(|why| why.contains("second host")), "{progress:?}");
+    assert_eq!(progress.computed, 0);
+    assert_eq!(world.is_right_within(60.0), Ok(()));
+}
+
+#[test]
+fn no_two_mishaps_stop_a_sound_job() {
+    for (percent, nodes) in [(100.0, [2, 2, 2]), (5.0, [2, 2, 2]), (50.0, [0, 4, 0])] {
+        under_every_pair(|inflict| {
+            let mut world = consortium(&nodes, 1);
+            verified(percent, 40, 1.0).leave(&mut world);
+            inflict(&mut world);
+            assert_eq!(world.is_right_within(120.0), Ok(()));
+        });
+    }
+}
+
+/// Under `all` the site may turn wrong at any time. Under a small share it is wrong throughout.
+#[test]
+fn no_two_mishaps_let_a_wrong_sites_work_through() {
+    for (percent, breaks_at_s) in [(100.0, 0.0), (100.0, 4.0), (0.001, 0.0)] {
+        under_every_pair(|inflict| {
+            let mut world = consortium(&[2; 3], 1);
+            verified(percent, 60, 2.0).leave(&mut world);
+            world.run_for(seconds(breaks_at_s));
+            world.alter(2, write_rubbish);
+            inflict(&mut world);
+            world.fails_naming("c", 120.0);
+        });
+    }
+}
