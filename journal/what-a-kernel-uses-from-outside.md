@@ -1,5 +1,7 @@
 # What a kernel uses from outside its job
 
+[One register of reads](one-register-of-reads.md) has since replaced these rules.
+
 ## The problem
 
 `./migrate vfile=/mnt/velocity` read last week's model at three sites, and exited 0. So did a job during which two sites upgraded the kernel, a

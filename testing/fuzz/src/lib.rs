@@ -125,5 +125,6 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         uploaded_from: Vec::new(),
 submission: Default::default(),
 globs: Default::default(),
+programs: Default::default(),
     })
 }

@@ -70,6 +70,7 @@ fn node_config(folder: &Folder, options: &Options, host: &Host) -> Result<NodeCo
     // Unlike a real host, this one has several nodes' folders, and the keys of the site's users.
     config.hidden.extend([folder.disk(host), folder.users(host.site)]);
     config.readable.extend(options.readable.iter().cloned());
+    config.per_site.extend(options.per_site.iter().cloned());
     config.writable.push(folder.shared());
     Ok(config)
 }

@@ -62,6 +62,9 @@ pub struct Options {
     /// Folders of the real machine that every site lets programs read, as it would its modules.
     #[serde(default)]
     pub readable: Vec<PathBuf>,
+    /// What may differ between sites.
+    #[serde(default)]
+    pub per_site: Vec<PathBuf>,
 }
 
 /// One emulated machine.
@@ -128,6 +131,7 @@ impl Options {
             node_configs: BTreeMap::new(),
             exports: Vec::new(),
             readable: Vec::new(),
+            per_site: Vec::new(),
         }
     }
 

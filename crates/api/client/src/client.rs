@@ -138,9 +138,11 @@ impl Client {
     pub async fn cancel(&self, id: &str) -> Result<JobStatus, Error> {
         let meant = self.identities.require_same_run(self.status(id).await?)?;
         match job_in(self.change(Request::cancel(&meant)).await?, id)? {
-            JobStatus { job, .. } if job != meant.job => Err(Error::Invalid(format!(
-                "job {id} has ended, and has been started again since: cancel it again to stop that"
-            ))),
+            JobStatus { began_as, .. } if began_as != meant.began_as => {
+                Err(Error::Invalid(format!(
+                    "job {id} has ended, and has been started again since: cancel it again to stop that"
+                )))
+            }
             // What its ranks have written is being saved, which may need files that only this
             // machine has.
             saving @ JobStatus { outcome: None, .. } => tokio::select! {

@@ -15,7 +15,12 @@ use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
 use gridspan_storage::input::{self, FileSource};
 
 use crate::{
-    Client, Error, Location, Splitter, ValidJob, globs::Matched, results, survey::WantedInput,
+    Client, Error, Location, Splitter, ValidJob,
+    environment::NO_SOFTWARE,
+    globs::Matched,
+    installations::{OwnPrograms, own_programs},
+    results,
+    survey::WantedInput,
 };
 
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
@@ -32,6 +37,7 @@ pub(crate) struct Described {
     pub warnings: Vec<String>,
     /// Where its uploads came from, with an environment that is sent unasked.
     pub own_files: Vec<(String, std::path::PathBuf)>,
+    pub programs: OwnPrograms,
 }
 
 impl Client {
@@ -47,6 +53,7 @@ impl Client {
     ) -> Result<Described, Error> {
         job.spare_own_files(self.site)?;
         self.require_ranks_view(&job.inputs).await?;
+        let means_sites_programs = job.software.as_deref() == Some(Path::new(NO_SOFTWARE));
         let job = job.clone();
         let packing = tokio::task::spawn_blocking(|| {
             let job = job.with_users_environment()?;
@@ -79,7 +86,13 @@ impl Client {
         let mut work = job.divisible(survey, files)?;
         let rules = of_files.into_iter().fold(rules, Rules::and);
         rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
+        // `--software none` is the user's word that the nodes' programs are meant, and not their own.
+        let programs = match means_sites_programs {
+            true => OwnPrograms::new(),
+            false => own_programs(&work, own_files).await,
+        };
         Ok(Described {
+            programs,
             work,
             listing,
             rules,

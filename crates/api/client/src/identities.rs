@@ -42,7 +42,7 @@ pub type LatestProposal = watch::Sender<Proposal>;
 
 impl Identity {
     fn of(status: &JobStatus) -> Self {
-        Self { job: status.job, submission: *status.spec.submission }
+        Self { job: status.began_as, submission: *status.spec.submission }
     }
 }
 
@@ -60,7 +60,7 @@ impl Identities {
     pub fn require_same(&self, status: JobStatus) -> Result<JobStatus, Error> {
         let meant = self.meant(&status);
         let is_resumed = meant.submission.is_some() && meant.submission == *status.spec.submission;
-        if meant.job == status.job || is_resumed {
+        if meant.job == status.began_as || is_resumed {
             return Ok(status);
         }
         let id = &status.spec.name;
@@ -70,7 +70,7 @@ impl Identities {
     /// Refuses a resumption too.
     pub fn require_same_run(&self, status: JobStatus) -> Result<JobStatus, Error> {
         let status = self.require_same(status)?;
-        if self.meant(&status).job == status.job {
+        if self.meant(&status).job == status.began_as {
             return Ok(status);
         }
         let id = &status.spec.name;

@@ -3,23 +3,29 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    fs::File,
+    path::{Path, PathBuf},
 };
 
+use gridspan_executor::sandbox::is_systems;
 use gridspan_model::{
-    Site,
+    Digest, Site,
     folder::RawPath,
-    job::{Kernel, Program},
-    software::Software,
+    job::{Divisible, Program},
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
-    reads::{Depth, Present, PresentEverywhere, Reads, Rule, State, Use},
-    recovery::{Installation, Installations, Programs},
+    reads::{Present, PresentEverywhere, Reads, Rule, State, Use},
     request::{JobStatus, Request, Response},
 };
 
-use crate::{Client, Error, client::unexpected};
+use crate::{Client, Error, client::unexpected, environment::SearchPath};
+
+/// The digests of programs on this machine, by name or by absolute path.
+pub(crate) type OwnPrograms = BTreeMap<RawPath, Digest>;
+
+const UNVOUCHED: &str = "its kernels have read from a writable folder or the network, or more than \
+                         a node could tell";
 
 /// How what the nodes have now compares with what a job has used. A later kind overrules an earlier.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,65 +38,64 @@ pub(crate) enum Comparison {
 }
 
 impl Client {
+    /// `programs` are those that the job would begin with now.
     pub(crate) async fn compare_installations(
         &self,
         earlier: &JobStatus,
+        programs: &OwnPrograms,
     ) -> Result<Comparison, Error> {
         let Some(work) = earlier.spec.work.divisible() else { return Ok(Comparison::Same) };
-        let (reads, now) = if earlier.has_reads {
-            let reads = match self.read(Request::Reads(earlier.spec.name.clone())).await? {
-                Response::Reads(job, reads) if job == earlier.job => reads,
-                Response::Reads(..) | Response::NoSuchJob => {
-                    return Ok(Comparison::Unknown("the job is gone".into()));
-                }
-                other => return Err(unexpected(other)),
-            };
-            let request = ApiRequest::Present(work.kernel.clone(), reads.inputs());
-            (reads, self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?)
-        } else if earlier.programs.is_empty() && earlier.named_files.is_empty() {
-            return Ok(Comparison::Same);
-        } else {
-            self.named_files_now(earlier, &work.kernel).await?
-        };
-        let builds = compare_builds(&earlier.programs, &work.kernel, &now);
-        // A program is better known by its name than by one of its libraries.
-        Ok(match builds {
-            Comparison::Changed(_) => builds,
-            _ => builds.max(compare_reads(&reads, &now)),
-        })
-    }
-
-    /// For a job whose nodes have reported only the files that its command names, as they did before
-    /// they traced kernels.
-    async fn named_files_now(
-        &self,
-        earlier: &JobStatus,
-        kernel: &Kernel,
-    ) -> Result<(Reads, PresentEverywhere), Error> {
-        let mut reads = Reads::default();
-        for (path, &(digest, site)) in &earlier.named_files {
-            let used = Use { path: RawPath::new(path), depth: Depth::Whole };
-            let table = Arc::make_mut(reads.sites.entry(site).or_default());
-            table.insert(used, ([digest.into()].into(), Rule::Everywhere));
+        if !earlier.has_reads {
+            return Ok(Comparison::Unknown("there is no record of what its kernels read".into()));
         }
-        let request = ApiRequest::Installations(kernel.clone());
-        let now: Installations =
-            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
-        let uses = reads.inputs();
-        let present = |Installation { build, files, .. }| {
-            let state = |used: &Use| files.get(used.path()).copied().map(State::from);
-            Present { build, states: uses.iter().map(|it| state(it).unwrap_or_default()).collect() }
+        let reads = match self.read(Request::Reads(earlier.spec.name.clone())).await? {
+            Response::Reads(job, reads) if job == earlier.job => reads,
+            Response::Reads(..) | Response::NoSuchJob => {
+                return Ok(Comparison::Unknown("the job is gone".into()));
+            }
+            other => return Err(unexpected(other)),
         };
-        let now = now.into_iter().map(|(site, all)| (site, all.into_iter().map(present).collect()));
-        Ok((reads, now.collect()))
+        let request = ApiRequest::Present(work.kernel.clone(), reads.inputs());
+        let now = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
+        Ok(compare_reads(&reads, programs, &now))
     }
 }
 
-/// Whether the log knows what the job's kernels have read. An earlier build has not recorded that.
-/// In a root of the job's own, they may have read nothing else.
-pub(crate) fn is_recorded(job: &JobStatus) -> bool {
-    let work = job.spec.work.divisible();
-    job.has_reads || work.is_some_and(|it| it.kernel.software == Some(Software::Root))
+/// The first entries of a job's register: the installed programs that its command and its scripts
+/// name. `own_files` say where its uploads came from.
+pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf)]) -> OwnPrograms {
+    if work.acceptance.allowed.site_builds {
+        return OwnPrograms::new();
+    }
+    let path_of = |name: &str| own_files.iter().find(|file| file.0 == name).map(|file| &file.1);
+    let program = match &work.kernel.program {
+        Program::Installed(name) => name.into(),
+        Program::Sent(name) => path_of(name).cloned().unwrap_or_default(),
+    };
+    // A script may be sent as a file, and be given to a shell.
+    let is_given = |name: &&String| work.kernel.arguments.contains(&format!("{{{name}}}"));
+    let given = own_files.iter().map(|file| &file.0).filter(is_given).filter_map(|it| path_of(it));
+    let mut words = Vec::from_iter(given.map(|path| path.display().to_string()));
+    words.extend(work.kernel.arguments.iter().cloned());
+    let search_path = SearchPath::of_job(&work.kernel.environment);
+    let hash_all = move || {
+        let words = search_path.mentions(&program, words.iter().map(String::as_str)).words;
+        let is_key = |word: &&PathBuf| word.is_absolute() || word.iter().count() == 1;
+        let hash =
+            |word: &PathBuf| Some((RawPath::new(word), digest_of(&search_path.find(word)?)?));
+        words.iter().filter(is_key).filter_map(hash).collect()
+    };
+    tokio::task::spawn_blocking(hash_all).await.expect("hashing does not panic")
+}
+
+/// `None` for the system's programs, which are not compared, and for data that is marked as executable.
+fn digest_of(program: &Path) -> Option<Digest> {
+    let real = program.canonicalize().ok().filter(|real| !is_systems(real))?;
+    let file = File::open(real).ok()?;
+    let mut start = [0; 4];
+    std::os::unix::fs::FileExt::read_exact_at(&file, &mut start, 0).ok()?;
+    (start == *b"\x7fELF" || start.starts_with(b"#!")).then_some(())?;
+    Some(Digest(blake3::Hasher::new().update_reader(file).ok()?.finalize().into()))
 }
 
 /// For a job that is done, and is asked for as if it ran now.
@@ -102,9 +107,9 @@ pub(crate) fn unconfirmed(id: &str, why: &str) -> Error {
 }
 
 /// The site's own nodes, or if none answers, all others.
-fn witnesses(site: Site, now: &PresentEverywhere) -> Vec<(Site, &Present)> {
+fn witnesses(site: Site, now: &PresentEverywhere) -> Vec<&Present> {
     let asked = now.iter().filter(|(other, _)| **other == site || !now.contains_key(&site));
-    asked.flat_map(|(&site, all)| all.iter().map(move |it| (site, it))).collect()
+    asked.flat_map(|(_, all)| all).collect()
 }
 
 /// Work is the same if each version that went into it is still there. A site's nodes may have had
@@ -126,45 +131,40 @@ fn compare<T: Ord>(
     }
 }
 
-fn compare_builds(programs: &Programs, kernel: &Kernel, now: &PresentEverywhere) -> Comparison {
-    let name = match &kernel.program {
-        Program::Installed(name) => name,
-        Program::Sent(_) => "a program that the arguments name",
-    };
-    let of_site = |(&site, run)| {
-        let there = witnesses(site, now).iter().filter_map(|(_, it)| it.build).collect();
-        compare((name, site), run, &there, now.contains_key(&site))
-    };
-    programs.iter().map(of_site).max().unwrap_or(Comparison::Same)
-}
-
-fn compare_reads(reads: &Reads, now: &PresentEverywhere) -> Comparison {
+fn compare_reads(reads: &Reads, programs: &OwnPrograms, now: &PresentEverywhere) -> Comparison {
+    for (path, &digest) in programs {
+        if reads.compared(&Use::of_program(path)).any(|(_, found)| found != Some(digest)) {
+            return Comparison::Changed(format!("{} on this machine", path.display()));
+        }
+    }
     let places = BTreeMap::from_iter(reads.inputs().into_iter().zip(0..));
     let mut comparison = match reads.is_partial {
-        true => Comparison::Unknown("a node could not tell all that the kernel read".into()),
+        true => Comparison::Unknown(UNVOUCHED.into()),
         false => Comparison::Same,
     };
     for (&site, table) in &reads.sites {
         let witnesses = witnesses(site, now);
         for (used, (states, rule)) in table.iter() {
-            let Some(&place) = places.get(used) else { continue };
-            let found = witnesses.iter().filter_map(|it| Some((it.0, *it.1.states.get(place)?)));
+            let there = witnesses.iter().filter_map(|present| present.get(places[used]));
+            let there = BTreeSet::from_iter(there.copied());
             let path = used.path().display().to_string();
-            // Another site may rightly lack the data, if it is never given a chunk.
-            let has_other_data = |(other, state): &(Site, State)| {
+            let has_answered = now.contains_key(&site);
+            // A host with another version would be left out if the client has the job's, or if the
+            // host has none.
+            let is_rival = |state: &State| {
                 *rule == Rule::Everywhere
-                    && states.iter().all(|it| it.contents != state.contents)
-                    && (*other == site || *state != State::default())
+                    && state.contents.is_some()
+                    && states.iter().all(|used| used.contents != state.contents)
+                    && !programs.contains_key(&used.path)
             };
-            if let Some((other, _)) = found.clone().find(has_other_data) {
-                return Comparison::Changed(format!("{path} at {other}"));
-            }
-            let there = found.map(|(_, state)| state).collect();
-            match compare((&path, site), states, &there, now.contains_key(&site)) {
+            match compare((&path, site), states, &there, has_answered) {
                 Comparison::Changed(what) if *rule == Rule::Loose => {
                     comparison = Comparison::Unknown(format!("{what} has other files now"));
                 }
                 changed @ Comparison::Changed(_) => return changed,
+                Comparison::Same if there.iter().any(is_rival) => {
+                    comparison = Comparison::Unknown(format!("nodes differ in {path}"));
+                }
                 other => comparison = comparison.max(other),
             }
         }
@@ -174,25 +174,37 @@ fn compare_reads(reads: &Reads, now: &PresentEverywhere) -> Comparison {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::Digest;
+    use gridspan_protocol::reads::Report;
 
     use super::*;
 
     #[test]
-    fn work_is_the_same_only_while_every_build_that_went_into_it_is_still_there() {
+    fn work_is_the_same_only_while_every_version_that_went_into_it_is_still_there() {
+        use Rule::*;
         let site: Site = "north".parse().unwrap();
-        let build = |&byte: &u8| Digest([byte; 32]);
-        let compare = |run: &[u8], there: &[u8]| {
-            let there = there.iter().map(|it| Present { build: Some(build(it)), states: vec![] });
-            let programs = [(site, run.iter().map(build).collect())].into();
-            compare_builds(
-                &programs,
-                &Kernel::installed("migrate"),
-                &[(site, there.collect())].into(),
-            )
-        };
-        assert_eq!(compare(&[1, 2], &[1, 2]), Comparison::Same);
-        assert!(matches!(compare(&[1, 2], &[2]), Comparison::Unknown(_)));
-        assert!(matches!(compare(&[1], &[2]), Comparison::Changed(_)));
+        let name = RawPath::new("migrate");
+        let state = |&byte: &u8| State::from(Digest([byte; 32]));
+        // What the work has used, what the nodes and the client have now, and how that compares.
+        for (rule, run, there, own, expected) in [
+            (Unchanged, &[1, 2][..], &[1, 2][..], None, "Same"),
+            (Unchanged, &[1], &[1, 2], None, "Same"),
+            (Unchanged, &[1, 2], &[2], None, "Unknown"),
+            (Unchanged, &[1], &[2], None, "Changed"),
+            (Everywhere, &[1], &[2], None, "Changed"),
+            (Everywhere, &[1], &[1, 2], None, "Unknown"),
+            (Everywhere, &[1], &[1, 2], Some(1), "Same"),
+            (Everywhere, &[1], &[1], Some(2), "Changed"),
+            (Loose, &[1], &[2], None, "Unknown"),
+        ] {
+            let mut reads = Reads::default();
+            for version in run {
+                let uses = [(Use::of_program(&name), (state(version), rule))].into();
+                reads.add(site, Report { uses, ..Report::default() });
+            }
+            let now = [(site, there.iter().map(|version| vec![state(version)]).collect())].into();
+            let programs = own.iter().map(|&byte| (name.clone(), Digest([byte; 32]))).collect();
+            let found = format!("{:?}", compare_reads(&reads, &programs, &now));
+            assert!(found.starts_with(expected), "{rule:?} {run:?} {there:?} {own:?}: {found}");
+        }
     }
 }

@@ -26,7 +26,6 @@ mod identities;
 mod installations;
 pub mod local;
 mod mpi;
-mod older;
 mod one_chunk;
 mod options;
 mod output;

@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client, Error, ResumeOptions, Submitted,
     client::job_in,
-    installations::{Comparison, unconfirmed},
+    installations::{Comparison, OwnPrograms, own_programs, unconfirmed},
     submit::again_if_files_are_wanted,
     survey::WantedInput,
     upload::is_as_sent,
@@ -86,11 +86,12 @@ impl Client {
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
         }
+        let programs = programs_now(&status, earlier).await;
         if !kept.partials.is_empty() {
-            match self.compare_installations(&status).await? {
-                Comparison::Same if crate::installations::is_recorded(&status) => {}
+            match self.compare_installations(&status, &programs).await? {
+                Comparison::Same => {}
                 // Computing that work again is better than waiting for its site.
-                Comparison::Same | Comparison::Unknown(_) => kept.partials.clear(),
+                Comparison::Unknown(_) => kept.partials.clear(),
                 Comparison::Changed(what) => return Err(changed(what.as_ref(), &status)),
             }
         }
@@ -118,6 +119,7 @@ impl Client {
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let spec = JobSpec {
             submitted_at,
+            programs,
             work: Work::Divisible(Arc::new(work)),
             ..JobSpec::clone(&status.spec)
         };
@@ -144,7 +146,7 @@ impl Client {
             ))
         };
         self.same_files(status, work).await?;
-        match self.compare_installations(status).await? {
+        match self.compare_installations(status, &programs_now(status, work).await).await? {
             Comparison::Same => {}
             Comparison::Unknown(why) => return Err(unconfirmed(id, &why)),
             Comparison::Changed(what) => return Err(stale(&format_args!("{what} has changed"))),
@@ -253,6 +255,13 @@ impl Client {
         let of_nothing = Digest(blake3::hash(&[]).into());
         Ok((now.input.file, digests.first().copied().unwrap_or(of_nothing), rules))
     }
+}
+
+/// Those of the programs that the job began with, as this machine has them now.
+async fn programs_now(status: &JobStatus, work: &Divisible) -> OwnPrograms {
+    let mut programs = own_programs(work, &status.spec.uploaded_from).await;
+    programs.retain(|path, _| status.spec.programs.contains_key(path));
+    programs
 }
 
 /// A gateway's bound is for one pattern, and a job may have thousands.

@@ -22,7 +22,10 @@ use gridspan_protocol::{
 use gridspan_storage::input::{FileSource, is_glob};
 
 use crate::{
-    Client, Error, ValidJob, client::unexpected, describe::Described, installations::Comparison,
+    Client, Error, ValidJob,
+    client::unexpected,
+    describe::Described,
+    installations::{Comparison, OwnPrograms},
 };
 
 /// If more input files than this are in doubt, one pass over all of them is quicker than a request
@@ -52,7 +55,7 @@ impl Client {
         job: &ValidJob,
         described: &Described,
     ) -> Result<Option<Reuse>, Error> {
-        let Described { work, listing, rules, .. } = described;
+        let Described { work, listing, rules, programs, .. } = described;
         let Some(name) = &work.series else { return Ok(None) };
         if job.is_named && self.find(&job.id).await?.is_some() {
             return Ok(None);
@@ -76,7 +79,8 @@ impl Client {
         let keys =
             keys(work, &chunks, &files, common_digest(job, work, &files, series.revocations));
         let trusts_stamps = !work.needs.verifies_input;
-        let offers = series.jobs.iter().map(|earlier| self.offer(earlier, &keys, trusts_stamps));
+        let offers =
+            series.jobs.iter().map(|earlier| self.offer(earlier, &keys, programs, trusts_stamps));
         let offers = try_join_all(offers).await?.into_iter().flatten().collect();
         let inheritance = self.settle(job, work, &chunks, offers).await?;
         let exported =
@@ -179,15 +183,14 @@ impl Client {
         &self,
         earlier: &Earlier,
         keys: &[Key],
+        programs: &OwnPrograms,
         trusts_stamps: bool,
     ) -> Result<Option<Candidates>, Error> {
         let asking = async {
             let status = self.salvaged(&earlier.name).await?;
-            let comparing = self.compare_installations(&status);
+            let comparing = self.compare_installations(&status, programs);
             let (kept, comparison) = tokio::try_join!(self.kept_work(&earlier.name), comparing)?;
-            let is_usable = kept.job == earlier.job
-                && crate::installations::is_recorded(&status)
-                && matches!(comparison, Comparison::Same);
+            let is_usable = kept.job == earlier.job && matches!(comparison, Comparison::Same);
             Ok(is_usable.then_some(kept.partials))
         };
         match asking.await {
@@ -256,7 +259,15 @@ fn common_digest(
     let arrays = BTreeMap::from_iter(work.crops.iter().map(|crop| (&crop.name, &crop.tiling)));
     let names = work.files.iter().map(|file| (&file.name, file.given_as().as_bytes()));
     let names = BTreeMap::from_iter(names);
-    let all = (kernel, needs, &work.output, &job.split, whole, arrays, revocations, names);
+    let all = (
+        kernel,
+        needs,
+        (&work.acceptance, &work.output, &job.split),
+        whole,
+        arrays,
+        revocations,
+        names,
+    );
     Digest(blake3::hash(&codec::encode(&all)).into())
 }
 

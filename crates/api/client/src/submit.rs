@@ -25,8 +25,7 @@ use crate::{
     client::job_in,
     describe::Described,
     identities::Proposal,
-    installations::{Comparison, unconfirmed},
-    older::Older,
+    installations::{Comparison, OwnPrograms, unconfirmed},
 };
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
@@ -81,7 +80,7 @@ impl Client {
             let described = self.describe_with(job, &wanted).await?;
             Ok((self.reuse(job, &described).await?, described))
         };
-        let ((reuse, Described { work, warnings, own_files, .. }), confirmed) =
+        let ((reuse, Described { work, warnings, own_files, programs, .. }), confirmed) =
             self.prepare(described).await?;
         let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
         let matched = wanted.globs.into_inner().unwrap();
@@ -96,7 +95,8 @@ impl Client {
         let globs =
             Globs { all, may_have_lost_files: job.accepts_lost_files, may_look_closer: false };
         let propose = |work, may_look_closer| {
-            let about = (own_files.clone(), Globs { may_look_closer, ..globs.clone() });
+            let about =
+                (own_files.clone(), Globs { may_look_closer, ..globs.clone() }, programs.clone());
             let prepared = (Work::Divisible(work), confirmed);
             self.propose(&job.id, job.priority, about, reuse.clone(), prepared)
         };
@@ -108,17 +108,9 @@ impl Client {
         }
         let mut submitted = match outcome {
             Err(Error::Invalid(why)) if is_different_job(&why) => {
-                match self.older_job(job, &work).await? {
-                    Older::No => match self.with_earlier_folders(&job.id, &work).await? {
-                        Some(work) => propose(Arc::new(work), false).await,
-                        None => Err(Error::Invalid(why)),
-                    },
-                    Older::Restamped(work) => propose(Arc::from(work), false).await,
-                    Older::Unconfirmed => Err(Error::Invalid(format!(
-                        "{why}. It is from before an upgrade, so its files may only seem to have changed: \
-                     `gridspan wait {}` follows it as it is",
-                        job.id
-                    ))),
+                match self.with_earlier_folders(&job.id, &work).await? {
+                    Some(work) => propose(Arc::new(work), false).await,
+                    None => Err(self.different(&job.id, why).await),
                 }
             }
             outcome => outcome,
@@ -131,7 +123,7 @@ impl Client {
         if submitted.attached {
             // Until this has passed, the job may be another one.
             self.proposal.send_replace(Proposal::None);
-            self.require_same_bytes(job, &submitted.status).await?;
+            self.require_same_bytes(job, &submitted.status, &programs).await?;
             self.proposal.send_replace(Proposal::Accepted);
         } else if let Some(home) = &self.home {
             matched.iter().for_each(|glob| _ = glob.record(home));
@@ -139,15 +131,31 @@ impl Client {
         Ok(submitted)
     }
 
+    /// Release 0.3 made its files' stamps in another way, so they may only seem to have changed.
+    async fn different(&self, id: &str, why: String) -> Error {
+        let earlier = self.find(id).await.ok().flatten();
+        Error::Invalid(match earlier.is_some_and(|status| status.spec.submission.is_none()) {
+            true => format!(
+                "{why}. It is from before an upgrade: `gridspan fetch {id}` gives its result"
+            ),
+            false => why,
+        })
+    }
+
     /// Checks that an existing job had the same bytes. The scheduler has compared only the files'
     /// stamps, which miss a write through a memory mapping.
-    async fn require_same_bytes(&self, job: &ValidJob, status: &JobStatus) -> Result<(), Error> {
+    async fn require_same_bytes(
+        &self,
+        job: &ValidJob,
+        status: &JobStatus,
+        programs: &OwnPrograms,
+    ) -> Result<(), Error> {
         let Work::Divisible(work) = &status.spec.work else { return Ok(()) };
         let differs =
             |what: &str| Error::Invalid(different_job(&job.id, &format!("{what} has changed")));
         let is_done =
             matches!(status.outcome, Some(Outcome::Saved(_) | Outcome::Incomplete { .. }));
-        match self.compare_installations(status).await? {
+        match self.compare_installations(status, programs).await? {
             Comparison::Changed(what) => return Err(differs(&what)),
             Comparison::Unknown(why) if is_done => return Err(unconfirmed(&job.id, &why)),
             Comparison::Same | Comparison::Unknown(_) => {}
@@ -184,11 +192,15 @@ impl Client {
         priority: i8,
         describe: impl Fn() -> F,
     ) -> Result<Submitted, Error> {
-        again_if_files_are_wanted(|| async {
+        let submitted = again_if_files_are_wanted(|| async {
             self.propose(id, priority, Default::default(), None, self.prepare(describe()).await?)
                 .await
         })
-        .await
+        .await?;
+        if submitted.attached {
+            self.require_same_inputs(&submitted.status).await?;
+        }
+        Ok(submitted)
     }
 
     pub(crate) async fn find(&self, id: &str) -> Result<Option<JobStatus>, Error> {
@@ -211,7 +223,7 @@ impl Client {
         &self,
         id: &str,
         priority: i8,
-        (uploaded_from, globs): (Vec<(String, PathBuf)>, Globs),
+        (uploaded_from, globs, programs): (Vec<(String, PathBuf)>, Globs, OwnPrograms),
         reuse: Option<Reuse>,
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
@@ -230,6 +242,7 @@ impl Client {
             uploaded_from,
             submission: Since(Some(submission)),
             globs: Since(globs),
+            programs,
         };
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "the arguments and environment are too long: put them in a file";

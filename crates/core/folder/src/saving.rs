@@ -243,7 +243,9 @@ impl Tree {
                 changes.push(Change::new(relative(&found.path), was, now));
             }
         }
-        (ChangeSet { changes }, left_out)
+        let files = self.read_files().filter(|found| found.original.kind == Kind::File);
+        let inputs = files.map(|found| (found.path.clone(), found.original.clone())).collect();
+        (ChangeSet { changes, inputs }, left_out)
     }
 
     /// Has a delivery keep the user's files that ranks have read and then removed or rewritten. That

@@ -87,6 +87,9 @@ pub struct NodeConfig {
     /// What MPI uses within the site: an IP interface, RDMA ports, or both.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub interconnect: Vec<String>,
+    /// Files and folders that rightly differ from other sites', such as licences.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub per_site: Vec<PathBuf>,
 }
 
 impl NodeConfig {

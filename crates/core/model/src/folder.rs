@@ -112,6 +112,9 @@ pub struct SavedChanges {
 pub struct ChangeSet {
     /// Each path once, a folder before what is or was in it. A removed folder's entries are listed.
     pub changes: Vec<Change>,
+    /// The user's files that ranks have read, by their whole paths.
+    #[serde(default)]
+    pub inputs: Vec<(RawPath, Original)>,
 }
 
 /// One path that differs from what the job found.

@@ -59,12 +59,9 @@ pub enum Call {
     Hash(Read, Version),
     /// Asks the leader of the site that exports one of a job's files for its digest and its terms.
     FileDigest { job: JobId, file: FileId },
-    /// Asks a gateway whether a job may use what the node computes with this installation. Answered
-    /// once the log has it, with an `Option<bool>` that is `None` if this gateway cannot tell.
-    Installed { job: JobId, found: crate::recovery::Installation, is_change: bool },
-    /// Asks a node for the [`Installation`](crate::recovery::Installation) that this user's kernel
-    /// would have, or a gateway for the set of them at its site.
-    Program(Peer, gridspan_model::job::Kernel),
+    /// Asks a gateway whether a job may use what the node has computed from these. Answered once the
+    /// log has them, with a [`Verdict`](crate::reads::Verdict), or `None` if this gateway cannot tell.
+    Read(JobId, crate::reads::Report),
     /// Asks a gateway whether the caller's site may still keep what it has cached from this folder.
     /// Answered with a `Result<bool, ApiError>`.
     MayKeep(std::path::PathBuf),
@@ -132,12 +129,6 @@ pub enum Call {
     /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
     /// gateway for the set of its nodes' answers.
     Present(Peer, gridspan_model::job::Kernel, Vec<crate::reads::Use>),
-    /// Asks which of these paths the job's kernels have written to. A node answers for itself. A
-    /// gateway answers another for its site, and a node for all sites.
-    Written(JobId, std::collections::BTreeSet<crate::reads::Use>),
-    /// Gives a gateway marks for what the job's kernels have newly written on the calling node, so
-    /// that it can answer for that node. Answered with `()`.
-    Wrote(JobId, Vec<u64>),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -287,12 +278,8 @@ impl Call {
                 Gateway,
             ) => true,
             (Self::Inspect(_) | Self::Base(_), Gateway, Gateway) => true,
-            (Self::Installed { .. }, Node, Gateway) | (Self::Program(..), Gateway, Node) => {
-                is_same_site
-            }
-            (Self::Present(..) | Self::Written(..), Gateway, Node)
-            | (Self::Written(..) | Self::Wrote(..), Node, Gateway) => is_same_site,
-            (Self::Program(..) | Self::Present(..) | Self::Written(..), Gateway, Gateway) => true,
+            (Self::Read(..), Node, Gateway) | (Self::Present(..), Gateway, Node) => is_same_site,
+            (Self::Present(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,

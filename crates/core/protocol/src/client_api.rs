@@ -46,9 +46,6 @@ pub enum ApiRequest {
     },
     /// Answered in bulk with the [`KeptWork`] of a job that has ended.
     Kept { job: String },
-    /// What the sites have installed for this kernel now. Answered in bulk with
-    /// [`Installations`](crate::recovery::Installations).
-    Installations(gridspan_model::job::Kernel),
     /// Answered in bulk with [`ChunkLogs`](crate::call::ChunkLogs). Chunks count from 0 in the job.
     ChunkLogs { job: String, chunk: u64 },
     /// Answered with the path of the chunk's file and the chunk's length, and then its bytes.

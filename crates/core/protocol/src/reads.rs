@@ -1,16 +1,21 @@
-//! What a job's kernels have read outside the job, or have looked for and not found.
+//! The register: what a job's kernels have read outside the job, or have looked for and not found.
 //!
 //! No output counts before the log has all that its kernel used. So a job cannot mix two versions
 //! of a file, and its work is the same as a new job's if the nodes still have what the log says.
 
+mod ruling;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     path::Path,
     sync::Arc,
 };
 
 use gridspan_model::{Digest, Site, folder::RawPath};
 use serde::{Deserialize, Serialize};
+
+pub use ruling::Ruling;
 
 /// Bounds a job's part of the log. Python with its scientific packages uses about 3,000 paths.
 /// Beyond it only each node's own check is left, and the job's work is not reused.
@@ -20,10 +25,12 @@ pub const MOST_USES_A_SITE: usize = 20_000;
 /// such reports take turns, and shorter ones do not wait.
 pub const FEW_USES: usize = 8;
 
-/// A site has about one version of its software for each kind of node.
+/// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
 
-const SEND_IT: &str = "make it the same everywhere, or send one with --broadcast";
+/// Each status of a job lists its exclusions, and each named host costs an entry of the log.
+const MOST_EXCLUSIONS_A_SITE: usize = 4;
+const MOST_HOSTS_NAMED: usize = 8;
 
 /// A path on a node, and how much a kernel has learnt of it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,15 +42,18 @@ pub struct Use {
 /// What goes into a [`State`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {
+    /// The bytes of the program or library that the node's search paths give for this bare name.
+    /// Sites keep one program in different folders.
+    Named,
+    /// A folder's names, or a file's bytes.
+    Opened,
     /// Whether it is a file or a folder, and a file's size.
     Looked,
-    /// A folder's names, or a file's bytes. Of a huge file only samples, and when it was written.
-    Opened,
-    /// All of a file's bytes, since the command names it.
-    Whole,
+    /// The names in a folder where Python has only looked for modules.
+    Searched,
     /// Where a link leads.
     Followed,
-    /// The order in which a folder's entries were written, or when a file's inode last changed.
+    /// The order in which a folder's entries were written.
     Dated,
 }
 
@@ -52,62 +62,95 @@ pub enum Depth {
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
 )]
 pub struct State {
-    /// The start of a digest.
-    pub contents: [u8; 8],
+    pub contents: Option<Digest>,
     /// In nanoseconds since 1970, if `contents` is of samples. Copies at other sites have their own.
-    pub written_at: u64,
+    pub changed_at: u64,
 }
 
 impl From<Digest> for State {
     fn from(digest: Digest) -> Self {
-        Self { contents: digest.0.as_chunks().0[0], written_at: 0 }
+        Self { contents: Some(digest), changed_at: 0 }
     }
 }
 
 /// How much a path may vary. Of two rules for one path the later one here holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
-    /// Data that the user points to: it must be the same on every node.
+    /// It must be the same on every node.
     Everywhere,
-    /// A site's own software: its nodes may differ, but none may change.
+    /// It rightly differs between sites and between kinds of node, but none may change.
     Unchanged,
     /// Such as the list of a site's packages: a change only keeps the work from being reused.
     Loose,
-    /// The job's own kernels write it, so it is no input.
-    Written,
 }
 
 /// What a node's kernels have newly used.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    pub host: String,
     pub uses: BTreeMap<Use, (State, Rule)>,
-    /// The node cannot tell all that they have used.
+    /// They have used more than the register can vouch for.
     pub is_partial: bool,
-    /// One of the uses for which this very node has had another state.
-    pub changed: Option<Use>,
-    /// Once a gateway has asked: the other states that the site's nodes have for these uses now.
-    pub beside: Option<BTreeMap<Use, BTreeSet<State>>>,
+    /// Those of the uses for which this very node has had another state.
+    pub changed: BTreeSet<Use>,
+    /// What the node's gateway has found out, after a [`Verdict::Ask`].
+    pub answers: BTreeMap<Use, Answer>,
+}
+
+/// The states that nodes have now for one use.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// At the reporting node's site.
+    pub beside: BTreeSet<State>,
+    /// At the submitter's.
+    pub at_home: BTreeSet<State>,
+}
+
+/// The log's answer to a [`Report`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    Admitted,
+    /// The gateway is to repeat the report with [`Answer`]s for these.
+    Ask(Vec<Use>),
+    /// The node has another version of this than the job, and so may compute nothing. Says why.
+    Excluded(Use, String),
+    /// The job has failed, ended or started again.
+    Void,
 }
 
 /// What the nodes of one site have reported.
 pub type Table = BTreeMap<Use, (BTreeSet<State>, Rule)>;
 
+/// Who has given the version of a file that holds for a job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Client,
+    Site(Site),
+}
+
+/// Some hosts of a site that compute nothing for a job, since they have another version of a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub site: Site,
+    pub path: RawPath,
+    pub why: String,
+    pub hosts: BTreeSet<String>,
+}
+
 /// All that a job has used, and the jobs whose work it has taken over.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reads {
+    /// Invariant: the entries that have [`Rule::Everywhere`] agree with each other and with `settled`.
     pub sites: BTreeMap<Site, Arc<Table>>,
     /// Some of the work may depend on more than this, and so is never reused.
     pub is_partial: bool,
+    /// The client's programs, and the versions that have won a conflict. They outlast a restart.
+    pub settled: BTreeMap<Use, (Digest, Source)>,
+    pub exclusions: Vec<Exclusion>,
 }
 
-/// What one node has now.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Present {
-    /// As in an [`Installation`](crate::recovery::Installation).
-    pub build: Option<Digest>,
-    /// For each of the uses that it was asked about.
-    pub states: Vec<State>,
-}
+/// What one node has now, for each of the uses that it was asked about.
+pub type Present = Vec<State>;
 
 /// The different answers of each site's nodes. A site is left out if none has answered.
 pub type PresentEverywhere = BTreeMap<Site, BTreeSet<Present>>;
@@ -116,112 +159,124 @@ impl Use {
     pub fn path(&self) -> &Path {
         &self.path
     }
+
+    /// For running the program of this name, or at this absolute path.
+    pub fn of_program(path: &RawPath) -> Self {
+        let depth = if path.is_absolute() { Depth::Opened } else { Depth::Named };
+        Self { path: path.clone(), depth }
+    }
 }
 
 impl Reads {
-    fn noted(&self, used: &Use) -> impl Iterator<Item = (Site, &BTreeSet<State>, Rule)> {
-        self.sites.iter().filter_map(move |(&site, table)| {
-            table.get(used).map(|(states, rule)| (site, states, *rule))
-        })
-    }
-
-    fn is_written(&self, used: &Use) -> bool {
-        self.noted(used).any(|(.., rule)| rule == Rule::Written)
-    }
-
-    /// Whether the job's kernels write this file, which its command names.
-    pub(crate) fn is_output(&self, named: &Path) -> bool {
-        self.is_written(&Use { path: RawPath::new(named), depth: Depth::Whole })
+    /// What a job's register begins with, besides the entries of any work that it takes over.
+    pub fn begin(&mut self, programs: &BTreeMap<RawPath, Digest>) {
+        let entry = |(path, &digest)| (Use::of_program(path), (digest, Source::Client));
+        self.settled = programs.iter().map(entry).collect();
+        self.exclusions.clear();
     }
 
     /// Every use that the work depends on, in order.
     pub fn inputs(&self) -> Vec<Use> {
         let all = BTreeSet::from_iter(self.sites.values().flat_map(|table| table.keys()));
-        all.into_iter().filter(|used| !self.is_written(used)).cloned().collect()
+        all.into_iter().cloned().collect()
     }
 
-    /// Whether the job may use what was computed from these, with nothing more in the log.
-    pub fn has_admitted(&self, site: Site, report: &Report) -> bool {
-        let is_full = self.sites.get(&site).is_some_and(|it| it.len() >= MOST_USES_A_SITE);
-        let has = |(used, &(state, rule)): (&Use, &(State, Rule))| {
-            self.is_written(used)
-                || match self.noted(used).find(|it| it.0 == site) {
-                    _ if rule == Rule::Written => is_full && self.is_partial,
-                    Some((_, states, _)) if states.contains(&state) => true,
-                    Some((_, states, _)) => self.is_partial && states.len() >= MOST_STATES,
-                    None => self.is_partial && is_full && self.clash(used, state, rule).is_none(),
-                }
-        };
-        (self.is_partial || !report.is_partial)
-            && self.change_in(report).is_none()
-            && report.uses.iter().all(has)
-    }
-
-    fn change_in<'a>(&self, report: &'a Report) -> Option<&'a Use> {
-        report.changed.as_ref().filter(|used| !self.is_written(used))
-    }
-
-    /// The site that has read other bytes, of data that must be the same everywhere.
-    fn clash(&self, used: &Use, state: State, rule: Rule) -> Option<Site> {
-        let mut strict = self.noted(used).filter(|it| [it.2, rule] == [Rule::Everywhere; 2]);
-        let found = strict.find(|it| it.1.iter().any(|other| other.contents != state.contents));
-        found.map(|(site, ..)| site)
-    }
-
-    /// Why the report does not fit. A site's nodes may have different software side by side, but
-    /// one version may not take another's place.
-    pub fn misfit(&self, site: Site, report: &Report) -> Option<String> {
-        report.uses.iter().find_map(|(used, &(state, rule))| {
-            if rule >= Rule::Loose || self.is_written(used) {
-                return None;
-            }
-            let path = used.path().display();
-            if let Some(first) = self.clash(used, state, rule) {
-                return Some(differs(used.path(), first, site));
-            }
-            let beside = report.beside.as_ref().and_then(|all| all.get(used));
-            let mut noted = self.noted(used).filter(|it| it.0 == site);
-            let fits = self.change_in(report) != Some(used)
-                && noted.all(|(_, earlier, known_rule)| {
-                    earlier.contains(&state)
-                        || known_rule == Rule::Loose
-                        || beside.is_some_and(|now| earlier.is_subset(now))
-                });
-            (!fits).then(|| {
-                format!(
-                    "{path}, which the kernel uses, has changed at {site} since the job began: put \
-                     it back and resume the job, or run the job again under another id"
-                )
-            })
+    /// The sites whose work has used this on condition that it is the same everywhere, with what
+    /// they found.
+    pub fn compared(&self, used: &Use) -> impl Iterator<Item = (Site, Option<Digest>)> {
+        self.sites.iter().filter_map(move |(&site, table)| match table.get(used)? {
+            (states, Rule::Everywhere) => Some((site, states.first()?.contents)),
+            _ => None,
         })
+    }
+
+    pub(crate) fn differing_builds(&self) -> Vec<Vec<Site>> {
+        // Most names sort after all absolute paths, which are too many to look through each round.
+        let first_name = Use { path: RawPath::new("0"), depth: Depth::Named };
+        let mut programs = BTreeMap::<&Use, BTreeMap<State, Vec<Site>>>::new();
+        for (&site, table) in &self.sites {
+            for (used, (states, _)) in table.range(&first_name..) {
+                let builds = programs.entry(used).or_default();
+                states.iter().for_each(|&state| builds.entry(state).or_default().push(site));
+            }
+        }
+        let differing = programs.into_values().find(|builds| builds.len() > 1);
+        differing.unwrap_or_default().into_values().collect()
+    }
+
+    /// Whether [`Self::add`] would change nothing.
+    fn has(&self, site: Site, report: &Report) -> bool {
+        let Some(table) = self.sites.get(&site) else { return false };
+        let has = |(used, (state, _)): (&Use, &(State, Rule))| match table.get(used) {
+            Some((states, _)) => {
+                states.contains(state) || self.is_partial && states.len() >= MOST_STATES
+            }
+            None => self.is_partial && table.len() >= MOST_USES_A_SITE,
+        };
+        (self.is_partial || !report.is_partial) && report.uses.iter().all(has)
     }
 
     /// For a report that fits.
     pub fn add(&mut self, site: Site, report: Report) {
         self.is_partial |= report.is_partial;
+        let table = Arc::make_mut(self.sites.entry(site).or_default());
         for (used, (state, rule)) in report.uses {
-            let table = Arc::make_mut(self.sites.entry(site).or_default());
             if table.len() >= MOST_USES_A_SITE && !table.contains_key(&used) {
                 self.is_partial = true;
                 continue;
             }
             let (states, known_rule) = table.entry(used).or_insert((BTreeSet::new(), rule));
+            // A looser entry for the same bytes must not spare others the comparison.
+            if states.contains(&state) {
+                continue;
+            }
             *known_rule = rule.max(*known_rule);
             if states.len() < MOST_STATES {
                 states.insert(state);
             } else {
-                self.is_partial |= !states.contains(&state);
+                self.is_partial = true;
+            }
+        }
+    }
+
+    /// Whether [`Self::exclude`] would change nothing.
+    pub fn has_excluded(&self, site: Site, used: &Use, host: &str) -> bool {
+        let of_site = || self.exclusions.iter().filter(|exclusion| exclusion.site == site);
+        match of_site().find(|exclusion| exclusion.path == used.path) {
+            Some(Exclusion { hosts, .. }) => {
+                hosts.contains(host) || hosts.len() >= MOST_HOSTS_NAMED
+            }
+            None => of_site().count() >= MOST_EXCLUSIONS_A_SITE,
+        }
+    }
+
+    pub fn exclude(&mut self, site: Site, used: Use, host: String, why: String) {
+        if self.has_excluded(site, &used, &host) {
+            return;
+        }
+        let is_same = |known: &&mut Exclusion| known.site == site && known.path == used.path;
+        match self.exclusions.iter_mut().find(is_same) {
+            Some(known) => _ = known.hosts.insert(host),
+            None => {
+                self.exclusions.push(Exclusion { site, path: used.path, why, hosts: [host].into() })
             }
         }
     }
 }
 
-/// For data of which `site` has other bytes than `first` has read.
-pub(crate) fn differs(path: &Path, first: Site, site: Site) -> String {
-    let path = path.display();
-    if first == site {
-        format!("{path} has changed at {site}, or differs between its nodes: {SEND_IT}")
-    } else {
-        format!("{path} differs between {first} and {site}: {SEND_IT}")
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Client => f.write_str("the submitting machine"),
+            Self::Site(site) => site.fmt(f),
+        }
+    }
+}
+
+impl fmt::Display for Exclusion {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let hosts = Vec::from_iter(self.hosts.iter().map(String::as_str)).join(", ");
+        let more = if self.hosts.len() >= MOST_HOSTS_NAMED { " and perhaps others" } else { "" };
+        write!(f, "left out at {}: {hosts}{more}, since {}", self.site, self.why)
     }
 }

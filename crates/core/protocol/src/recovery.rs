@@ -18,34 +18,22 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    reads::{self, Reads, Report},
-    series::Keys,
-};
+use crate::{reads::Reads, series::Keys};
 
-/// The digests of the builds of an installed kernel, at each site.
+/// For each site, digests of the installed software that a job has used.
 pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;
 
-/// What a node finds of a kernel outside its job.
+/// What a node of release 0.4 found of a kernel outside its job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Installation {
     /// The digest of the installed programs and their libraries. Each site may have its own.
     pub build: Option<Digest>,
     /// The other files that the kernel's arguments and variables name. All sites must have the same.
     pub files: BTreeMap<PathBuf, Digest>,
-    /// What its kernels have really used.
-    #[serde(default)]
-    pub reads: Report,
 }
-
-/// What each site that answers has now. Its nodes may differ.
-pub type Installations = BTreeMap<Site, BTreeSet<Installation>>;
 
 /// The digest of each file outside the job that its kernel names, and the first site to read it.
 pub type NamedFiles = BTreeMap<PathBuf, (Digest, Site)>;
-
-/// Bounds the log's entries for a job. A site has about one build for each kind of node.
-pub const MOST_BUILDS_A_SITE: usize = 8;
 
 /// Follows the name of a file whose bytes were found to differ from an earlier reading.
 pub const CHANGED_UNSEEN: &str =
@@ -82,16 +70,16 @@ pub struct Record {
     pub file_digests: BTreeSet<(FileId, Digest)>,
     /// For a job that verifies its input: what each site that holds some has found, or why it could not.
     pub verified: BTreeMap<Site, Result<Verified, String>>,
-    /// The builds of the kernel that this job, or a job that it resumes, has run.
+    /// A summary of `reads` for the user, made as the job ends.
     pub programs: Programs,
     /// Only release 0.3 used this.
     pub inherited_programs: Programs,
     /// The partials that it took over from a stopped job. Dropped when the job ends.
     pub inheritance: Option<Arc<Inheritance>>,
-    /// The files outside it that this job, or a job that it resumes, has read.
+    /// Likewise, the files in `reads` that its command names.
     #[serde(default)]
     pub named_files: NamedFiles,
-    /// Why the job must fail, once a node has found an installation that does not fit with those.
+    /// Why the job must fail, once a node has read what does not fit with `reads`.
     #[serde(default)]
     pub misfit: Option<String>,
     /// An input has been touched, so the job verifies its input although it did not set out to.
@@ -106,6 +94,9 @@ pub struct Record {
     /// For each site, the number of the catalog's list of the software that was used there.
     #[serde(default)]
     pub shared_reads: BTreeMap<Site, u64>,
+    /// Its first number, if it has started again because work had used the wrong version of a file.
+    #[serde(default)]
+    pub began_as: Option<JobId>,
     /// A later job of its series has failed for wrong work, which it may have taken from this one.
     #[serde(default)]
     pub is_discredited: bool,
@@ -117,76 +108,15 @@ impl Record {
         work.needs.verifies_input || self.is_input_touched
     }
 
-    /// For the job that takes over this one's partials. It remembers the files and the builds that
+    /// For the job that takes over this one's partials. It remembers the files that
     /// those were computed with, and fails if it finds others.
     pub fn for_successor(self) -> Self {
-        let Self { programs, named_files, file_digests, .. } = self;
-        Self { programs, named_files, file_digests, ..Self::default() }
+        Self { file_digests: self.file_digests, ..Self::default() }
     }
 
-    /// Whether the job may use what a node of this site computes with this installation.
-    pub fn has_admitted(&self, site: Site, found: &Installation) -> bool {
-        let builds = self.programs.get(&site);
-        let has_build =
-            |build| builds.is_some_and(|it| it.contains(&build) || it.len() >= MOST_BUILDS_A_SITE);
-        let has_file = |(path, digest): (&PathBuf, _)| {
-            self.named_files.get(path).map(|it| &it.0) == Some(digest) || self.reads.is_output(path)
-        };
-        found.build.is_none_or(has_build)
-            && found.files.iter().all(has_file)
-            && self.reads.has_admitted(site, &found.reads)
-    }
-
-    /// Whether the site has run only other builds so far.
-    pub fn is_further_build(&self, site: Site, found: &Installation) -> bool {
-        found.build.zip(self.programs.get(&site)).is_some_and(|(new, run)| !run.contains(&new))
-    }
-
-    /// Whether a gateway must first ask the nodes what they have now, and what they have written.
-    pub fn is_in_doubt(&self, site: Site, found: &Installation) -> bool {
-        self.is_further_build(site, found) || self.reads.misfit(site, &found.reads).is_some()
-    }
-
-    /// Admits the installation, or notes why it does not fit. A site's nodes may have several builds
-    /// side by side, but one may not take another's place: `beside` are those that it still has.
-    /// Without those, a further build is left undecided.
-    pub fn admit(&mut self, site: Site, found: Installation, beside: Option<&BTreeSet<Digest>>) {
-        let is_further = self.is_further_build(site, &found);
-        let mut inputs = found.files.iter().filter(|(path, _)| !self.reads.is_output(path));
-        let differing = inputs.find_map(|(path, digest)| {
-            Some((path, self.named_files.get(path).filter(|it| it.0 != *digest)?.1))
-        });
-        let misfit = match differing {
-            Some((path, first)) => reads::differs(path, first, site),
-            None if beside.is_none() && self.is_in_doubt(site, &found) => return,
-            None if let Some(why) = self.reads.misfit(site, &found.reads) => why,
-            None if is_further && beside.is_some_and(|it| !self.programs[&site].is_subset(it)) => {
-                format!(
-                    "the kernel or one of its libraries has changed at {site} since the job began: \
-                     put it back and resume the job, or run the job again under another id"
-                )
-            }
-            None => {
-                found
-                    .build
-                    .inspect(|&build| _ = self.programs.entry(site).or_default().insert(build));
-                for (path, digest) in found.files {
-                    self.named_files.entry(path).or_insert((digest, site));
-                }
-                self.reads.add(site, found.reads);
-                return;
-            }
-        };
-        self.misfit.get_or_insert(misfit);
-    }
-
-    /// If the nodes have not all run the same program: the sites, grouped by the builds that they have.
+    /// If sites have different builds of a program on their `PATH`: those sites, grouped by build.
     pub fn differing_builds(&self) -> Vec<Vec<Site>> {
-        let mut sites = BTreeMap::<_, Vec<_>>::new();
-        for (&site, builds) in &self.programs {
-            builds.iter().for_each(|build| sites.entry(build).or_default().push(site));
-        }
-        if sites.len() > 1 { sites.into_values().collect() } else { Vec::new() }
+        self.reads.differing_builds()
     }
 }
 

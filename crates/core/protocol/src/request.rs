@@ -69,9 +69,8 @@ pub enum Request {
     AmendExports(Changes),
     /// The same, from the gateway that has read one of a job's exported files and found this in it.
     FileRead(JobId, FileId, Digest),
-    /// A gateway asks whether a job may use what a node computes with this installation. A second
-    /// build at one site is rejected unless it comes with the builds that the site's nodes have now.
-    Installed(JobId, crate::recovery::Installation, Option<std::collections::BTreeSet<Digest>>),
+    /// A gateway asks whether a job may use what a node has computed from these.
+    Read(JobId, crate::reads::Report),
     /// A gateway says what its site's part of a job's input holds, or that it has changed.
     InputVerified(JobId, Result<Verified, String>),
     /// What an MPI job has done to its shared folder, once it has ended.
@@ -145,6 +144,8 @@ pub enum Response {
     Changes(gridspan_model::folder::SavedChanges),
     Reads(JobId, crate::reads::Reads),
     LastGlob(Option<Glob>),
+    /// Answers `Read`.
+    Verdict(crate::reads::Verdict),
 }
 
 /// The open jobs, or those that have ended, as an operator sees them.
@@ -195,6 +196,9 @@ pub struct JobStatus {
     /// Whether [`Request::Reads`] has anything to tell.
     #[serde(default)]
     pub has_reads: bool,
+    pub exclusions: Vec<crate::reads::Exclusion>,
+    /// Its first number. It gets another when it starts again with the right version of a file.
+    pub began_as: JobId,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.

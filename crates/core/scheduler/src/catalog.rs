@@ -29,6 +29,7 @@ use gridspan_protocol::{
     allowance::{Allowance, AllowanceChange, Allowances},
     exports::{Changes, ExportTable},
     gang::{self, GangId},
+    reads::Report,
     recovery::{self, Resumption},
     series::Reuse,
 };
@@ -99,7 +100,7 @@ pub enum Command {
     CountNodes(Requires<3>, BTreeMap<Site, u64>),
     /// As `TakeOverAt`. Only release 0.4 wrote this.
     TakeOver(Requires<4>, Vec<User>),
-    /// A node of the site has found this for the job's kernel, while the site also has those builds.
+    /// Only release 0.4 wrote this.
     Installed(JobId, Site, recovery::Installation, Option<BTreeSet<Digest>>),
     /// Changes a user's allowance, or the default.
     AllowUser(Option<User>, AllowanceChange),
@@ -112,6 +113,8 @@ pub enum Command {
     /// A release that talks to no earlier one takes over the log, whose unfinished jobs cannot go on.
     /// It lists the users that there are.
     TakeOverAt(InForce, Vec<User>),
+    /// A node of the site has used these outside the job.
+    Read(JobId, Site, Report),
 }
 
 impl Command {
@@ -283,15 +286,15 @@ impl Catalog {
                     .entry(job)
                     .and_modify(|it| _ = it.kept.programs.entry(site).or_default().insert(digest));
             }
-            Command::Installed(job, site, found, beside) => {
-                if let Some(entry) = self.jobs.get_mut(&job) {
-                    // An ended job's reads have been put away, and cannot be compared with.
-                    let is_late = entry.ending.is_some() && found.reads != <_>::default();
-                    if !is_late {
-                        entry.kept.admit(site, found, beside.as_ref());
+            Command::Installed(job, site, found, _) => {
+                if let Some(Entry { kept, .. }) = self.jobs.get_mut(&job) {
+                    kept.programs.entry(site).or_default().extend(found.build);
+                    for (path, digest) in found.files {
+                        kept.named_files.entry(path).or_insert((digest, site));
                     }
                 }
             }
+            Command::Read(job, site, report) => self.enter_reads(job, site, report),
             Command::InputTouched(job) => {
                 self.jobs.entry(job).and_modify(|it| it.kept.is_input_touched = true);
             }
@@ -353,7 +356,10 @@ impl Catalog {
         self.jobs.get_mut(&job).filter(|entry| entry.ending.is_none())
     }
 
-    fn admit(&mut self, mut spec: Arc<JobSpec>, kept: recovery::Record) {
+    fn admit(&mut self, mut spec: Arc<JobSpec>, mut kept: recovery::Record) {
+        if kept.began_as.is_none() {
+            kept.reads.begin(&spec.programs);
+        }
         if !spec.globs.all.is_empty() {
             self.remember_globs(Arc::make_mut(&mut spec));
         }

@@ -23,6 +23,5 @@ mod schemas;
 mod scratch;
 mod session;
 mod vitals;
-mod write_marks;
 
 use gridspan_io::{tasks, transfer};

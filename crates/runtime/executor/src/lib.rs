@@ -176,7 +176,7 @@ impl Runner {
         };
         compiled.open().await?;
         sandbox.firewall().reset();
-        sandbox.trace.iter().for_each(|trace| trace.restart(task.writes.clone()));
+        sandbox.trace.iter().for_each(|trace| trace.restart());
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
         let words = match line {

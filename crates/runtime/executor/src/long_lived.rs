@@ -133,7 +133,7 @@ impl Runner {
             let Some((slot, mut kernel)) = self.wake_idle() else {
                 return self.start_long_lived(task).await;
             };
-            if kernel.serves == self.id || self.take_over(&mut kernel, task).await.is_ok() {
+            if kernel.serves == self.id || self.take_over(&mut kernel).await.is_ok() {
                 return Ok((slot, kernel));
             }
         }
@@ -152,11 +152,10 @@ impl Runner {
     /// Gives another job's kernel this job's files. It must answer that it knows of the change, so
     /// one that would carry on with the old model is never used. Nor is one that has read
     /// anything outside its jobs that has changed since, or of which that cannot be told.
-    async fn take_over(&self, kernel: &mut LongLived, task: &Task) -> Result<(), Error> {
+    async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
         let outdated = || io::Error::other("it may have read what has changed since");
         let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
-        let writes = task.writes.clone();
-        let pass_on = move || trace.is_current().then(|| trace.pass_on(writes));
+        let pass_on = move || trace.is_current().then(|| trace.pass_on());
         tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
         self.setup
             .link_files(kernel.links.as_ref().expect("only warm kernels are shared").path())?;
@@ -185,7 +184,7 @@ impl Runner {
             files.extend(link_boxes(task, links.path())?);
         }
         let mut sandbox = Sandbox::start(&policy).await?;
-        sandbox.trace.iter().for_each(|trace| trace.restart(task.writes.clone()));
+        sandbox.trace.iter().for_each(|trace| trace.restart());
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;

@@ -11,10 +11,7 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::{
-    Printed,
-    sandbox::{Sightings, Writes},
-};
+use crate::{Printed, sandbox::Sightings};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -23,8 +20,6 @@ pub struct Task {
     pub number: u64,
     pub variables: Vec<(String, String)>,
     pub printed: Printed,
-    /// Where its kernel's writes outside the job are noted as they happen, if it is traced.
-    pub writes: Arc<Writes>,
     /// Filled in when its kernel has finished it, or has failed, if it is traced.
     pub sightings: Arc<Mutex<Sightings>>,
     boxes: Vec<Arc<BoxFile>>,

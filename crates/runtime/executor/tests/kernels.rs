@@ -1141,7 +1141,21 @@ async fn the_owner_learns_what_a_kernel_reads_or_looks_for_outside_its_job() {
             Some((it.path.strip_prefix(folder.path()).ok()?.to_str()?, it.sight == Sight::Opened))
         }));
         inside.sort();
-        assert_eq!(inside, [("", false), ("statics", false), ("survey", true)], "{isolation:?}");
+        let expected = [
+            ("", false),
+            ("home/key.pem", true),
+            ("open/log", true),
+            ("statics", false),
+            ("survey", true),
+        ];
+        assert_eq!(inside, expected, "{isolation:?}");
+        let (key, found) =
+            seen.paths.iter().find(|(key, _)| key.path.ends_with("key.pem")).unwrap();
+        assert_eq!(
+            [*found, key.find()],
+            [gridspan_executor::sandbox::Found::Nothing; 2],
+            "it is hidden"
+        );
         assert!(
             seen.paths.iter().any(|(it, _)| it.path.ends_with("sh") && it.sight == Sight::Opened)
         );

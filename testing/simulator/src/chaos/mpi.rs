@@ -109,6 +109,7 @@ pub fn arrive_as(
         uploaded_from: Vec::new(),
         submission: Default::default(),
         globs: Default::default(),
+        programs: Default::default(),
         submitted_at: world.wall_clock(world.processes[0].incarnation),
         work: Work::Mpi(Arc::new(work)),
     });

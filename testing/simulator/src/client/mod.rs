@@ -121,6 +121,7 @@ impl World {
                     uploaded_from: Vec::new(),
                     submission: Default::default(),
                     globs: Default::default(),
+                    programs: Default::default(),
                     submitted_at,
                     work,
                 };

@@ -94,6 +94,7 @@ fn a_job_that_fits_nowhere_is_refused_with_the_reason() {
             uploaded_from: Vec::new(),
             submission: Default::default(),
             globs: Default::default(),
+            programs: Default::default(),
             work,
         };
         let answer = world.answer(Request::Submit(spec.into()));

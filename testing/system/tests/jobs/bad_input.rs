@@ -205,6 +205,11 @@ fn a_glob_that_has_lost_files_since_the_last_job_is_refused_from_any_home() {
     assert!(run("true", "--accept-lost-files").contains("exit 0"));
     assert!(run("true", "").contains("exit 0"));
     assert!(run(other_home, "").contains("exit 0"));
+    for place in ["", "--local"] {
+        let said = run("rm -f shot6", &format!("--expect-chunks 4 {place}"));
+        assert!(said.contains("--expect-chunks 4: the input has 3\nexit 2"), "{said}");
+    }
+    assert!(run("true", "--expect-chunks 3").contains("exit 0"));
 }
 
 #[test]

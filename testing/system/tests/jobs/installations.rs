@@ -45,7 +45,7 @@ impl Installed {
     fn job(&self) -> String {
         let folder = self.folder.path().display();
         format!(
-            "--id job {EIGHT} -x PATH={folder}:/usr/bin:/bin -- migrate vfile={folder}/velocity"
+            "--id job {EIGHT} --sites north -x PATH={folder}:/usr/bin:/bin -- migrate vfile={folder}/velocity"
         )
     }
 
@@ -67,11 +67,7 @@ impl Installed {
 fn a_program_that_is_replaced_in_mid_job_fails_it_until_it_is_put_back() {
     let it = Installed::new();
     it.meanwhile(|| it.install("new"));
-    it.workstation.fails(
-        "gridspan wait job",
-        1,
-        &["the kernel or one of its libraries has changed"],
-    );
+    it.workstation.fails("gridspan wait job", 1, &["migrate, which the kernel uses, has changed"]);
     it.workstation.fails("gridspan resume job", 2, &["migrate at ", "has changed"]);
     it.install("old");
     it.workstation.run("gridspan resume job");
@@ -87,7 +83,11 @@ fn a_program_that_is_replaced_in_mid_job_fails_it_until_it_is_put_back() {
 fn a_file_that_an_argument_names_must_be_the_same_for_every_chunk() {
     let it = Installed::new();
     it.meanwhile(|| fs::write(it.path("velocity"), "new").unwrap());
-    it.workstation.fails("gridspan wait job", 1, &["/velocity ", "--broadcast"]);
+    it.workstation.fails(
+        "gridspan wait job",
+        1,
+        &["/velocity, which the kernel uses, has changed"],
+    );
     it.workstation.fails("gridspan resume job", 2, &["/velocity at ", "has changed"]);
     fs::write(it.path("velocity"), "old").unwrap();
     it.workstation.run("gridspan resume job");

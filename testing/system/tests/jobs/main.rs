@@ -20,6 +20,7 @@ mod results;
 mod sharing;
 mod software;
 mod traces;
+mod versions;
 mod watching;
 
 use std::{fs, path::PathBuf, process::Output};

@@ -2,6 +2,8 @@
 
 use std::{
     fs,
+    io::Write,
+    os::unix::fs::{PermissionsExt, symlink},
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
@@ -14,38 +16,35 @@ use tempfile::TempDir;
 use crate::{BINARY, Workstation};
 
 /// A lab with one node a site, whose kernels may read one more folder.
-struct Sites {
-    workstation: Workstation,
+pub struct Sites {
+    pub workstation: Workstation,
     folder: TempDir,
 }
 
 impl Sites {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (folder, topology) =
             (TempDir::new().unwrap(), THREE_SITES.replace("nodes = 2", "nodes = 1"));
-        let lab = TestLab::up_with(BINARY, &topology, |it| it.readable.push(folder.path().into()));
+        let lab = TestLab::up_with(BINARY, &topology, |options| {
+            options.readable.push(folder.path().into());
+            options.per_site.push(folder.path().join("licences"));
+        });
         Self { workstation: Workstation { lab }, folder }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
-    fn install(&self, name: &str, text: &str) {
+    pub fn install(&self, name: &str, text: &str) {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         fs::write(self.path("draft"), text).unwrap();
+        fs::set_permissions(self.path("draft"), fs::Permissions::from_mode(0o755)).unwrap();
         fs::rename(self.path("draft"), self.path(name)).unwrap();
     }
 
-    /// Gives east a folder of its own at this path, with these files.
-    fn at_east(&self, name: &str, files: &[(&str, &str)]) {
-        let own = format!("east-{name}");
-        files.iter().for_each(|(file, text)| self.install(&format!("{own}/{file}"), text));
-        self.workstation.lab.mount_on_nodes("east", &self.path(&own), &self.path(name));
-    }
-
     /// Sends a script that finds the folder in `$apps`, though no word of the job spells it out.
-    fn kernel(&self, script: &str) {
+    pub fn kernel(&self, script: &str) {
         let backwards = String::from_iter(self.folder.path().to_str().unwrap().chars().rev());
         let (gate, shared) = (self.workstation.gate(), self.workstation.lab.shared());
         let (gate, shared) = (gate.display(), shared.display());
@@ -81,17 +80,6 @@ impl Sites {
         wait_until("the last chunk has begun", || held.exists());
         action();
         self.workstation.open_gate();
-    }
-
-    /// A job whose chunks all wait until north and east have each begun one.
-    fn at_both(&self, id: &str, script: &str, arguments: &str) -> String {
-        self.kernel(&format!(
-            "touch $shared/{id}-$GRIDSPAN_SITE
-             until [ -e $shared/{id}-north -a -e $shared/{id}-east ]; do sleep .05; done; {script}"
-        ));
-        format!(
-            "gridspan run --id {id} -o out --tasks 12 --reduce concat --sites north,east {arguments}"
-        )
     }
 }
 
@@ -131,7 +119,7 @@ fn work_is_reused_only_while_all_that_its_kernels_read_or_looked_for_is_the_same
 }
 
 #[test]
-fn whatever_changes_under_a_job_fails_it_unless_its_own_kernels_write_it() {
+fn whatever_changes_under_a_job_fails_it() {
     let it = Sites::new();
     let fails = |id: &str, name: &str| {
         it.workstation.fails(&format!("gridspan wait {id}"), 1, &[name]);
@@ -150,7 +138,7 @@ fn whatever_changes_under_a_job_fails_it_unless_its_own_kernels_write_it() {
     it.kernel("hold; cat ${1#-s} || echo uncorrected");
     let joined = format!("-s{}", it.path("statics").display());
     it.meanwhile("comes", &joined, || it.install("statics", "corrected"));
-    fails("comes", "/statics ");
+    fails("comes", "/statics, which the kernel uses");
 
     for release in ["1", "2"] {
         it.install(&format!("{release}/table"), release);
@@ -161,79 +149,115 @@ fn whatever_changes_under_a_job_fails_it_unless_its_own_kernels_write_it() {
     it.kernel("hold; cd $apps/current; cat table");
     it.meanwhile("link", "", || drop(switch("2")));
     fails("link", "/current, which the kernel uses");
-
-    // The user replaces a model where kernels may write, before any chunk has ended.
-    let model = it.workstation.outside("model");
-    fs::write(&model, "old\n").unwrap();
-    it.kernel("echo >own; mv own $shared; cat $1; touch $shared/begun; until [ -e $shared/go ]; do sleep .05; done");
-    it.workstation.run(&format!(
-        "gridspan submit --id model {FOUR} --sites west -- ./kernel {}",
-        model.display()
-    ));
-    wait_until("a kernel has read the model", || it.workstation.outside("begun").exists());
-    fs::write(&model, "new\n").unwrap();
-    fs::write(it.workstation.outside("go"), "").unwrap();
-    it.workstation.run("gridspan wait model && gridspan fetch model -o out");
-    assert_eq!(it.workstation.read("out"), b"new\n".repeat(4));
-
-    // A file that is touched all the time, and never changes, holds nothing up.
-    let is_over = AtomicBool::new(false);
-    it.kernel("sleep .1; cat $apps/statics; echo; sleep .1");
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(Relaxed) {
-                let file = fs::File::open(it.path("statics")).unwrap();
-                file.set_modified(SystemTime::now()).unwrap();
-                thread::sleep(Duration::from_millis(20));
-            }
-        });
-        let job = format!("timeout 200 gridspan run -o out {FOUR} --sites west -- ./kernel");
-        let output = it.workstation.lab.attempt("north", &job);
-        is_over.store(true, Relaxed);
-        assert!(output.status.success(), "{output:?}");
-    });
-
-    // Only north writes the log, and both read it.
-    let script =
-        "[ $GRIDSPAN_SITE = east ] || echo $GRIDSPAN_CHUNK >>$1; cat $1 >/dev/null; echo done";
-    let log = format!("-- ./kernel {}", it.workstation.outside("log").display());
-    it.workstation.run(&it.at_both("log", script, &log));
 }
 
 #[test]
-fn data_that_a_job_points_to_is_the_same_at_every_site_and_software_is_each_sites_own() {
+fn an_attempt_does_not_count_if_its_file_is_written_meanwhile_even_with_the_same_bytes() {
     let it = Sites::new();
-    let compiler = |version: u8| format!("#!/bin/sh\n# version {version}\necho 42\n");
-    it.install("models/velocity", "new");
-    it.at_east("models", &[("velocity", "old")]);
-    it.install("tools/cc", &compiler(12));
-    it.install("tools/settings", "12");
-    it.at_east("tools", &[("cc", &compiler(13)), ("settings", "13")]);
-    it.workstation
-        .run(&format!("chmod +x {0}/tools/cc {0}/east-tools/cc", it.folder.path().display()));
-    let (models, tools) = (it.path("models"), it.path("tools"));
-    let (models, tools) = (models.display(), tools.display());
-    it.workstation.write("run.par", format!("model={models}/velocity\n"));
-
-    let many =
-        String::from_iter((0..300).map(|number| format!("{}{number} ", it.path("a").display())));
-    for (id, arguments) in [
-        ("folder", format!("-- ./kernel dir={models}")),
-        ("late", format!("-- ./kernel {many} {models}/velocity")),
-        ("behind", "-b par=run.par -- ./kernel {par}".into()),
-    ] {
-        let job = it.at_both(id, "cat $apps/models/velocity >/dev/null; echo same", &arguments);
-        it.workstation.fails(&job, 1, &["/velocity differs between"]);
-    }
-
-    it.workstation.run("mkdir -p own/bin; touch own/bin/tool");
-    let arguments =
-        format!("--software own -x CC={tools}/cc -- ./kernel {{software}}{tools}/settings");
-    it.workstation.run(&it.at_both(
-        "builds",
-        "cat $apps/tools/settings >/dev/null; $CC",
-        &arguments,
+    it.install("model", "0123456789");
+    let pause = "touch $shared/read; until [ -e $shared/whole ]; do sleep .05; done";
+    it.kernel(&format!(
+        "exec <$apps/model; hold; wc -c; [ $GRIDSPAN_CHUNK != 3 ] || {{ {pause}; }}"
     ));
+    let mut copy = None;
+    it.meanwhile("copied", "", || {
+        copy.insert(fs::File::create(it.path("model")).unwrap()).write_all(b"012").unwrap()
+    });
+    wait_until("the kernel has read a part", || it.workstation.outside("read").exists());
+    copy.unwrap().write_all(b"3456789").unwrap();
+    fs::write(it.workstation.outside("whole"), "").unwrap();
+    it.workstation.run("gridspan wait copied && gridspan fetch copied -o out");
+    assert_eq!(String::from_utf8(it.workstation.read("out")).unwrap(), "10\n".repeat(4));
+
+    // If that happens under every attempt, the job fails and says so.
+    let is_over = AtomicBool::new(false);
+    it.kernel(
+        r#"cat $apps/model; time() { stat -c %y $apps/model; }; first=$(time)
+           while [ "$first" = "$(time)" ]; do sleep .02; done"#,
+    );
+    let job = format!("timeout 200 gridspan run -o out {FOUR} --sites west -- ./kernel");
+    let output = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                fs::File::open(it.path("model")).unwrap().set_modified(SystemTime::now()).unwrap();
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let output = it.workstation.lab.attempt("north", &job);
+        is_over.store(true, Relaxed);
+        output
+    });
+    crate::failure(&job, &output, 1, &["/model keeps being written or touched", "--broadcast"]);
+}
+
+#[test]
+fn no_kind_of_reuse_outlasts_a_change_to_any_file_that_the_kernel_reads() {
+    const WARM: &str = "import os, socket, subprocess
+channel, said = socket.socket(fileno=0), subprocess.check_output(['sh', '-c', os.environ['READ']])
+born = os.urandom(8).hex().encode()
+while True:
+    _, files, _, _ = socket.recv_fds(channel, 8, 3)
+    if files: os.write(files[1], said + born)
+    for file in files: os.close(file)
+    channel.send(b'\\1')
+";
+    // Each file, its text, and how the kernel comes to it.
+    let files = [
+        ("bin/migrate", "#!/bin/sh\necho VALUE", "migrate"),
+        ("settings", "echo VALUE", ". $apps/settings"),
+        ("python/solver.py", "VERSION = 'VALUE'", IMPORT),
+        ("v1/table", "VALUE", "cd $apps/current; cat table"),
+        ("v1/model", "VALUE", "ln -sf $apps/current/model $TMPDIR/m; cat $TMPDIR/m"),
+        ("licences/key", "VALUE", "cat $apps/licences/*"),
+    ];
+    let it = Sites::new();
+    let install =
+        |(name, text, _): (&str, &str, &str), to| it.install(name, &text.replace("VALUE", to));
+    files.into_iter().for_each(|file| install(file, "old"));
+    symlink("v1", it.path("current")).unwrap();
+    let apps = it.folder.path().display();
+    let read = format!("echo {}", files.map(|(.., how)| format!("$({how})")).join(" "));
+    it.workstation.write("read", format!("apps={apps}; {read}"));
+    it.workstation.write("warm", WARM);
+    it.kernel(&format!("hold; {read}"));
+    let options = format!("--sites west -x PATH={apps}/bin:/usr/bin:/bin");
+    it.workstation.run(&format!("gridspan submit --id stopped {FOUR} {options} -- ./kernel"));
+    it.workstation.wait_until_computed("stopped", 3);
+    it.workstation.run("gridspan cancel stopped");
+    it.workstation.open_gate();
+    let warm = || {
+        it.workstation.run(&format!(
+            "gridspan run --tasks 1 {options} --warm --software none -b script=warm --reduce concat \
+             -x READ=\"$(cat read)\" -o /dev/stdout -- /usr/bin/python3 -BS {{script}}"
+        ))
+    };
+    let (done, series) = (format!("--id done {options}"), format!("--incremental night {options}"));
+    let mut values = ["old"; 6];
+    assert_eq!(it.run(&done), it.run(&done));
+    assert_eq!([it.run(&series), it.run(&series)].map(|(_, reused)| reused), [0, 4]);
+
+    for file in files {
+        install(file, "new");
+        let name = file.0.rsplit('/').next().unwrap();
+        let again = format!("gridspan run -o out {FOUR} {done} -- ./kernel");
+        it.workstation.fails(&again, 2, &["different job", &format!("{name} at west")]);
+        it.workstation.fails("gridspan resume stopped", 2, &[name, "has changed"]);
+        install(file, "old");
+    }
+    let resumed =
+        it.workstation.json("gridspan resume stopped >&2 && gridspan wait stopped --json");
+    assert!(resumed["reused"].as_u64() >= Some(3), "{resumed}");
+    for (place, file) in files.into_iter().enumerate() {
+        install(file, "new");
+        values[place] = "new";
+        assert_eq!(it.run(&series), (values.join(" "), 0), "{file:?}");
+    }
+    assert_eq!(warm(), warm());
+    for (place, file) in files.into_iter().enumerate() {
+        install(file, "end");
+        values[place] = "end";
+        assert_eq!(warm().lines().next(), Some(&*values.join(" ")), "{file:?}");
+    }
 }
 
 #[test]
@@ -294,123 +318,46 @@ fn the_names_that_kernels_see_and_an_environment_that_was_sent_unasked_are_part_
 }
 
 #[test]
-fn a_named_file_counts_however_the_kernel_comes_to_it() {
-    let it = Sites::new();
-    let model = it.path("current/model");
-    let options =
-        |series| format!("--incremental {series} --sites west -x MODEL={}", model.display());
-    for version in ["1", "2"] {
-        it.install(&format!("v{version}/model"), &format!("{version}\n"));
-        let _ = fs::remove_file(it.path("current"));
-        std::os::unix::fs::symlink(format!("v{version}"), it.path("current")).unwrap();
-        it.kernel("ln -s $MODEL $TMPDIR/model; cat $TMPDIR/model");
-        assert_eq!(it.run(&options("linked")), (version.into(), 0));
-        it.kernel("[ -s $MODEL ] && echo looked");
-        assert_eq!(it.run(&options("looked")), ("looked".into(), 0));
-    }
-
-    it.install("models/velocity", "new");
-    it.at_east("models", &[("velocity", "old")]);
-    std::os::unix::fs::symlink("models", it.path("data")).unwrap();
-    let named = format!("-- ./kernel {}", it.path("data/velocity").display());
-    let job = it.at_both("resolved", "cat $(readlink -f $1) >/dev/null; echo same", &named);
-    it.workstation.fails(&job, 1, &["/velocity differs between"]);
-
-    let model = it.workstation.outside("model");
-    fs::write(&model, "old\n").unwrap();
-    it.kernel("hold; cat <>$1");
-    it.meanwhile("update", &model.display().to_string(), || fs::write(&model, "new\n").unwrap());
-    it.workstation.fails(
-        "gridspan wait update",
-        1,
-        &["/model, which the kernel uses, has changed"],
-    );
-}
-
-#[test]
-fn a_script_may_take_in_each_sites_own_installation() {
-    let it = Sites::new();
-    it.install("venv/bin/activate", "A=1");
-    it.at_east("venv", &[("bin/activate", "A=2")]);
-    let script = format!(". {}; echo same", it.path("venv/bin/activate").display());
-    it.workstation.run(&it.at_both("own", &script, "-- ./kernel"));
-
-    it.install("venv/pyvenv.cfg", "1");
-    it.install("east-venv/pyvenv.cfg", "2");
-    let script =
-        format!("site={}; cat $site/venv/*.cfg >/dev/null; echo same", it.folder.path().display());
-    it.workstation.run(&it.at_both("above", &script, "-- ./kernel"));
-}
-
-#[test]
-fn a_link_that_is_switched_fails_the_job_although_its_kernels_write_through_it() {
-    let it = Sites::new();
-    for version in ["1", "2"] {
-        fs::create_dir(it.workstation.outside(version)).unwrap();
-        fs::write(it.workstation.outside(version).join("model"), version).unwrap();
-    }
-    let [current, next] = ["current", "next"].map(|name| it.workstation.outside(name));
-    std::os::unix::fs::symlink("1", &current).unwrap();
-    std::os::unix::fs::symlink("2", &next).unwrap();
-    it.kernel("hold; cd $1; cat model; echo done >$1/log.$GRIDSPAN_CHUNK");
-    it.meanwhile("job", current.to_str().unwrap(), || fs::rename(&next, &current).unwrap());
-    it.workstation.fails("gridspan wait job", 1, &["which the kernel uses, has changed"]);
-}
-
-#[test]
-fn a_kernel_may_make_and_remove_folders_and_links_where_it_can_write() {
+fn what_a_kernel_reads_where_it_may_write_is_its_own_affair_and_that_work_is_not_reused() {
     let it = Sites::new();
     let model = it.workstation.outside("model");
-    let own = "cd $shared; own=own$GRIDSPAN_CHUNK";
-    for version in ["1", "2"] {
-        it.install("model", &format!("{version}\n"));
-        fs::write(&model, format!("{version}\n")).unwrap();
-        for (series, script) in [
-            ("folder", "mkdir $own; cp $apps/model $own; cat $own/*; rm -r $own"),
-            ("link", "ln -s $apps/model $own; cat $own; rm $own"),
-            ("climb", "mkdir $own; cd $own; cat ../model; cd ..; rmdir $own"),
-            ("target", "ln -s $shared/model $TMPDIR/vel; cat $TMPDIR/vel; rm $TMPDIR/vel"),
-        ] {
-            it.kernel(&format!("{own}; {script}"));
-            let options = format!("--incremental {series} --sites west");
-            assert_eq!(it.run(&options), (version.into(), 0), "{series}");
-            assert_eq!(it.run(&options), (version.into(), 4), "{series}");
-        }
+    // A model that is rewritten there is mixed, just as on one machine.
+    it.kernel("hold; cat <>$shared/model; touch $shared/model $shared/read$GRIDSPAN_CHUNK");
+    for place in ["--local", "--sites west"] {
+        fs::write(&model, "old\n").unwrap();
+        let [first, gate] = ["read0", "gate"].map(|name| it.workstation.outside(name));
+        let _ = [&first, &gate].map(fs::remove_file);
+        let job = format!("gridspan run -o out {FOUR} {place} -- ./kernel");
+        thread::scope(|scope| {
+            scope.spawn(|| it.workstation.run(&job));
+            wait_until("a kernel has read the model", || first.exists());
+            fs::write(&model, "new\n").unwrap();
+            it.workstation.open_gate();
+        });
+        let output = String::from_utf8(it.workstation.read("out")).unwrap();
+        assert!(output.starts_with("old") && output.ends_with("new\n"), "{place}: {output}");
     }
-}
 
-#[test]
-fn a_named_folder_where_kernels_may_write_keeps_its_names_unless_they_fill_it_themselves() {
-    let it = Sites::new();
-    let parts = it.workstation.outside("parts");
-    fs::create_dir(&parts).unwrap();
-    let named = parts.display().to_string();
-    it.kernel("hold; ls $1 | wc -l");
-    it.meanwhile("comes", &named, || fs::write(parts.join("second"), "2").unwrap());
-    it.workstation.fails("gridspan wait comes", 1, &["/parts, which the kernel uses, has changed"]);
-
-    for (id, fill) in
-        [("files", "echo >$own"), ("locks", "flock $own true"), ("deep", "mkdir -p $own/a")]
+    it.install("model", "new\n");
+    let own = "own=$(mktemp -d -p $shared)";
+    for (series, (script, reused)) in [
+        ("cat $shared/model", 0),
+        ("cat <>$shared/model", 0),
+        ("ln -s $shared/model /dev/shm/vel; cat /dev/shm/vel; rm /dev/shm/vel", 0),
+        (&format!("{own}; ln -s $apps/model $own; cat $own/model; rm -r $own"), 0),
+        (&format!("{own}; ln $shared/model $own; : >>$own/model; echo new; rm -r $own"), 0),
+        ("echo done >>$shared/log; hold; cat $apps/model", 4),
+    ]
+    .into_iter()
+    .enumerate()
     {
-        let script = format!(
-            "own=$1/{id}$GRIDSPAN_CHUNK; [ $GRIDSPAN_SITE = east ] || {fill}; ls $1 >/dev/null; echo done"
-        );
-        it.workstation.run(&it.at_both(id, &script, &format!("-- ./kernel {named}")));
+        it.kernel(script);
+        let options = format!("--incremental s{series} --id s{series}-DAY --sites west");
+        let run = |day| it.run(&options.replace("DAY", day));
+        assert_eq!([run("1"), run("2")], [("new".into(), 0), ("new".into(), reused)], "{script}");
     }
-}
-
-#[test]
-fn the_names_in_a_folder_of_data_count_only_if_python_lists_them_for_more_than_its_modules() {
-    let it = Sites::new();
-    it.install("data/model", "1");
-    it.at_east("data", &[("model", "1"), ("README", "notes")]);
-    let job = |id, code: &str| {
-        let script = format!("cd $1; /usr/bin/python3 -BSc 'import json, os; {code}'; echo same");
-        it.at_both(id, &script, &format!("-- ./kernel {}", it.path("data").display()))
-    };
-    it.workstation.run(&job("imports", r#"open("model").read()"#));
-    let lists = job("lists", "os.stat(os.getcwd()); os.listdir(os.getcwd())");
-    it.workstation.fails(&lists, 1, &["/data differs between"]);
+    it.kernel("cat $shared/model");
+    it.workstation.fails("gridspan resume s0-2", 3, &["writable folder", "gridspan fetch s0-2"]);
 }
 
 #[test]
@@ -452,79 +399,6 @@ while True:
 }
 
 #[test]
-fn a_file_is_still_the_jobs_own_once_the_node_that_wrote_it_has_left() {
-    let it = Sites::new();
-    let gate = it.workstation.gate();
-    // North has had an output admitted without the table by the time that east makes it.
-    it.kernel(&format!(
-        "cd $shared; await() {{ until [ -e $1 ]; do sleep .05; done; }}; cat table >&2
-         if [ $GRIDSPAN_SITE = east ]; then await second; seq 9 >table; sleep 5; touch made; await never; fi
-         if [ -e first ]; then touch second; await {}; fi; touch first; echo done",
-        gate.display()
-    ));
-    it.workstation.run(
-        "gridspan submit --id night --tasks 12 --reduce concat --sites north,east -- ./kernel",
-    );
-    wait_until("east has made the table", || it.workstation.outside("made").exists());
-    it.workstation.lab.event(r#"{ do = "kill", what = "nodes", site = "east", fraction = 1 }"#);
-    it.workstation.open_gate();
-    it.workstation.run("gridspan wait night");
-}
-
-#[test]
-fn a_model_behind_a_link_is_watched_however_the_kernel_reaches_it() {
-    let it = Sites::new();
-    let scripts = [
-        "mkdir -p $1/logs; cat $1/model",
-        "echo >log$$; mv log$$ $1; cat $1/model",
-        "cat $1/bin/../model",
-        "ln -s $1/model fort.10; cat fort.10",
-        "own=$(mktemp -d -p $shared); ln $1/model $own; cat $own/model; rm -r $own",
-        "touch $1/model; cat $1/model",
-        "ln -s $1/model /dev/shm/vel; cat /dev/shm/vel; rm /dev/shm/vel",
-    ];
-    let current = it.workstation.outside("current");
-    for version in ["1", "2"] {
-        let release = it.workstation.outside(version);
-        fs::create_dir_all(release.join("bin")).unwrap();
-        fs::write(release.join("model"), format!("{version}\n")).unwrap();
-        let _ = fs::remove_file(&current);
-        std::os::unix::fs::symlink(version, &current).unwrap();
-        for (series, script) in scripts.iter().enumerate() {
-            it.kernel(&script.replace("$1", "$MODELS"));
-            let options =
-                format!("--incremental s{series} --sites west -x MODELS={}", current.display());
-            assert_eq!(it.run(&options), (version.into(), 0), "{script}");
-        }
-    }
-}
-
-#[test]
-fn data_is_the_same_at_every_site_behind_a_link_in_a_folder_of_scripts_and_beside_code() {
-    let it = Sites::new();
-    let code = [("__init__.py", ""), ("bin/tool", "")];
-    let files =
-        |version| [("models/vel", version), ("share/models/vel", version), code[0], code[1]];
-    files("new").iter().for_each(|(name, text)| it.install(&format!("project/{name}"), text));
-    it.at_east("project", &files("old"));
-    std::os::unix::fs::symlink("project", it.path("link")).unwrap();
-    let top = it.folder.path().display();
-    it.install("run.sh", &format!("cat {top}/project/models/vel"));
-    it.workstation.run(&format!("mkdir scripts; cp {top}/run.sh scripts"));
-    for (id, script, arguments) in [
-        ("link", "cd $1; cat vel", format!("-- ./kernel {top}/link/models")),
-        ("dots", "cat $1/vel", format!("-- ./kernel {top}/project/bin/../models")),
-        ("sent", "sh $1", "-b s=scripts -- ./kernel {s}/run.sh".into()),
-        ("installed", "sh $1", format!("-- ./kernel {top}/run.sh")),
-        ("module", "cat $1/models/vel", format!("-- ./kernel {top}/project")),
-        ("share", "cat $1/vel", format!("-- ./kernel {top}/project/share/models")),
-    ] {
-        let job = it.at_both(id, &format!("{script} >/dev/null; echo same"), &arguments);
-        it.workstation.fails(&job, 1, &["/vel differs between"]);
-    }
-}
-
-#[test]
 fn a_sandbox_is_given_up_once_a_folder_that_it_shows_has_been_replaced() {
     let it = Sites::new();
     (0..4).for_each(|chunk| it.install(&chunk.to_string(), "old\n"));
@@ -541,40 +415,21 @@ fn a_sandbox_is_given_up_once_a_folder_that_it_shows_has_been_replaced() {
 }
 
 #[test]
-fn all_of_a_large_model_is_compared_if_a_parameter_file_names_it() {
-    use std::os::unix::fs::FileExt;
-
-    let it = Sites::new();
-    it.install("models/velocity", "");
-    it.at_east("models", &[("velocity", "")]);
-    for (folder, salt) in [("models", b"1"), ("east-models", b"2")] {
-        let model = fs::File::create(it.path(folder).join("velocity")).unwrap();
-        model.set_len((1 << 30) + 1).unwrap();
-        model.write_all_at(salt, 100_000).unwrap();
-    }
-    it.workstation.write("run.par", format!("model={}\n", it.path("models/velocity").display()));
-    let script = "head -c 9 $apps/models/velocity >/dev/null; echo same";
-    let job = it.at_both("large", script, "-b par=run.par -- ./kernel {par}");
-    it.workstation.fails(&job, 1, &["/velocity differs between"]);
-}
-
-#[test]
 fn a_large_file_in_a_named_folder_cannot_change_between_its_samples_unnoticed() {
     use std::os::unix::fs::FileExt;
 
     let it = Sites::new();
     it.install("models/velocity", "");
-    it.at_east("models", &[("velocity", "")]);
-    let write = |folder, salt: &str| {
-        let model = fs::File::create(it.path(folder).join("velocity")).unwrap();
-        model.set_len((1 << 30) + 1).unwrap();
+    let write = |salt: &str| {
+        let model = fs::File::create(it.path("models/velocity")).unwrap();
+        model.set_len((16 << 30) + 1).unwrap();
         model.write_all_at(salt.as_bytes(), 100_000).unwrap();
         model.set_modified(SystemTime::UNIX_EPOCH).unwrap();
     };
     let (read, models) = ("dd if=$1/velocity bs=1 skip=100000 count=1", it.path("models"));
     it.kernel(read);
     for salt in ["1", "2"] {
-        write("models", salt);
+        write(salt);
         let said = it.workstation.run(&format!(
             "gridspan run --incremental night --sites west --tasks 1 --reduce concat \
              -o /dev/stdout -- ./kernel {}",
@@ -582,15 +437,6 @@ fn a_large_file_in_a_named_folder_cannot_change_between_its_samples_unnoticed() 
         ));
         assert_eq!(said, salt);
     }
-
-    // A node's second chunk shows that the file is a model, and none ends a third.
-    write("east-models", "3");
-    let script = format!(
-        "{read} >/dev/null; echo same; echo >>$shared/$GRIDSPAN_SITE
-         while [ $(wc -l <$shared/$GRIDSPAN_SITE) -gt 2 ]; do sleep .05; done"
-    );
-    let job = it.at_both("large", &script, &format!("-- ./kernel {}", models.display()));
-    it.workstation.fails(&format!("timeout 200 {job}"), 1, &["/velocity differs between"]);
 }
 
 #[test]
@@ -612,39 +458,4 @@ fn work_is_not_reused_once_another_file_of_a_listed_folder_is_the_newest() {
     assert_eq!(it.run(&options), ("odd".into(), 4));
     date("even", 4);
     assert_eq!(it.run(&options), ("even".into(), 0));
-}
-
-#[test]
-fn others_may_not_change_the_data_in_a_folder_that_kernels_fill() {
-    let it = Sites::new();
-    let parts = it.workstation.outside("parts");
-    let named = parts.display().to_string();
-    fs::create_dir(&parts).unwrap();
-    fs::write(parts.join("part1"), "1").unwrap();
-    let fails = |id: &str, name: &str| {
-        it.workstation.fails(&format!("gridspan wait {id}"), 1, &[name, "has changed"]);
-    };
-    // A kernel that has run before would begin with its slowest chunk, which is the held one.
-    let meanwhile = |id: &str, action: &dyn Fn()| {
-        let log = format!("echo begun >$1/log-{id}$GRIDSPAN_CHUNK");
-        it.kernel(&format!("{log}; hold; cat $1/part* $1/log* >/dev/null; echo same"));
-        it.meanwhile(id, &named, action);
-    };
-    meanwhile("other", &|| fs::write(parts.join("notes"), "unread").unwrap());
-    it.workstation.run("gridspan wait other");
-    meanwhile("comes", &|| fs::write(parts.join("part2"), "2").unwrap());
-    fails("comes", "part2");
-    meanwhile("goes", &|| fs::remove_file(parts.join("part2")).unwrap());
-    fails("goes", "part2");
-
-    it.kernel("hold; cat <>$1/part1");
-    it.meanwhile("update", &named, || {
-        fs::write(parts.join("draft"), "3").unwrap();
-        fs::rename(parts.join("draft"), parts.join("part1")).unwrap();
-    });
-    fails("update", "part1");
-
-    // Each site reads what the other's kernels have made.
-    let script = "echo 1 >$1/own$GRIDSPAN_CHUNK; cat $1/own* >/dev/null; echo done";
-    it.workstation.run(&it.at_both("own", script, &format!("-- ./kernel {named}")));
 }

@@ -81,4 +81,16 @@ fn a_retry_attaches_and_another_program_under_its_id_is_refused() {
     user.fails("--id monday -n 2 --sites north sh script log", 2, "different job");
     user.run("echo 'echo two' > script");
     user.fails("--id monday -n 1 --sites north sh script log", 2, "script has changed");
+
+    // The program reads a file by a fixed name, and updates another.
+    user.run(
+        "echo 3 >INPUT; echo 0 >count; echo 'cat INP*; n=$(cat count); echo 1$n >count' >solver",
+    );
+    let job = "--id area -n 1 --sites north sh solver";
+    for unread in ["1", "22"] {
+        user.run(&format!("echo {unread} >notes"));
+        assert_eq!(user.mpirun(job), ["3"]);
+    }
+    user.run("echo 5 >INPUT");
+    user.fails(job, 2, "INPUT, which its ranks have read, has changed");
 }

@@ -64,7 +64,8 @@ fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
         let list = format!("gridspan run {JOB} -o listed -- cat");
         world.shell(USER, &list).output().unwrap().status.success()
     });
-    world.run(USER, &format!("{rerun}; cmp rerun export/input"));
+    // Nothing says what its kernels read on the nodes, so it cannot stand for a job that runs now.
+    world.fails(USER, &rerun, "`gridspan fetch image`");
     world.run(USER, "sed -i s/7/8/ export/input");
     world.fails(USER, &rerun, "different job");
     world.run(USER, "seq 9999 >export/input");
@@ -145,6 +146,8 @@ fn results_owners_members_and_revocations_of_0_4_survive_the_break() {
     assert_eq!(world.run(BOB, "gridspan fetch image -o out; cat out"), "bob\n");
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
     world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.5");
+    let rerun = "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob";
+    world.fails(BOB, rerun, "`gridspan fetch image`");
     world.fails(EVE, "gridspan status", "revoked");
     let old_client = format!("{old} gridspan status --home old-user");
     world.fails(USER, &old_client, "no version of the protocol in common");

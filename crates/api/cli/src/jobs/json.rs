@@ -28,6 +28,11 @@ pub fn job(status: &JobStatus) -> Value {
         json!({ "name": it.name, "reduce": reduce, "shape": it.shape, "bytes": bytes })
     });
     job["results"] = results.collect();
+    let left_out = status.exclusions.iter().map(|exclusion| {
+        let path = exclusion.path.to_string_lossy();
+        json!({ "site": exclusion.site, "hosts": exclusion.hosts, "file": path, "why": exclusion.why })
+    });
+    job["left_out"] = left_out.collect();
     job["is_salvaging"] = json!(status.is_salvaging);
     job["submitted_at"] = json!(status.spec.submitted_at.as_secs_f64());
     job["made_from"] = json!(status.spec.work.divisible().map(|work| made_from(status, work)));

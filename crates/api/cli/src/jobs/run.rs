@@ -214,6 +214,7 @@ fn open_output(job: &ValidJob) -> Result<Option<ResultFiles>, Error> {
 
 fn report_end(status: &JobStatus, common: &CommonOptions) {
     let (id, progress) = (&status.spec.name, &status.job_record.progress);
+    eprint!("{}", text::left_out(status));
     if let Ok(result) = Client::output_of(status) {
         eprintln!("{}{}", text::sites(progress), text::done(progress, result));
     } else if progress.computed > 0 {

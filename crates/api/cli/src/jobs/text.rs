@@ -32,9 +32,19 @@ pub fn job(status: &JobStatus) -> String {
         return format!("job {id}: {state}, {}{detail}", ranks(mpi));
     }
     format!(
-        "job {id}: {state}, {computed} of {chunks} chunks computed, {saved} saved\n{}{detail}",
-        sites(progress)
+        "job {id}: {state}, {computed} of {chunks} chunks computed, {saved} saved\n{}{}{detail}",
+        sites(progress),
+        left_out(status)
     )
+}
+
+/// The hosts that have another version of a file than the job.
+pub fn left_out(status: &JobStatus) -> String {
+    let again = (status.began_as != status.job).then(|| {
+        "the job has started again, since work had used the wrong version of a file".into()
+    });
+    let lines = status.exclusions.iter().map(ToString::to_string).chain(again);
+    lines.map(|line: String| line + "\n").collect()
 }
 
 fn ranks(mpi: &MpiProgress) -> String {

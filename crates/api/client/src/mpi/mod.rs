@@ -3,6 +3,7 @@
 mod console;
 pub(crate) mod folder;
 mod input;
+mod inputs;
 mod marker;
 mod named;
 mod options;

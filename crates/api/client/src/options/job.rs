@@ -116,7 +116,7 @@ impl ValidJob {
             folder_essences: Vec::new(),
             needs,
             skip_failed: options.skip_failed.unwrap_or(0),
-            accepts_lost_files: options.accept_lost_files,
+            accepts_lost_files: options.accept_lost_files || options.expect_chunks.is_some(),
             costs: options.costs.as_deref().map(costs).transpose()?,
             option_files: options.file.into_iter().chain(options.costs).collect(),
             output_path: options.output,
@@ -163,6 +163,10 @@ impl ValidJob {
         files: Vec<NamedFile>,
     ) -> Result<Divisible, Error> {
         let chunks = survey.input_chunks();
+        if let Some(expected) = self.expected_chunks.filter(|&expected| expected != chunks) {
+            let why = format!("--expect-chunks {expected}: the input has {chunks}");
+            return Err(Error::Invalid(why));
+        }
         if let Some(numbers) = self.costs.as_ref().map(Vec::len).filter(|&it| it as u64 != chunks) {
             let why = format!("--costs: it has {numbers} numbers, and the job has {chunks} chunks");
             return Err(Error::Invalid(why));

@@ -31,7 +31,7 @@ async fn a_later_job_of_the_same_id_is_not_awaited_cancelled_or_removed() {
         let own = client.submit(&job()).await.unwrap().status;
         let spec =
             JobSpec { submission: Since(Some(SubmissionId(0))), ..JobSpec::clone(&own.spec) };
-        let later = JobStatus { job: JobId(2), spec: spec.into(), ..own };
+        let later = JobStatus { job: JobId(2), began_as: JobId(2), spec: spec.into(), ..own };
         *scheduler.job.lock().unwrap() = Some(later.clone());
         assert!(matches!(client.cancel_submitted("night").await, Err(Error::Failed(_))));
         assert_eq!(scheduler.outcome(), None);
@@ -120,6 +120,8 @@ impl Scheduler {
                     programs: Default::default(),
                     named_files: Default::default(),
                     has_reads: false,
+                    exclusions: Vec::new(),
+                    began_as: JobId(1),
                     job_record: Default::default(),
                 });
                 self.submitted.notify_one();
@@ -132,6 +134,7 @@ impl Scheduler {
             }
             (Request::RemoveJob(..), Some(job)) if self.resumes => {
                 job.job = JobId(2);
+                job.began_as = JobId(2);
                 return Some(Response::Removed);
             }
             (Request::RemoveJob(..), _) => return Some(Response::Removed),

@@ -9,7 +9,7 @@ mod matches;
 mod results;
 mod survey;
 
-use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 pub use acceptance::*;
 pub use crop::*;
@@ -24,6 +24,7 @@ pub use survey::*;
 use crate::{
     ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
     cost::Costs,
+    folder::RawPath,
     mpi::Mpi,
     software::Software,
     version::{Ignorable, Requires, Since},
@@ -51,6 +52,10 @@ pub struct JobSpec {
     /// What its globs have matched. The catalog takes this out as it admits the job.
     #[serde(default)]
     pub globs: Ignorable<Globs>,
+    /// The digests that the installed programs in its command and scripts have on the user's
+    /// machine, by name or by absolute path. A node that runs one must have the same.
+    #[serde(default)]
+    pub programs: BTreeMap<RawPath, Digest>,
 }
 
 /// The two kinds of job.

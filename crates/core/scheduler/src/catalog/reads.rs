@@ -1,28 +1,89 @@
-//! Keeps what ended jobs have read. An optimiser runs thousands that all use the same software, so
-//! each list of it is kept once.
+//! Each job's register of what its kernels have read outside it. An optimiser runs thousands of jobs
+//! that all use the same software, so each ended job's list of that is kept once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use gridspan_model::JobId;
+use gridspan_model::{Digest, JobId, Site, job::Kernel};
 use gridspan_protocol::{
-    reads::{Reads, Rule, Table},
+    reads::{Depth, Reads, Report, Rule, Ruling, Source, State, Table, Use, Verdict},
     recovery::Record,
 };
 
-use super::Catalog;
+use super::{Catalog, Entry};
 
 impl Catalog {
+    /// `None` if the report must first be entered in the log.
+    pub(crate) fn verdict_on(&self, job: JobId, site: Site, report: &Report) -> Option<Verdict> {
+        let Some(entry) = self.job(job) else { return Some(Verdict::Void) };
+        let is_closed = entry.ending.is_some() || entry.kept.misfit.is_some();
+        // An ended job's attempts are salvaged, if they have used nothing new.
+        let ended = entry.ending.as_ref().map(|_| self.reads_of(&entry.kept));
+        let reads = ended.as_ref().unwrap_or(&entry.kept.reads);
+        match reads.rule_on(entry.spec.owner.site, site, report) {
+            Ruling::Known => Some(Verdict::Admitted),
+            _ if is_closed => Some(Verdict::Void),
+            Ruling::Ask(uses) => Some(Verdict::Ask(uses)),
+            Ruling::Exclude { used, why, settled: None }
+                if reads.has_excluded(site, &used, &report.host) =>
+            {
+                Some(Verdict::Excluded(used, why))
+            }
+            Ruling::Add | Ruling::Exclude { .. } | Ruling::Overrule(_) | Ruling::Fail(_) => None,
+        }
+    }
+
+    pub(super) fn enter_reads(&mut self, job: JobId, site: Site, report: Report) {
+        let Some(Entry { spec, kept, .. }) = self.open_mut(job) else { return };
+        match kept.reads.rule_on(spec.owner.site, site, &report) {
+            _ if kept.misfit.is_some() => {}
+            Ruling::Known | Ruling::Ask(_) => {}
+            Ruling::Add => kept.reads.add(site, report),
+            Ruling::Exclude { used, why, settled } => {
+                kept.reads.settled.extend(settled.map(|version| (used.clone(), version)));
+                kept.reads.exclude(site, used, report.host, why);
+            }
+            Ruling::Overrule(winners) => self.start_again(job, winners),
+            Ruling::Fail(why) => kept.misfit = Some(why),
+        }
+    }
+
+    /// Gives the job a new number, so that nothing counts that was computed under the old one. A
+    /// partial does not say which sites have gone into it, so none is kept.
+    fn start_again(&mut self, job: JobId, winners: Vec<(Use, (Digest, Source))>) {
+        let Entry { spec, kept, .. } = self.jobs.remove(&job).expect("it is open");
+        let Reads { mut settled, mut exclusions, .. } = kept.reads;
+        exclusions.retain(|exclusion| winners.iter().all(|(used, _)| used.path != exclusion.path));
+        settled.extend(winners);
+        let record = Record {
+            reads: Reads { settled, exclusions, ..Reads::default() },
+            began_as: kept.began_as.or(Some(job)),
+            file_digests: kept.file_digests,
+            keys: kept.keys,
+            ..Record::default()
+        };
+        self.admit(spec, record);
+    }
+
+    /// Whether `job` is the one that had the number `earlier`, given that they have one name.
+    pub(crate) fn is_start_of(&self, job: JobId, earlier: JobId) -> bool {
+        let began_as = self.job(job).and_then(|entry| entry.kept.began_as);
+        (began_as.unwrap_or(job)..=job).contains(&earlier)
+    }
+
     /// For when `job` has ended.
     pub(super) fn share_reads(&mut self, job: JobId) {
-        let Some(kept) = self.jobs.get_mut(&job).map(|entry| &mut entry.kept) else { return };
+        let Some(Entry { spec, kept, .. }) = self.jobs.get_mut(&job) else { return };
+        if let Some(work) = spec.work.divisible() {
+            summarise(kept, &work.kernel);
+        }
+        kept.reads.settled.clear();
         let known = self.shared_reads.len();
         for (&site, table) in &mut kept.reads.sites {
-            let (data, software): (Table, Table) = std::mem::take(Arc::make_mut(table))
-                .into_iter()
-                .partition(|(_, (_, rule))| matches!(rule, Rule::Everywhere | Rule::Written));
+            let (software, data): (Table, Table) =
+                std::mem::take(Arc::make_mut(table)).into_iter().partition(is_likely_shared);
             let same = self.shared_reads.iter().rfind(|(_, known)| ***known == software);
             let number = same.map(|(&number, _)| number).unwrap_or_else(|| {
                 let number = self.shared_reads.keys().next_back().map_or(0, |last| last + 1);
@@ -56,6 +117,32 @@ impl Catalog {
     /// What the job begins with that takes over the partials of one with this record.
     pub(super) fn record_after(&self, kept: &Record) -> Record {
         Record { reads: self.reads_of(kept), ..kept.clone().for_successor() }
+    }
+}
+
+/// Whether the user's next job will probably have the same entry. Only the catalog's size depends on it.
+fn is_likely_shared((used, (_, rule)): &(Use, (BTreeSet<State>, Rule))) -> bool {
+    let is_installed = |part| ["bin", "lib", "lib64", "include"].iter().any(|name| part == *name);
+    *rule != Rule::Everywhere || used.path().iter().any(is_installed)
+}
+
+/// Fills in what users are told that a result was made from.
+fn summarise(kept: &mut Record, kernel: &Kernel) {
+    let texts = || kernel.arguments.iter().chain(kernel.environment.iter().map(|(_, value)| value));
+    for (&site, table) in &kept.reads.sites {
+        let mut software = blake3::Hasher::new();
+        for (used, (states, rule)) in table.iter().filter(|(used, _)| used.depth == Depth::Opened) {
+            let is_named = *rule == Rule::Everywhere
+                && used.path().to_str().is_some_and(|path| texts().any(|text| text.contains(path)));
+            for digest in states.iter().flat_map(|state| state.contents) {
+                if is_named {
+                    kept.named_files.entry(used.path().into()).or_insert((digest, site));
+                } else if *rule != Rule::Loose {
+                    software.update(&digest.0);
+                }
+            }
+        }
+        kept.programs.insert(site, [Digest(software.finalize().into())].into());
     }
 }
 

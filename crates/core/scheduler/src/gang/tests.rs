@@ -91,6 +91,7 @@ impl Consortium {
             uploaded_from: Vec::new(),
             submission: Default::default(),
             globs: Default::default(),
+            programs: Default::default(),
             work,
         };
         // The job is submitted to a scheduler that is running already.

@@ -29,7 +29,8 @@ use crate::{
 use gridspan_protocol::{
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
-    recovery::{Installation, Resumption, Verified},
+    reads::Report,
+    recovery::{Resumption, Verified},
     request::{
         MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING, different_job,
         objection_to_version,
@@ -213,6 +214,8 @@ impl Pass<'_> {
                 Request::AmendExports(_) => Step::End(Response::Confirmed),
                 _ => self.act(open),
             },
+            // It may have started again, under another number.
+            Stage::Watching { job, .. } if self.has_started_again(open, job) => self.act(open),
             Stage::Watching { job, next_update } => self.watch(job, next_update),
             Stage::Confirming { .. } | Stage::Proposed(_) => Step::Stay,
         }
@@ -240,7 +243,7 @@ impl Pass<'_> {
         }
         // A broadcast or a chunk waits for these. The answer depends only on what is committed and cannot change,
         // so a deposed leader that knows the job gives the right one, or none.
-        if matches!(open.request, Request::FileRead(job, ..) | Request::Installed(job, ..) if self.catalog().job(job).is_some())
+        if matches!(open.request, Request::FileRead(job, ..) | Request::Read(job, ..) if self.catalog().job(job).is_some())
         {
             return Step::Enter(Stage::Confirmed);
         }
@@ -296,9 +299,7 @@ impl Pass<'_> {
                 return Step::End(Response::Exports(exports.clone()));
             }
             Request::AmendExports(changes) => return self.amend_exports(open.user.site, changes),
-            Request::Installed(job, found, beside) => {
-                return self.installed(open.user, *job, found, beside.as_ref());
-            }
+            Request::Read(job, report) => return self.read(open.user, *job, report),
             Request::InputVerified(job, verdict) => {
                 return self.input_verified(open.user, *job, verdict);
             }
@@ -329,7 +330,9 @@ impl Pass<'_> {
                 Step::Enter(Stage::Watching { job, next_update: self.now })
             }
             (Request::Cancel(_), false) => self.cancel(job),
-            (&Request::CancelJob(.., meant), false) if meant == job => self.cancel(job),
+            (&Request::CancelJob(.., meant), false) if self.catalog().is_start_of(job, meant) => {
+                self.cancel(job)
+            }
             (&Request::RemoveJob(.., meant), _) if meant != job => Step::End(Response::Removed),
             (Request::Outputs(_), true) => {
                 let outputs = self.catalog().job(job).and_then(|entry| entry.gang.outputs.clone());
@@ -540,25 +543,13 @@ impl Pass<'_> {
         }
     }
 
-    fn installed(
-        &mut self,
-        gateway: Peer,
-        job: JobId,
-        found: &Installation,
-        beside: Option<&BTreeSet<Digest>>,
-    ) -> Step {
-        let (Role::Gateway, Some(entry)) = (gateway.role, self.catalog().job(job)) else {
-            return Step::End(Response::Rejected("only a gateway may say so, of a job".into()));
-        };
-        let site = gateway.site;
-        if entry.kept.has_admitted(site, found) {
-            Step::End(Response::Confirmed)
-        } else if entry.kept.misfit.is_some() || entry.ending.is_some() {
-            Step::End(Response::Rejected("the job takes no other installation".into()))
-        } else if beside.is_none() && entry.kept.is_in_doubt(site, found) {
-            Step::End(Response::Rejected("the job has used another version".into()))
-        } else {
-            self.propose(Command::Installed(job, site, found.clone(), beside.cloned()))
+    fn read(&mut self, gateway: Peer, job: JobId, report: &Report) -> Step {
+        if gateway.role != Role::Gateway {
+            return Step::End(Response::Rejected("only a gateway may say so".into()));
+        }
+        match self.catalog().verdict_on(job, gateway.site, report) {
+            Some(verdict) => Step::End(Response::Verdict(verdict)),
+            None => self.propose(Command::Read(job, gateway.site, report.clone())),
         }
     }
 
@@ -590,6 +581,15 @@ impl Pass<'_> {
 
     fn propose(&mut self, command: Command) -> Step {
         self.log.propose(&command).map_or(Step::Stay, |index| Step::Enter(Stage::Proposed(index)))
+    }
+
+    fn has_started_again(&self, open: &Open, job: JobId) -> bool {
+        let (Request::Wait(name), None) = (&open.request, self.catalog().job(job)) else {
+            return false;
+        };
+        self.catalog()
+            .named(open.user, name)
+            .is_some_and(|now| self.catalog().is_start_of(now, job))
     }
 
     fn has_ended(&self, job: JobId) -> bool {

@@ -57,7 +57,9 @@ impl LeaderView<'_> {
             named_files: entry.kept.named_files.clone(),
             programs,
             job_record,
-            has_reads: entry.kept.reads != <_>::default(),
+            has_reads: !entry.kept.reads.sites.is_empty(),
+            exclusions: entry.kept.reads.exclusions.clone(),
+            began_as: entry.kept.began_as.unwrap_or(job),
         }))
     }
 

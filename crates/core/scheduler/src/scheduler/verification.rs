@@ -78,7 +78,7 @@ mod tests {
     };
 
     use super::*;
-    use gridspan_protocol::recovery::{Installation, Verified};
+    use gridspan_protocol::recovery::Verified;
 
     #[test]
     fn a_result_waits_for_every_holder_and_must_be_of_the_bytes_that_they_found() {
@@ -129,31 +129,5 @@ mod tests {
 
         kept.file_digests.extend([0, 1].map(|byte| (FileId(0), Digest([byte; 32]))));
         assert!(names(judge(&work, &kept, Some(Ok(same))), "`model`"));
-    }
-
-    #[test]
-    fn sites_may_differ_in_their_builds_but_not_in_named_files_and_none_may_replace_its_build() {
-        let [north, east]: [Site; 2] = ["north", "east"].map(|it| it.parse().unwrap());
-        let digest = |byte| Digest([byte; 32]);
-        let found = |build, model| Installation {
-            build: Some(digest(build)),
-            files: [("/mnt/velocity".into(), digest(model))].into(),
-            ..Installation::default()
-        };
-        let mut kept = Record::default();
-        kept.admit(north, found(1, 9), None);
-        kept.admit(east, found(2, 9), None);
-        assert_eq!(kept.differing_builds(), [[north], [east]]);
-        // Two kinds of node may report at once, before the log has either.
-        kept.admit(north, found(3, 9), None);
-        assert!(kept.misfit.is_none() && !kept.has_admitted(north, &found(3, 9)));
-        kept.admit(north, found(3, 9), Some(&[digest(1)].into()));
-        assert!(kept.misfit.is_none() && kept.has_admitted(north, &found(3, 9)));
-        for (misfit, words) in [(found(4, 9), "changed at east"), (found(2, 8), "north and east")] {
-            kept = kept.for_successor();
-            kept.admit(east, misfit.clone(), Some(&[].into()));
-            assert!(kept.misfit.as_ref().unwrap().contains(words), "{kept:?}");
-            assert!(!kept.has_admitted(east, &misfit) && kept.has_admitted(east, &found(2, 9)));
-        }
     }
 }

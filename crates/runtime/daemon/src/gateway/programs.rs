@@ -2,7 +2,7 @@
 //! have now.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     hash::{BuildHasher, RandomState},
     io,
     sync::{Arc, Mutex},
@@ -12,20 +12,18 @@ use futures::{StreamExt, future::join_all, stream};
 use gridspan_model::{HostPart, JobId, Priority, Route, Site};
 use gridspan_protocol::{
     call::{Call, Machine},
-    reads::{FEW_USES, Present, Rule, State, Use},
-    recovery::Installation,
-    request::Request,
+    reads::{Answer, FEW_USES, Present, Report, Rule, State, Use, Verdict},
+    request::{Request, Response},
 };
 use gridspan_transport::{heartbeat, wire};
 use serde::de::DeserializeOwned;
-use tokio::sync::OnceCell;
 
 use super::{
     Context,
     peers::{gateway_of, unless_hung},
     relay,
 };
-use crate::{transfer::within, write_marks::marks_over};
+use crate::{backoff::Backoff, transfer::within};
 
 /// More than a site runs jobs at once. One that is forgotten costs only a question to the
 /// scheduler.
@@ -34,148 +32,124 @@ const MOST_REMEMBERED: usize = 256;
 /// Each question holds a connection.
 const NODES_AT_ONCE: usize = 64;
 
-/// Bounds what a job's writes take of the memory. Beyond it only the nodes know of them.
-const MOST_MARKS: usize = 100_000;
-
 /// The log's answers about what nodes have lately found. All of a site's nodes usually ask the same.
 #[derive(Default)]
-pub struct Reported {
-    builds: Mutex<VecDeque<(Report, Arc<OnceCell<bool>>)>>,
-    reads: Mutex<VecDeque<(JobId, Arc<AdmittedReads>)>>,
-    /// [Marks](crate::write_marks) for what open jobs' kernels have written at this site.
-    writes: Mutex<HashMap<JobId, HashSet<u64>>>,
-}
+pub struct Reported(Mutex<VecDeque<(JobId, Arc<JobReads>)>>);
 
 /// What the log has of one job, so that one node's list crosses the link and not each one's.
 #[derive(Default)]
-struct AdmittedReads {
+struct JobReads {
     asking: tokio::sync::Mutex<()>,
-    /// Hashes of uses, with their states and rules.
-    known: Mutex<HashSet<u64>>,
+    /// Hashes of uses, with their states and rules. `None` until a report has been admitted.
+    admitted: Mutex<Option<HashSet<u64>>>,
+    /// Of those for which a node has been left out.
+    refused: Mutex<HashSet<u64>>,
     hasher: RandomState,
 }
 
-/// A job, what a node has found for it, and whether that node had something else before.
-type Report = (JobId, Installation, bool);
-
-fn remembered<K: PartialEq + Clone, V: Default>(
-    all: &Mutex<VecDeque<(K, Arc<V>)>>,
-    key: &K,
-) -> Arc<V> {
-    let mut all = all.lock().unwrap();
-    if let Some((_, value)) = all.iter().find(|(known, _)| known == key) {
-        return value.clone();
-    }
-    all.push_front((key.clone(), Arc::default()));
-    all.truncate(MOST_REMEMBERED);
-    all[0].1.clone()
-}
-
-/// Whether the job may use what a node computes with this installation. If not, the job fails.
-pub async fn admit(context: &Context, report: Report) -> Option<bool> {
-    if report.1.reads != <_>::default() {
-        return admit_reads(context, report).await;
-    }
-    let (job, found, is_change) = &report;
-    let record = |beside| relay::record(context, Request::Installed(*job, found.clone(), beside));
-    let ask = || async {
-        if record(is_change.then(BTreeSet::new)).await {
-            return Ok(true);
+impl Reported {
+    fn of(&self, job: JobId) -> Arc<JobReads> {
+        let mut all = self.0.lock().unwrap();
+        if let Some((_, reads)) = all.iter().find(|(known, _)| *known == job) {
+            return reads.clone();
         }
-        // The site has run another build. That is in order if some of its nodes still have it.
-        let Some(job) = context.job(*job) else { return Err(()) };
-        let call = Call::Program(job.owner, job.work.kernel.clone());
-        let now = ask_nodes::<Installation>(context, &call).await;
-        Ok(record(Some(now.iter().filter_map(|it| it.build).collect())).await)
-    };
-    remembered(&context.programs.builds, &report).get_or_try_init(ask).await.ok().copied()
+        all.push_front((job, Arc::default()));
+        all.truncate(MOST_REMEMBERED);
+        all[0].1.clone()
+    }
 }
 
-async fn admit_reads(context: &Context, (job, mut found, is_change): Report) -> Option<bool> {
-    let admitted = remembered(&context.programs.reads, &job);
-    let key = |used: &Use, seen: &(State, Rule)| admitted.hasher.hash_one((used, seen));
-    let is_news = |found: &mut Installation| {
-        let known = admitted.known.lock().unwrap();
-        found.reads.uses.retain(|used, seen| is_change || !known.contains(&key(used, seen)));
-        found.reads != <_>::default()
-    };
-    if !is_news(&mut found) {
-        return Some(true);
+impl JobReads {
+    fn key(&self, entry: (&Use, &(State, Rule))) -> u64 {
+        self.hasher.hash_one(entry)
     }
-    let _asking = match found.reads.uses.len() > FEW_USES {
-        true => Some(admitted.asking.lock().await),
+
+    /// Takes out what the log has. Returns whether anything is left to tell it.
+    fn keep_news(&self, report: &mut Report) -> bool {
+        let Some(admitted) = &*self.admitted.lock().unwrap() else { return true };
+        report.uses.retain(|used, seen| {
+            report.changed.contains(used) || !admitted.contains(&self.key((used, seen)))
+        });
+        report.is_partial || !report.uses.is_empty()
+    }
+
+    /// Only those of its entries for which another node has been left out, if there are any.
+    fn refused_part(&self, report: &Report) -> Option<Report> {
+        let refused = self.refused.lock().unwrap();
+        let mut part = report.clone();
+        part.uses.retain(|used, seen| refused.contains(&self.key((used, seen))));
+        Some(part).filter(|part| !part.uses.is_empty())
+    }
+}
+
+/// Whether the job may use what a node has computed from these. `None` if this gateway cannot tell.
+pub async fn admit(context: &Context, job: JobId, mut report: Report) -> Option<Verdict> {
+    let known = context.programs.of(job);
+    if !known.keep_news(&mut report) {
+        return Some(Verdict::Admitted);
+    }
+    let _asking = match report.uses.len() > FEW_USES {
+        true => Some(known.asking.lock().await),
         false => None,
     };
-    if !is_news(&mut found) {
-        return Some(true);
+    if !known.keep_news(&mut report) {
+        return Some(Verdict::Admitted);
     }
-    let keys = Vec::from_iter(found.reads.uses.iter().map(|(used, seen)| key(used, seen)));
-    if is_change || !relay::record(context, Request::Installed(job, found.clone(), None)).await {
-        if !is_change {
-            explain(context, job, &mut found).await?;
-        }
-        if !relay::record(context, Request::Installed(job, found, Some(BTreeSet::new()))).await {
-            return Some(false);
-        }
+    if let Some(part) = known.refused_part(&report)
+        && let excluded @ Verdict::Excluded(..) = tell_log(context, job, &part).await
+    {
+        return Some(excluded);
     }
-    admitted.known.lock().unwrap().extend(keys);
-    Some(true)
+    loop {
+        let verdict = tell_log(context, job, &report).await;
+        let entries = report.uses.iter();
+        match &verdict {
+            Verdict::Ask(uses) => {
+                report.answers.extend(answers(context, job, uses).await?);
+                continue;
+            }
+            Verdict::Admitted => {
+                let admitted = &mut *known.admitted.lock().unwrap();
+                admitted.get_or_insert_default().extend(entries.map(|entry| known.key(entry)));
+            }
+            Verdict::Excluded(cause, _) => {
+                let entries = entries.filter(|(used, _)| *used == cause);
+                known.refused.lock().unwrap().extend(entries.map(|entry| known.key(entry)));
+            }
+            Verdict::Void => {}
+        }
+        return Some(verdict);
+    }
 }
 
-/// The job has used another version of something. That is in order if its own kernels write it, or
-/// if it is software that some of the site's nodes still have.
-async fn explain(context: &Context, id: JobId, found: &mut Installation) -> Option<()> {
-    let job = context.job(id)?;
-    let uses = &mut found.reads.uses;
-    let call = Call::Present(job.owner, job.work.kernel.clone(), uses.keys().cloned().collect());
-    let (now, written) = tokio::join!(
+async fn tell_log(context: &Context, job: JobId, report: &Report) -> Verdict {
+    let mut backoff = Backoff::default();
+    loop {
+        match relay::ask(context, context.fabric.peer(), Request::Read(job, report.clone())).await {
+            Response::Verdict(verdict) => return verdict,
+            Response::Rejected(_) => return Verdict::Void,
+            _ => backoff.pause().await,
+        }
+    }
+}
+
+/// What the nodes have now, here and at the submitter's site. Only a report that conflicts with the
+/// register waits for this, and a site that does not answer has no say.
+async fn answers(context: &Context, job: JobId, uses: &[Use]) -> Option<BTreeMap<Use, Answer>> {
+    let job = context.job(job)?;
+    let call = Call::Present(job.owner, job.work.kernel.clone(), uses.to_vec());
+    let (beside, at_home) = tokio::join!(
         ask_nodes::<Present>(context, &call),
-        written_anywhere(context, id, uses.keys().cloned().collect())
+        ask_site::<Present>(context, job.owner.site, &call)
     );
-    let mut beside = BTreeMap::<Use, BTreeSet<State>>::new();
-    for (place, (used, (state, rule))) in uses.iter_mut().enumerate() {
-        if written.contains(used) {
-            *rule = Rule::Written;
-        }
-        for other in now.iter().filter_map(|it| it.states.get(place)).filter(|it| *it != state) {
-            beside.entry(used.clone()).or_default().insert(*other);
-        }
-    }
-    found.reads.beside = Some(beside);
-    Some(())
-}
-
-/// Those of the paths that the job's kernels have written to, at any site that answers.
-pub async fn written_anywhere(context: &Context, job: JobId, uses: BTreeSet<Use>) -> BTreeSet<Use> {
-    let marked = marked(context, job, uses.clone());
-    let answers = ask_everywhere::<BTreeSet<Use>>(context, &Call::Written(job, uses)).await;
-    answers.into_values().flatten().flatten().chain(marked).collect()
-}
-
-/// The answers of this site's nodes, and one for those that have left.
-pub async fn written_here(
-    context: &Context,
-    job: JobId,
-    uses: BTreeSet<Use>,
-) -> BTreeSet<BTreeSet<Use>> {
-    let marked = marked(context, job, uses.clone());
-    let mut answers = ask_nodes(context, &Call::Written(job, uses)).await;
-    answers.insert(marked);
-    answers
-}
-
-fn marked(context: &Context, job: JobId, mut uses: BTreeSet<Use>) -> BTreeSet<Use> {
-    let writes = context.programs.writes.lock().unwrap();
-    let Some(marks) = writes.get(&job) else { return BTreeSet::new() };
-    uses.retain(|used| marks_over(used).any(|it| marks.contains(&it)));
-    uses
-}
-
-pub fn note_writes(context: &Context, job: JobId, marks: Vec<u64>) {
-    let writes = &mut *context.programs.writes.lock().unwrap();
-    writes.retain(|&id, _| context.job(id).is_some());
-    let known = writes.entry(job).or_default();
-    known.extend(marks.into_iter().take(MOST_MARKS - known.len()));
+    let at_home = at_home.unwrap_or_default();
+    let answer = |(place, used): (usize, &Use)| {
+        let states = |nodes: &BTreeSet<Present>| {
+            nodes.iter().flat_map(|it| it.get(place)).copied().collect()
+        };
+        (used.clone(), Answer { beside: states(&beside), at_home: states(&at_home) })
+    };
+    Some(uses.iter().enumerate().map(answer).collect())
 }
 
 /// The different answers of each site's nodes. A site is left out if none of them answers.

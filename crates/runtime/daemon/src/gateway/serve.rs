@@ -8,7 +8,6 @@ use gridspan_protocol::{
     get::{BlobName, Get},
     health::Examination,
     reads::Present,
-    recovery::Installation,
     request::Request,
 };
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -79,24 +78,11 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
         }
-        Call::Installed { job, found, is_change } => {
-            calls::reply_after(stream, programs::admit(&context, (job, found, is_change))).await
-        }
-        call @ Call::Program(..) => {
-            calls::reply_after(stream, programs::ask_nodes::<Installation>(&context, &call)).await
+        Call::Read(job, report) => {
+            calls::reply_after(stream, programs::admit(&context, job, report)).await
         }
         call @ Call::Present(..) => {
             calls::reply_after(stream, programs::ask_nodes::<Present>(&context, &call)).await
-        }
-        Call::Written(job, uses) if caller.role == Role::Node => {
-            let written = programs::written_anywhere(&context, job, uses);
-            calls::reply_after(stream, async { Some(written.await) }).await
-        }
-        Call::Written(job, uses) => {
-            calls::reply_after(stream, programs::written_here(&context, job, uses)).await
-        }
-        Call::Wrote(job, marks) => {
-            calls::reply_after(stream, async { programs::note_writes(&context, job, marks) }).await
         }
         Call::FileDigest { job, file } => {
             calls::reply_after(stream, broadcast::digest_here(&context, job, file)).await

@@ -16,8 +16,7 @@ use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
 use super::{
-    Context, chunk_log, input::Input, job::NodeJob, node_set, program::Finding, tiles,
-    unpacked::Unpacked, warm,
+    Context, chunk_log, input::Input, job::NodeJob, node_set, tiles, unpacked::Unpacked, warm,
 };
 use crate::tasks::{SMALL_BYTES, blocking};
 
@@ -62,7 +61,7 @@ async fn run(
     };
     task.variables.extend(variables);
     task.printed = printed;
-    let (files, runner, before) = ready(context, job, &mut task).await?;
+    let (files, runner) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
     let ran = match &node_set {
@@ -76,7 +75,7 @@ async fn run(
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(job, task).await?;
     let judging = Instant::now();
-    let stderr = judge(context, job, &files, &runner, (before, seen), ran).await?;
+    let stderr = judge(context, job, &files, &runner, seen, ran).await?;
     // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
     let began = began + judging.elapsed();
     let bytes = bytes.ok_or(ChunkFault::Input)?;
@@ -151,14 +150,14 @@ async fn assist(
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
     let mut task = tiles::task(context, job, chunk).await?;
-    let (files, runner, before) = ready(context, job, &mut task).await?;
+    let (files, runner) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
     let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
     let (output, bytes) = measure(job, output).await?;
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(job, task).await?;
-    let stderr = judge(context, job, &files, &runner, (before, seen), ran).await?;
+    let stderr = judge(context, job, &files, &runner, seen, ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
     let written = output.file().try_clone().map_err(own_fault)?;
     // Rank 0's node notices if this breaks off.
@@ -170,7 +169,8 @@ async fn ready(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
     task: &mut Task,
-) -> Result<(Arc<Unpacked>, Arc<Runner>, Before), ChunkFault> {
+) -> Result<(Arc<Unpacked>, Arc<Runner>), ChunkFault> {
+    job.reads.require_included().await?;
     let copy = job.files.on_host.ready_copy().filter(|copy| Seal::exists(copy));
     let copy = copy.ok_or(ChunkFault::Unprepared)?;
     let files = job.unpacked.of(context, &job.files, &copy).await;
@@ -181,21 +181,11 @@ async fn ready(
     })?;
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    task.writes = job.reads.writes.clone();
-    let mut named = job.reads.guess(context, job, &files).await;
     if !runner.is_traced() {
-        *task.sightings.lock().unwrap() = std::mem::take(&mut named);
+        let named = job.reads.untraced(context, job).await;
+        *task.sightings.lock().unwrap() = named;
     }
-    let installation = job.installation.before_chunk(context, job).await;
-    Ok((files, runner, Before { chunk: task.number, installation, named }))
-}
-
-/// What lay outside the job as a kernel began.
-struct Before {
-    chunk: u64,
-    installation: Arc<Finding>,
-    /// The files that its command names, if it is traced.
-    named: Sightings,
+    Ok((files, runner))
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
@@ -205,7 +195,7 @@ async fn judge(
     job: &Arc<NodeJob>,
     files: &Arc<Unpacked>,
     runner: &Runner,
-    (Before { chunk, installation, named }, seen): (Before, Sightings),
+    seen: Sightings,
     ran: Result<String, Error>,
 ) -> Result<String, ChunkFault> {
     if !job.unpacked.has_stayed_intact(files).await {
@@ -218,29 +208,20 @@ async fn judge(
             false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
         });
     }
-    let stop_tracing = || {
+    if seen.is_disturbed {
+        tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
         if !job.reads.is_untraced.swap(true, Relaxed) {
             job.runner.lock().unwrap().take();
         }
-    };
-    if seen.is_disturbed {
-        tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
-        stop_tracing();
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
-    installation.has_failed.fetch_or(ran.is_err(), std::sync::atomic::Ordering::Relaxed);
-    let is_admitted = async {
-        job.installation.after_chunk(context, job, &installation).await
-            && job.reads.admits(context, job, files, named, seen).await
-    };
-    if ran.is_ok() && !is_admitted.await {
-        tracing::warn!(job = %job.id, "what the kernel uses outside the job has changed, or does not fit the job");
-        if job.reads.is_hopeless(chunk) {
-            stop_tracing();
-        }
+    if ran.is_ok()
+        && let Err(fault) = job.reads.admit(context, job, seen).await
+    {
+        tracing::warn!(job = %job.id, ?fault, "what the kernel uses outside the job does not fit");
         runner.stop_idle_kernels();
-        return Err(ChunkFault::Input);
+        return Err(fault);
     }
     ran.map_err(|error| match error {
         Error::Kernel(fault) => blame(job, fault),
@@ -276,7 +257,7 @@ async fn runner(
     let find_key = || {
         let (context, job, files) = (context.clone(), job.clone(), files.clone());
         blocking(move || {
-            warm::key(&context, job.owner, &job.work.crops, &setup(&context, &job, &files), &files)
+            warm::key(job.owner, &job.work.crops, &setup(&context, &job, &files), &files)
         })
     };
     let key = match stays_warm(context, job) {

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeSet,
     io,
     sync::{Arc, Mutex, atomic::AtomicBool},
-    time::SystemTime,
 };
 
 use gridspan_executor::{Runner, ScratchFolder};
@@ -17,7 +16,7 @@ use super::{
     containment::Covered,
     copy::JobFiles,
     input::Inputs,
-    program, reads,
+    reads,
     tiles::Tiles,
     unpacked::{self, Unpacked},
 };
@@ -36,7 +35,6 @@ pub struct NodeJob {
     pub owner: User,
     pub work: Arc<Divisible>,
     pub chunks: u64,
-    pub opened_at: SystemTime,
     pub partials: BackgroundDrop<PartialSet>,
     /// The leaves that have been reported, and whose outputs are still being taken in.
     pub adopting: watch::Sender<BTreeSet<PartialId>>,
@@ -44,7 +42,6 @@ pub struct NodeJob {
     pub adopts_first: AtomicBool,
     /// The most that one kernel's output takes of the memory.
     pub output_memory_bytes: u64,
-    pub installation: program::Watcher,
     pub reads: reads::Watcher,
     pub inputs: Inputs,
     pub tiles: Tiles,
@@ -89,8 +86,6 @@ impl NodeJob {
             tiles: Tiles::default(),
             work,
             chunks,
-            opened_at: SystemTime::now(),
-            installation: program::Watcher::default(),
             reads: reads::Watcher::default(),
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),

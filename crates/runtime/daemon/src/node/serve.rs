@@ -63,16 +63,8 @@ async fn work(
         }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
-        Call::Program(user, kernel) => {
-            calls::reply_after(stream, super::program::installed_for(context, user, kernel)).await
-        }
         Call::Present(user, kernel, uses) => {
             calls::reply_after(stream, super::reads::present(context, user, kernel, uses)).await
-        }
-        Call::Written(job, uses) => {
-            let written =
-                crate::tasks::blocking(move || Some(super::reads::written(&context, job, uses)));
-            calls::reply_after(stream, written).await
         }
         Call::Health => {
             let mut health = health::of(&context.fabric, &context.scratch).await;

@@ -13,8 +13,11 @@ use gridspan_executor::sandbox::{BYTECODE_FOLDER, Found, Sight, Sighted, View, i
 use gridspan_model::Digest;
 use gridspan_protocol::reads::{Depth, State, Use};
 
-/// A kernel may read only a part of a larger file, which every node would then read whole.
-pub const MOST_HASHED_BYTES: u64 = 1 << 30;
+use super::scope::Scope;
+
+/// A larger file is probably a survey, of which each kernel reads a little and which every node would
+/// then read whole. Unless the command names it, it is known by samples and by its stamp.
+const MOST_HASHED_BYTES: u64 = 16 << 30;
 const SAMPLES: u64 = 1024;
 const SAMPLE_BYTES: u64 = 64 << 10;
 
@@ -27,64 +30,52 @@ const MOST_REMEMBERED: usize = 50_000;
 #[derive(Default)]
 pub struct Digests(Mutex<HashMap<Found, Digest>>);
 
-/// What is at a path now.
-#[derive(Clone, Copy)]
-pub struct Reading {
-    /// `None` if it changed while it was being read.
-    pub found: Option<Found>,
-    pub state: State,
-    /// If it is a file, and all its bytes were read.
-    pub digest: Option<Digest>,
+const DEPTHS: [(Sight, Depth); 5] = [
+    (Sight::Opened, Depth::Opened),
+    (Sight::Looked, Depth::Looked),
+    (Sight::Searched, Depth::Searched),
+    (Sight::Followed, Depth::Followed),
+    (Sight::Dated, Depth::Dated),
+];
+
+pub fn depth_of(sight: Sight) -> Depth {
+    DEPTHS.iter().find(|pair| pair.0 == sight).expect("every sight has a depth").1
 }
 
 impl Digests {
-    /// What a kernel with this view would find. It blocks.
-    pub fn state_of(&self, used: &Use, view: &View) -> State {
-        let sight = match used.depth {
-            Depth::Looked => Sight::Looked,
-            Depth::Opened | Depth::Whole => Sight::Opened,
-            Depth::Followed => Sight::Followed,
-            Depth::Dated => Sight::Dated,
+    /// What a kernel would find now. It blocks.
+    pub fn state_of(&self, used: &Use, scope: &Scope) -> State {
+        let sighted = match DEPTHS.iter().find(|pair| pair.1 == used.depth) {
+            Some(&(sight, _)) => Some(scope.sighted(used.path(), sight)),
+            None => scope.locate(used.path()).map(|path| scope.sighted(&path, Sight::Opened)),
         };
-        let shown =
-            used.path().parent().filter(|_| sight == Sight::Followed).unwrap_or(used.path());
-        // The user chooses the path, and may learn nothing of the host's own /tmp.
-        let real = view.resolve(shown).ok().filter(|it| !it.starts_with(view.temporary()));
-        let Some(real) = real else { return State::default() };
-        let is_writable = view.may_write(&real);
-        self.read(&Sighted { path: used.path().into(), sight, is_writable }, used.depth, view).state
+        sighted.map(|sighted| self.read(&sighted, sighted.find(), scope)).unwrap_or_default()
     }
 
-    /// It blocks.
-    pub fn read(&self, sighted: &Sighted, depth: Depth, view: &View) -> Reading {
-        let found = sighted.find();
+    /// For a path at which this has just been `found`. It blocks.
+    pub fn read(&self, sighted: &Sighted, found: Found, scope: &Scope) -> State {
         let of = |text: &[u8]| State::from(Digest(blake3::hash(text).into()));
-        let open = || view.open(&sighted.path);
-        let mut digest = None;
-        let state = match (found, depth) {
+        let open = || scope.view.open(&sighted.path);
+        let state = match (found, sighted.sight) {
             (Found::Nothing, _) => Ok(State::default()),
             (Found::Link(digest) | Found::Order(digest), _) => Ok(Digest(digest).into()),
-            (Found::File { stamp, .. }, Depth::Dated) => {
+            (Found::Folder(_), Sight::Looked) => Ok(of(b"a folder")),
+            (Found::File { bytes, .. }, Sight::Looked) => Ok(of(&bytes.to_le_bytes())),
+            (Found::Folder(_), _) => names_in(sighted, &scope.view).map(|names| of(&names)),
+            (Found::File { bytes, stamp }, _)
+                if bytes > MOST_HASHED_BYTES && !scope.named.contains(&*sighted.path) =>
+            {
                 let (seconds, nanoseconds) = stamp.changed_at;
-                Ok(of([seconds, nanoseconds].map(i64::to_le_bytes).as_flattened()))
-            }
-            (Found::Folder(_), Depth::Looked) => Ok(of(b"a folder")),
-            (Found::File { bytes, .. }, Depth::Looked) => Ok(of(&bytes.to_le_bytes())),
-            (Found::Folder(_), _) => names_in(sighted, view).map(|names| of(&names)),
-            (Found::File { bytes, stamp }, Depth::Opened) if bytes > MOST_HASHED_BYTES => {
-                let (seconds, nanoseconds) = stamp.written_at;
-                let written_at =
+                let changed_at =
                     seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64;
-                open()
-                    .and_then(|it| samples(&it, bytes))
-                    .map(|it| State { written_at, ..it.into() })
+                let digest = open().and_then(|file| samples(&file, bytes));
+                digest.map(|digest| State { changed_at, ..digest.into() })
             }
-            (Found::File { .. }, _) => open()
-                .and_then(|file| self.hash(file, sighted, found))
-                .map(|it| State::from(*digest.insert(it))),
+            (Found::File { .. }, _) => {
+                open().and_then(|file| self.hash(file, sighted, found)).map(State::from)
+            }
         };
-        let state = state.unwrap_or_else(|_| of(b"unreadable"));
-        Reading { found: Some(found).filter(|it| *it == sighted.find()), state, digest }
+        state.unwrap_or_else(|_| of(b"unreadable"))
     }
 
     /// Data is always read, since a write through a mapping may leave its stamp as it was.

@@ -22,9 +22,7 @@ use gridspan_model::{
 use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
-use super::{
-    Context, containment::Covered, host::SharedFolder, pointers::ELF, program, unpacked::Unpacked,
-};
+use super::{Context, containment::Covered, host::SharedFolder, scope::ELF, unpacked::Unpacked};
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
 const KEPT_FOR: Duration = Duration::from_secs(600);
@@ -113,9 +111,9 @@ pub async fn expire(context: Arc<Context>) {
     }
 }
 
-/// A hash of all that a job's kernels start with. It blocks, to read their program.
+/// A hash of all that a job's kernels start with. What one has read outside its job is checked as
+/// the next job takes it over. It blocks, to read their program.
 pub fn key(
-    context: &Context,
     owner: User,
     crops: &[Crop],
     setup: &Setup,
@@ -131,11 +129,7 @@ pub fn key(
     let environment = setup.environment_file.as_ref().map(fs::read).transpose()?;
     let all = (
         (owner, kernel, demand, environment),
-        (
-            programs?,
-            program::snapshot(context, owner, kernel).hash(),
-            Vec::from_iter(files.contents.seals().map(|it| it.id)),
-        ),
+        (programs?, Vec::from_iter(files.contents.seals().map(|it| it.id))),
         (names, Vec::from_iter(crops.iter().map(|crop| &crop.name)), is_in_memory(&files.copy)),
         (&policy.hidden, &policy.readable, policy.output_memory_bytes),
     );

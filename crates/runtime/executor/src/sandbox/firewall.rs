@@ -81,7 +81,7 @@ impl Firewall {
         (trace, processes): (Option<Trace>, ProcessWatch),
     ) -> io::Result<Self> {
         let rules = Arc::<Mutex<Rules>>::default();
-        let broker = Broker { rules: rules.clone(), view, destinations };
+        let broker = Broker { rules: rules.clone(), view, destinations, trace: trace.clone() };
         thread::Builder::new().name("firewall".into()).spawn(move || {
             seccomp::answer_promptly(&calls);
             let mut last_id = None::<u64>;
@@ -213,6 +213,7 @@ struct Broker {
     rules: Arc<Mutex<Rules>>,
     view: View,
     destinations: Vec<Destination>,
+    trace: Option<Trace>,
 }
 
 impl Broker {
@@ -300,7 +301,11 @@ impl Broker {
         let is_listed = |to| self.destinations.iter().any(|listed| listed.includes(to));
         match address {
             Address::Abstract(..) if is_opened => self.connect_to_owner(&socket, &to),
-            Address::Tcp(address) if is_opened || is_listed(address) => net::connect(&socket, &to),
+            Address::Tcp(_) if is_opened => net::connect(&socket, &to),
+            Address::Tcp(address) if is_listed(address) => {
+                self.trace.iter().for_each(Trace::note_network);
+                net::connect(&socket, &to)
+            }
             _ => {
                 let listener = self.rules.lock().unwrap().own_listener(&address);
                 let _held = listener.ok_or(Errno::NETUNREACH)?;

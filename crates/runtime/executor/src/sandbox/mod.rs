@@ -61,8 +61,7 @@ pub use self::{
     served::{Programs, why_none_is_served},
     shield::can_shield,
     trace::{
-        BYTECODE_FOLDER, Change, Found, Sight, Sighted, Sightings, Stamp, Writes, is_software,
-        names_in,
+        BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, is_software, is_systems,
     },
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},

@@ -5,21 +5,19 @@
 //! program that wants to can hide what it reads, and so spoil only its own user's result.
 
 use std::{
-    collections::{HashMap, HashSet},
-    ffi::{OsStr, OsString},
-    io::Read,
+    collections::{BTreeSet, HashMap},
+    ffi::OsStr,
+    io::{ErrorKind, Read},
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::SystemTime,
 };
 
 use libc::{c_int, c_long};
 use rustix::{io::Errno, process::Pid};
-use tokio::sync::Notify;
 
 use super::{
     Command, Isolation, View, exec, imports::Imports, modes, seccomp::Call, timers::Timers,
@@ -31,6 +29,9 @@ const MOST_PATHS: usize = 100_000;
 
 /// Bounds what a chunk costs whose kernel looks at a few files of a survey's folder.
 const MOST_DATED: usize = 1000;
+
+/// Bounds what a call costs. A program follows a few links to folders, and each may be an alias.
+const MOST_ALIASES: usize = 256;
 
 /// What describes the host, its accounts or its network, and changes by itself.
 const NEVER_INPUT: [&str; 17] = [
@@ -80,20 +81,13 @@ pub(super) enum Act {
     Runs,
     /// The program goes on from where the path's links lead, and so no longer names them.
     Resolves,
-    Writes,
-    /// It moves, replaces or removes the name itself, and follows no link there.
-    Names,
-    /// The same, unless this argument has `RENAME_NOREPLACE`.
-    NamesOrMakes(u8),
-    /// It makes the name, and fails if that is there.
-    Makes,
-    /// The same, for a link to the path in the first argument.
+    /// It makes a link there to the path in the first argument.
     MakesLink,
     /// It gives the file another name, by which the program may then read it.
     Shares,
 }
 
-/// The calls that name a file: which argument has the folder that its path starts from, and which
+/// The calls that read what a path names: which argument has the folder that its path starts from, and which
 /// the path.
 pub(super) const CALLS: &[(c_long, Option<u8>, u8, Act)] = &[
     (libc::SYS_openat, Some(0), 1, Act::Opens(2)),
@@ -106,17 +100,8 @@ pub(super) const CALLS: &[(c_long, Option<u8>, u8, Act)] = &[
     (libc::SYS_readlinkat, Some(0), 1, Act::Resolves),
     (libc::SYS_execve, None, 0, Act::Runs),
     (libc::SYS_execveat, Some(0), 1, Act::Runs),
-    (libc::SYS_truncate, None, 0, Act::Writes),
-    (libc::SYS_mkdirat, Some(0), 1, Act::Makes),
-    (libc::SYS_mknodat, Some(0), 1, Act::Makes),
-    (libc::SYS_unlinkat, Some(0), 1, Act::Names),
     (libc::SYS_symlinkat, Some(1), 2, Act::MakesLink),
     (libc::SYS_linkat, Some(0), 1, Act::Shares),
-    (libc::SYS_linkat, Some(2), 3, Act::Makes),
-    (libc::SYS_renameat, Some(0), 1, Act::Names),
-    (libc::SYS_renameat, Some(2), 3, Act::Names),
-    (libc::SYS_renameat2, Some(0), 1, Act::Names),
-    (libc::SYS_renameat2, Some(2), 3, Act::NamesOrMakes(4)),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_open, None, 0, Act::Opens(1)),
     #[cfg(target_arch = "x86_64")]
@@ -128,23 +113,9 @@ pub(super) const CALLS: &[(c_long, Option<u8>, u8, Act)] = &[
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_readlink, None, 0, Act::Resolves),
     #[cfg(target_arch = "x86_64")]
-    (libc::SYS_creat, None, 0, Act::Writes),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_mkdir, None, 0, Act::Makes),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_rmdir, None, 0, Act::Names),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_unlink, None, 0, Act::Names),
-    #[cfg(target_arch = "x86_64")]
     (libc::SYS_symlink, None, 1, Act::MakesLink),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_link, None, 0, Act::Shares),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_link, None, 1, Act::Makes),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_rename, None, 0, Act::Names),
-    #[cfg(target_arch = "x86_64")]
-    (libc::SYS_rename, None, 1, Act::Names),
 ];
 
 /// The calls that start a timer, whose signal may then interrupt a call that is being held up.
@@ -175,7 +146,7 @@ pub enum Found {
 pub struct Stamp {
     inode: (u64, u64),
     /// In seconds and nanoseconds since 1970.
-    pub written_at: (i64, i64),
+    written_at: (i64, i64),
     pub changed_at: (i64, i64),
 }
 
@@ -184,8 +155,23 @@ pub struct Stamp {
 pub struct Sighted {
     pub path: Arc<Path>,
     pub sight: Sight,
-    /// Whether it lies where programs may write.
-    pub is_writable: bool,
+    pub reach: Reach,
+}
+
+/// What programs may do at a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reach {
+    /// They find nothing there, whatever the host has.
+    Hidden,
+    Readable,
+    Writable,
+}
+
+impl Reach {
+    /// For a path that [`View::resolve`] has returned.
+    pub fn of(real: &Path, view: &View) -> Self {
+        if view.may_write(real) { Self::Writable } else { Self::Readable }
+    }
 }
 
 /// What a program has learnt of a path.
@@ -194,36 +180,20 @@ pub enum Sight {
     /// Whether anything is there, and how large it is.
     Looked,
     Opened,
-    /// The same, of a large file whose every byte is to be compared too.
-    OpenedWhole,
     /// Which modules a folder holds.
     Searched,
     /// Where the link at that path leads.
     Followed,
-    /// Which of a folder's entries is the newer, or whether a file has been changed at all.
+    /// Which of a folder's entries is the newer.
     Dated,
-}
-
-impl Found {
-    /// Whether these are files of one size, or else of one kind.
-    pub fn is_as_large_as(self, other: Self) -> bool {
-        match (self, other) {
-            (Self::File { bytes, .. }, Self::File { bytes: others, .. }) => bytes == others,
-            _ => std::mem::discriminant(&self) == std::mem::discriminant(&other),
-        }
-    }
-
-    pub fn stamp(self) -> Option<Stamp> {
-        match self {
-            Self::Folder(stamp) | Self::File { stamp, .. } => Some(stamp),
-            Self::Nothing | Self::Link(_) | Self::Order(_) => None,
-        }
-    }
 }
 
 impl Sighted {
     /// As much of what is there now as the program would learn. It blocks.
     pub fn find(&self) -> Found {
+        if self.reach == Reach::Hidden {
+            return Found::Nothing;
+        }
         if self.sight == Sight::Followed {
             let target = self.path.read_link().map(|it| blake3::hash(it.as_os_str().as_bytes()));
             return target.map_or(Found::Nothing, |it| Found::Link(it.into()));
@@ -240,13 +210,19 @@ impl Sighted {
         };
         let stamp = if is_opened { stamp } else { Stamp::default() };
         // Where programs may write, empty files and folders come and go as locks and signals.
-        if about.is_dir() && (is_opened || !self.is_writable) {
+        let is_writable = self.reach == Reach::Writable;
+        if about.is_dir() && (is_opened || !is_writable) {
             Found::Folder(stamp)
-        } else if about.is_file() && (about.len() > 0 || !self.is_writable) {
+        } else if about.is_file() && (about.len() > 0 || !is_writable) {
             Found::File { bytes: about.len(), stamp }
         } else {
             Found::Nothing
         }
+    }
+
+    /// Whether a program that has found this has read something where any program may write.
+    pub fn is_unvouched(&self, found: Found) -> bool {
+        self.reach == Reach::Writable && found != Found::Nothing
     }
 }
 
@@ -265,179 +241,23 @@ fn order_in(folder: &Path) -> [u8; 32] {
     hasher.finalize().into()
 }
 
-/// Tells a file from one that has taken its place, which may have been given the same inode.
-type Identity = (u64, Option<SystemTime>);
-
-fn identity_of(path: &Path) -> Option<Identity> {
-    path.metadata().ok().map(|it| (it.ino(), it.created().ok()))
-}
-
-/// The paths outside it that a job's programs on one node have written to.
-#[derive(Default)]
-pub struct Writes {
-    paths: Mutex<WrittenPaths>,
-    has_news: Notify,
-    listings: Mutex<Listings>,
-}
-
-/// The names that writable folders had, as a program first listed them.
-#[derive(Default)]
-struct Listings {
-    folders: HashMap<Arc<Path>, Option<Arc<HashSet<OsString>>>>,
-    names: usize,
-}
-
-/// `None` if the folder cannot be listed, or has too many. It blocks.
-pub fn names_in(folder: &Path) -> Option<HashSet<OsString>> {
-    let entries = folder.read_dir().ok()?.take(MOST_PATHS + 1);
-    let names = entries.map(|it| Some(it.ok()?.file_name())).collect::<Option<HashSet<_>>>();
-    names.filter(|it| it.len() <= MOST_PATHS)
-}
-
-/// What programs have done at a path.
-#[derive(Clone, Copy)]
-pub enum Change {
-    Written,
-    /// They may have made or removed names in this folder, or below it.
-    Filled,
-}
-
-#[derive(Clone, Default)]
-struct WrittenPaths {
-    certain: HashSet<Arc<Path>>,
-    /// Opened for both reading and writing, as Fortran opens its input too. Each with the file that
-    /// was there at first.
-    possible: HashMap<Arc<Path>, Option<Identity>>,
-    filled: HashSet<Arc<Path>>,
-    news: Vec<(Change, Arc<Path>)>,
-}
-
-impl Writes {
-    /// Whether a program has written the file, or has moved a folder around it into place.
-    pub fn has(&self, path: &Path) -> bool {
-        let written = &self.paths.lock().unwrap().certain;
-        !written.is_empty() && path.ancestors().any(|it| written.contains(it))
-    }
-
-    /// No write through a descriptor puts another file in the place of the opened one. It blocks.
-    pub fn may_have(&self, path: &Path) -> bool {
-        let opened = self.paths.lock().unwrap().possible.get(path).copied();
-        self.has(path) || opened.is_some_and(|it| it.is_none() || it == identity_of(path))
-    }
-
-    /// Whether the names in this folder may be the programs' own doing.
-    pub fn has_filled(&self, folder: &Path) -> bool {
-        self.paths.lock().unwrap().filled.contains(folder)
-    }
-
-    /// What was in this writable folder, as one of the programs first listed it.
-    pub fn first_names(&self, folder: &Path) -> Option<Arc<HashSet<OsString>>> {
-        self.listings.lock().unwrap().folders.get(folder)?.clone()
-    }
-
-    fn list(&self, folder: &Arc<Path>) {
-        let is_due = |it: &Listings| it.names < MOST_PATHS && !it.folders.contains_key(folder);
-        if is_due(&self.listings.lock().unwrap()) {
-            let names = names_in(folder).map(Arc::new);
-            let listings = &mut *self.listings.lock().unwrap();
-            listings.names += 1 + names.as_ref().map_or(0, |it| it.len());
-            listings.folders.entry(folder.clone()).or_insert(names);
-        }
-    }
-
-    /// Waits for changes that no earlier call has returned. There may be none.
-    pub async fn news(&self) -> Vec<(Change, Arc<Path>)> {
-        self.has_news.notified().await;
-        std::mem::take(&mut self.paths.lock().unwrap().news)
-    }
-
-    fn add(&self, path: Arc<Path>) {
-        let all = &mut *self.paths.lock().unwrap();
-        if all.certain.len() < 10 * MOST_PATHS && all.certain.insert(path.clone()) {
-            all.news.push((Change::Written, path));
-            self.has_news.notify_one();
-        }
-    }
-
-    fn add_possible(&self, path: Arc<Path>, file: Option<Identity>) {
-        let possible = &mut self.paths.lock().unwrap().possible;
-        if possible.len() < 10 * MOST_PATHS {
-            possible.entry(path).or_insert(file);
-        }
-    }
-
-    fn fill(&self, folder: &Path) {
-        let all = &mut *self.paths.lock().unwrap();
-        for folder in folder.ancestors() {
-            if all.filled.len() >= 10 * MOST_PATHS || all.filled.contains(folder) {
-                break;
-            }
-            all.filled.insert(folder.into());
-            all.news.push((Change::Filled, folder.into()));
-            self.has_news.notify_one();
-        }
-    }
-}
-
 /// What a kernel had used by the end of one chunk.
 #[derive(Default)]
 pub struct Sightings {
     /// Each with what was there before the kernel's first use of it.
     pub paths: Vec<(Sighted, Found)>,
-    /// Those that a warm kernel has used only in its earlier jobs.
-    pub inherited: HashSet<Sighted>,
     /// Whether the kernel can have used nothing else.
     pub is_complete: bool,
     /// The tracing may have made one of the kernel's calls fail, so neither its output nor its
     /// failure counts. It must be run without.
     pub is_disturbed: bool,
-    /// The kernel was not traced, so it may have written any of the paths itself.
-    pub is_guess: bool,
-    restamped: HashMap<Sighted, Restamp>,
     origin: Option<(Trace, u64)>,
 }
 
-/// How a program has moved the stamp of a file that it reads, without writing to it.
-#[derive(Clone, Copy, PartialEq)]
-enum Restamp {
-    Linked,
-    Touched,
-}
-
 impl Sightings {
-    pub fn guessed(paths: Vec<(Sighted, Found)>) -> Self {
-        Self { paths, is_guess: true, ..Self::default() }
-    }
-
-    /// Adds those of the `named` files, as they were before the kernel began, that it has used in
-    /// any way. It may have reached one by another name, or have compared only its time. It blocks.
-    pub fn add_named(&mut self, named: Self) {
-        for (sighted, then) in named.paths {
-            let is_use =
-                |(seen, found): &(Sighted, Found)| seen.path == sighted.path || *found == then;
-            let is_used = !self.is_complete
-                || self.paths.iter().any(is_use)
-                || !sighted.is_writable && sighted.find() != then;
-            let is_new = self.paths.iter().all(|(seen, _)| *seen != sighted);
-            if matches!(then, Found::File { .. }) && is_used && is_new {
-                self.paths.push((sighted, then));
-            }
-        }
-    }
-
-    /// Otherwise a kernel that links or touches its shot would never find it as it was. It blocks.
-    pub fn allow_for_own_stamps(&mut self) {
-        for (sighted, then) in self.paths.iter_mut().filter(|_| !self.restamped.is_empty()) {
-            let Some(&how) = self.restamped.get(sighted) else { continue };
-            let now = sighted.find();
-            let is_same = |(before, after): (Stamp, Stamp)| {
-                before.inode == after.inode
-                    && (how == Restamp::Touched || before.written_at == after.written_at)
-            };
-            if now.is_as_large_as(*then) && then.stamp().zip(now.stamp()).is_some_and(is_same) {
-                *then = now;
-            }
-        }
+    /// For a kernel that is not traced: some of what it may use.
+    pub fn untraced(paths: Vec<(Sighted, Found)>) -> Self {
+        Self { paths, ..Self::default() }
     }
 
     /// Whether the kernel has used a folder that the host has replaced since its sandbox began. It
@@ -468,6 +288,8 @@ struct Shared {
     own: Vec<PathBuf>,
     /// The host's folders and links that the sandbox shows, which stay as they were when it began.
     shown: Vec<Shown>,
+    /// The sandbox has a root of the user's own, which stands in for all that is hidden.
+    has_own_root: bool,
     is_outdated: AtomicBool,
     notes: Mutex<Notes>,
 }
@@ -485,12 +307,13 @@ fn inode_at(path: &Path) -> Option<(u64, u64)> {
 #[derive(Default)]
 struct Notes {
     seen: HashMap<Sighted, Note>,
-    restamped: HashMap<Sighted, Restamp>,
+    /// Where the links lead that programs have followed, and the links. Sites may mount one folder
+    /// in different places, and then only the path through the link is the same at all.
+    aliases: BTreeSet<(PathBuf, PathBuf)>,
     /// The first file that programs have looked at, in each folder that they have listed.
     first_looks: HashMap<Arc<Path>, Arc<Path>>,
     /// Where the paths lead that programs cannot redirect.
     places: HashMap<PathBuf, Option<Place>>,
-    writes: Arc<Writes>,
     /// Counts the uses of paths.
     clock: u64,
     settled_at: u64,
@@ -510,7 +333,6 @@ struct Note {
     used_at: u64,
     /// Data may be kept open and read on. Software is read once.
     may_stay_open: bool,
-    is_inherited: bool,
 }
 
 #[derive(Clone)]
@@ -518,7 +340,7 @@ struct Place {
     /// With its links, so that one which is pointed elsewhere is noticed.
     named: Arc<Path>,
     real: Arc<Path>,
-    is_writable: bool,
+    reach: Reach,
 }
 
 impl Trace {
@@ -535,7 +357,8 @@ impl Trace {
         };
         let shown = view.rules.iter().filter(is_hosts).map(show).collect();
         let (is_outdated, notes) = Default::default();
-        Self(Arc::new(Shared { view, own, shown, is_outdated, notes }))
+        let has_own_root = view.resolve("/usr".as_ref()).is_err();
+        Self(Arc::new(Shared { view, own, shown, has_own_root, is_outdated, notes }))
     }
 
     /// Whether the sandbox has been found to show what the host has since replaced.
@@ -548,34 +371,28 @@ impl Trace {
     }
 
     /// For a kernel that is about to start.
-    pub(crate) fn restart(&self, writes: Arc<Writes>) {
+    pub(crate) fn restart(&self) {
         let notes = &mut *self.notes();
         let (places, clock) = (std::mem::take(&mut notes.places), notes.clock);
-        *notes = Notes { places, clock, writes, ..Notes::default() };
+        *notes = Notes { places, clock, ..Notes::default() };
     }
 
     /// For a kernel that goes on to another job, which has yet to hear of all that it has used.
-    pub(crate) fn pass_on(&self, writes: Arc<Writes>) {
+    pub(crate) fn pass_on(&self) {
         let notes = &mut *self.notes();
-        let earlier = std::mem::replace(&mut notes.writes, writes);
-        let WrittenPaths { certain, possible, filled, .. } = earlier.paths.lock().unwrap().clone();
-        filled.iter().for_each(|folder| notes.writes.fill(folder));
-        certain.into_iter().for_each(|path| notes.writes.add(path));
-        possible.into_iter().for_each(|(path, file)| notes.writes.add_possible(path, file));
         notes.clock += 1;
-        for note in notes.seen.values_mut() {
-            note.used_at = notes.clock;
-            note.is_inherited = true;
-        }
+        notes.seen.values_mut().for_each(|note| note.used_at = notes.clock);
     }
 
     /// Whether a kernel that started now would find all that this one has. It blocks.
     pub(crate) fn is_current(&self) -> bool {
         let notes = self.notes();
-        let (writes, is_whole) = (notes.writes.clone(), !notes.has_missed_some);
+        let is_whole = !notes.has_missed_some;
         let seen = Vec::from_iter(notes.seen.iter().map(|(it, note)| (it.clone(), note.found)));
         drop(notes);
-        is_whole && seen.iter().all(|(it, found)| writes.has(&it.path) || it.find() == *found)
+        let holds =
+            |(path, found): &(Sighted, Found)| !path.is_unvouched(*found) && path.find() == *found;
+        is_whole && seen.iter().all(holds)
     }
 
     pub(crate) fn sightings(&self) -> Sightings {
@@ -583,12 +400,9 @@ impl Trace {
         let is_due = |note: &Note| note.used_at > notes.settled_at || note.may_stay_open;
         let due = notes.seen.iter().filter(|(_, note)| is_due(note));
         Sightings {
-            inherited: due.clone().filter(|it| it.1.is_inherited).map(|it| it.0.clone()).collect(),
             paths: due.map(|(sighted, note)| (sighted.clone(), note.found)).collect(),
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
-            is_guess: false,
-            restamped: notes.restamped.clone(),
             origin: Some((self.clone(), notes.clock)),
         }
     }
@@ -604,6 +418,11 @@ impl Trace {
         if self.is_interruptible() {
             self.notes().is_disturbed = true;
         }
+    }
+
+    /// Nobody can tell whether a server would give the same answers again.
+    pub(super) fn note_network(&self) {
+        self.notes().has_missed_some = true;
     }
 
     /// The owner may not read the subreaper's memory, from which a program is started.
@@ -656,23 +475,11 @@ impl Trace {
                     self.note_opening(call.thread, &path, argument(flags) as c_int)
                 }
                 (Ok(path), Act::Runs) => self.note_program(&path, 0),
-                (Ok(path), Act::Writes) => {
-                    self.note_creating(&path);
-                    self.note_writing(&path, true);
-                }
-                (Ok(path), Act::Names) => self.note_naming(&path, true),
-                (Ok(path), Act::NamesOrMakes(flags)) => {
-                    self.note_naming(&path, argument(flags) as u32 & libc::RENAME_NOREPLACE == 0);
-                }
                 (Ok(path), Act::MakesLink) if path.starts_with("/dev/shm") => {
                     self.note_unseen_link(&call.path(argument(0)).unwrap_or_default());
-                    self.note_naming(&path, false);
                 }
-                (Ok(path), Act::Makes | Act::MakesLink) => self.note_naming(&path, false),
-                (Ok(path), Act::Shares) => {
-                    self.note(&path, Sight::Opened);
-                    self.note_restamping(&path, Restamp::Linked);
-                }
+                (Ok(_), Act::MakesLink) => {}
+                (Ok(path), Act::Shares) => self.note(&path, Sight::Opened),
                 (Ok(path), Act::Resolves) => self.note_links(&path),
                 (Ok(path), _) => {
                     self.notes().imports.note_look(call.thread, &path);
@@ -721,30 +528,20 @@ impl Trace {
     }
 
     fn note_opening(&self, thread: Pid, path: &Path, flags: c_int) {
-        const TOUCHES: c_int = libc::O_CREAT | libc::O_NOCTTY | libc::O_NONBLOCK;
-        let replaces = flags & (libc::O_TRUNC | libc::O_APPEND | libc::O_EXCL) != 0;
         if flags & libc::O_DIRECTORY != 0 {
             self.note_links(path);
             if self.notes().imports.is_search(thread, path) {
                 return self.note(path, Sight::Searched);
             }
         }
-        if flags & libc::O_CREAT != 0 {
-            self.note_creating(path);
-        }
-        match flags & libc::O_ACCMODE {
-            _ if flags & libc::O_PATH != 0 => self.note(path, Sight::Looked),
-            _ if flags & libc::O_TMPFILE == libc::O_TMPFILE => {}
-            // `touch` writes no bytes.
-            libc::O_WRONLY if flags & TOUCHES == TOUCHES && !replaces => {
-                self.note_restamping(path, Restamp::Touched);
-            }
-            libc::O_RDONLY => self.note(path, Sight::Opened),
-            libc::O_RDWR if !replaces => {
-                self.note_writing(path, false);
-                self.note(path, Sight::Opened);
-            }
-            _ => self.note_writing(path, true),
+        let is_made_anew = flags & (libc::O_TRUNC | libc::O_EXCL) != 0
+            || flags & libc::O_TMPFILE == libc::O_TMPFILE;
+        if flags & libc::O_PATH != 0 {
+            self.note(path, Sight::Looked);
+        } else if flags & libc::O_ACCMODE == libc::O_RDONLY
+            || flags & libc::O_ACCMODE == libc::O_RDWR && !is_made_anew
+        {
+            self.note(path, Sight::Opened);
         }
     }
 
@@ -762,39 +559,6 @@ impl Trace {
         }
     }
 
-    fn note_writing(&self, path: &Path, is_certain: bool) {
-        // `mv` first tries to put its file in the place of the folder that is to hold it.
-        if let Some(place) = self.place_of(path).filter(|it| it.is_writable && !it.real.is_dir()) {
-            let writes = self.notes().writes.clone();
-            for path in [place.named, place.real.clone()] {
-                match is_certain {
-                    true => writes.add(path),
-                    false => writes.add_possible(path, identity_of(&place.real)),
-                }
-            }
-        }
-    }
-
-    fn note_restamping(&self, path: &Path, how: Restamp) {
-        let Some(place) = self.place_of(path).filter(|it| it.is_writable) else { return };
-        let sighted = Sighted { path: place.named, sight: Sight::Opened, is_writable: true };
-        let then = self.notes().seen.get(&sighted).map(|note| note.found);
-        // A touch would hide that the file has been written since the program read it.
-        if then.is_some_and(|then| how == Restamp::Linked || then == sighted.find()) {
-            self.notes().restamped.insert(sighted, how);
-        }
-    }
-
-    fn note_creating(&self, path: &Path) {
-        if let Some(place) = self.place_of(path).filter(|it| it.is_writable && !it.real.exists()) {
-            let writes = self.notes().writes.clone();
-            [place.named, place.real]
-                .iter()
-                .flat_map(|it| it.parent())
-                .for_each(|it| writes.fill(it));
-        }
-    }
-
     /// For a link to `target` in the sandbox's own memory, through which the owner cannot follow paths.
     fn note_unseen_link(&self, target: &Path) {
         match self.place_of(target).filter(|_| target.is_absolute()) {
@@ -804,49 +568,33 @@ impl Trace {
         }
     }
 
-    fn note_naming(&self, path: &Path, may_replace: bool) {
-        let (Some(folder), Some(name)) = (path.parent(), path.file_name()) else { return };
-        let Some(folder) = self.place_of(folder) else { return };
-        let (named, real) = (folder.named.join(name), folder.real.join(name));
-        if !self.0.view.may_write(&real) {
-            return;
-        }
-        let writes = self.notes().writes.clone();
-        // `mv` first tries to put its file in the place of the folder that is to hold it, and
-        // `mkdir -p` to make those that are there.
-        let stays = real.symlink_metadata().is_ok_and(|it| it.is_dir() || !may_replace);
-        for path in [named, real] {
-            writes.fill(&path);
-            if !stays {
-                writes.add(path.into());
-            }
-        }
-    }
-
     fn note(&self, spelt: &Path, sight: Sight) {
-        let Some(Place { named, real, is_writable }) = self.place_of(spelt) else { return };
-        let writes = self.notes().writes.clone();
-        // A link that the kernel has made may be gone by the end, and what it led to is the input.
-        let path = if writes.has(&named) && !writes.has(&real) { real.clone() } else { named };
-        if is_writable && writes.has(&real) {
-            return writes.add(path);
-        }
+        let Some(Place { named: path, reach, .. }) = self.place_of(spelt) else { return };
         if *path != *spelt {
             self.note_links(spelt);
         }
         // Python only looks at a module's source, if it has the bytecode.
         let is_source = sight == Sight::Looked && path.extension().is_some_and(|it| it == "py");
         let sight = if is_source { Sight::Opened } else { sight };
-        if sight == Sight::Looked {
-            self.note_comparing(&path, is_writable);
+        if reach == Reach::Readable {
+            if sight == Sight::Looked {
+                self.note_comparing(&path);
+            }
+            let alias = |(real, link): &(PathBuf, PathBuf)| {
+                Some(PathBuf::from_iter(link.iter().chain(path.strip_prefix(real).ok()?)))
+            };
+            let aliases = Vec::from_iter(self.notes().aliases.iter().filter_map(alias));
+            for alias in aliases {
+                self.insert(Sighted { path: alias.into(), sight, reach });
+            }
         }
-        self.insert(Sighted { path, sight, is_writable });
+        self.insert(Sighted { path, sight, reach });
     }
 
     /// A program that lists a folder and looks at several of its entries may be picking the newest.
-    fn note_comparing(&self, entry: &Arc<Path>, is_writable: bool) {
+    fn note_comparing(&self, entry: &Arc<Path>) {
         let Some(folder) = entry.parent().filter(|_| !is_software(entry)) else { return };
-        let listing = Sighted { path: folder.into(), sight: Sight::Opened, is_writable };
+        let listing = Sighted { path: folder.into(), sight: Sight::Opened, reach: Reach::Readable };
         let is_second = {
             let notes = &mut *self.notes();
             notes.seen.contains_key(&listing)
@@ -859,67 +607,76 @@ impl Trace {
     }
 
     fn note_links(&self, path: &Path) {
-        let (Shared { view, own, .. }, mut links) = (&*self.0, Vec::new());
+        let view = &self.0.view;
+        let mut links = Vec::new();
         if may_be_input(path, view) {
             let _ = view.resolve_through(path, &mut links);
         }
-        for link in links.into_iter().filter(|it| may_be_input(it, view) && !view.is_temporary(it))
-        {
-            if !own.iter().any(|folder| link.starts_with(folder)) {
-                let is_writable = view.may_write(&link);
-                self.insert(Sighted { path: link.into(), sight: Sight::Followed, is_writable });
+        links.retain(|link| may_be_input(link, view) && !view.is_temporary(link));
+        links.retain(|link| !self.is_own(link));
+        for link in links {
+            let reach = Reach::of(&link, view);
+            let real = view.resolve(&link).ok().filter(|real| !is_systems(real));
+            if let Some(real) = real.filter(|_| reach == Reach::Readable) {
+                let notes = &mut *self.notes();
+                if notes.aliases.len() < MOST_ALIASES {
+                    notes.aliases.insert((real, link.clone()));
+                }
             }
+            self.insert(Sighted { path: link.into(), sight: Sight::Followed, reach });
         }
     }
 
     fn insert(&self, sighted: Sighted) {
         let known = self.notes().seen.get(&sighted).map(|note| note.found);
         let found = known.unwrap_or_else(|| sighted.find());
-        if sighted.is_writable
-            && sighted.sight == Sight::Opened
-            && matches!(found, Found::Folder(_))
-        {
-            let writes = self.notes().writes.clone();
-            writes.list(&sighted.path);
-        }
         let may_stay_open = sighted.sight == Sight::Opened
             && matches!(found, Found::File { .. })
             && !is_software(&sighted.path);
         let notes = &mut *self.notes();
         notes.clock += 1;
         if known.is_some() || notes.seen.len() < MOST_PATHS {
-            let note = Note { found, used_at: notes.clock, may_stay_open, is_inherited: false };
-            notes.seen.insert(sighted, note);
+            notes.seen.insert(sighted, Note { found, used_at: notes.clock, may_stay_open });
         } else {
             notes.has_missed_some = true;
         }
     }
 
-    /// `None` for what is the job's own, is hidden, or is no input.
+    /// `None` for what is the job's own, or is no input.
     fn place_of(&self, path: &Path) -> Option<Place> {
         if let Some(known) = self.notes().places.get(path) {
             return known.clone();
         }
-        let Shared { view, own, .. } = &*self.0;
-        let is_own = |path: &Path| own.iter().any(|folder| path.starts_with(folder));
-        let real =
-            Some(path).filter(|it| may_be_input(it, view)).and_then(|it| view.resolve(it).ok());
+        let view = &self.0.view;
+        let mut links = Vec::new();
+        let real = may_be_input(path, view).then(|| view.resolve_through(path, &mut links));
+        let shown_real = real.as_ref().and_then(|real| real.as_deref().ok());
         for shown in &self.0.shown {
-            if real.as_deref().into_iter().chain([path]).any(|it| it.starts_with(&shown.path)) {
+            if shown_real.into_iter().chain([path]).any(|it| it.starts_with(&shown.path)) {
                 shown.is_used.store(true, Relaxed);
             }
         }
-        let place = real.filter(|it| may_be_input(it, view) && !is_own(it)).map(|real| {
-            let is_hosts = !is_own(path) && !view.is_temporary(path);
-            // A folder that `..` leaves may be gone by the end.
-            let climb = path.ancestors().find(|it| it.ends_with("..")).filter(|_| is_hosts);
-            let direct =
-                climb.and_then(|it| Some(view.resolve(it).ok()?.join(path.strip_prefix(it).ok()?)));
-            let path = direct.as_deref().unwrap_or(path);
-            let named = if is_hosts { path.components().collect() } else { real.clone() };
-            Place { named: named.into(), is_writable: view.may_write(&real), real: real.into() }
-        });
-        if !view.may_write(path) && !view.is_temporary(path) {
+        // Programs can redirect such a path, so only where it leads now is the host's.
+        let is_redirectable = [path]
+            .into_iter()
+            .chain(links.iter().map(|link| &**link))
+            .any(|part| self.is_own(part) || view.is_temporary(part) || view.may_write(part));
+        let place = match real {
+            Some(Ok(real)) if may_be_input(&real, view) && !self.is_own(&real) => {
+                // A folder that `..` leaves may be gone by the end.
+                let climb = path.ancestors().find(|it| it.ends_with(".."));
+                let direct = climb
+                    .and_then(|it| Some(view.resolve(it).ok()?.join(path.strip_prefix(it).ok()?)));
+                let named = if is_redirectable { &real } else { direct.as_deref().unwrap_or(path) };
+                let named = PathBuf::from_iter(named.components()).into();
+                Some(Place { named, reach: Reach::of(&real, view), real: real.into() })
+            }
+            Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied && !is_redirectable => {
+                self.hidden_place(path)
+            }
+            _ => None,
+        };
+        if !is_redirectable {
             let places = &mut self.notes().places;
             if places.len() >= MOST_PATHS {
                 places.clear();
@@ -927,6 +684,19 @@ impl Trace {
             places.insert(path.into(), place.clone());
         }
         place
+    }
+
+    /// Another site may show what this one lacks or hides. But the folders on the way to what is
+    /// shown are only scaffolding.
+    fn hidden_place(&self, path: &Path) -> Option<Place> {
+        let is_scaffolding = self.0.view.rules.iter().any(|(shown, _)| shown.starts_with(path));
+        let named = Arc::<Path>::from(PathBuf::from_iter(path.components()));
+        let place = Place { real: named.clone(), named, reach: Reach::Hidden };
+        (!is_scaffolding && !self.0.has_own_root).then_some(place)
+    }
+
+    fn is_own(&self, path: &Path) -> bool {
+        self.0.own.iter().any(|folder| path.starts_with(folder))
     }
 }
 
@@ -948,6 +718,13 @@ fn may_be_input(path: &Path, view: &View) -> bool {
     let is_listed = view.isolation == Isolation::Namespaces && path.starts_with("/dev/shm");
     let is_hosts_own = !is_listed && NEVER_INPUT.iter().any(|it| path.starts_with(it));
     !(is_gridspans || is_bytecode || is_hosts_own)
+}
+
+/// Whether the path lies in one of the operating system's own folders. A site's administrators put
+/// their own builds in `/usr/local`.
+pub fn is_systems(path: &Path) -> bool {
+    super::view::SYSTEM.iter().any(|folder| path.starts_with(folder))
+        && !path.starts_with("/usr/local")
 }
 
 /// Whether the path says that this is a program, a library, a module or part of the system.

@@ -60,6 +60,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         uploaded_from: Vec::new(),
         submission: Default::default(),
         globs: Default::default(),
+        programs: Default::default(),
         work,
     })
 }

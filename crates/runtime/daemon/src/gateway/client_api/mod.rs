@@ -19,7 +19,6 @@ use gridspan_protocol::{
     client_api::{ApiError, ApiRequest},
     gang::GangCall,
     reads::Present,
-    recovery::Installation,
     request::Response,
 };
 use gridspan_transport::{heartbeat, wire};
@@ -65,11 +64,6 @@ pub async fn serve(
         }
         ApiRequest::Manifest { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job)).await
-        }
-        ApiRequest::Installations(kernel) => {
-            let call = Call::Program(user, kernel);
-            let found = super::programs::ask_everywhere::<Installation>(context, &call);
-            heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
         }
         ApiRequest::Present(kernel, uses) => {
             let call = Call::Present(user, kernel, uses);

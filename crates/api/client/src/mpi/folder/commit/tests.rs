@@ -88,7 +88,10 @@ impl Scene {
         for (number, (_, text)) in self.1.iter().enumerate().filter(|it| !it.1.1.is_empty()) {
             fs::write(target.draft(number), text).unwrap();
         }
-        let changes = ChangeSet { changes: self.1.iter().map(|it| it.0.clone()).collect() };
+        let changes = ChangeSet {
+            changes: self.1.iter().map(|it| it.0.clone()).collect(),
+            inputs: Vec::new(),
+        };
         commit(
             &target,
             (Some(&changes), Box::new(|_| Ok(()))),
@@ -146,7 +149,7 @@ fn a_hostile_change_set_touches_nothing_outside_and_no_key() {
         scene.change(name, Some(content), text);
         let (target, changes) = (scene.target(), scene.1.iter().map(|it| it.0.clone()).collect());
         target.make_shelf().and_then(|()| fs::write(target.draft(1), text)).unwrap();
-        let changes = ChangeSet { changes };
+        let changes = ChangeSet { changes, inputs: Vec::new() };
         let outcome = commit(&target, (Some(&changes), Box::new(|_| Ok(()))), "j", true, None);
         assert!(outcome.is_err(), "{name}");
     }

@@ -1,0 +1,280 @@
+//! What follows from a node's report. It depends only on the register and the report, so that every
+//! replica decides alike.
+
+use std::collections::BTreeSet;
+
+use gridspan_model::{Digest, Site};
+
+use super::{Reads, Report, Rule, Source, State, Use};
+
+const REMEDY: &str = "Make it the same everywhere, or send it with --broadcast or --software. If \
+                      the sites' own builds of a program are equivalent, give --site-builds";
+
+/// What the log does with a report.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ruling {
+    /// The register has it all.
+    Known,
+    Add,
+    /// It depends on what other nodes have now for these.
+    Ask(Vec<Use>),
+    /// The node's version has lost, to the one that is then `settled` if a conflict has decided it.
+    Exclude {
+        used: Use,
+        why: String,
+        settled: Option<(Digest, Source)>,
+    },
+    /// Work has been done with versions that lose to these, so the job starts again.
+    Overrule(Vec<(Use, (Digest, Source))>),
+    Fail(String),
+}
+
+/// One entry of a report.
+#[derive(Clone, Copy)]
+struct Claim<'a> {
+    /// The submitter's.
+    home: Site,
+    site: Site,
+    report: &'a Report,
+    used: &'a Use,
+    state: State,
+}
+
+impl Reads {
+    /// `home` is the submitter's site, and `site` the node's.
+    pub fn rule_on(&self, home: Site, site: Site, report: &Report) -> Ruling {
+        let (mut failure, mut questions, mut winners) = (None, Vec::new(), Vec::new());
+        for (used, &(state, rule)) in &report.uses {
+            let claim = Claim { home, site, report, used, state };
+            let objection = match rule {
+                Rule::Everywhere => self.conflict(claim).or_else(|| self.change(claim)),
+                Rule::Unchanged => self.change(claim),
+                Rule::Loose => None,
+            };
+            match objection {
+                // A node that is left out anyway neither fails the job nor starts it again.
+                Some(exclusion @ Ruling::Exclude { .. }) => return exclusion,
+                Some(Ruling::Ask(uses)) => questions.extend(uses),
+                Some(Ruling::Overrule(versions)) => winners.extend(versions),
+                Some(other) => failure = failure.or(Some(other)),
+                None => {}
+            }
+        }
+        match failure {
+            _ if !questions.is_empty() => Ruling::Ask(questions),
+            Some(failure) => failure,
+            None if !winners.is_empty() => Ruling::Overrule(winners),
+            None if self.has(site, report) => Ruling::Known,
+            None => Ruling::Add,
+        }
+    }
+
+    /// The version that holds for the job, and the weightiest source of it.
+    fn version_of(&self, used: &Use, home: Site) -> Option<(Option<Digest>, Source)> {
+        let settled = self.settled.get(used).map(|&(digest, source)| (Some(digest), source));
+        let read = self.compared(used).max_by_key(|&(site, _)| site == home);
+        let read = read.map(|(site, contents)| (contents, Source::Site(site)));
+        match (settled, read) {
+            (Some((_, Source::Site(_))), Some((_, Source::Site(site)))) if site == home => read,
+            _ => settled.or(read),
+        }
+    }
+
+    /// For a node whose version is not the job's. The first row that applies holds.
+    ///
+    /// | if | then |
+    /// | --- | --- |
+    /// | it has changed on a node of the submitter's site | fail |
+    /// | the node has nothing there, or the client has given the job's version | leave the node out |
+    /// | the job's version is nothing | the node's wins |
+    /// | the submitter's site has one version | that wins |
+    /// | it has none, or several | fail |
+    ///
+    /// A version that has taken another's place under the job never wins: the job fails instead,
+    /// and keeps its work for when the file has been put back.
+    fn conflict(&self, claim: Claim) -> Option<Ruling> {
+        let Claim { home, site, report, used, state } = claim;
+        let (version, source) = self.version_of(used, home).filter(|it| it.0 != state.contents)?;
+        let is_change = report.changed.contains(used);
+        let exclude = |source, settled| Ruling::Exclude {
+            used: used.clone(),
+            why: claim.difference(source),
+            settled,
+        };
+        let overrule = |digest, site| match is_change {
+            true => claim.change(),
+            false => Ruling::Overrule(vec![(used.clone(), (digest, Source::Site(site)))]),
+        };
+        let tie = || match is_change {
+            true => claim.change(),
+            false => Ruling::Fail(claim.tie(source)),
+        };
+        let is_from_home = source == Source::Site(home);
+        Some(match (version, state.contents) {
+            _ if is_change && site == home => claim.change(),
+            (_, None) => exclude(source, None),
+            _ if source == Source::Client => exclude(source, None),
+            (None, Some(found)) => overrule(found, site),
+            _ if is_from_home && site == home => tie(),
+            _ if is_from_home => exclude(source, None),
+            (_, Some(found)) if site == home => overrule(found, home),
+            (Some(version), Some(_)) => {
+                let Some(answer) = report.answers.get(used) else { return Some(claim.ask()) };
+                let at_home = BTreeSet::from_iter(answer.at_home.iter().flat_map(|it| it.contents));
+                match Vec::from_iter(at_home)[..] {
+                    [only] if only == version => {
+                        exclude(Source::Site(home), Some((only, Source::Site(home))))
+                    }
+                    [only] => overrule(only, home),
+                    _ => tie(),
+                }
+            }
+        })
+    }
+
+    /// A site's nodes may have different versions side by side, but one may not take another's place.
+    fn change(&self, claim: Claim) -> Option<Ruling> {
+        let Claim { site, report, used, state, .. } = claim;
+        if report.changed.contains(used) {
+            return Some(claim.change());
+        }
+        let (earlier, rule) = self.sites.get(&site)?.get(used)?;
+        if earlier.contains(&state) || *rule == Rule::Loose {
+            return None;
+        }
+        match report.answers.get(used) {
+            None => Some(claim.ask()),
+            Some(answer) => (!earlier.is_subset(&answer.beside)).then(|| claim.change()),
+        }
+    }
+}
+
+impl Claim<'_> {
+    fn ask(self) -> Ruling {
+        Ruling::Ask(vec![self.used.clone()])
+    }
+
+    fn change(self) -> Ruling {
+        let path = self.used.path().display();
+        Ruling::Fail(format!(
+            "{path}, which the kernel uses, has changed at {} since the job began: put it back and \
+             resume the job, or run the job again under another id",
+            self.site
+        ))
+    }
+
+    fn difference(self, source: Source) -> String {
+        let (path, site) = (self.used.path().display(), self.site);
+        match self.state.contents {
+            None => format!("{path} is missing there, and {source} has it. {REMEDY}"),
+            Some(_) => format!("{path} differs between {source} and {site}. {REMEDY}"),
+        }
+    }
+
+    fn tie(self, source: Source) -> String {
+        let Self { home, site, .. } = self;
+        let (path, host) = (self.used.path().display(), &self.report.host);
+        let sides = match source == Source::Site(site) {
+            true => format!("{host} and other hosts of {site}"),
+            false => format!("{source} and {site}"),
+        };
+        format!(
+            "{path} differs between {sides}, and {home}, your own site, has no one version that \
+             settles it. {REMEDY}"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::folder::RawPath;
+
+    use super::*;
+    use crate::reads::{Answer, Depth};
+
+    const SITES: [&str; 3] = ["home", "east", "west"];
+
+    /// What a job has come to, and the versions in its work.
+    #[derive(Debug, PartialEq)]
+    enum End {
+        Used(BTreeSet<u8>),
+        Failed,
+    }
+
+    fn state(version: u8) -> State {
+        if version == 0 { State::default() } else { Digest([version; 32]).into() }
+    }
+
+    /// Each host has a site and a version, of which 0 is nothing. `order` are those that get chunks.
+    /// They report in that order, and again after each restart.
+    fn play(client: Option<u8>, hosts: &[(usize, u8)], order: &[usize]) -> End {
+        let site = |number: usize| SITES[number].parse::<Site>().unwrap();
+        let used = Use { path: RawPath::new("migrate"), depth: Depth::Named };
+        let at = |number| hosts.iter().filter(|it| it.0 == number).map(|it| state(it.1)).collect();
+        let mut reads = Reads::default();
+        reads.begin(&client.iter().map(|&it| (used.path.clone(), Digest([it; 32]))).collect());
+        'start: for _ in 0..3 {
+            let mut versions = BTreeSet::new();
+            for (number, version) in order.iter().map(|&host| hosts[host]) {
+                let uses = [(used.clone(), (state(version), Rule::Everywhere))].into();
+                let mut report = Report { uses, ..Report::default() };
+                if let Ruling::Ask(_) = reads.rule_on(site(0), site(number), &report) {
+                    report
+                        .answers
+                        .insert(used.clone(), Answer { beside: at(number), at_home: at(0) });
+                }
+                match reads.rule_on(site(0), site(number), &report) {
+                    Ruling::Known | Ruling::Add => {
+                        reads.add(site(number), report);
+                        versions.insert(version);
+                    }
+                    Ruling::Exclude { settled, .. } => {
+                        reads.settled.extend(settled.map(|it| (used.clone(), it)));
+                    }
+                    Ruling::Overrule(winners) => {
+                        reads.sites.clear();
+                        reads.settled.extend(winners);
+                        continue 'start;
+                    }
+                    Ruling::Fail(_) => return End::Failed,
+                    Ruling::Ask(_) => panic!("it asks what it has been told"),
+                }
+            }
+            return End::Used(versions);
+        }
+        panic!("{hosts:?} in the order {order:?} start again and again");
+    }
+
+    /// Two hosts at home, two at east and one at west, with every mix of three versions and nothing,
+    /// and every order of up to four of them: some 400,000 cases.
+    #[test]
+    fn no_order_of_reports_mixes_versions_and_the_submitters_wins_every_conflict() {
+        let mut orders = vec![Vec::new()];
+        for place in 0.. {
+            let Some(order) = orders.get(place).filter(|it| it.len() < 4).cloned() else { break };
+            let next = (0..5).filter(|host| !order.contains(host));
+            orders.extend(Vec::from_iter(next.map(|host| [&order[..], &[host]].concat())));
+        }
+        for (mix, client) in (0..1024).flat_map(|mix| [(mix, None), (mix, Some(1))]) {
+            let version = |host: usize| (mix >> (2 * host)) as u8 & 3;
+            let hosts = [0, 1, 2, 3, 4].map(|host| (host / 2, version(host)));
+            let at_home = BTreeSet::from_iter([0, 1].map(version).into_iter().filter(|&it| it > 0));
+            for order in &orders {
+                let met = BTreeSet::from_iter(order.iter().map(|&host| version(host)));
+                let real = BTreeSet::from_iter(met.iter().copied().filter(|&it| it > 0));
+                let only = |winner| End::Used(&real & &[winner].into());
+                let end = play(client, &hosts, order);
+                let is_right = match (client, at_home.first()) {
+                    (Some(winner), _) => end == only(winner),
+                    _ if met.len() <= 1 => end == End::Used(met),
+                    _ if real.len() == 1 => end == End::Used(real),
+                    (_, Some(&winner)) if at_home.len() == 1 => end == only(winner),
+                    (_, None) => end == End::Failed,
+                    // The first host at home may have settled it before the other's version is known.
+                    _ => end == End::Failed || at_home.iter().any(|&winner| end == only(winner)),
+                };
+                assert!(is_right, "{client:?}, {hosts:?} in the order {order:?} gave {end:?}");
+            }
+        }
+    }
+}

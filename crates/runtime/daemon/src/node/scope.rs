@@ -1,0 +1,391 @@
+//! Which of the paths that a kernel uses must be the same at every site: all, but for those that
+//! rightly differ.
+
+use std::{
+    collections::BTreeSet,
+    env, fs,
+    io::Read,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, View, is_software, is_systems};
+use gridspan_model::{
+    User,
+    job::{Kernel, Program},
+};
+use gridspan_protocol::reads::Rule;
+use lddtree::DependencyAnalyzer;
+
+use super::Context;
+
+pub const ELF: &[u8; 4] = b"\x7fELF";
+
+/// How the names begin of an MPI's libraries, and of the drivers of fabrics and GPUs.
+const SITE_LIBRARIES: [&str; 22] = [
+    "libmpi.",
+    "libmpi_",
+    "libmpich",
+    "libmpicxx",
+    "libmpifort",
+    "libopen-pal",
+    "libopen-rte",
+    "libprrte",
+    "libpmi",
+    "libmca_",
+    "libhwloc",
+    "libucp.",
+    "libucs.",
+    "libuct.",
+    "libucm.",
+    "libfabric",
+    "libibverbs",
+    "librdmacm",
+    "libpsm",
+    "libcuda.",
+    "libnvidia-",
+    "libhsa",
+];
+
+/// The names of an MPI's programs, and of its folders of settings and plug-ins.
+const SITE_PARTS: [&str; 16] = [
+    "openmpi-mca-params.conf",
+    "pmix-mca-params.conf",
+    "mpirun",
+    "mpiexec",
+    "mpiexec.hydra",
+    "hydra_pmi_proxy",
+    "orterun",
+    "orted",
+    "prterun",
+    "prted",
+    "openmpi",
+    "prte",
+    "pmix",
+    "ucx",
+    "libfabric",
+    "libibverbs",
+];
+
+/// What an installation keeps under its prefix.
+const INSTALLED: [&str; 10] = [
+    "bin",
+    "include",
+    "lib",
+    "lib64",
+    "libexec",
+    "share",
+    "etc",
+    "conda-meta",
+    "pyvenv.cfg",
+    "targets",
+];
+
+/// Bounds the search for an untraced kernel whose argument is a long script.
+const MOST_WORDS: usize = 256;
+
+/// Bounds the search for modules in a survey's folder.
+const MOST_ENTRIES: usize = 1000;
+
+/// Linux reads no more of a script's first line.
+const SHEBANG_BYTES: u64 = 256;
+
+/// The host's files as one job's kernels find them.
+pub struct Scope {
+    pub view: View,
+    /// The absolute paths in the kernel's arguments and variables.
+    pub named: BTreeSet<PathBuf>,
+    program_folders: Vec<PathBuf>,
+    library_folders: Vec<PathBuf>,
+    /// What the operator has listed, and where that leads.
+    per_site: Vec<PathBuf>,
+    allows_site_builds: bool,
+}
+
+impl Scope {
+    /// It blocks.
+    pub fn new(context: &Context, user: User, kernel: &Kernel, allows_site_builds: bool) -> Self {
+        let file = context.options.kernel_environment.as_ref();
+        let text = file.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+        let variable = |wanted: &str| {
+            let of_job = kernel.environment.iter().rfind(|(name, _)| name == wanted);
+            let of_site =
+                text.lines().rev().find_map(|line| line.strip_prefix(wanted)?.strip_prefix('='));
+            of_job.map(|(_, value)| &**value).or(of_site).map(String::from)
+        };
+        let folders = |list: Option<String>| {
+            env::split_paths(&list.unwrap_or_default()).filter(|path| path.is_absolute()).collect()
+        };
+        let listed = &context.home.config.node.per_site;
+        Self {
+            view: context.policy(user, context.scratch.clone(), <_>::default()).view(),
+            named: texts_of(kernel).flat_map(paths_in).collect(),
+            program_folders: folders(variable("PATH").or_else(|| env::var("PATH").ok())),
+            library_folders: folders(variable("LD_LIBRARY_PATH")),
+            per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
+            allows_site_builds,
+        }
+    }
+
+    /// How a kernel would come upon this path. It blocks.
+    pub fn sighted(&self, path: &Path, sight: Sight) -> Sighted {
+        let shown = path.parent().filter(|_| sight == Sight::Followed).unwrap_or(path);
+        // The user chooses the path, and may learn nothing of the host's own /tmp.
+        let real = self.view.resolve(shown).ok();
+        let real = real.filter(|real| !real.starts_with(self.view.temporary()));
+        let reach = real.map_or(Reach::Hidden, |real| Reach::of(&real, &self.view));
+        Sighted { path: path.into(), sight, reach }
+    }
+
+    /// The program or library that the search paths give for a bare name. It blocks.
+    pub fn locate(&self, name: &Path) -> Option<PathBuf> {
+        let mut places = self.folders_for(name).iter().map(|folder| folder.join(name));
+        places
+            .find(|path| self.view.open(path).is_ok() && (is_library(name) || is_executable(path)))
+    }
+
+    fn folders_for(&self, name: &Path) -> &[PathBuf] {
+        if is_library(name) { &self.library_folders } else { &self.program_folders }
+    }
+
+    /// For a path in a folder of the search paths: its name, and what they give for that. It blocks.
+    pub fn search_for<'a>(&self, path: &'a Path) -> Option<(&'a Path, PathBuf)> {
+        let name = Path::new(path.file_name()?);
+        let is_searched = self.folders_for(name).iter().any(|folder| path.parent() == Some(folder));
+        Some((name, is_searched.then(|| self.locate(name))??))
+    }
+
+    /// It blocks.
+    pub fn rule_for(&self, sighted: &Sighted, found: Found) -> Rule {
+        let path = &*sighted.path;
+        let is_listing = matches!(found, Found::Folder(_)) && sighted.sight == Sight::Opened;
+        // These change with any package that is installed. Python lists each folder that it imports from.
+        let is_index =
+            path == Path::new("/etc/ld.so.cache") || is_listing && self.holds_modules(path);
+        // The entry for the name stands for the whole search.
+        let is_found_later = || {
+            let is_enough =
+                |(_, place): (_, PathBuf)| self.allows_site_builds || !self.is_per_site(&place);
+            found == Found::Nothing && self.search_for(path).is_some_and(is_enough)
+        };
+        match sighted.sight {
+            Sight::Searched | Sight::Dated => Rule::Loose,
+            _ if is_index || sighted.reach == Reach::Writable => Rule::Loose,
+            // Links and folders are how a site arranges its disks. What is read there is compared.
+            Sight::Followed => Rule::Unchanged,
+            Sight::Looked if matches!(found, Found::Folder(_)) => Rule::Unchanged,
+            _ if self.is_per_site(path) && is_listing => Rule::Loose,
+            _ if self.is_per_site(path) || is_found_later() => Rule::Unchanged,
+            _ => Rule::Everywhere,
+        }
+    }
+
+    fn holds_modules(&self, folder: &Path) -> bool {
+        let entries = self.view.resolve(folder).and_then(fs::read_dir).into_iter().flatten();
+        let is_module = |path: PathBuf| {
+            path.extension().is_some_and(|end| ["py", "so"].iter().any(|known| end == *known))
+                || self.view.open(&path.join("__init__.py")).is_ok()
+        };
+        folder.as_os_str().as_bytes().ends_with(b"-packages")
+            || entries.flatten().take(MOST_ENTRIES).map(|entry| entry.path()).any(is_module)
+    }
+
+    fn is_per_site(&self, path: &Path) -> bool {
+        let real = self.view.resolve(path).unwrap_or_else(|_| path.into());
+        let is_listed = |path: &Path| self.per_site.iter().any(|listed| path.starts_with(listed));
+        is_systems(&real)
+            || path.starts_with("/etc")
+            || [path, &real].into_iter().any(|path| is_listed(path) || is_mpi_or_driver(path))
+            || self.allows_site_builds && self.is_build(&real)
+    }
+
+    /// Whether it is a program, a library, a module, or part of an installation, such as a virtual
+    /// environment's `bin/activate`. What lies beside an installation's folders may be data.
+    fn is_build(&self, real: &Path) -> bool {
+        let is_part = |path: &&Path| INSTALLED.iter().any(|part| path.ends_with(part));
+        let is_prefix = |prefix: &Path| {
+            let has = |name| self.view.resolve(&prefix.join(name)).is_ok_and(|real| real.is_dir());
+            !["/", "/var"].map(Path::new).contains(&prefix)
+                && ["bin", "lib", "lib64"].into_iter().any(has)
+        };
+        let start = self.start_of(real);
+        is_software(real)
+            || start.starts_with(ELF)
+            || start.starts_with(b"#!") && is_executable(real)
+            || real.ancestors().filter(is_part).filter_map(Path::parent).any(is_prefix)
+    }
+
+    /// What stands for a kernel's reads where it cannot be traced: the files and programs that its
+    /// command names, with their interpreters and libraries. It blocks.
+    pub fn named_by(&self, kernel: &Kernel) -> Vec<Sighted> {
+        let locate = |word: &str| match Path::new(word) {
+            path if path.is_absolute() => Some(path.to_owned()),
+            // Software that the job brings may have any program.
+            name => self.locate(name).filter(|_| kernel.software.is_none()),
+        };
+        let installed = match &kernel.program {
+            Program::Installed(name) => Some(&**name),
+            Program::Sent(_) => None,
+        };
+        let words = installed.into_iter().chain(texts_of(kernel).flat_map(words_in));
+        let mut pending = Vec::from_iter(words.take(MOST_WORDS).filter_map(locate));
+        pending.extend(self.named.iter().cloned());
+        let mut files = BTreeSet::new();
+        while let Some(path) = pending.pop() {
+            let is_live = ["/dev", "/sys"].iter().any(|folder| path.starts_with(folder));
+            if is_live || path.is_dir() || !files.insert(path.clone()) {
+                continue;
+            }
+            let start = self.start_of(&path);
+            if let Some(line) = String::from_utf8_lossy(&start).strip_prefix("#!") {
+                pending.extend(line.lines().take(1).flat_map(words_in).filter_map(locate));
+            } else if start.starts_with(ELF) {
+                let analyzer = DependencyAnalyzer::new("/".into());
+                let tree = analyzer.library_paths(self.library_folders.clone()).analyze(&path);
+                let libraries = tree.into_iter().flat_map(|tree| tree.libraries.into_values());
+                files.extend(libraries.filter(|library| library.found()).map(|found| found.path));
+            }
+        }
+        let sighted = files.iter().map(|path| self.sighted(path, Sight::Opened));
+        sighted.filter(|sighted| sighted.reach == Reach::Readable).collect()
+    }
+
+    fn start_of(&self, path: &Path) -> Vec<u8> {
+        let mut start = Vec::new();
+        let _ = self.view.open(path).and_then(|it| it.take(SHEBANG_BYTES).read_to_end(&mut start));
+        start
+    }
+}
+
+fn texts_of(kernel: &Kernel) -> impl Iterator<Item = &str> {
+    let values = kernel.environment.iter().map(|(_, value)| value);
+    kernel.arguments.iter().chain(values).map(String::as_str)
+}
+
+fn words_in(text: &str) -> impl Iterator<Item = &str> {
+    let is_in_name = |letter: char| letter.is_alphanumeric() || "/._+-@~}".contains(letter);
+    text.split(move |letter| !is_in_name(letter)).filter(|word| !word.is_empty())
+}
+
+/// A whole value may be a path with any characters in it, and one may be joined to an option.
+fn paths_in(text: &str) -> impl Iterator<Item = PathBuf> {
+    let words = words_in(text).map(|word| word.trim_end_matches('}'));
+    words.chain(text.splitn(2, '=')).filter_map(|word| {
+        let (before, path) = word.split_at(word.find('/')?);
+        let is_joined = ["", "@"].contains(&before) || before.starts_with('-');
+        let is_path = is_joined && !before.contains('}') && word.len() < libc::PATH_MAX as usize;
+        let path = PathBuf::from_iter(Path::new(path).components());
+        (is_path && path.parent().is_some()).then_some(path)
+    })
+}
+
+fn is_library(name: &Path) -> bool {
+    name.to_str().is_some_and(|name| name.ends_with(".so") || name.contains(".so."))
+}
+
+fn is_executable(path: &Path) -> bool {
+    rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
+}
+
+fn is_mpi_or_driver(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_bytes();
+    let is_part = |part: &Path| {
+        let holds_parts = |folder: &Path| INSTALLED.iter().any(|name| folder.ends_with(name));
+        SITE_PARTS.iter().any(|name| part.ends_with(name)) && part.parent().is_some_and(holds_parts)
+    };
+    // A program that was built for one MPI often lies deeper in a folder with that MPI's name.
+    SITE_LIBRARIES.iter().any(|start| name.starts_with(start.as_bytes()))
+        || path.ancestors().take(2).any(is_part)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use gridspan_executor::sandbox::Policy;
+
+    use super::*;
+
+    fn scope(folder: &Path, allows_site_builds: bool) -> Scope {
+        Scope {
+            view: Policy::default().view(),
+            named: BTreeSet::new(),
+            program_folders: vec![folder.join("first"), folder.join("app/bin"), "/usr/bin".into()],
+            library_folders: vec![folder.join("app/lib")],
+            per_site: vec![folder.join("licences")],
+            allows_site_builds,
+        }
+    }
+
+    fn installation() -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        let script = "mkdir -p app/bin app/lib/openmpi/bin app/lib/site-packages licences openmpi
+            echo 'int f(void) { return 1; }' | cc -shared -o app/lib/libf.so -xc -
+            echo 'int f(void); int main(void) { return f(); }' | cc -o app/bin/solve -xc - -Lapp/lib -lf
+            echo '#!/usr/bin/env solve' >app/bin/script; chmod +x app/bin/script
+            for name in app/model app/lib/table app/lib/libmpi.so.40 app/lib/openmpi/mca_btl.so \
+                app/lib/openmpi/bin/lmp app/bin/mpirun openmpi/lmp licences/key; do echo 1 >$name; done
+            ln -s /usr/bin/env app/bin/system";
+        let mut shell = Command::new("sh");
+        assert!(shell.args(["-ec", script]).current_dir(&folder).status().unwrap().success());
+        folder
+    }
+
+    #[test]
+    fn all_is_compared_between_sites_but_what_rightly_differs() {
+        use {Rule::*, Sight::*};
+        let folder = installation();
+        // The rule by default, and with --site-builds.
+        for (name, sight, expected) in [
+            ("app/model", Opened, [Everywhere; 2]),
+            ("app/model", Looked, [Everywhere; 2]),
+            ("app/absent", Looked, [Everywhere; 2]),
+            ("app", Opened, [Everywhere; 2]),
+            ("app", Looked, [Unchanged; 2]),
+            ("app", Searched, [Loose; 2]),
+            ("app/bin/solve", Opened, [Everywhere, Unchanged]),
+            ("app/lib/libf.so", Opened, [Everywhere, Unchanged]),
+            ("app/lib/table", Opened, [Everywhere, Unchanged]),
+            ("app/lib/site-packages", Opened, [Loose; 2]),
+            ("app/lib/libmpi.so.40", Opened, [Unchanged; 2]),
+            ("app/lib/openmpi/mca_btl.so", Opened, [Unchanged; 2]),
+            ("app/bin/mpirun", Opened, [Unchanged; 2]),
+            ("app/lib/openmpi/bin/lmp", Opened, [Everywhere, Unchanged]),
+            ("openmpi/lmp", Opened, [Everywhere; 2]),
+            ("app/bin/system", Opened, [Unchanged; 2]),
+            ("licences/key", Opened, [Unchanged; 2]),
+            ("first/solve", Looked, [Unchanged; 2]),
+            ("first/env", Looked, [Everywhere, Unchanged]),
+            ("/usr/bin/env", Opened, [Unchanged; 2]),
+            ("/etc/absent", Opened, [Unchanged; 2]),
+            ("/usr/local/bin/absent", Opened, [Everywhere, Unchanged]),
+        ] {
+            let path = folder.path().join(name).into();
+            let sighted = Sighted { path, sight, reach: Reach::Readable };
+            let rule = |allows| scope(folder.path(), allows).rule_for(&sighted, sighted.find());
+            assert_eq!([false, true].map(rule), expected, "{name} {sight:?}");
+        }
+    }
+
+    #[test]
+    fn a_library_an_interpreter_and_a_program_in_a_pipeline_stand_for_an_untraced_kernel() {
+        let folder = installation();
+        let mut scope = scope(folder.path(), false);
+        let readable = vec![folder.path().into()];
+        let isolation = gridspan_executor::sandbox::Isolation::Namespaces;
+        scope.view = Policy { readable, isolation, ..Policy::default() }.view();
+        let has_library = |(program, word): (&str, &str)| {
+            let kernel = Kernel { arguments: vec![word.into()], ..Kernel::installed(program) };
+            scope.named_by(&kernel).iter().any(|sighted| sighted.path.ends_with("libf.so"))
+        };
+        let kernels = [("solve", ""), ("script", ""), ("sh", "cat|solve"), ("sh", "cat")];
+        assert_eq!(kernels.map(has_library), [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_path_may_be_joined_to_an_option_and_one_in_the_software_is_not_the_hosts() {
+        let text = "v -v/mnt/a @/mnt/b x=/mnt/c/ {software}/bin/d models/e ./f ${V:-/mnt/g} 1 / 2";
+        let found = Vec::from_iter(paths_in(text).take(4));
+        assert_eq!(found, ["/mnt/a", "/mnt/b", "/mnt/c", "/mnt/g"].map(PathBuf::from));
+    }
+}

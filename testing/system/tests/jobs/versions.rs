@@ -1,0 +1,200 @@
+//! Sites that have other versions of what a kernel uses. The user is at north.
+
+use std::{fs, os::unix::fs::symlink};
+
+use gridspan_lab::testing::wait_until;
+use serde_json::Value;
+
+use crate::reads::Sites;
+
+const CHUNKS: usize = 9;
+
+/// A job of which a site finishes a chunk only when it is given a turn.
+struct Job<'a> {
+    sites: &'a Sites,
+    id: &'a str,
+}
+
+impl Sites {
+    /// Gives the site a folder of its own at this path, with these files.
+    fn at(&self, site: &str, name: &str, files: &[(&str, &str)]) {
+        let own = format!("{site}-{name}");
+        [name, &own].iter().for_each(|folder| fs::create_dir_all(self.path(folder)).unwrap());
+        files.iter().for_each(|(file, text)| self.install(&format!("{own}/{file}"), text));
+        self.workstation.lab.mount_on_nodes(site, &self.path(&own), &self.path(name));
+    }
+
+    fn submit<'a>(&'a self, id: &'a str, options: &str, script: &str) -> Job<'a> {
+        self.kernel(&format!(
+            "until [ -e $shared/{id} ] || rm $shared/{id}-$GRIDSPAN_SITE 2>/dev/null; do sleep .05; done
+             {script}"
+        ));
+        self.workstation.run(&format!(
+            "gridspan submit --id {id} --tasks {CHUNKS} --reduce concat {options} -- ./kernel"
+        ));
+        Job { sites: self, id }
+    }
+
+    fn search_path(&self) -> String {
+        let [first, second] = ["apps/a", "apps/b"].map(|name| self.path(name));
+        format!("-x PATH={}:{}:/usr/bin:/bin", first.display(), second.display())
+    }
+}
+
+impl Job<'_> {
+    fn status(&self) -> Value {
+        self.sites.workstation.json(&format!("gridspan status {} --json", self.id))
+    }
+
+    fn give_turn(&self, site: &str) {
+        fs::write(self.sites.workstation.outside(&format!("{}-{site}", self.id)), "").unwrap();
+    }
+
+    /// Each of the sites finishes a chunk that counts.
+    fn compute_at(&self, sites: &[&str]) {
+        sites.iter().for_each(|site| self.give_turn(site));
+        self.sites.workstation.wait_until_computed(self.id, sites.len() as u64);
+    }
+
+    /// The `winner` finishes a chunk, after the job has used another version.
+    fn start_again_for(&self, winner: &str) {
+        let first = self.status()["number"].clone();
+        self.give_turn(winner);
+        wait_until("the job has started again", || self.status()["number"] != first);
+    }
+
+    /// The site finishes chunks until it has been left out for this file.
+    fn leave_out(&self, site: &str, file: &str) {
+        wait_until("a site is left out", || {
+            self.give_turn(site);
+            self.status()["left_out"][0].is_object()
+        });
+        let left_out = &self.status()["left_out"][0];
+        let is_named = left_out["site"] == site && left_out["hosts"][0].is_string();
+        assert!(is_named && left_out["file"].as_str().unwrap().ends_with(file), "{left_out}");
+    }
+
+    /// Lets all sites go on. Returns what `wait` has said.
+    fn expect(&self, line: &str) -> String {
+        let (workstation, id) = (&self.sites.workstation, self.id);
+        fs::write(workstation.outside(id), "").unwrap();
+        let said =
+            workstation.run(&format!("gridspan wait {id} 2>&1 && gridspan fetch {id} -o out"));
+        let output = String::from_utf8(workstation.read("out")).unwrap();
+        assert_eq!(output, format!("{line}\n").repeat(CHUNKS), "{id}: {said}");
+        said
+    }
+}
+
+fn program(version: &str) -> String {
+    format!("#!/bin/sh\necho {version}\n")
+}
+
+#[test]
+fn a_site_with_another_version_costs_only_time_whichever_computes_first() {
+    let sites = Sites::new();
+    let (new, old) = (program("new"), program("old"));
+    for (name, text) in [("a/migrate", &*new), ("v2/vel", "new\n"), ("statics", "new\n")] {
+        sites.install(&format!("apps/{name}"), text);
+    }
+    sites.at("east", "apps", &[("b/migrate", &old), ("v1/vel", "old\n")]);
+    symlink("v2", sites.path("apps/models")).unwrap();
+    symlink("v1", sites.path("east-apps/models")).unwrap();
+    let options = format!("--sites north,east {}", sites.search_path());
+    for (id, first, file, script) in [
+        ("program", "north", "migrate", "migrate"),
+        ("late-program", "east", "migrate", "migrate"),
+        ("link", "north", "models/vel", "cd $apps/apps/models; cat vel"),
+        ("late-link", "east", "models/vel", "cat $(readlink -f $apps/apps/models/vel)"),
+        ("late-absence", "east", "statics", "cat $apps/apps/statics || echo old"),
+    ] {
+        let job = sites.submit(id, &options, script);
+        job.compute_at(&[first]);
+        if first == "east" {
+            job.start_again_for("north");
+        }
+        job.leave_out("east", file);
+        let said = job.expect("new");
+        assert!(said.contains("left out at east") && said.contains(file), "{id}: {said}");
+    }
+}
+
+#[test]
+fn the_submitters_site_settles_a_conflict_if_it_has_one_version_and_its_client_comes_first() {
+    let sites = Sites::new();
+    sites.install("apps/migrate", &program("own"));
+    sites.at("north", "apps", &[("model", "new\n"), ("migrate", &program("old"))]);
+    let files =
+        |model, table| [("model", model), ("table", table), ("migrate", "#!/bin/sh\necho own\n")];
+    sites.at("east", "apps", &files("old\n", "east\n"));
+    sites.at("west", "apps", &files("new\n", "west\n"));
+
+    // North computes nothing, and is asked. A client that waits meanwhile follows the new start.
+    let job = sites.submit("asked", "--sites east,west", "cat $apps/apps/model");
+    std::thread::scope(|scope| {
+        scope.spawn(|| sites.workstation.run("timeout 280 gridspan wait asked"));
+        job.compute_at(&["east"]);
+        job.start_again_for("west");
+        job.leave_out("east", "model");
+        job.expect("new");
+    });
+
+    let job = sites.submit("tie", "--sites east,west", "cat $apps/apps/table");
+    job.compute_at(&["east"]);
+    job.give_turn("west");
+    sites.workstation.fails("gridspan wait tie", 1, &["/table differs between east and west"]);
+    fs::write(sites.workstation.outside("tie"), "").unwrap();
+
+    let job = sites.submit("absent", "--sites north,east", "cat $apps/apps/table || echo none");
+    job.compute_at(&["north"]);
+    job.start_again_for("east");
+    job.leave_out("north", "table");
+    job.expect("east");
+
+    let migrate = sites.path("apps/migrate").display().to_string();
+    let job = sites.submit("client", "--sites north,east", &migrate);
+    job.leave_out("north", "migrate");
+    job.expect("own");
+
+    // With no other site the job fails, and the user's word lets it go on.
+    let alone = format!("--id alone --tasks 1 --reduce concat --sites north -- sh -c {migrate}");
+    let words = ["migrate differs between the submitting machine and north", "--site-builds"];
+    sites.workstation.fails(&format!("gridspan run -o out {alone}"), 1, &words);
+    sites.workstation.run("gridspan resume alone --site-builds && gridspan wait alone");
+}
+
+#[test]
+fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
+    let sites = Sites::new();
+    let same = program("same");
+    let files = |site: &str, programs, disk| {
+        [
+            (format!("{programs}/migrate"), same.clone()),
+            (format!("{disk}/models/vel"), "model".into()),
+            (format!("{disk}/python/solver.py"), String::new()),
+            (format!("{disk}/python/only_{site}.py"), String::new()),
+            ("lib/libmpi.so.40".into(), site.to_owned()),
+            ("build/bin/solve".into(), format!("{same}# for {site}")),
+            ("build/bin/activate".into(), format!("PREFIX={site}")),
+        ]
+    };
+    for (site, programs, disk) in [("north", "a", "lustre"), ("east", "b", "gpfs")] {
+        let files = files(site, programs, disk);
+        sites.at(site, "apps", &files.each_ref().map(|(name, text)| (&**name, &**text)));
+        sites.at(site, "licences", &[("key", site)]);
+        symlink(disk, sites.path(&format!("{site}-apps/work"))).unwrap();
+    }
+    let ordinary = "cd $apps/apps; [ -d lustre ] || [ -d gpfs ] || exit 1
+        cat $apps/licences/key lib/libmpi.so.40 work/models/vel >/dev/null || exit 1
+        cd work/python; /usr/bin/python3 -BSc 'import solver' && migrate";
+    let own_builds = ". $apps/apps/build/bin/activate; $apps/apps/build/bin/solve";
+    for (id, option, script) in [("ordinary", "", ordinary), ("own", "--site-builds", own_builds)] {
+        let options = format!("--sites north,east {option} {}", sites.search_path());
+        let job = sites.submit(id, &options, script);
+        job.compute_at(&["north", "east"]);
+        job.expect("same");
+        let status = job.status();
+        assert_eq!(status["left_out"], serde_json::json!([]), "{status}");
+        assert_eq!(status["made_from"]["sites"].as_array().unwrap().len(), 2, "{status}");
+    }
+}
