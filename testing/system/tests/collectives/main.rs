@@ -171,8 +171,8 @@ fn a_large_broadcast_enters_each_site_once() {
     lab.run("north", &mpirun(&format!("--map-by round-robin ./program Bcast {BYTES} 1")));
     for (name, before) in before {
         let copies = (entered(name) - before) as f64 / BYTES as f64;
-        // The rest is the program, and the ranks' own messages.
-        assert!((1.0..=1.005).contains(&copies), "{copies} copies entered {name}");
+        // One piece in fifty may be asked for twice. The rest is the program, and the ranks' messages.
+        assert!((1.0..=1.025).contains(&copies), "{copies} copies entered {name}");
     }
 }
 

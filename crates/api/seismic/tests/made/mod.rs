@@ -3,6 +3,7 @@
 use gridspan_seismic::{By, Error, Format, Layout, Run, scan};
 use std::io::Cursor;
 
+/// A seismic file that a test makes up.
 #[derive(Clone)]
 pub struct File {
     pub bytes: Vec<u8>,
