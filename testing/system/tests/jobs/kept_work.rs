@@ -1,12 +1,12 @@
 //! Bad chunks, and the work that is kept: `--skip-failed`, `resume`, `fetch --partial` and `job:ID`.
 
-use std::{collections::BTreeSet, fs, os::unix::fs::FileExt};
+use std::{collections::BTreeSet, fs, os::unix::fs::FileExt, path::Path};
 
 use gridspan_checkers::CheckedJob;
-use gridspan_lab::testing::{THREE_SITES, wait_until};
+use gridspan_lab::testing::{THREE_SITES, TestLab, wait_until};
 use serde_json::json;
 
-use crate::Workstation;
+use crate::{BINARY, Workstation};
 
 const SHOTS: usize = 64;
 const CELLS: usize = 256;
@@ -22,9 +22,18 @@ struct Night {
 
 impl Night {
     fn with_bad_shots(bad: &[usize]) -> Self {
+        Self::showing(None, bad)
+    }
+
+    /// Kernels may read the folder, and not write to it.
+    fn showing(folder: Option<&Path>, bad: &[usize]) -> Self {
         // A damaged shot holds its slot, and perhaps those of second attempts too.
-        let workstation =
-            Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 3"));
+        let topology = THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 3");
+        let lab = TestLab::up_with(BINARY, &topology, |options| {
+            options.readable.extend(folder.map(Into::into))
+        });
+        let workstation = Workstation { lab };
+        workstation.write("eight", b"abcdefgh");
         let night = Self { workstation, truth: CheckedJob::fragile("night", SHOTS, CELLS) };
         night.workstation.write("survey", night.truth.input_for_cat());
         bad.iter().for_each(|&shot| night.overwrite(shot, DAMAGE));
@@ -109,9 +118,9 @@ fn a_cancel_keeps_what_was_shown_as_computed_although_the_sites_leader_is_killed
 
 #[test]
 fn a_job_is_not_resumed_with_another_program_than_the_nodes_had_installed() {
-    let night = Night::with_bad_shots(&[41]);
-    let (folder, installed) =
-        (night.workstation.outside("bin"), "#!/bin/sh\nexec /bin/sh \"$@\"\n");
+    let apps = tempfile::tempdir().unwrap();
+    let night = Night::showing(Some(apps.path()), &[41]);
+    let (folder, installed) = (apps.path().join("bin"), "#!/bin/sh\nexec /bin/sh \"$@\"\n");
     let program = folder.join("migrate");
     fs::create_dir(&folder).unwrap();
     fs::write(&program, installed).unwrap();
