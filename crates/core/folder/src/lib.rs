@@ -7,6 +7,7 @@
 mod arming;
 mod change;
 mod clock;
+mod joins;
 mod locks;
 mod mirror;
 mod operation;
@@ -19,6 +20,7 @@ mod tree;
 pub use arming::{Arming, Intent};
 pub use change::*;
 pub use clock::Clock;
+pub use joins::{Joins, MOST_SEPARATE_STORES, join};
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;
 pub use operation::{Operation, Refusal, TOO_LONG};

@@ -60,6 +60,10 @@ pub enum Submission {
     Operate(Operation),
     /// A change that cannot be refused.
     Record(Change),
+    /// The same, for a write of joined stores over the stretches that the node had read there.
+    RecordJoined(Change, Vec<Stretch>),
+    /// The node cannot tell whether its ranks have stored to this range of a mapped file.
+    Skip(InodeId, Range<u64>),
     /// If it `waits`, it is refused only after a while, and the rank launcher may ask again.
     Lock {
         lock: Lock,
@@ -179,7 +183,16 @@ pub enum FromSequencer {
 impl Submission {
     /// Whether the site proxy answers at once. Messages then carry its ticket to the other sites.
     pub fn is_certain(&self) -> bool {
-        matches!(self, Self::Record(_) | Self::Lock { lock: Lock { kind: None, .. }, .. })
+        self.record().is_some()
+            || matches!(self, Self::Skip(..) | Self::Lock { lock: Lock { kind: None, .. }, .. })
+    }
+
+    /// The change that it puts in the log as it is.
+    pub fn record(&self) -> Option<&Change> {
+        match self {
+            Self::Record(change) | Self::RecordJoined(change, _) => Some(change),
+            _ => None,
+        }
     }
 }
 

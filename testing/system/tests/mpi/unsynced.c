@@ -33,10 +33,27 @@ static void fail(void) {
     pause();
 }
 
+/* Five million cells, of which one byte each changes. `step` is 1, or the number of ranks. */
+static void label(long first, long end, int step) {
+    int *cells = (int *)map("cells", 20000000);
+    /* A rank that has read every page knows nothing of what the other stores there later. */
+    for (long at = 0; at < 5000000; at += 1024)
+        if (cells[at]) exit(9);
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (long at = first; at < end; at += step) cells[at] = 'x' + rank;
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
 int main(int count, char **arguments) {
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (!strcmp(arguments[1], "copy")) copy();
     if (!strcmp(arguments[1], "fail")) fail();
+    if (!strcmp(arguments[1], "interleave")) label(rank, 5000000, 2);
+    if (!strcmp(arguments[1], "halves")) {
+        label(rank * 2500000, (rank + 1) * 2500000, 1);
+        if (rank == 0) exit(3);
+        pause();
+    }
     return MPI_Finalize();
 }

@@ -23,3 +23,20 @@ fn stores_through_a_mapping_outlast_another_ranks_failure() {
     assert_eq!(user.run(&format!("{job} || echo $?")), "3\n");
     assert_eq!(user.run("tr -cd x <cells | wc -c"), "100000\n");
 }
+
+/// The ranks' halves meet within a page.
+#[test]
+fn millions_of_stores_through_a_mapping_outlast_a_failure() {
+    let user = user_with_solver();
+    let job = "timeout 900 gridspan mpirun -n 2 --map-by round-robin ./solver halves";
+    assert_eq!(user.run(&format!("{job} || echo $?")), "3\n");
+    let counts = user.run("tr -cd x <cells | wc -c; tr -cd y <cells | wc -c");
+    assert_eq!(counts, "2500000\n2500000\n");
+}
+
+#[test]
+fn millions_of_stores_between_another_nodes_are_refused() {
+    let job = "timeout 900 gridspan mpirun -n 2 --map-by round-robin ./solver interleave";
+    let said = user_with_solver().run(&format!("{job} 2>&1 || echo exit $?"));
+    assert!(said.contains("cells is not whole") && said.ends_with("exit 1\n"), "{said}");
+}

@@ -12,8 +12,8 @@ use std::{
 use fuser::{Errno, INodeNo, Notifier};
 use futures::{StreamExt, future::try_join_all, stream};
 use gridspan_folder::{
-    Change, Found, Freed, InodeId, Lock, LockKind, LockOwner, PieceId, Refusal, Source, Store,
-    Stretch,
+    Change, Found, Freed, InodeId, Lock, LockKind, LockOwner, MOST_SEPARATE_STORES, PieceId,
+    Refusal, Source, Store, Stretch, join,
 };
 use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
@@ -62,6 +62,8 @@ struct State {
     served: Layout,
     /// Encloses the stores through mappings of which other nodes may still have older pages.
     unrecalled: Option<Range<u64>>,
+    /// How many separate runs of bytes those stores have changed.
+    stores: usize,
     drafts: BTreeMap<Rank, Draft>,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
@@ -181,7 +183,7 @@ impl OpenFile {
     }
 
     /// Writes back whole pages of a mapping. Ranks elsewhere may have written other bytes of them,
-    /// so only the bytes count that differ from what Linux was given.
+    /// so only the bytes count that differ from what Linux was given, until those are too many.
     pub async fn write_pages(
         &self,
         folder: &Folder,
@@ -191,6 +193,7 @@ impl OpenFile {
     ) -> Outcome<io::Result<()>> {
         let (mut state, range) = (self.state.lock().await, offset..offset + pages.len() as u64);
         let mut changed = vec![range.clone()];
+        let mut joined = Vec::new();
         if !folder.is_alone {
             let mut given =
                 Layout::from_iter(state.stretches(folder, self.id, range.clone()).await?);
@@ -201,27 +204,44 @@ impl OpenFile {
                 let (stretch, run) = ([(range.clone(), source)], range.end..range.end);
                 // What has been freed was overwritten by another rank, and so not by this one.
                 let Some(old) = self.load(folder, found.as_deref(), &stretch, run).await? else {
+                    drop(folder.proxy.ask(Request::Submit(rank, Submission::Skip(self.id, range))));
                     continue;
                 };
-                changed.extend(differences(
-                    range.start,
-                    &old,
-                    &pages[(range.start - offset) as usize..],
-                ));
+                let runs =
+                    differences(range.start, &old, &pages[(range.start - offset) as usize..]);
+                state.stores += runs.len();
+                if state.stores <= MOST_SEPARATE_STORES {
+                    changed.extend(runs);
+                } else {
+                    joined.extend(join(runs).into_iter().map(|run| (run, source)));
+                }
             }
-            let all = changed.iter().cloned().chain(state.unrecalled.take());
+            let all = changed.iter().chain(joined.iter().map(|(run, _)| run));
+            let all = all.cloned().chain(state.unrecalled.take());
             state.unrecalled = all.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
         }
-        Ok(changed.into_iter().try_for_each(|run| {
+        let write = |state: &mut State, run: &Range<u64>| {
             let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
             state.write(folder, self.id, rank, Some(run.start), bytes)
+        };
+        let written = changed.iter().try_for_each(|run| write(&mut state, run));
+        Ok(written.and_then(|()| {
+            joined.chunks(PAGE).try_for_each(|read| {
+                state.publish(folder, self.id, None);
+                read.iter().try_for_each(|(run, _)| write(&mut state, run))?;
+                state.publish_joined(folder, self.id, rank, read);
+                Ok(())
+            })
         }))
     }
 
     /// Returns once no other node has a page that is older than the stores which have been written back.
     pub async fn recall_stores(&self, folder: &Folder) {
         let _in_turn = self.recalling.lock().await;
-        let Some(range) = self.state.lock().await.unrecalled.take() else { return };
+        let mut state = self.state.lock().await;
+        let Some(range) = state.unrecalled.take() else { return };
+        state.stores = 0;
+        drop(state);
         self.publish(folder, None).await;
         let _ = folder.proxy.recall(Recall { inode: self.id, range }).await;
     }
@@ -594,6 +614,16 @@ impl State {
                 self.served.insert(range, source);
             }
         }
+    }
+
+    /// The rank's draft holds nothing but joined stores, in place of what was `read`.
+    fn publish_joined(&mut self, folder: &Folder, inode: InodeId, rank: Rank, read: &[Stretch]) {
+        let draft = self.drafts.remove(&rank).expect("the stores have just been written");
+        let stretches = draft.extents.into_iter().map(|(range, source)| (range, Some(source)));
+        let change = Change::Write { inode, stretches: stretches.collect() };
+        drop(
+            folder.proxy.ask(Request::Submit(rank, Submission::RecordJoined(change, read.into()))),
+        );
     }
 
     fn publish(&mut self, folder: &Folder, inode: InodeId, rank: Option<Rank>) {

@@ -14,9 +14,7 @@ use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
 use super::Folder;
 use crate::{
-    folder_protocol::{
-        Answer, BlockWanted, Recall, Request, Submission, ToMount, exchange, receive_block,
-    },
+    folder_protocol::{Answer, BlockWanted, Recall, Request, ToMount, exchange, receive_block},
     lock,
     mux::Mux,
     protocol::ChannelToProxy,
@@ -62,7 +60,7 @@ impl Proxy {
         let ((answering, answer), calls) = (oneshot::channel(), &mut *lock(&self.calls));
         calls.made += 1;
         calls.waiting.insert(calls.made, answering);
-        if matches!(request, Request::Submit(_, Submission::Record(_))) {
+        if matches!(&request, Request::Submit(_, submission) if submission.record().is_some()) {
             self.unrecorded.send_modify(|it| _ = it.insert(calls.made));
         }
         let _ = calls.outbox.send((calls.made, request));

@@ -121,7 +121,7 @@ impl Folder {
         let ((answering, answer), mut state) = (oneshot::channel(), self.state());
         state.tickets += 1;
         let (number, time) = (state.tickets, nanoseconds(SystemTime::now()));
-        if let Submission::Record(change) = &submission
+        if let Some(change) = submission.record()
             && let (Some(inode), ..) = change.touches()
         {
             let logged = Logged { rank, time, change: change.clone() };

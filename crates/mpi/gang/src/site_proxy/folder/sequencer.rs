@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_folder::{Arming, Change, InodeId, Lock, Locks, Logged, Refusal, Tree};
+use gridspan_folder::{Arming, Change, InodeId, Joins, Lock, Locks, Logged, Refusal, Tree};
 use gridspan_model::base;
 use gridspan_transport::Stream;
 use tokio::{
@@ -40,6 +40,7 @@ struct Order {
     /// By site. Unbounded, since a site that stays out of reach halts the job.
     streams: Vec<UnboundedSender<FromSequencer>>,
     locks: Locks,
+    joins: Joins,
     /// The requests that wait for a lock, oldest first, each with its site and its ticket.
     queue: Vec<(u16, u64, Lock)>,
     /// How many stretches have been written since the extents were last counted.
@@ -59,8 +60,14 @@ impl Sequencer {
     pub fn new(sites: usize, arming: Option<Arming>) -> Self {
         let (streams, unopened): (_, Vec<_>) =
             (0..sites).map(|_| mpsc::unbounded_channel()).unzip();
-        let order =
-            Order { streams, locks: Locks::default(), queue: Vec::new(), uncounted: 0, arming };
+        let order = Order {
+            streams,
+            locks: Locks::default(),
+            joins: Joins::default(),
+            queue: Vec::new(),
+            uncounted: 0,
+            arming,
+        };
         Self {
             order: Mutex::new(order),
             unopened: Mutex::new(unopened.into_iter().map(Some).collect()),
@@ -82,6 +89,16 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
     let logged = |change| Some(Logged { rank, time, change });
     let answer = match submission {
         Submission::Record(change) => return turn.append(site, number, logged(change)),
+        Submission::RecordJoined(change, read) => {
+            if let Change::Write { inode, .. } = change {
+                turn.judge_joins(|joins, tree| joins.admit(tree, inode, &read));
+            }
+            return turn.append(site, number, logged(change));
+        }
+        Submission::Skip(inode, range) => {
+            turn.judge_joins(|joins, tree| joins.admit_skip(tree, inode, &range));
+            return turn.append(site, number, None);
+        }
         Submission::Lock { lock, .. } if lock.kind.is_none() => {
             turn.set_lock(&lock);
             return turn.append(site, number, None);
@@ -226,6 +243,18 @@ impl<'a> Turn<'a> {
         if self.order.uncounted > MAX_EXTENTS / 16 {
             self.order.uncounted = 0;
             self.bound_extents();
+        }
+    }
+
+    fn judge_joins(&mut self, judge: impl FnOnce(&mut Joins, &Tree) -> Result<(), PathBuf>) {
+        let verdict = judge(&mut self.order.joins, self.folder.state().mirror.head());
+        if let Err(path) = verdict {
+            self.proxy.fail(format!(
+                "{} is not whole: ranks on several nodes have written between each other's bytes, \
+                 through a mapping with more separate stores than can be kept apart. Give each \
+                 rank a part of the file in one piece, or write it with MPI-IO",
+                path.display()
+            ));
         }
     }
 
