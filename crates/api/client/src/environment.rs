@@ -25,7 +25,7 @@ const SYSTEM_FOLDERS: [&str; 11] =
 const SHELLS: [&str; 7] = ["sh", "bash", "dash", "zsh", "ksh", "csh", "tcsh"];
 
 /// What ends a path in `key=path`, in a list or in a line of shell.
-const SEPARATORS: &str = " \t\n=,:;|&<>()'\"`@";
+pub const SEPARATORS: &str = " \t\n=,:;|&<>()'\"`@";
 
 /// Only so much of a script is read.
 const SCRIPT_BYTES: u64 = 256 << 10;

@@ -173,38 +173,6 @@ pub fn is_shared(path: &Path, roots: &[PathBuf]) -> bool {
     std::path::absolute(path).is_ok_and(is_inside) && path.canonicalize().is_ok_and(is_inside)
 }
 
-/// The shell's name for the working folder, if that leads through a link, which ranks do not see.
-pub struct OtherName {
-    spelt: String,
-    real: String,
-}
-
-impl OtherName {
-    pub fn of(directory: &Path) -> Option<Self> {
-        let spelt = std::env::var("PWD").ok().filter(|it| it.starts_with('/'))?;
-        let is_other =
-            Path::new(&spelt) != directory && fs::canonicalize(&spelt).ok()? == directory;
-        is_other.then_some(Self { spelt, real: directory.to_str()?.into() })
-    }
-
-    /// Puts the real name at the start of each path in the word that begins with the other.
-    pub fn replace_in(&self, word: &mut String) {
-        let is_separator = |it: char| it.is_whitespace() || "=:,;'\"<>|()".contains(it);
-        let (mut result, mut done) = (String::new(), 0);
-        for (at, _) in word.match_indices(&self.spelt) {
-            let end = at + self.spelt.len();
-            let is_option = word.starts_with('-') && !word[..at].contains('/');
-            if (is_option || word[..at].chars().next_back().is_none_or(is_separator))
-                && word[end..].chars().next().is_none_or(|it| it == '/' || is_separator(it))
-            {
-                result.extend([&word[done..at], &self.real]);
-                done = end;
-            }
-        }
-        *word = result + &word[done..];
-    }
-}
-
 /// Whether programs, libraries or modules are looked for by this variable. `MESH_PATH` names data.
 pub fn finds_software(variable: &str) -> bool {
     matches!(variable, "PATH" | "PYTHONPATH") || variable.ends_with("LIBRARY_PATH")
@@ -248,17 +216,6 @@ fn pin(path: &Path) -> Option<Pin> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_paths_that_begin_with_the_other_name_get_the_real_one() {
-        let name = OtherName { spelt: "/home/ada".into(), real: "/nfs/home/ada".into() };
-        let mut word = "-I/home/ada /nfs/home/ada /home/adam x=/home/ada/mesh:/home/ada".into();
-        name.replace_in(&mut word);
-        assert_eq!(
-            word,
-            "-I/nfs/home/ada /nfs/home/ada /home/adam x=/nfs/home/ada/mesh:/nfs/home/ada"
-        );
-    }
 
     #[test]
     fn what_lies_under_opt_is_data_unless_it_is_part_of_an_installation() {

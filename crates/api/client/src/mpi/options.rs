@@ -123,15 +123,13 @@ impl Client {
             inherited.0.insert("PYTHONUSERBASE".into(), base.display().to_string());
         }
         let own = own_software(options, &segments, &environment, &inherited);
-        if let Some(name) = named::OtherName::of(&directory) {
-            // Software is shared under the name by which it is found, which its scripts hold too.
-            let exported = programs.iter_mut().flat_map(|it| &mut it.environment);
-            let variables = exported.chain(&mut environment).map(|(name, value)| (&*name, value));
-            let variables =
-                variables.chain(&mut inherited.0).filter(|it| !named::finds_software(it.0));
-            let arguments = segments.iter_mut().flat_map(|it| &mut it.command[1..]);
-            arguments.chain(variables.map(|it| it.1)).for_each(|it| name.replace_in(it));
-        }
+        let names = sharing.real_names(&directory);
+        // Software is shared under the name by which it is found, which its scripts hold too.
+        let exported = programs.iter_mut().flat_map(|it| &mut it.environment);
+        let variables = exported.chain(&mut environment).map(|(name, value)| (&*name, value));
+        let variables = variables.chain(&mut inherited.0).filter(|it| !named::finds_software(it.0));
+        let arguments = segments.iter_mut().flat_map(|it| &mut it.command[1..]);
+        arguments.chain(variables.map(|it| it.1)).for_each(|word| names.replace_in(word));
         let mut paths =
             BTreeSet::from_iter(segments.iter().flat_map(|it| named_files(&it.command)));
         let mut software = None;

@@ -1,5 +1,7 @@
 //! How the user's files reach an MPI job's ranks: mounted, copied, or used in place.
 
+mod links;
+
 use std::{
     collections::BTreeSet,
     env, fs,
@@ -17,6 +19,7 @@ use gridspan_protocol::client_api::ApiRequest;
 use gridspan_storage::base::find_secret;
 use walkdir::WalkDir;
 
+use self::links::RealNames;
 use super::DirectoryMarker;
 use crate::{Client, Error, environment::is_system};
 
@@ -40,6 +43,12 @@ pub struct SharingOptions {
 }
 
 impl SharingOptions {
+    /// Of all that ranks can change.
+    pub(super) fn real_names(&self, directory: &Path) -> RealNames {
+        let shares = self.share.iter().flat_map(fs::canonicalize);
+        RealNames(shares.chain([directory.into()]).collect())
+    }
+
     /// Leaves out what is shared anyway.
     fn shares(&self, directory: &Path) -> Result<Vec<Share>, Error> {
         let mut shares = Vec::new();
