@@ -16,3 +16,7 @@ entry. It also stays behind if the node first meets the new name in a rename.
 **Test.** The habit `following` of `programs_leave_the_same_files_as_on_one_machine` in `testing/system/tests/folder`.
 
 **Cost.** Renaming a folder that another node has moved looks its path up twice.
+
+**Considered since, and not built.** The rename could wait until every node has looked up the new name. But Linux holds both parents' locks during a rename, so two nodes that each
+move a folder into `done/` would wait for each other. To refuse the move while another node works in the folder would refuse the many programs that never use `..`.
+To guess from a thread's lookups that it has come by `..` would leave `getcwd` wrong, which asks the mount nothing.

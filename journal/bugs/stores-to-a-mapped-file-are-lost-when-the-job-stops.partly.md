@@ -16,3 +16,5 @@ Runs cannot be joined by one node alone: another may be storing to the bytes bet
 
 **Cost.** A job that fails or is cancelled ends only when its pages have been written back, or up to a minute after that has stalled. A restart does not wait.
 With five million separate stores, a failure or a cancel took two to three minutes, and the failure was reported as one of too many stretches.
+
+**Since then** [many stores are joined](../joining-stores-through-a-mapping.md), so their number no longer matters. The 30 s after a cancel remain, for a mapping too large to write back in that time.

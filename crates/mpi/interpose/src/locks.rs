@@ -3,15 +3,15 @@
 
 use std::{env, ffi::c_int, io, mem, ptr};
 
-use gridspan_rank::protocol::{FOLDER_VARIABLE, LOCK_FOLDER_IOCTL};
+use gridspan_rank::protocol::{FOLDER_LOCK_MARK, FOLDER_VARIABLE, LOCK_FOLDER_IOCTL};
 
 /// # Safety
 /// As for the C function of this name.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn flock(descriptor: c_int, operation: c_int) -> c_int {
-    // SAFETY: the signature is the C function's, and it takes only numbers.
-    let on_this_node = |operation| unsafe {
-        next!("flock", unsafe extern "C" fn(c_int, c_int) -> c_int)(descriptor, operation)
+    // SAFETY: the call takes only numbers.
+    let on_this_node = |operation: c_int| unsafe {
+        libc::syscall(libc::SYS_flock, descriptor, operation, FOLDER_LOCK_MARK) as c_int
     };
     if !is_served_folder(descriptor) {
         return on_this_node(operation);
@@ -29,7 +29,7 @@ unsafe extern "C" fn flock(descriptor: c_int, operation: c_int) -> c_int {
             return failure(libc::EINTR);
         }
     }
-    // Programs that lack this library see only Linux's lock.
+    // In a job on one node, Linux's lock is the only one.
     if on_this_node(operation) == 0 {
         return 0;
     }

@@ -90,6 +90,29 @@ fn a_path_through_a_link_to_the_working_directory_leads_into_the_shared_folder()
     let script = "link=$(mktemp -u); ln -s $PWD/job $link; cd $link; MESH_PATH=$PWD/mesh gridspan mpirun -n 1 \
                   sh -c 'echo fine >mesh; cat $0 $MESH_PATH' $PWD/mesh";
     assert_eq!(user.run(script), "fine\nfine\n");
+
+    // These links are not the shell's way to the folder, and one leads to a share.
+    user.run("mkdir shared; echo coarse >job/mesh; echo coarse >shared/mesh");
+    let script = "links=$(mktemp -d); ln -s $PWD/job $PWD/shared/mesh $links; cd job; \
+                  gridspan mpirun -n 1 --share ../shared \
+                  sh -c 'echo fine | tee mesh >../shared/mesh; cat $0 $1' $links/job/mesh $links/mesh";
+    assert_eq!(user.run(script), "fine\nfine\n");
+}
+
+#[test]
+fn a_lock_on_a_folder_that_other_nodes_would_not_see_fails_the_job() {
+    let user = User::at("east");
+    user.run("mkdir results");
+    let job = |options: &str, locked: &str| {
+        let script = format!("env -u LD_PRELOAD flock {locked} true || true");
+        user.run(&format!("gridspan mpirun {options} sh -c '{script}' 2>&1; echo exit $?"))
+    };
+    let said = job("-n 2 --map-by round-robin", "results");
+    assert!(said.contains("lock a file in that folder") && said.ends_with("exit 1\n"), "{said}");
+    let others = "results/lock flock /tmp";
+    for said in [job("-n 2 --map-by round-robin", others), job("-n 1", "results")] {
+        assert!(!said.contains("flock") && said.ends_with("exit 0\n"), "{said}");
+    }
 }
 
 #[test]

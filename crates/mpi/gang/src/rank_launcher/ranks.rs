@@ -324,6 +324,15 @@ async fn report_ending(
         launcher.blame_rank(1, format!("{name}, with the others on its node, {excess}")).await;
         return false;
     }
+    // The program may have passed over the error, and gone on without its lock.
+    if lock(&launcher.directory).firewall.has_refused_folder_lock() {
+        let why = format!(
+            "a program on the node of {name} called flock on a folder, which cannot hold on other \
+             nodes for a program that is static or has dropped LD_PRELOAD: lock a file in that folder"
+        );
+        launcher.blame_rank(1, why).await;
+        return false;
+    }
     match (status.code(), status.signal()) {
         (Some(0), _) => {}
         _ if lock(&launcher.directory).firewall.has_run_out_of_descriptors() => {

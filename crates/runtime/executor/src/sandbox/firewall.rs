@@ -31,7 +31,7 @@ use rustix::{
 };
 
 use super::{
-    Isolation, ProcessWatch, Trace, View, modes,
+    Isolation, ProcessWatch, Trace, View, folder_locks, modes,
     mounts::path_of,
     seccomp::{self, Answer, Call, Descriptor, Filter},
     tcp_listeners,
@@ -52,6 +52,7 @@ struct Rules {
     /// owner has asked.
     callers: HashSet<Vec<u8>>,
     has_run_out: bool,
+    has_refused_folder_lock: bool,
 }
 
 /// The other end of a connection, unless a path names that.
@@ -162,6 +163,11 @@ impl Firewall {
         self.with(|rules| rules.has_run_out).unwrap_or(false)
     }
 
+    /// Whether a program has tried to lock a served folder in a way that other nodes would not see.
+    pub fn has_refused_folder_lock(&self) -> bool {
+        self.with(|rules| rules.has_refused_folder_lock).unwrap_or(false)
+    }
+
     /// `None` if the sandbox has no firewall.
     fn with<T>(&self, action: impl FnOnce(&mut Rules) -> T) -> Option<T> {
         self.0.as_ref().map(|rules| action(&mut rules.lock().unwrap()))
@@ -220,6 +226,11 @@ impl Broker {
     fn carry_out(&self, call: &Call) -> Result<Answer, Errno> {
         match call.number {
             libc::SYS_socket => make_socket(call),
+            libc::SYS_flock if folder_locks::locks_served_folder(call) => {
+                self.rules.lock().unwrap().has_refused_folder_lock = true;
+                Err(Errno::NOLCK)
+            }
+            libc::SYS_flock => Ok(Answer::Proceeds),
             libc::SYS_connect => self.connect(call).map(|()| Answer::Returns(0)),
             libc::SYS_listen => self.listen(call).map(|()| Answer::Returns(0)),
             _ if modes::is_change(call) => modes::change(call, &self.view),

@@ -8,6 +8,7 @@ mod cgroup;
 mod child;
 mod exec;
 mod firewall;
+mod folder_locks;
 mod forbidden;
 mod helper;
 mod imports;
@@ -109,6 +110,9 @@ pub struct Policy {
     pub served: Vec<PathBuf>,
     /// Folders within those that stay as they would be without them. The owner serves a folder there.
     pub kept: Vec<PathBuf>,
+    /// If other nodes serve those folders too, `flock` on one of them is refused unless its third
+    /// argument is this mark.
+    pub folder_lock_mark: Option<i32>,
     /// Folders to which its temporary folder has a link, under the same name.
     pub temporary_links: Vec<PathBuf>,
     /// The folder of those files on a disk that programs get as descriptors. They may open any file
@@ -184,7 +188,13 @@ impl Policy {
         let watches = self.watches_processes
             && !(self.has_wrapper && self.isolation == Isolation::None)
             && seccomp::is_available(self.isolation);
-        let filter = seccomp::Filter { guards, has_firewall: self.has_firewall(), traces, watches };
+        let filter = seccomp::Filter {
+            guards,
+            folder_lock_mark: self.folder_lock_mark.filter(|_| guards),
+            has_firewall: self.has_firewall(),
+            traces,
+            watches,
+        };
         (guards || traces || watches).then_some(filter)
     }
 

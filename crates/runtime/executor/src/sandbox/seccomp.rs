@@ -39,6 +39,8 @@ pub(super) struct Filter {
     /// All the others that could reach the network.
     pub(super) has_firewall: bool,
     pub(super) traces: bool,
+    /// Each `flock` that lacks this mark.
+    pub(super) folder_lock_mark: Option<c_int>,
     pub(super) watches: bool,
 }
 
@@ -50,7 +52,13 @@ pub(super) const NATIVE: u32 =
 pub(super) fn is_available(isolation: Isolation) -> bool {
     static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
     // A filter binds only the thread that installs it.
-    let wanted = Filter { guards: true, has_firewall: true, traces: false, watches: false };
+    let wanted = Filter {
+        guards: true,
+        folder_lock_mark: None,
+        has_firewall: true,
+        traces: false,
+        watches: false,
+    };
     let try_filter = move || install(wanted).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
     // The owner needs the right to trace. It has every right over a user namespace of its own.
@@ -91,7 +99,9 @@ pub(super) fn answer_promptly(listener: &OwnedFd) {
     unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
 }
 
-fn filter(Filter { guards, has_firewall, traces, watches }: Filter) -> Result<BpfProgram> {
+fn filter(
+    Filter { guards, folder_lock_mark, has_firewall, traces, watches }: Filter,
+) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
     };
@@ -153,6 +163,9 @@ fn filter(Filter { guards, has_firewall, traces, watches }: Filter) -> Result<Bp
     let stand_in = SeccompAction::Trace(0);
     let architecture = std::env::consts::ARCH.try_into()?;
     let mut rules = BTreeMap::from_iter(rules);
+    if let Some(mark) = folder_lock_mark {
+        rules.insert(libc::SYS_flock, vec![is_none_of(2, &[mark])?]);
+    }
     if watches {
         rules.extend(mishaps::calls()?);
     }

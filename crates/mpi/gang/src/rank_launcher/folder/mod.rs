@@ -32,6 +32,7 @@ use fuser::Errno;
 use gridspan_executor::sandbox::{Policy, Programs, Sandbox};
 use gridspan_folder::{Change, Freed, InodeId, Refusal, mount_points};
 use gridspan_model::mpi::{Rank, Trigger};
+use gridspan_rank::protocol::FOLDER_LOCK_MARK;
 use tokio::{
     sync::{SetOnce, watch},
     task::spawn_blocking,
@@ -189,6 +190,7 @@ impl Folder {
         policy.counted.push(launcher.scratch.pieces());
         policy.served = folder.roots.iter().map(|(path, _)| path.clone()).collect();
         policy.kept = folder.kept.clone();
+        policy.folder_lock_mark = (!folder.is_alone).then_some(FOLDER_LOCK_MARK);
         let (runtime, ended) = (tokio::runtime::Handle::current(), launcher.over.child_token());
         let (stop, ending) = (launcher.stop.clone(), ended.clone());
         launcher.spawn(async move {

@@ -15,3 +15,7 @@ nor use the mount.
 
 **Cost.** A lock on a folder takes a round trip to the job's sequencer. A signal waits up to a second meanwhile, and so does a
 refusal under `LOCK_NB`, as for a file.
+
+**Since then** a program that lacks the library is refused. That thread can still see, without asking the mount, that a descriptor is one of its folders. The library marks its own calls,
+so only others come to it. The call fails, and so does the job, since a program may pass over the error. Making the lock hold would need a thread that waits on its own process's mount,
+which cannot be killed. The test is `a_lock_on_a_folder_that_other_nodes_would_not_see_fails_the_job` in `mpi/launching.rs`.
