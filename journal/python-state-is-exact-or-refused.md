@@ -31,8 +31,11 @@ was found by reading the object's memory. A missing entry in the table now costs
 folder and the same random numbers, and a module with `T0 = time.time()` could never attach to its job. The first plan was to refuse every such value, which would have refused
 each Numba function, whose pickle holds a random id. So what lies within an installed package's own objects is that package's affair.
 
-**A coin can fall alike in both fresh imports.** If an import draws random numbers, each kernel therefore compares its own import with theirs.
-To do so always would be stricter, but would refuse `os.cpu_count()` and `Path.home()`, where users want the node's. That stays outside the promise, as it is within the function.
+**Each kernel compares its own import with the fresh ones,** and refuses what differs: a coin can fall alike twice, and a module can read the host's name. At first it did so only if the
+import drew random numbers, to spare `os.cpu_count()`, where users want the node's. That was a wrong guess: an outside test soon had a module take its settings from the host's name, and got a wrong answer.
+
+**A variable is refused, and not sent.** To send those that the code names would be exact, but would carry a password to other sites unasked. A kernel gets their names, and four bytes of a digest
+of each that the program has set.
 
 **A cached call with no answer is refused, even if it only changes the user's modules.** Its entry could be sent exactly. But what it did to a library would then be missing
 with no error, and nothing tells the two apart. "No answer" is read from the bytecode: every return gives one constant, or a call with no arguments gave `None`.

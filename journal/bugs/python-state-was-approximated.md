@@ -16,6 +16,8 @@ and took compiled objects for unchanged if their text was.
 | `cached-answer-of-none-or-a-bool…` | fixed: an answer is sent like any other | `test_state.py`: "cached answer of none" |
 | `module-with-a-compressed-log…` | fixed: a file that can only be written is output, and no state | `test_state.py`: "compressed log" |
 | the two `same-script-cannot-attach…`, and `restarted-loop-cannot-attach…` | still refused, since the modules do hold something else. The refusal now names it | `test_a_retry_whose_modules_hold_something_else_is_refused_by_name` |
+| `function-does-not-get-a-variable…`, found later | refused | `test_a_variable_that_is_not_sent_is_refused_by_name` |
+| `module-takes-its-settings-from-the-nodes-name`, found later | refused | `test_a_value_that_only_a_node_imports_otherwise_is_refused` |
 
 The generated test also shows three wrong answers of the old code that had no script: a value set in place of one that differs at every import, the position in a file
 that a module reads, and a weak dictionary whose keys are classes.

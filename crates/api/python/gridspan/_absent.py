@@ -7,8 +7,8 @@ from typing import Any, NoReturn
 
 ADVICE = "make it in an `initializer=`, or in the function from a value that you pass as an argument"
 UNSTEADY = (
-    "differs at every import: pass it as an argument for this program's value, or make it in an `initializer=` "
-    "for each kernel's own"
+    "differs at every import, or between machines: pass it as an argument for this program's value, or make it in "
+    "an `initializer=` for each kernel's own"
 )
 
 # Python looks these up on the class, without asking `__getattribute__`.

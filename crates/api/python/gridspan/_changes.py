@@ -19,7 +19,7 @@ from typing import Any
 
 import cloudpickle
 
-from . import _chance
+from . import _expected
 from ._absent import ADVICE, UNSTEADY
 from ._fresh import Import
 from ._graph import HIDDEN, WEAK, Atom, Reader, Vertex, Way, in_order, is_another_at, name_of
@@ -35,7 +35,7 @@ class Changes:
     """By their ids, the objects that a kernel must not use, each with the refusal."""
     unsteady: list[Way] = field(default_factory=list)
     """What differs at every import and is sent, as an array is: the program may have filled it."""
-    expected: _chance.Expected = field(default_factory=dict)
+    expected: _expected.Expected = field(default_factory=dict)
     shared_arrays: dict[int, Any] = field(default_factory=dict)
     """By their ids, the arrays that are sent along with views of them."""
 
@@ -83,22 +83,22 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
             changes.edits.append(Edit(way, form, {"contents": contents}, [], None))
             if way in fresh.unsteady_arrays or _is_unsteady(pair.vertex):
                 changes.unsteady.append(way)
-    if fresh.has_drawn:
-        changes.expected = _expected(comparison, fresh)
+    changes.expected = _taken_from_import(comparison, fresh)
     return changes
 
 
-def _expected(comparison: "_Comparison", fresh: Import) -> _chance.Expected:
-    """What the nodes take from their own import. They do not read arrays, whose random cells never agree."""
+def _taken_from_import(comparison: "_Comparison", fresh: Import) -> _expected.Expected:
+    """What the nodes take from their own import. Arrays are not read there, and a library's objects are its own."""
     return {
         pair.vertex.way: {
-            key: _chance.part_of(pair.vertex, key, fresh.vertices)
+            key: _expected.part_of(pair.vertex, key, fresh.vertices)
             for key, theirs in pair.vertex.parts.items()
             if key in pair.parts and not _is_unsteady_atom(pair.parts[key], theirs)
             if not comparison.differs(pair, key)
         }
         for pair in comparison.pairs.values()
-        if not pair.vertex.is_installed and pair.vertex.parts.keys() != {"cells"} and not _is_output(pair.vertex)
+        if not pair.vertex.is_installed and pair.vertex.parts.keys() != {"cells"}
+        if (kind := type(pair.value).__module__) == "builtins" or comparison.reader.is_own(kind)
     }
 
 

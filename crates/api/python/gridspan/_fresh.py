@@ -19,7 +19,7 @@ from pathlib import Path
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-from . import _chance, _restore
+from . import _restore
 from ._errors import InvalidJob
 from ._graph import Atom, Reader, Vertex, Way
 
@@ -40,8 +40,6 @@ class Import:
     """Otherwise the modules needed the user's variables or files, and may hold other values on a node."""
     has_missed: bool
     """Whether they asked for a variable or a file that was hidden. Some kernels have it, as those of a local job do."""
-    has_drawn: bool
-    """Whether they drew random numbers."""
     unsteady_arrays: Collection[Way] = ()
 
 
@@ -149,7 +147,6 @@ def _report(output: str) -> None:
     if is_like_a_node:
         _hide_files(copies, missed)
         _watch_variables(copies, hidden, missed)
-    has_drawn = _chance.watch(functools.partial(_is_asked_by_the_user, copies))
     reader, failures = Reader(own, [copies, os.path.realpath(copies)]), _restore.import_all(modules)
     found = list(reader.walk([it for it in modules if it not in failures]))
     installed = reader.installed_ways() if own else {}
@@ -163,7 +160,7 @@ def _report(output: str) -> None:
     reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
-    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed), has_drawn())
+    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed))
     Path(output).write_bytes(pickle.dumps(report))
 
 

@@ -15,7 +15,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _absent, _crop, _native
+from . import _absent, _crop, _environ, _native, _restore
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -139,9 +139,11 @@ class Task:
     initializer: Callable[[], object] | None = None
     argv: tuple[str, ...] | None = None
     """The program's `sys.argv`, if the user's code can read it."""
+    variables: _environ.Unsent = field(default_factory=dict)
 
     def serve(self, files: Mapping[str, Path]) -> None:
         sys.argv[:] = self.argv or sys.argv[:1]
+        _environ.guard(self.variables, _restore.own)
         if self.initializer is not None:
             self.initializer()
         arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}

@@ -22,7 +22,7 @@ from typing import Any
 import cloudpickle
 import numpy
 
-from . import _absent, _caches, _changes, _compiled, _fresh, _graph, _restore, _sources, _views
+from . import _absent, _caches, _changes, _compiled, _environ, _fresh, _graph, _restore, _sources, _views
 from ._errors import InvalidJob, argument
 from ._kernel import CHANGES, MODULES, TASK, Task
 
@@ -68,6 +68,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.reader, self.changes = reader, changes
         self.modules: set[str] = set()
         self.names: set[str] = set()
+        self.variables = frozenset(os.environ)
+        self.strings: set[str] = set()
+        """Those in the pickle that are names of variables."""
         self.calls: dict[int, tuple[Any, _Call]] = {}
         self.arrays: dict[int, Any] = {}
         """Those that were pickled with their cells, by their ids."""
@@ -76,7 +79,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """For a second pickle, which refers to this one's objects in place of copying them."""
         sequel, memo = _Pickler(self.reader, self.changes), self.memo.copy()
         sequel.modules, sequel.names, sequel.globals_ref = self.modules, self.names, self.globals_ref
-        sequel.arrays = self.arrays
+        sequel.arrays, sequel.strings = self.arrays, self.strings
         stood_for = {id(call): value for value, call in self.calls.values()}
         for number, pickled in memo.values():
             value = stood_for.get(id(pickled), pickled)
@@ -85,6 +88,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, value: Any) -> _Call | None:
         """Unlike `reducer_override`, this is also asked about sets, lists and dictionaries."""
+        if type(value) is str and value in self.variables:
+            self.strings.add(value)
         if type(value) in (str, bytes, int, float):
             return None
         if id(value) not in self.calls:
@@ -325,8 +330,9 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         with argument("modules", "make its files readable"):
             has_grown = copies.add(pickler.modules)
         reads_arguments = copies.reads_arguments or any(map(_sources.ARGUMENT_READERS.fullmatch, pickler.names))
-        if reads_arguments and task.argv is None:
-            task = dataclasses.replace(task, argv=tuple(sys.argv))
+        variables = _environ.unsent(copies.strings | pickler.strings, env)
+        if reads_arguments and task.argv is None or not variables.keys() <= task.variables.keys():
+            task = dataclasses.replace(task, argv=tuple(sys.argv) if reads_arguments else None, variables=variables)
         elif not has_grown and (pickler.names <= names or not loaded):
             break
         names |= pickler.names

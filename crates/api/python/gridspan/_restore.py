@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy
 
-from . import _absent, _caches, _chance
+from . import _absent, _caches, _expected
 from ._graph import REGISTERED, Form, Reader, Way, name_of
 
 
@@ -37,13 +37,13 @@ class Modules(NamedTuple):
     """Those whose changes could not be found, each with the reason. A kernel must not use them."""
     edits: bytes
     """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
-    expected: _chance.Expected
+    expected: _expected.Expected
 
 
 _METACLASS_HOOKS = "__prepare__", "__new__", "__init__"
 
 _objects: dict[Way, Any] = {}
-_own = {"__main__"}
+own = {"__main__"}
 _sent: dict[int, Any] = {}
 _failures: dict[str, BaseException] = {}
 
@@ -73,14 +73,14 @@ def start(modules: Modules, folder: Path) -> None:
     """Notes where every object is before any is edited. A module that fails matters only if it is used."""
     sys.meta_path.insert(0, _Refuser(modules.unknown))
     _failures.update(import_all(modules.names))
-    _own.update(modules.own)
+    own.update(modules.own)
     imported = [name for name in modules.names if name not in _failures]
     found = list(Reader(modules.own, [str(folder), str(folder.resolve())], reads_cells=False).walk(imported))
     _objects.update((vertex.way, value) for value, vertex in found)
     # This node's import may have met an object first by another way.
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
-    for vertex, key in _chance.surprises(modules.expected, [vertex for _, vertex in found]):
+    for vertex, key in _expected.surprises(modules.expected, [vertex for _, vertex in found]):
         why = f"{name_of((*vertex.way, key))} {_absent.UNSTEADY}"
         if vertex.form not in ("attributes", "items") or str(key).startswith("__"):
             _absent.refuse(why)
@@ -190,7 +190,7 @@ def new_class(make: Any, *arguments: Any) -> Any:
     hooks += [(parent, name) for kind in metaclasses for parent in kind.__mro__ for name in _METACLASS_HOOKS]
     with ExitStack() as restoring:
         for owner, name in hooks:
-            if name in vars(owner) and owner.__module__.partition(".")[0] in _own:
+            if name in vars(owner) and owner.__module__.partition(".")[0] in own:
                 restoring.callback(type.__setattr__, owner, name, vars(owner)[name])
                 type.__delattr__(owner, name)
         return make(*arguments)

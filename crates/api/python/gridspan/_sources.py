@@ -32,6 +32,8 @@ class Copies:
         self.roots: set[str] = set()
         self.reads_arguments = False
         """Whether the user's own files can read `sys.argv`."""
+        self.strings: set[str] = set()
+        """Those that they hold, such as the names of variables."""
         self._named = sorted({name.partition(".")[0] for name in named})
         self._seen = {"", "__main__", "gridspan"}
         library = sysconfig.get_path("stdlib")
@@ -76,6 +78,8 @@ class Copies:
                 nodes = list(_syntax(copy))
                 if relative.parts[0].removesuffix(".py") in self.own:
                     self.reads_arguments |= any(map(_reads_arguments, nodes))
+                    constants = (node.value for node in nodes if isinstance(node, ast.Constant))
+                    self.strings.update(value for value in constants if isinstance(value, str))
                 yield from _imports(nodes)
 
 

@@ -228,10 +228,6 @@ PROGRAMS = {
             "look = lambda: (CODES, DAYS, errno.errorcode[1], calendar.mdays)"
         },
     ),
-    "an ordinary module that also draws random numbers": (
-        "from solver import look\nlook()",
-        {"solver/__init__.py": ORDINARY + "import random\nrandom.seed(1)\nX = random.random()", "solver/table": "1"},
-    ),
     "a random table": (
         "from table import look",
         {"table.py": "import numpy\nV = numpy.random.rand(4).reshape(2, 2)\nlook = lambda: V.tolist()"},
@@ -554,10 +550,23 @@ def test_views_that_would_be_parted_are_refused(made, tmp_path):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("draw", ["random.random()", "numpy.random.rand()", "numpy.random.default_rng()"])
-def test_a_value_that_only_a_node_draws_otherwise_is_refused(draw, tmp_path):
-    # Only a kernel has this option. It stands for the luck by which all other processes draw the same.
-    files = {"solver.py": f"import random, sys, numpy\n{draw}\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2"}
+@pytest.mark.parametrize("is_set_by_script", [False, True])
+@pytest.mark.parametrize("place", ["script", "module"])
+def test_a_variable_that_is_not_sent_is_refused_by_name(place, is_set_by_script, tmp_path):
+    reader = "import os\ndef look(): return os.getenv('HERTZ', '25')\n"
+    script = "import functools, gridspan, os\n" + ("from solver import look\n" if place == "module" else reader)
+    # A local job would inherit the variable, and a node does not.
+    script += "os.environ['HERTZ'] = '30'\n" * is_set_by_script + "os.unsetenv('HERTZ')\n"
+    variables, files = {} if is_set_by_script else {"HERTZ": "30"}, {"solver.py": reader}
+    assert "the variable HERTZ is not sent" in (said := run(tmp_path, script, files, **variables).stderr), said
+    for remedy in "env={'HERTZ': '30'}", "initializer=lambda: os.environ.update(HERTZ='30')":
+        remedied = f"{script}gridspan.submit = functools.partial(gridspan.submit, {remedy})"
+        assert (done := run(tmp_path, remedied, files, **variables)).returncode == 0, done.stderr
+
+
+def test_a_value_that_only_a_node_imports_otherwise_is_refused(tmp_path):
+    # Only a kernel has this option. It stands for a host's name, or for a coin that falls alike elsewhere.
+    files = {"solver.py": "import sys\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2"}
     said = run(tmp_path, "import solver\nlook = lambda: solver.SIGN", files).stderr
     assert "solver.SIGN differs at every import" in said, said
     done = run(tmp_path, "import solver\nlook = lambda: solver.STEP", files)
