@@ -106,7 +106,7 @@ fn gromacs_loses_the_site_that_writes_its_files() {
         across_sites(
             &lab,
             "apps/gromacs",
-            "--id md --checkpoint-on md.cpt --restart-files md_prev.cpt --outage-limit 10",
+            "--id md --checkpoint-on md.cpt --restart-files 'md_*.cpt' --outage-limit 10",
         )
     });
     assert!(status()["incarnations"][1]["from_checkpoint"].as_u64() > Some(0), "{}", status());
