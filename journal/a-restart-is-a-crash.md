@@ -35,6 +35,10 @@ Its own file is the one whose pages the cut does not wait for.
 That is a state which a crash can leave, but the worst one. So a change begins the next file only if it cuts, replaces or removes the finished one, or if a rank writes over a file that it has itself finished.
 This chooses among true instants, so a wrong choice is no worse than a crash. A first idea, to fire when a byte of this round is overwritten, never fires for a file whose steps write other bytes and then one header.
 
+**A step may write several files.** At first any new matching name began the next restart file. An independent test wrote `restart.step` and then `restart.field`: making the second fired a cut,
+and every later one then fell between the two, with exit 0 and a wrong result. Now a new name begins the next only if it differs from one of this round in nothing but its numbers,
+and writing again the first file that a rank ever finished always does. That pulls the cuts back to the start of a step.
+
 **When ranks are in step.** Equal counts of files alone pair a rank that had nothing to write at step 2 and has finished step 3 with one that is still at 2. Equal counts of collective calls alone
 always hold in programs that make none. The rule is: equal counts of calls, which are either new or go with equal counts of files.
 A second rule was built for ranks that write in turn, with equal counts of files and equal *strides* of calls. The enumeration broke it at once: rank 1 writes only at steps 1 and 2, and rank 0 only at 3 and 4. It was dropped.
@@ -54,6 +58,7 @@ A rank that finalizes releases the others, with no checkpoint.
 
 - A pattern that matches both a draft and its final name, or a file and its backup, gives calls that look alike. A move from one matching name to another is taken for the draft's.
 - A restart file that is only ever appended to takes no checkpoint. Nor does one shared file under `--checkpoint-each`, if some rank never writes to it, nor files that ranks write in turn between collective calls of all ranks. The job says so at its end.
+- Files of one step whose names differ only in numbers look like steps. Cuts fall between them until the first is written again, and for good if each step has new names.
 - One rank that writes over its own header in a second `open` begins a next file. The checkpoint is then what a crash between the two would leave.
 - Printed rows that come twice give a notice and exit 0. Nearly every solver prints its progress, so exit 5 would mark every restart.
 

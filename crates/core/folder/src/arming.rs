@@ -8,7 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use gridspan_model::mpi::Rank;
@@ -45,6 +45,10 @@ struct Writer {
     /// How many of its announced changes have not ended.
     unfinished: u32,
     finished: BTreeSet<InodeId>,
+    /// The [`series`] of the paths under which it has finished those.
+    series: BTreeSet<Vec<u8>>,
+    /// The first that it finished since the ranks started. A step of several files begins with that one.
+    first: Option<PathBuf>,
     aftermath: Option<Aftermath>,
     /// It has begun its next restart file before the other ranks had finished theirs.
     is_ahead: bool,
@@ -127,6 +131,7 @@ impl Arming {
         if begins && !fires && !writer.finished.is_empty() {
             (writer.is_ahead, writer.aftermath) = (true, None);
             writer.finished.clear();
+            writer.series.clear();
         }
         fires
     }
@@ -134,26 +139,32 @@ impl Arming {
     /// Whether a change to a restart file begins the next one. Otherwise it adds a part to the
     /// present one, or removes an earlier one.
     fn begins(&self, tree: &Tree, rank: Rank, intent: &Intent) -> bool {
-        let own = self.writers.get(&rank).map(|writer| &writer.finished);
+        let own = self.writers.get(&rank).filter(|writer| !writer.finished.is_empty());
         let is_present = |inode| self.writers.values().any(|it| it.finished.contains(&inode));
+        let is_first = |inode| own.is_some_and(|writer| writer.first == tree.path_of(inode));
         let is_restart = |place| self.files.role_at(tree, place) == Some(Role::Restart);
-        let has_finished = own.is_some_and(|finished| !finished.is_empty());
+        let is_next = |place: &Place| {
+            let path = tree.path_of(place.folder).map(|folder| folder.join(&*place.name));
+            own.zip(path).is_some_and(|(writer, path)| writer.series.contains(&series(&path)))
+        };
         match intent {
             Intent::Continue(_) => false,
             Intent::Write(inode, range) => {
                 let stretches = tree.inode(*inode).map(|file| file.stretches(range.clone()));
-                own.is_some_and(|finished| finished.contains(inode))
+                (own.is_some_and(|writer| writer.finished.contains(inode)) || is_first(*inode))
                     && stretches.into_iter().flatten().any(|(_, source)| source.is_some())
             }
             &Intent::Truncate(inode, bytes) => {
-                is_present(inode) && tree.inode(inode).is_some_and(|it| bytes < it.bytes.max(1))
+                (is_present(inode) || is_first(inode))
+                    && tree.inode(inode).is_some_and(|file| bytes < file.bytes.max(1))
             }
             Intent::Operate(operation) => match &tree.decide(operation.clone()) {
-                Ok((_, Some(Change::Make { .. } | Change::Link { .. }))) => has_finished,
-                Ok((inode, Some(Change::Move { from, to, .. }))) if is_restart(to) => {
-                    tree.at(to).is_some_and(is_present)
-                        || has_finished && !is_present(*inode) && !is_restart(from)
-                }
+                Ok((_, Some(Change::Make { at, .. } | Change::Link { at, .. }))) => is_next(at),
+                Ok((_, Some(Change::Move { from, to, .. }))) if is_restart(to) => match tree.at(to)
+                {
+                    Some(old) => is_present(old) || is_first(old) && !is_restart(from),
+                    None => is_next(to) && !is_restart(from),
+                },
                 Ok((inode, Some(_))) => is_present(*inode),
                 _ => false,
             },
@@ -161,7 +172,7 @@ impl Arming {
     }
 
     /// Ends an announced change, which may have `finished` a file after so many collective `calls`.
-    pub fn end(&mut self, rank: Rank, finished: Option<InodeId>, calls: u64) {
+    pub fn end(&mut self, tree: &Tree, rank: Rank, finished: Option<InodeId>, calls: u64) {
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished = writer.unfinished.saturating_sub(1);
         let Some(inode) = finished else { return };
@@ -170,6 +181,10 @@ impl Arming {
             writer.earlier_calls = writer.calls;
         }
         writer.finished.insert(inode);
+        if let Some(path) = tree.path_of(inode) {
+            writer.series.insert(series(&path));
+            writer.first.get_or_insert(path);
+        }
         (writer.calls, writer.is_ahead) = (calls, false);
         writer.aftermath = Some(self.history.mark());
         self.others = None;
@@ -237,8 +252,8 @@ impl Arming {
         let mut aftermaths = Vec::from_iter(self.others.take());
         for writer in self.writers.values_mut() {
             aftermaths.extend(writer.aftermath.take());
-            *writer =
-                Writer { unfinished: writer.unfinished, calls: writer.calls, ..Writer::default() };
+            let Writer { unfinished, calls, first, .. } = std::mem::take(writer);
+            *writer = Writer { unfinished, calls, first, ..Writer::default() };
         }
         self.history = History::default();
         match aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take()) {
@@ -246,4 +261,10 @@ impl Arming {
             None => Ok(aftermaths.into_iter().flat_map(|aftermath| aftermath.grown).collect()),
         }
     }
+}
+
+/// The same for paths that differ only in their numbers.
+fn series(path: &Path) -> Vec<u8> {
+    let bytes = path.as_os_str().as_encoded_bytes();
+    bytes.iter().copied().filter(|byte| !byte.is_ascii_digit()).collect()
 }

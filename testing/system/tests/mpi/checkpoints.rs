@@ -110,6 +110,12 @@ fn an_old_restart_file_is_never_paired_with_newer_state() {
     let named = "--checkpoint-on state --restart-files field";
     assert_eq!(across_restart((user, "named"), named, script, (1, 0)).output(), "1 1 1\n");
 
+    let steps_of_two =
+        "for step in 1 2 3; do echo $step >state.step; echo $step >state.field; done";
+    let script = [steps_of_two, "cat state.* | xargs"];
+    let job = across_restart((user, "two"), "--checkpoint-on 'state.*'", script, (2, 0));
+    assert_eq!(job.output(), "2 2\n");
+
     // As GROMACS does, the program cuts its table back to where the restart file left it.
     let script =
         [&*steps.replace("echo $step >field;", ""), "truncate -s 2 rows; echo 2 >>rows; cat rows"];
@@ -140,7 +146,7 @@ fn what_counts_as_a_restart_file_and_what_comes_back() {
     user.fails("-n 1 --restart-files field true", 2, "--checkpoint-on");
 }
 
-/// Each write but the first takes a checkpoint, also one through a mapping.
+/// Each file's second write takes a checkpoint, also one through a mapping.
 fn a_library_that_only_looks_at_a_file_takes_no_checkpoint(user: &User) {
     let python = r#"
 import h5py, numpy
@@ -158,7 +164,7 @@ open("state.npy", "r+b").close()
     fs::write(user.path("write.f90"), fortran).unwrap();
     user.run("gfortran -o write write.f90");
     let script = ["../write; /usr/bin/python3 ../write.py", "xargs <state.txt"];
-    let job = across_restart((user, "looks"), "--checkpoint-on 'state.*'", script, (5, 0));
+    let job = across_restart((user, "looks"), "--checkpoint-on 'state.*'", script, (3, 0));
     assert_eq!(job.output(), "2\n");
 }
 

@@ -74,7 +74,7 @@ impl Job {
         self.perform(rank, &write(path, Some(0)));
         let finished = self.find(path).map(|(inode, _)| inode);
         let arming = self.arming.as_mut().unwrap();
-        arming.end(rank, finished, calls);
+        arming.end(self.mirror.head(), rank, finished, calls);
         if arming.awaits_others() {
             arming.arm();
         }
@@ -197,4 +197,27 @@ fn a_rank_that_changes_the_restart_state_before_the_others_have_finished_takes_n
     assert_eq!(job.announce(1, Role::State, field.clone()), None);
     assert_eq!([0, 1].map(|rank| job.save(rank, &format!("own.{rank}"), 2)), [None, None]);
     assert_eq!(job.announce(1, Role::State, field), Some(Ok(())));
+}
+
+/// Each list has the files of four steps, and a bar wherever a cut fires.
+#[test]
+fn a_step_of_several_restart_files_is_cut_before_its_first() {
+    for trigger in [Trigger::On, Trigger::Each] {
+        for steps in [
+            "step field | step field | step field | step field",
+            "step1 field1 | step2 field2 | step3 field3 | step4 field4",
+            "state1 state1.done | state2 state2.done | state3 state3.done | state4 state4.done",
+            // Until it is written again, the first looks like an earlier step's.
+            "part0 | part1 | part0 part1 | part0 part1 | part0 part1",
+        ] {
+            let mut job = Job::watching(trigger("*".into()), &[]);
+            let mut found = Vec::new();
+            for name in steps.split(' ').filter(|&word| word != "|") {
+                found.extend(job.save(0, &format!("0/{name}"), 0).map(|_| "|"));
+                found.push(name);
+                assert_eq!(job.save(1, &format!("1/{name}"), 0), None, "{steps}");
+            }
+            assert_eq!(found.join(" "), steps);
+        }
+    }
 }

@@ -86,7 +86,7 @@ pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: In
 /// Returns once whatever any rank does next comes after the end of a change to a restart file.
 pub async fn end(proxy: &Arc<SiteProxy>, rank: Rank, finished: Option<InodeId>, calls: u64) {
     let _turn = proxy.cuts.latest.lock().await;
-    sequencer::with_arming(proxy, |arming, _| arming.end(rank, finished, calls));
+    sequencer::with_arming(proxy, |arming, tree| arming.end(tree, rank, finished, calls));
     if sequencer::with_arming(proxy, |arming, _| arming.awaits_others()) {
         sweep(proxy, Sweep::Arm).await;
         sequencer::with_arming(proxy, |arming, _| arming.arm());
