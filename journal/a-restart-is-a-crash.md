@@ -52,6 +52,9 @@ With `gridspan_checkpoint()` it stays on the node's disk, since nodes without FU
 **A collective call can deadlock** a program that did not: a rank may wait in it while its MPI holds a message that another needs to get there. So the waiting rank calls `MPI_Iprobe` every millisecond.
 A rank that finalizes releases the others, with no checkpoint.
 
+**Repeated rows are remembered by path.** At first they went with the inode, so a program that packed or summed its table and removed it exited with 0.
+A copy that replaces the table, as `sed -i` makes, stands for it unless it is shorter.
+
 **Kept:** the flush of C's, Fortran's and Python's buffers before a restart file is closed. It only adds rows that the program has written, and without it programs that were right would lose some.
 
 ## What is left to the user

@@ -123,8 +123,7 @@ impl Tree {
 
     /// The files that may have some rows twice, by their paths from the working directory.
     pub fn repeated(&self) -> impl Iterator<Item = PathBuf> {
-        let paths = self.paths().into_iter().filter(|(_, id)| self.repeated.contains(id));
-        paths.map(|(path, _)| path.strip_prefix(&*self.directory).unwrap_or(&path).into())
+        self.repeated.iter().map(|path| path.strip_prefix(&*self.directory).unwrap_or(path).into())
     }
 
     /// The sizes of the files in `$GRIDSPAN_CHECKPOINT`.

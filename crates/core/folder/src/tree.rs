@@ -35,9 +35,10 @@ pub struct Tree {
     /// restarted, and that it has not written since.
     #[serde(default)]
     pub(crate) overrun: BTreeSet<InodeId>,
-    /// Those to whose end it has then added, so that they may have some rows twice.
+    /// Those to whose end it has then added, so that they may have some rows twice. They are kept
+    /// by path, since the rows may go into other files before these are removed.
     #[serde(default)]
-    pub(crate) repeated: BTreeSet<InodeId>,
+    pub(crate) repeated: BTreeSet<RawPath>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -279,15 +280,23 @@ impl Tree {
         }
     }
 
-    /// A program that cuts a file back, or writes over its end, does not have its rows twice.
+    /// A program that cuts a file back, or writes over its end, does not have its rows twice. One that
+    /// replaces it by an edited copy that is no shorter may.
     fn note_repeats(&mut self, change: &Change) {
-        let (Some(id), ..) = change.touches() else { return };
-        let length = self.inodes.get(&id).map_or(0, |file| file.bytes);
-        let Some(span) = change.span(length) else { return };
-        if self.overrun.remove(&id) && span.start >= length {
-            self.repeated.insert(id);
-        } else if matches!(change, Change::Set { bytes: Some(0), .. }) {
-            self.repeated.remove(&id);
+        let (Some(id), _, given) = change.touches() else { return };
+        let length_of = |id| self.inodes.get(&id).map_or(0, |file: &Inode| file.bytes);
+        let length = length_of(id);
+        if let Some(replaced) = given.and_then(|place| self.at(place))
+            && self.overrun.contains(&replaced)
+            && length >= length_of(replaced)
+        {
+            self.overrun.insert(id);
+        }
+        if let Some(span) = change.span(length)
+            && self.overrun.remove(&id)
+            && span.start >= length
+        {
+            self.repeated.extend(self.path_of(id).map(RawPath::new));
         }
     }
 

@@ -138,10 +138,15 @@ fn a_cut_is_saved_just_if_all_that_existed_at_the_last_restart_file_is_still_the
 fn only_a_file_that_grew_after_the_restart_file_and_is_appended_to_again_is_named() {
     let (append, rewrite) = (write("1/a", None), write("1/a", Some(GIVEN.len() as u64)));
     let cut_back = Act::Truncate("1/a".into(), GIVEN.len() as u64);
+    let copy = |bytes| Act::Write("copy".into(), None, vec![1; bytes]);
+    let replace = Act::Move("copy".into(), "1/a".into());
     for (has_grown, later, is_named) in [
         (true, vec![append.clone()], true),
         (false, vec![append.clone()], false),
         (true, vec![], false),
+        (true, vec![append.clone(), Act::Remove("1/a".into())], true),
+        (true, vec![copy(GIVEN.len() + 3), replace.clone(), append.clone()], true),
+        (true, vec![copy(GIVEN.len()), replace, append.clone()], false),
         (true, vec![rewrite, append.clone()], false),
         (true, vec![cut_back, append.clone()], false),
     ] {
