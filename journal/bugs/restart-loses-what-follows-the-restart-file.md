@@ -13,3 +13,6 @@ Rows in a C++ file stream that was never flushed are still lost, as they are by 
 **Test.** `mpi/checkpoints.rs` compares with the stock MPI, killed and run again. `core/folder/src/tests/cuts.rs` goes through all short logs.
 
 **Cost.** A restart repeats one more interval, and rows that are appended twice give exit 5.
+
+**Two more** were found in the new rule by an independent test, and are fixed: the cuts of a step with two restart files all fell between them, and a table with repeated rows
+gave exit 0 once it was packed and removed. Both have cases in `cuts.rs`.
