@@ -50,9 +50,10 @@ Comparing by path alone misses `/opt/a/migrate` against `/sw/migrate`, and sees 
 - A program or library that the search paths give is entered under its bare name too. The misses on the way are then not compared.
 - Taking the name of *every* program that is run was the first idea. It fails for a wrapper and its program of one name, and for a job that runs two versions on purpose.
 - After `cd /mnt/models`, a program names only the real path, which is another at each site. The trace remembers each link that was followed, and enters the path through it too. That replaces the search of scripts for paths.
-- Whether a *folder* exists is not compared, so `[ -d /lustre ] || [ -d /gpfs ]` works. Whether a *file* exists is. A script that probes two files, of which each site has one, leaves both sites out:
+- Whether a file or a folder exists is compared. Folders were at first exempt, for `[ -d /lustre ] || [ -d /gpfs ]`, and `[ -d statics ]` then mixed two results. A script that probes two paths, of which each site has one, leaves both sites out:
   nothing tells it from one that applies optional statics at only one site. The job fails and names the file, and `per_site` mends it.
-- Python lists every folder that it imports from. Comparing those lists failed a job when an unrelated module was added beside its own, so a folder that holds modules has its list recorded only for reuse.
+- Python lists every folder that it imports from. Comparing those lists failed a job when an unrelated module was added beside its own, so a folder that holds modules has its list recorded only for reuse, if Python lists it.
+  At first that held for any program, and one `plot.py` among the data hid a missing file from `cat *.well`.
 - What a sandbox hides used not to be recorded. A site that lacks a mount hides it, so `cat statics || true` mixed two states unseen. It is now entered as nothing.
 
 ### What was given up
@@ -63,4 +64,4 @@ Comparing by path alone misses `/opt/a/migrate` against `/sw/migrate`, and sees 
 
 ## Not done
 
-MPI ranks are not traced. Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.
+MPI ranks are not traced. `$GRIDSPAN_CACHE` can carry a losing version past a refusal or a restart. A cache could remember the reads of the kernels that filled it, but an unrelated job would then inherit their conflicts. Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.

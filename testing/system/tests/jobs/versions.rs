@@ -97,7 +97,10 @@ fn a_site_with_another_version_costs_only_time_whichever_computes_first() {
     for (name, text) in [("a/migrate", &*new), ("v2/vel", "new\n"), ("statics", "new\n")] {
         sites.install(&format!("apps/{name}"), text);
     }
-    sites.at("east", "apps", &[("b/migrate", &old), ("v1/vel", "old\n")]);
+    ["plot.py", "new.well"]
+        .iter()
+        .for_each(|name| sites.install(&format!("apps/wells/{name}"), ""));
+    sites.at("east", "apps", &[("b/migrate", &old), ("v1/vel", "old\n"), ("wells/plot.py", "")]);
     symlink("v2", sites.path("apps/models")).unwrap();
     symlink("v1", sites.path("east-apps/models")).unwrap();
     let options = format!("--sites north,east {}", sites.search_path());
@@ -106,6 +109,8 @@ fn a_site_with_another_version_costs_only_time_whichever_computes_first() {
         ("late-program", "east", "migrate", "migrate"),
         ("link", "north", "models/vel", "cd $apps/apps/models; cat vel"),
         ("late-link", "east", "models/vel", "cat $(readlink -f $apps/apps/models/vel)"),
+        ("folder", "north", "v2", "[ -d $apps/apps/v2 ] && echo new || echo old"),
+        ("names", "north", "wells", "ls $apps/apps/wells | grep -o new || echo old"),
         ("late-absence", "east", "statics", "cat $apps/apps/statics || echo old"),
     ] {
         let job = sites.submit(id, &options, script);
@@ -184,7 +189,7 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
         sites.at(site, "licences", &[("key", site)]);
         symlink(disk, sites.path(&format!("{site}-apps/work"))).unwrap();
     }
-    let ordinary = "cd $apps/apps; [ -d lustre ] || [ -d gpfs ] || exit 1
+    let ordinary = "cd $apps/apps; [ -d work ] || exit 1
         cat $apps/licences/key lib/libmpi.so.40 work/models/vel >/dev/null || exit 1
         cd work/python; /usr/bin/python3 -BSc 'import solver' && migrate";
     let own_builds = ". $apps/apps/build/bin/activate; $apps/apps/build/bin/solve";

@@ -84,9 +84,6 @@ const INSTALLED: [&str; 10] = [
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
 
-/// Bounds the search for modules in a survey's folder.
-const MOST_ENTRIES: usize = 1000;
-
 /// Linux reads no more of a script's first line.
 const SHEBANG_BYTES: u64 = 256;
 
@@ -159,9 +156,9 @@ impl Scope {
     pub fn rule_for(&self, sighted: &Sighted, found: Found) -> Rule {
         let path = &*sighted.path;
         let is_listing = matches!(found, Found::Folder(_)) && sighted.sight == Sight::Opened;
-        // These change with any package that is installed. Python lists each folder that it imports from.
-        let is_index =
-            path == Path::new("/etc/ld.so.cache") || is_listing && self.holds_modules(path);
+        // These change with any package that is installed.
+        let is_index = path == Path::new("/etc/ld.so.cache")
+            || is_listing && path.as_os_str().as_bytes().ends_with(b"-packages");
         // The entry for the name stands for the whole search.
         let is_found_later = || {
             let is_enough =
@@ -171,23 +168,16 @@ impl Scope {
         match sighted.sight {
             Sight::Searched | Sight::Dated => Rule::Loose,
             _ if is_index || sighted.reach == Reach::Writable => Rule::Loose,
-            // Links and folders are how a site arranges its disks. What is read there is compared.
+            // Links are how a site arranges its disks. What is read through them is compared.
             Sight::Followed => Rule::Unchanged,
-            Sight::Looked if matches!(found, Found::Folder(_)) => Rule::Unchanged,
+            // The loader looks whether these are there.
+            Sight::Looked if self.library_folders.iter().any(|folder| folder == path) => {
+                Rule::Unchanged
+            }
             _ if self.is_per_site(path) && is_listing => Rule::Loose,
             _ if self.is_per_site(path) || is_found_later() => Rule::Unchanged,
             _ => Rule::Everywhere,
         }
-    }
-
-    fn holds_modules(&self, folder: &Path) -> bool {
-        let entries = self.view.resolve(folder).and_then(fs::read_dir).into_iter().flatten();
-        let is_module = |path: PathBuf| {
-            path.extension().is_some_and(|end| ["py", "so"].iter().any(|known| end == *known))
-                || self.view.open(&path.join("__init__.py")).is_ok()
-        };
-        folder.as_os_str().as_bytes().ends_with(b"-packages")
-            || entries.flatten().take(MOST_ENTRIES).map(|entry| entry.path()).any(is_module)
     }
 
     fn is_per_site(&self, path: &Path) -> bool {
@@ -341,7 +331,8 @@ mod tests {
             ("app/model", Looked, [Everywhere; 2]),
             ("app/absent", Looked, [Everywhere; 2]),
             ("app", Opened, [Everywhere; 2]),
-            ("app", Looked, [Unchanged; 2]),
+            ("app", Looked, [Everywhere; 2]),
+            ("app/lib", Looked, [Unchanged; 2]),
             ("app", Searched, [Loose; 2]),
             ("app/bin/solve", Opened, [Everywhere, Unchanged]),
             ("app/lib/libf.so", Opened, [Everywhere, Unchanged]),

@@ -63,10 +63,26 @@ impl Imports {
     }
 }
 
-fn is_python_without_script(process: &Path) -> bool {
+/// Whether Python is listing a folder from which it may import. It lists all those on its path.
+pub(super) fn is_among_modules(thread: Pid, folder: &Path) -> bool {
+    const MOST_ENTRIES: usize = 1000;
+    let is_module = |path: PathBuf| {
+        path.extension().is_some_and(|end| end == "py" || end == "so")
+            || path.join("__init__.py").exists()
+    };
+    let entries = || folder.read_dir().into_iter().flatten().flatten().take(MOST_ENTRIES);
+    is_python(format!("/proc/{}", thread.as_raw_nonzero()).as_ref())
+        && entries().map(|entry| entry.path()).any(is_module)
+}
+
+fn is_python(process: &Path) -> bool {
     let program = process.join("exe").read_link().unwrap_or_default();
-    let line = fs::read(process.join("cmdline")).unwrap_or_default();
     program.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"python"))
+}
+
+fn is_python_without_script(process: &Path) -> bool {
+    let line = fs::read(process.join("cmdline")).unwrap_or_default();
+    is_python(process)
         && !names_script(line.split(|&byte| byte == 0).skip(1).filter(|it| !it.is_empty()))
 }
 

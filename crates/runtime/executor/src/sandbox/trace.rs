@@ -20,7 +20,11 @@ use libc::{c_int, c_long};
 use rustix::{io::Errno, process::Pid};
 
 use super::{
-    Command, Isolation, View, exec, imports::Imports, modes, seccomp::Call, timers::Timers,
+    Command, Isolation, View, exec,
+    imports::{Imports, is_among_modules},
+    modes,
+    seccomp::Call,
+    timers::Timers,
     view::Access,
 };
 
@@ -530,7 +534,9 @@ impl Trace {
     fn note_opening(&self, thread: Pid, path: &Path, flags: c_int) {
         if flags & libc::O_DIRECTORY != 0 {
             self.note_links(path);
-            if self.notes().imports.is_search(thread, path) {
+            let is_search = self.notes().imports.is_search(thread, path);
+            let place = self.place_of(path).filter(|place| place.reach == Reach::Readable);
+            if is_search || place.is_some_and(|place| is_among_modules(thread, &place.real)) {
                 return self.note(path, Sight::Searched);
             }
         }
