@@ -1,5 +1,7 @@
 # A site that does nothing, and does it fastest
 
+This design has been replaced: see [An attempt is judged by itself](an-attempt-is-judged-by-itself.md).
+
 At one site of five a wrapper script's program was missing. It wrote nothing and exited 0, so it looked fastest,
 took 192 of 200 chunks, and the job saved 194 zeros with exit 0.
 

@@ -46,6 +46,15 @@ fn a_c_kernel_gives_the_same_counts_whether_or_not_it_stays_alive() {
 }
 
 #[test]
+fn a_kernel_that_returns_nothing_through_the_library_needs_no_allowance() {
+    let workstation = Workstation::new();
+    build(&workstation, "cc", "testing/system/tests/jobs/quiet.c", "quiet");
+    for flags in ["", "--long-lived", "--long-lived --check '! grep a'"] {
+        workstation.expect(&format!("{} {flags} -- ./quiet", crate::EIGHT), b"bdfh");
+    }
+}
+
+#[test]
 fn a_program_may_fork_and_is_not_killed_by_a_broken_pipe() {
     let workstation = Workstation::new();
     build(&workstation, "cc", "testing/system/tests/jobs/host.c", "host");

@@ -66,6 +66,10 @@ fn verify_names_both_sides_of_a_disagreement_and_the_job_cannot_be_resumed() {
     workstation.expect(&job("--verify all", "true"), &numbers(0..12));
     workstation.expect(&job("--verify 10", "true"), &numbers(0..12));
 
+    // Without it, well-formed rubbish is the result, as it is on one machine.
+    let alone = workstation.run("seq 12 | xargs -n 1 sh -c 'echo stub; exit 0'");
+    workstation.expect(&job("", "echo stub; exit 0"), alone.as_bytes());
+
     let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0";
     let tied = job("--id tied --sites north,west --verify all --output out", stub);
     let words = ["at north", "at west", "different outputs"];

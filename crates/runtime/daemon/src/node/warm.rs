@@ -119,7 +119,7 @@ pub fn key(
     setup: &Setup,
     files: &Unpacked,
 ) -> io::Result<blake3::Hash> {
-    let Setup { kernel, policy, demand, .. } = setup;
+    let Setup { kernel, acceptance, policy, demand, .. } = setup;
     let hash = |path: &Path| Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize());
     let sent = setup.files.iter().filter(|(name, path)| is_code(kernel, name, path));
     let image = setup.software.iter().filter(|it| it.kind == Software::Image).map(|it| &it.path);
@@ -128,7 +128,7 @@ pub fn key(
     let names = Vec::from_iter(setup.files.iter().map(|(name, path)| (name, path.file_name())));
     let environment = setup.environment_file.as_ref().map(fs::read).transpose()?;
     let all = (
-        (owner, kernel, demand, environment),
+        (owner, kernel, acceptance.allowed, demand, environment),
         (programs?, Vec::from_iter(files.contents.seals().map(|it| it.id))),
         (names, Vec::from_iter(crops.iter().map(|crop| &crop.name)), is_in_memory(&files.copy)),
         (&policy.hidden, &policy.readable, policy.output_memory_bytes),
