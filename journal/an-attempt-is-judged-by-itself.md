@@ -53,6 +53,12 @@ between two hosts stands for that only while no other site can run the job. The 
 The simulator plays 49 pairs of faults at five distances against three sound jobs and three with a wrong site (`slots/verify.rs`).
 With one host in all, the job waits and says why: failing would need a clock.
 
+## The simulated ratios
+
+Of the 23 figures in `workloads/ratios.txt`, 19 moved by 0.005 or less. The others are of jobs with a few rounds: `few-shots` went from 1.518 to 1.549 in its
+second run and from 1.480 to 1.470 in its third, and `few-rounds` from 1.422 to 1.398 in its first and from 1.259 to 1.307 in its second. These are means of three
+seeds, and the cause was not looked for.
+
 ## Wrong guesses
 
 - *A cancel's lost chunks go with the cross-check.* Only one of the two ways did. With the leader killed at the cancel the simulator still kept
