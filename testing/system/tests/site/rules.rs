@@ -146,8 +146,10 @@ fn a_user_who_may_not_read_a_file_is_not_told_why_it_cannot_be_divided() {
 #[test]
 fn kernels_that_start_after_an_export_is_closed_do_not_see_it() {
     let world = World::with_survey(THREE_SITES, "");
+    // A job fails if a file that it has seen goes, so kernels look for it only once the mount has gone.
     let kernel = format!(
-        "if [ -e {} ]; then touch $OUTSIDE/began; else touch $OUTSIDE/blind; fi; sleep .2",
+        "file={}; if grep -qF \" $(dirname $file) \" /proc/self/mountinfo || [ -e $file ]; \
+         then touch $OUTSIDE/began; else touch $OUTSIDE/blind; fi; sleep .2",
         world.exported("letters").display()
     );
     world.submit("long", "--tasks 100000 --sites north --reduce concat --allow-empty", &kernel);
