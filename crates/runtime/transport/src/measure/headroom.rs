@@ -19,6 +19,10 @@ const SETTLING_ROUNDS: f64 = 3.0;
 /// The rise in a round, as a part of the pair's share of the link's best rate.
 const RISE: f64 = 0.005;
 
+/// The rise undoes a cut in half as many rounds as this. A ceiling that has met no queue by then is
+/// below the link's rate, by however much, and is dropped.
+const STALE_ROUNDS: f64 = 30.0;
+
 /// The ceiling stays above this part of that share. A queue that remains then is not of our making.
 const LOWEST: f64 = 0.6;
 
@@ -65,6 +69,9 @@ impl Headroom {
         if is_full && self.rounds >= SETTLING_ROUNDS {
             self.ceiling = Some(scaled(seen.delivered, CUT));
             (self.rounds, self.least_delay) = (0.0, seen.delay);
+        }
+        if self.rounds >= STALE_ROUNDS && !seen.has_queue {
+            self.ceiling = None;
         }
         let rise = scaled(seen.share, if binds { RISE * seen.rounds } else { 0.0 });
         let lowest = scaled(seen.share, LOWEST);
