@@ -82,7 +82,8 @@ const IN_USE: f64 = 0.25;
 const LOSSY: f64 = 0.002;
 const LONG_LINK: Duration = Duration::from_millis(80);
 const LEAST_SCALE: f64 = 0.05;
-/// Below this scale that is not enough, and the link is kept short of full.
+/// Below this scale a window would take the timers' jitter for a queue, and shrink without end. So
+/// the link is kept short of full instead.
 const HEADROOM_SCALE: f64 = 0.5;
 
 /// A round trip that has stayed far above the least for this long is the path's new length, also
@@ -206,8 +207,10 @@ impl Controller {
         let packet_time =
             available.unwrap_or(self.allowance(true).pace).time_for(sample.packet_bytes);
         let short = self.round_trip.div_duration_f64(LONG_LINK).clamp(LEAST_SCALE, 1.0);
-        let scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
-        let noise = (NOISE + context.lateness).mul_f64(scale) + packet_time;
+        let fine_scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
+        let scale = fine_scale.max(HEADROOM_SCALE);
+        let [noise, fine_noise] =
+            [scale, fine_scale].map(|part| (NOISE + context.lateness).mul_f64(part) + packet_time);
         self.note_round_trip(sample.at, least, noise);
         let long_queue = self.queue > noise + MOST_OWN_QUEUE;
         let congested = self.note_loss(history, long_queue);
@@ -251,7 +254,7 @@ impl Controller {
         self.window_bytes = self.window_bytes.clamp(least_bytes, MOST_WINDOW_BYTES as f64);
 
         let share = scaled(best, share::part(rate, context.siblings, best));
-        if scale >= HEADROOM_SCALE {
+        if fine_scale >= HEADROOM_SCALE {
             self.headroom = Headroom::default();
         } else if held_back {
             let (delay, has_queue, delivered) =
@@ -259,7 +262,7 @@ impl Controller {
             self.headroom.observe(HeadroomObservation {
                 rounds,
                 delay,
-                noise,
+                noise: fine_noise,
                 has_queue,
                 delivered,
                 share,

@@ -15,7 +15,7 @@ const STEPS_A_TICK: u32 = 50;
 struct Flow {
     in_flight: VecDeque<(Time, Time, bool)>,
     one_way: OneWay,
-    least_round_trip: Option<Duration>,
+    least_round_trip: Duration,
     counters: Sample,
 }
 
@@ -81,7 +81,7 @@ impl Link {
             meter: Meter::new(Time::default(), round_trip),
             demand_mbit: f64::INFINITY,
             only_spare: false,
-            flow: Flow::default(),
+            flow: Flow { least_round_trip: round_trip, ..Flow::default() },
             paced_bytes: 0.0,
             waiting_bytes: 0.0,
         };
@@ -212,10 +212,8 @@ impl Link {
             let [sent_us, arrived_us, answered_us] =
                 [sent.0, at_receiver.mul_f64(1.0 + self.drift), self.now.0]
                     .map(|time| time.as_micros() as u64);
-            flow.least_round_trip =
-                flow.least_round_trip.into_iter().chain([self.now - sent]).min();
             let journey = Journey { sent_us, arrived_us, answered_us };
-            let delays = flow.one_way.divide(journey, flow.least_round_trip.unwrap());
+            let delays = flow.one_way.divide(journey, flow.least_round_trip);
             flow.counters.note_round_trip(Some(delays.round_trip));
             flow.counters.queue_back = delays.queue_back;
         } else {
