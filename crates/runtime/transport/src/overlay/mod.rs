@@ -78,8 +78,10 @@ impl Overlay {
             incarnation,
             credentials: home.credentials.clone(),
             local_address,
-            quic: (me.role == Role::Gateway && home.config.udp != Some(false))
-                .then(Default::default),
+            quic: (me.role == Role::Gateway
+                && home.config.udp != Some(false)
+                && !crate::is_carrier("tcp"))
+            .then(Default::default),
             udp_troubles: Mutex::default(),
             messages,
             streams,

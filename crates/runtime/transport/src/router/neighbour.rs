@@ -139,7 +139,10 @@ impl Neighbour {
 
     pub fn allowance(&self, channel: Channel) -> Allowance {
         let yields = self.policy.yields || self.has_only_spare();
-        let allowance = self.meter.controller.allowance(yields);
+        let mut allowance = self.meter.controller.allowance(yields);
+        if crate::is_carrier("tcp") {
+            allowance.pace = Rate { bytes_per_second: 1e11 };
+        }
         let (pace, part) = match channel {
             Channel::Control => (faster(allowance.pace, self.control_pace), 1.0),
             Channel::Bulk => (allowance.pace, self.part_of_least_pace),
@@ -226,6 +229,9 @@ impl Neighbour {
                 held_back: quic.held_back || control.held_back,
                 ..*quic
             },
+            None if crate::is_carrier("tcp") => {
+                Sample { blocked: sample.blocked && self.send_queue.is_backlogged(), ..sample }
+            }
             None => {
                 sample.held_back = self.send_queue.is_backlogged() && !sample.blocked;
                 sample
