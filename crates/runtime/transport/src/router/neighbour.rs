@@ -140,7 +140,7 @@ impl Neighbour {
     pub fn allowance(&self, channel: Channel) -> Allowance {
         let yields = self.policy.yields || self.has_only_spare();
         let mut allowance = self.meter.controller.allowance(yields);
-        if crate::is_carrier("tcp") {
+        if ["tcp", "bbr", "cubic"].into_iter().any(crate::is_carrier) {
             allowance.pace = Rate { bytes_per_second: 1e11 };
         }
         let (pace, part) = match channel {
