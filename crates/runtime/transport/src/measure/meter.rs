@@ -162,6 +162,10 @@ impl Meter {
         settled.then(|| faster(rate, before))
     }
 
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
     pub fn last_step(&self) -> (Sample, Sample) {
         self.history.last_step()
     }

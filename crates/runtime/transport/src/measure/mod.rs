@@ -11,6 +11,7 @@ mod probe;
 pub mod share;
 #[cfg(test)]
 mod tests;
+pub mod throttle;
 mod uplink;
 
 pub use controller::{Allowance, Controller, LinkContext, MOST_WINDOW_BYTES};
