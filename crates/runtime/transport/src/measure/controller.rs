@@ -172,6 +172,11 @@ impl Controller {
         self.has_queue || now < self.hold_until || self.headroom.ceiling().is_some()
     }
 
+    /// Whether the link is being kept short of full on purpose.
+    pub fn leaves_headroom(&self) -> bool {
+        self.headroom.ceiling().is_some() && !self.has_queue
+    }
+
     pub fn allowance(&self, yields: bool) -> Allowance {
         let window =
             self.window_bytes.max(if yields { 0.0 } else { self.competition.window_bytes() });
