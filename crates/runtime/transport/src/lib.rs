@@ -46,13 +46,6 @@ pub use overlay::StreamPriority;
 pub use quic::udp_buffer_bytes;
 pub use stream::Stream;
 
-/// Whether `GRIDSPAN_CARRIER` names this design. It serves only to compare them.
-fn is_carrier(name: &str) -> bool {
-    static CARRIER: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("GRIDSPAN_CARRIER").unwrap_or_default());
-    *CARRIER == name
-}
-
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {
     pub use crate::{

@@ -78,10 +78,8 @@ impl Overlay {
             incarnation,
             credentials: home.credentials.clone(),
             local_address,
-            quic: (me.role == Role::Gateway
-                && home.config.udp != Some(false)
-                && !crate::is_carrier("tcp"))
-            .then(Default::default),
+            quic: (me.role == Role::Gateway && home.config.udp != Some(false))
+                .then(Default::default),
             udp_troubles: Mutex::default(),
             messages,
             streams,

@@ -67,7 +67,6 @@ pub struct Connection {
     free_at: Instant,
     wake_at: Option<Instant>,
     held_back: bool,
-    blocked: bool,
     /// The total lost, as of the last turn.
     lost_bytes: u64,
 }
@@ -129,7 +128,6 @@ impl Connection {
             free_at: Instant::now(),
             wake_at: None,
             held_back: false,
-            blocked: false,
             lost_bytes: 0,
         }
     }
@@ -214,7 +212,6 @@ impl Connection {
             round_trip: acks.least_round_trip.take(),
             queue_back: self.queue_back,
             held_back: self.held_back,
-            blocked: self.blocked,
             ..Sample::default()
         }
     }
@@ -232,9 +229,6 @@ impl Connection {
         turn: Turn,
         next: impl FnMut() -> Option<Frame>,
     ) -> io::Result<()> {
-        if crate::is_carrier("bbr") || crate::is_carrier("cubic") {
-            return self.send_under_quinn(context, turn, next);
-        }
         let (now, pace) = (Instant::now(), turn.allowance.pace);
         let packet_bytes = turn.allowance.packet_bytes(self.quic.current_mtu().into());
         self.free_at = self.free_at.max(now - BURST);
@@ -260,29 +254,6 @@ impl Connection {
         if self.free_at >= now + lead || turn.has_more_control || !self.takes_control() {
             self.held_back = true;
             self.wake_at = Some((self.free_at - lead).max(now + SOON));
-        }
-        self.set_timer(context);
-        Ok(())
-    }
-
-    /// Keeps quinn a little ahead of its own window, and leaves all else to it.
-    fn send_under_quinn(
-        &mut self,
-        context: &mut Context,
-        turn: Turn,
-        next: impl FnMut() -> Option<Frame>,
-    ) -> io::Result<()> {
-        let window_bytes = self.quic.congestion_state().window();
-        self.quic.set_send_window(window_bytes + window_bytes / 4 + (32 << 10));
-        let control = self.control.as_mut().expect("the handshake is over");
-        turn.control.into_iter().for_each(|frame| control.push(frame));
-        control.write(&mut self.quic, usize::MAX)?;
-        let has_more = self.write_bulk(TURN_BYTES as usize, next)?;
-        self.blocked = self.has_bulk();
-        let packets = self.socket.most_in_a_batch(self.quic.current_mtu().into());
-        while let Poll::Ready(1..) = self.poll_transmit(context, packets)? {}
-        if has_more || (turn.has_more_control && self.takes_control()) {
-            context.waker().wake_by_ref();
         }
         self.set_timer(context);
         Ok(())

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, ConnectionId, Endpoint, EndpointConfig, MtuDiscoveryConfig,
     RandomConnectionIdGenerator, RttEstimator, ServerConfig, TransportConfig, VarInt,
-    congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig},
+    congestion::{Controller, ControllerFactory},
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 
@@ -69,49 +69,6 @@ impl Acks {
 #[derive(Clone, Default)]
 pub struct Recorder(pub Arc<Mutex<Acks>>);
 
-/// One of quinn's own controllers, with notes taken beside it.
-struct Recorded(Box<dyn Controller>, Recorder);
-
-impl Controller for Recorded {
-    fn on_sent(&mut self, now: Instant, bytes: u64, last: u64) {
-        self.0.on_sent(now, bytes, last);
-    }
-
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
-        self.0.on_ack(now, sent, bytes, idle, rtt);
-        self.1.on_ack(now, sent, bytes, idle, rtt);
-    }
-
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, idle: bool, largest: Option<u64>) {
-        self.0.on_end_acks(now, in_flight, idle, largest);
-    }
-
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, lasting: bool, bytes: u64) {
-        self.0.on_congestion_event(now, sent, lasting, bytes);
-        self.1.on_congestion_event(now, sent, lasting, bytes);
-    }
-
-    fn on_mtu_update(&mut self, mtu: u16) {
-        self.0.on_mtu_update(mtu);
-    }
-
-    fn window(&self) -> u64 {
-        self.0.window()
-    }
-
-    fn initial_window(&self) -> u64 {
-        self.0.initial_window()
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self(self.0.clone_box(), self.1.clone()))
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
-}
-
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let mut acks = self.0.lock();
@@ -148,15 +105,8 @@ impl Controller for Recorder {
 }
 
 impl ControllerFactory for Recorder {
-    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let own = if crate::is_carrier("bbr") {
-            Arc::new(BbrConfig::default()).build(now, mtu)
-        } else if crate::is_carrier("cubic") {
-            Arc::new(CubicConfig::default()).build(now, mtu)
-        } else {
-            return self.clone_box();
-        };
-        Box::new(Recorded(own, (*self).clone()))
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
     }
 }
 
@@ -176,9 +126,6 @@ impl Settings {
         acks.ack_eliciting_threshold(PACKETS_PER_ACK.into()).max_ack_delay(Some(LONGEST_ACK_DELAY));
         search.upper_bound(datagram_bytes).black_hole_cooldown(BLACK_HOLE_PAUSE);
         search.minimum_change(datagram_bytes / 64);
-        if crate::is_carrier("bbr") || crate::is_carrier("cubic") {
-            acks.ack_eliciting_threshold(4u32.into());
-        }
         let (recorder, mut transport) = (Recorder::default(), TransportConfig::default());
         transport
             .congestion_controller_factory(Arc::new(recorder.clone()))

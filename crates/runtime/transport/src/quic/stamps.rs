@@ -27,7 +27,7 @@ impl Stamps {
 
     /// For when bulk is about to leave. Returns how many bytes it has added.
     pub fn send_if_due(&mut self, quic: &mut Connection, now: Instant) -> u64 {
-        if now < self.due || crate::is_carrier("round-trip") {
+        if now < self.due {
             return 0;
         }
         self.due = now + PERIOD;

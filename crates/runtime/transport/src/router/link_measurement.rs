@@ -236,13 +236,7 @@ impl Router {
                 neighbour.round_trip,
             )
         };
-        // Loss limits each connection without BBR, so there are many.
-        let is_loss_bound = crate::is_carrier("tcp") && here != there && !neighbour.lanes.use_bbr();
-        let least = if is_loss_bound { 16 } else { 0 };
-        wanted((here, there))
-            .max(wanted((there, here)))
-            .max(least)
-            .saturating_sub(neighbour.lanes.count())
+        wanted((here, there)).max(wanted((there, here))).saturating_sub(neighbour.lanes.count())
     }
 }
 

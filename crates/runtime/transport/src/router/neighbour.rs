@@ -142,10 +142,7 @@ impl Neighbour {
 
     pub fn allowance(&self, channel: Channel) -> Allowance {
         let yields = self.policy.yields || self.has_only_spare();
-        let mut allowance = self.meter.controller.allowance(yields);
-        if ["tcp", "bbr", "cubic"].into_iter().any(crate::is_carrier) {
-            allowance.pace = Rate { bytes_per_second: 1e11 };
-        }
+        let allowance = self.meter.controller.allowance(yields);
         let (pace, part) = match channel {
             Channel::Control => (faster(allowance.pace, self.control_pace), 1.0),
             Channel::Bulk => (allowance.pace, self.part_of_least_pace),
@@ -248,9 +245,6 @@ impl Neighbour {
                 held_back: quic.held_back || control.held_back,
                 ..*quic
             },
-            None if crate::is_carrier("tcp") => {
-                Sample { blocked: sample.blocked && self.send_queue.is_backlogged(), ..sample }
-            }
             None => {
                 sample.held_back = self.send_queue.is_backlogged() && !sample.blocked;
                 sample
