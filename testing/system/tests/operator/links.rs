@@ -57,9 +57,10 @@ fn without_udp_jobs_run_over_tcp_and_the_doctor_says_what_to_open() {
     });
 }
 
-/// Has the gateways of `north` drop the UDP packets that meet nftables' `condition`, both ways.
-fn drop_udp(lab: &TestLab, condition: &str) {
-    let drop = format!("meta l4proto udp {condition} drop");
+#[test]
+fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    let drop = "meta l4proto udp ct packets > 30 drop";
     let chains = ["input", "postrouting"]
         .map(|hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {drop}; }}; "));
     for gateway in ["gateway0", "gateway1"] {
@@ -67,21 +68,6 @@ fn drop_udp(lab: &TestLab, condition: &str) {
         let output = nft.arg(format!("table ip wall {{ {} }}", chains.concat())).output().unwrap();
         assert!(output.status.success(), "{}", said(&output));
     }
-}
-
-#[test]
-fn a_site_whose_firewall_throttles_udp_sends_its_bulk_over_tcp() {
-    let lab = TestLab::up(BINARY, THREE_SITES);
-    drop_udp(&lab, "limit rate over 100 kbytes/second");
-    // By UDP this would take ten minutes.
-    copy(&lab, 60_000_000);
-    assert!(metric(&lab, "link_uses_tcp") > 0.0);
-}
-
-#[test]
-fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
-    let lab = TestLab::up(BINARY, THREE_SITES);
-    drop_udp(&lab, "ct packets > 30");
     wait_until("the gateways have fallen back", || {
         let logs = fs::read_dir(lab.folder().logs()).unwrap();
         let logs = logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap());

@@ -10,7 +10,6 @@ mod frames;
 mod listener;
 mod settings;
 mod socket;
-mod stamps;
 
 pub use connection::Connection;
 pub use listener::{InitialPacket, Listener};
