@@ -179,7 +179,7 @@ fn kernels_that_start_after_a_closed_export_is_replaced_do_not_see_it() {
         options.exports = vec![outer.path().into(), at("private")]
     });
     let kernel = format!(
-        "cd {}; if [ ! -e replaced ]; then touch $OUTSIDE/began; \
+        "cd {}; if [ ! -e $OUTSIDE/replaced ]; then touch $OUTSIDE/began; \
          elif [ -e private/shots ]; then touch $OUTSIDE/saw; else touch $OUTSIDE/blind; fi; sleep .2",
         outer.path().display()
     );
@@ -187,7 +187,7 @@ fn kernels_that_start_after_a_closed_export_is_replaced_do_not_see_it() {
     world.wait_for_word("began");
     fs::rename(at("private"), at("earlier")).unwrap();
     fs::rename(at("next"), at("private")).unwrap();
-    fs::write(at("replaced"), "").unwrap();
+    fs::write(world.outside("replaced"), "").unwrap();
     wait_until("no kernel sees the export", || {
         let _ = fs::remove_file(world.outside("saw"));
         for _ in 0..10 {
