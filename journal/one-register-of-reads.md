@@ -56,6 +56,12 @@ Comparing by path alone misses `/opt/a/migrate` against `/sw/migrate`, and sees 
   At first that held for any program, and one `plot.py` among the data hid a missing file from `cat *.well`.
 - What a sandbox hides used not to be recorded. A site that lacks a mount hides it, so `cat statics || true` mixed two states unseen. It is now entered as nothing.
 
+### A cache hides reads
+
+A kernel that had copied a table into `$GRIDSPAN_CACHE` read nothing outside its job afterwards, so a losing version outlived a refusal and a restart. Emptying the cache on a refusal is not enough: the next attempt
+has it before the first is judged, and a restart refuses nothing. A cache now remembers the reads of the attempts that wrote to it, and adds them to the same command's later ones. Other commands do not
+inherit them, or one job's conflict would leave a host out of an unrelated job.
+
 ### What was given up
 
 - A file that is touched under every attempt used to hold nothing up. It now fails the job, since a touch and a rewrite with the same bytes leave the same evidence.
@@ -64,4 +70,4 @@ Comparing by path alone misses `/opt/a/migrate` against `/sw/migrate`, and sees 
 
 ## Not done
 
-MPI ranks are not traced. `$GRIDSPAN_CACHE` can carry a losing version past a refusal or a restart. A cache could remember the reads of the kernels that filled it, but an unrelated job would then inherit their conflicts. Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.
+MPI ranks are not traced. Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.

@@ -14,3 +14,6 @@ What kernels read in a `writable` folder is not judged, so nothing fails there, 
 `what_a_kernel_reads_where_it_may_write_is_its_own_affair_and_that_work_is_not_reused`, which shows the same mix under `--local`. `operator/earlier_releases.rs` has the old job.
 
 **Cost** A model in a `writable` folder is no longer watched: keep it in a `readable` one, or send it with `--broadcast`.
+
+**Later** A search of the new register found three more: a site that lacked a folder, a missing file beside a Python script, and a losing version that lived on in `$GRIDSPAN_CACHE`.
+The page above has their fixes. The tests are cases of `a_site_with_another_version_costs_only_time_whichever_computes_first`, and the executor's `what_a_kernel_has_cached_counts_as_read_again…`.

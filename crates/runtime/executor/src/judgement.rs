@@ -95,7 +95,7 @@ impl Runner {
         let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;
         process.printed = std::mem::take(&mut prepared.printed);
         self.judge_processes(sandbox, process.run_to_end(self.setup.kernel.timeout).await)?;
-        self.recycle(prepared.sandbox, prepared.compiled, &mut process).await
+        self.recycle(prepared.sandbox, prepared.compiled, &mut process, &prepared.sightings).await
     }
 }
 

@@ -174,7 +174,7 @@ impl Runner {
                 (Sandbox::start(&policy).await?, compiled)
             }
         };
-        compiled.open().await?;
+        compiled.open(&self.setup.kernel).await?;
         sandbox.firewall().reset();
         sandbox.trace.iter().for_each(|trace| trace.restart());
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
@@ -209,13 +209,14 @@ impl Runner {
         process.printed = printed;
         let stderr = process.run_to_end(self.setup.kernel.timeout);
         let stderr = self.activity.during(&sandbox, stderr).await;
-        if let Some(seen) = sandbox.sightings().await {
+        if let Some(mut seen) = sandbox.sightings().await {
+            seen.paths.extend(compiled.sources_of(&self.setup.kernel));
             *sightings.lock().unwrap() = seen;
         }
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
-        self.recycle(sandbox, compiled, &mut process).await.map(|()| stderr)
+        self.recycle(sandbox, compiled, &mut process, &sightings).await.map(|()| stderr)
     }
 
     /// Keeps the sandbox in which the `process` has succeeded, if it can be cleared for another.
@@ -224,12 +225,13 @@ impl Runner {
         mut sandbox: Sandbox,
         mut compiled: Lease,
         process: &mut Process,
+        seen: &Mutex<Sightings>,
     ) -> Result<(), Error> {
         sandbox.gpu_memory.clear();
         let left_shared_memory = process.child.wait().await?.left_shared_memory;
         // The next kernel must find fresh copies.
         let is_spent = left_shared_memory || !self.setup.policy.copied.is_empty();
-        if compiled.close().await && !is_spent && sandbox.clear().is_ok() {
+        if compiled.close(&self.setup.kernel, seen).await && !is_spent && sandbox.clear().is_ok() {
             self.clean.lock().unwrap().push((sandbox, compiled));
         }
         Ok(())

@@ -1163,6 +1163,23 @@ async fn the_owner_learns_what_a_kernel_reads_or_looks_for_outside_its_job() {
 }
 
 #[tokio::test]
+async fn what_a_kernel_has_cached_counts_as_read_again_and_is_dropped_once_its_source_changes() {
+    let script =
+        "[ -e $GRIDSPAN_CACHE/table ] && echo cached || cp $FOLDER/survey $GRIDSPAN_CACHE/table
+                  cat $GRIDSPAN_CACHE/table";
+    let folder = folder();
+    let runner = tracing_runner(folder.path(), isolations()[0], script);
+    for version in ["old", "newer"] {
+        fs::write(folder.path().join("survey"), version).unwrap();
+        for expected in [version.to_owned(), format!("cached\n{version}")] {
+            let (text, seen) = traced(&runner).await;
+            assert_eq!(text, expected);
+            assert!(seen.paths.iter().any(|(read, _)| read.path.ends_with("survey")), "{text}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn no_signal_makes_a_traced_kernel_miss_a_file_unnoticed() {
     let (folder, isolation) = (folder(), isolations()[0]);
     let children = "for i in $(seq 300); do : & for j in 1 2 3 4 5 6 7 8 9; do
