@@ -60,9 +60,7 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     assert_eq!(world.chunks_at("c"), credited);
     assert_eq!(world.runs_at("c"), drained_at);
     let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
-    // The kernel has turned far quicker, so hosts are cross-checked on the slowest site's first chunk.
-    // That is a comparison, and `credited` shows that it has not taken the place of c's work.
-    let again = Vec::from_iter(drained_at[1..].iter().filter(|chunk| elsewhere.contains(chunk)));
+    let again = Vec::from_iter(drained_at.iter().filter(|chunk| elsewhere.contains(chunk)));
     assert!(again.is_empty(), "its work was done again: {again:?}");
     // `result` is outside the exports, so it is uploaded to the replicas.
     let upload = "--input a:input --split bytes:1000000 --broadcast copy=result --reduce concat";

@@ -32,7 +32,7 @@ pub struct JobOptions {
     /// Files to divide, in order; globs are expanded at the site, which is yours by default
     #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
     pub input: Vec<String>,
-    /// Where chunks end: bytes:N, segy:KEY[,KEY] or su:KEY[,KEY] (one a gather), traces:N, or file
+    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N, or file
     #[arg(long, value_name = "HOW")]
     pub split: Option<String>,
     /// In place of --input and --split: run N chunks that are empty, and differ only in number
