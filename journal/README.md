@@ -6,6 +6,17 @@ time; [the present ones](../docs/results/performance.md) are elsewhere.
 
 Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/README.md). [The work that CI refused](the-work-that-was-refused.md) says what was kept of it.
 
+## Contracts in place of guesses
+
+- [One register of reads](one-register-of-reads.md)
+- [An attempt is judged by itself](an-attempt-is-judged-by-itself.md)
+- [When an output is complete](when-an-output-is-complete.md)
+- [A restart is a crash](a-restart-is-a-crash.md)
+- [Joining stores through a mapping](joining-stores-through-a-mapping.md)
+- [Python's state is exact, or refused](python-state-is-exact-or-refused.md)
+- [Believing seismic headers](believing-seismic-headers.md)
+- [Landlock over the namespaces](landlock-over-the-namespaces.md)
+
 ## The night
 
 - [The first version](first-version.md)
@@ -39,6 +50,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## The fabric
 
+- [A queue that the receiver sees](a-queue-that-the-receiver-sees.md)
+- [The queue on the way back](the-queue-on-the-way-back.md)
 - [Routes without a plan: queues as prices](queues-as-prices.md)
 - [Pacing the links above BBR](pacing-above-bbr.md)
 - [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
@@ -52,6 +65,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Faults, and proof
 
+- [Tests that can be trusted](tests-that-can-be-trusted.md), and [every failure that was seen](tests-that-failed-once.md)
 - [Disks that come back old](disks-that-come-back-old.md)
 - [Raft without its clock](raft-without-its-clock.md)
 - [Refused, or unknown: what a client may say, and how soon](three-or-four.md)
@@ -136,6 +150,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [One file, one secret a site, one command a host](one-file-and-one-secret.md)
 - [One build for the wheel and the tarball](one-build-for-the-wheel-and-the-tarball.md)
 - [Changing the replicas without breaking promise 1](changing-the-replicas.md)
+- [A second break, at 0.5](a-second-break.md)
 - [Formats that grow, and releases that replace each other](formats-that-grow.md)
 
 ## Whose data it is
