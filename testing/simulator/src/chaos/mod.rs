@@ -240,7 +240,24 @@ fn settle(world: &mut World, users: &Users) -> Result<(), String> {
     world.heal();
     demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
     demand(world, TIDYING_LIMIT, "every replica has the raised version", upgrade::is_kept)?;
-    demand(world, TIDYING_LIMIT, "all scratch is gone", is_tidy)
+    tidy_up(world)
+}
+
+/// Sites keep a stopped job until its finished work is saved, which takes what the links need.
+/// So the limit runs from the last arrival of such work at a replica.
+fn tidy_up(world: &mut World) -> Result<(), String> {
+    let salvaged = |world: &World| {
+        let partials = world.disks.values().flat_map(|disk| disk.partials.keys());
+        partials.filter(|(owner, _)| world.clients.stopped.values().any(|job| job == owner)).count()
+    };
+    loop {
+        let before = salvaged(world);
+        let has_moved_on = |world: &World| is_tidy(world) || salvaged(world) > before;
+        demand(world, TIDYING_LIMIT, "all scratch is gone", has_moved_on)?;
+        if is_tidy(world) {
+            return Ok(());
+        }
+    }
 }
 
 /// The seconds of the job's chunks that no node has finished yet.
