@@ -49,3 +49,8 @@ with no error, and nothing tells the two apart. "No answer" is read from the byt
 The package has about as many lines as before: the refusals, the initializer and the table replace the replays. `test_state.py` tries 36 kinds of state in 8 places, changed
 and not, and demands the direct result or a refusal that names the value and that an initializer cures. A module with Numba, Devito, SymPy and SciPy objects at its top level,
 a thread pool and a `ctypes` function gave the direct results, whether or not the program had used them first.
+
+## Stand-ins for default arguments, which were taken back
+
+An unused default such as the home folder refuses the whole job. Replacing such defaults with stand-ins, which fail only when they are used, gave a wrong answer within minutes: the defaults are compared as one tuple,
+so a `None` beside the one that differed became a stand-in too, and `mute is None` was false. The function gave 3 when called, and 0 in the job. The refusal is back, and is a known bug.

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy
 
 from . import _absent, _caches, _expected
-from ._graph import REGISTERED, Form, Reader, Vertex, Way, name_of
+from ._graph import REGISTERED, Form, Reader, Way, name_of
 
 
 class Edit(NamedTuple):
@@ -81,25 +81,13 @@ def start(modules: Modules, folder: Path) -> None:
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
     for vertex, key in _expected.surprises(modules.expected, [vertex for _, vertex in found]):
-        _withhold(vertex, key)
+        why = f"{name_of((*vertex.way, key))} {_absent.UNSTEADY}"
+        if vertex.form not in ("attributes", "items") or str(key).startswith("__"):
+            _absent.refuse(why)
+        apply(Edit(vertex.way, vertex.form, {key: _absent.AbsentValue(why)}, [], None))
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
-
-
-def _withhold(vertex: Vertex, key: Any) -> None:
-    """Puts a stand-in where this node's import has made something else, or refuses the job if none fits there."""
-    why = f"{name_of((*vertex.way, key))} {_absent.UNSTEADY}"
-    holder, absent = at(vertex.way), _absent.AbsentValue(why)
-    if vertex.form == "list" and holder:
-        for place in [key] if type(key) is int else range(len(holder)):
-            holder[place : place + 1] = [absent]
-    elif type(holder) is FunctionType and key == "__defaults__" and holder.__defaults__:
-        holder.__defaults__ = (absent,) * len(holder.__defaults__)
-    elif vertex.form in ("attributes", "items") and not str(key).startswith("__"):
-        apply(Edit(vertex.way, vertex.form, {key: absent}, [], None))
-    else:
-        _absent.refuse(why)
 
 
 class _Unpickler(pickle.Unpickler):

@@ -564,13 +564,17 @@ def test_a_variable_that_is_not_sent_is_refused_by_name(place, is_set_by_script,
         assert (done := run(tmp_path, remedied, files, **variables)).returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("read", ["SIGN", "MIXED[0]", "NUMBERS[0]", "signed()"])
-def test_a_value_that_only_a_node_imports_otherwise_is_refused_if_it_is_used(read, tmp_path):
+def test_a_default_of_none_is_not_lost_beside_one_that_a_node_imports_otherwise(tmp_path):
+    solver = "import sys\ndef gain(mute=None, node='-u' in sys.orig_argv): return 3 if mute is None else 0"
+    said = run(tmp_path, "import solver\nlook = lambda: solver.gain()", {"solver.py": solver}).stderr
+    assert "differs at every import" in said, said
+
+
+def test_a_value_that_only_a_node_imports_otherwise_is_refused(tmp_path):
     # Only a kernel has this option. It stands for a host's name, or for a coin that falls alike elsewhere.
-    solver = "import sys\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2\nMIXED, NUMBERS = [SIGN, 'a'], [SIGN]\n"
-    files = {"solver.py": solver + "def signed(sign=SIGN): return sign"}
-    said = run(tmp_path, f"import solver\nlook = lambda: solver.{read}", files).stderr
-    assert re.search(rf"solver\.{read[:4]}\S* differs at every import", said), said
+    files = {"solver.py": "import sys\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2"}
+    said = run(tmp_path, "import solver\nlook = lambda: solver.SIGN", files).stderr
+    assert "solver.SIGN differs at every import" in said, said
     done = run(tmp_path, "import solver\nlook = lambda: solver.STEP", files)
     assert done.returncode == 0, done.stderr
 
