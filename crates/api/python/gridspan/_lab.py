@@ -49,7 +49,7 @@ class Lab:
         with argument("export", "name a folder that exists"):
             os.scandir(exported := os.path.realpath(export)).close()
         self._program = _program()
-        folder = Path(tempfile.mkdtemp(prefix="gridspan-lab-"))
+        folder = Path(tempfile.mkdtemp(prefix="gridspan-lab-", dir=_scratch_outside(exported)))
         (folder / "topology.toml").write_text(uniform)
         self._environment = {**os.environ, "GRIDSPAN_LAB": str(folder)}
         options = [f"--thin={thin}", "--hosts=1", f"--export={exported}"]
@@ -128,6 +128,14 @@ def connect(home: "PathName | Lab | None") -> _native.Client:
         return client
     with argument("home", "name the folder that `gridspan join` wrote"):
         return _native.Client(home, [])
+
+
+def _scratch_outside(exported: str) -> str:
+    """The lab's keys lie in its folder, and nodes refuse to export a folder above those."""
+    for scratch in (tempfile.gettempdir(), "/tmp", "/var/tmp"):
+        if not Path(scratch).resolve().is_relative_to(exported) and os.access(scratch, os.W_OK):
+            return scratch
+    raise LabError(f"export={exported} holds every temporary folder: export a narrower one")
 
 
 def _topology(sites: int, nodes: int, mbit: float, rtt_ms: float) -> str:

@@ -45,7 +45,8 @@ def test_a_lab_takes_jobs_through_faults_until_it_is_closed():
         with pytest.raises(gridspan.LabError, match="mars"):
             lab.event(do="kill", what="site", site="mars")
         unfinished = gridspan.submit(lambda _: time.sleep(600), **JOB)
-    assert os.listdir("tmp") == []
+        assert (own := Path(lab._environment["GRIDSPAN_LAB"])).exists()
+    assert os.listdir("tmp") == [] and not own.exists()
     with pytest.raises(gridspan.JobFailed, match="the lab was closed"):
         unfinished.result(timeout=120)
     with pytest.raises(gridspan.LabError, match="closed"):
@@ -55,9 +56,13 @@ def test_a_lab_takes_jobs_through_faults_until_it_is_closed():
 
 
 def test_a_lab_ends_with_a_program_that_is_killed():
-    program = "import gridspan, os; gridspan.Lab(nodes=1); os.kill(os.getpid(), 9)"
+    program = """import gridspan, os, pathlib
+world = pathlib.Path(gridspan.Lab(nodes=1)._environment["GRIDSPAN_LAB"], "world")
+assert world.exists()
+pathlib.Path("where").write_text(str(world))
+os.kill(os.getpid(), 9)"""
     assert subprocess.run([sys.executable, "-c", program]).returncode == -9
-    wait_until(lambda: not list(Path("tmp").glob("*/world")))
+    wait_until(lambda: not Path(Path("where").read_text()).exists())
 
 
 def test_a_lab_that_cannot_start_says_why():
