@@ -38,4 +38,4 @@ the queue grew to 150 jobs, and three of five scenarios ran out of patience. Job
 ## Not done
 
 The harness has no gates for daemons, and jobs record no reason for an attempt or a fetch. So most of the 34 tests that race with their trigger and the 39 that demand one of several outcomes are as they were.
-Three tests are still set aside: two of chunks that cross a link twice, and one of idle links in the simulator.
+Four tests are still set aside: one of choked links, two of chunks that cross a link twice, and one of idle links in the simulator.
