@@ -13,3 +13,4 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | the simulator's seed 900000059 | always, once the cross-check had gone | A cancelled job had 280 MB of finished work, and its sites keep it until that is saved. Over a link of 95 Mb/s that takes longer than the 10 s allowed for tidying. | The 10 s run from the last partial's arrival. Only its author has checked that this is as strict. |
 | `kernels_that_start_after_an_export_is_closed…` | once | Its kernels probed a file that then vanished, which now rightly ends a job. | It closes an export in which the job has read nothing. |
 | `a_job_is_not_resumed_with_another_program…` | once | Its program lay in a `writable` folder, where nothing is watched any more. | The program lies where kernels cannot write. |
+| `a_dismissed_site_keeps_a_user_of_whom…` | once | [A product bug](bugs/dismissal-of-a-site-that-the-gateway-has-not-heard-of.md). | Fixed. |

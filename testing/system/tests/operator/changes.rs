@@ -111,8 +111,8 @@ fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
 #[test]
 fn a_dismissed_site_keeps_a_user_of_whom_the_others_had_not_heard() {
     let (mut world, gateway, dora) = (World::founded(""), "d/gateway/g0", "d/user/dora");
-    world.add(gateway);
     world.kill(AUTHORITY);
+    world.add(gateway);
     world.join(dora, world.run(gateway, &format!("gridspan invite {dora}")).trim());
     let mut dismissal = world.shell(AUTHORITY, "gridspan dismiss d").spawn().unwrap();
     world.start(AUTHORITY);

@@ -263,7 +263,12 @@ impl Dismiss {
         }
         if let MemberPattern { site, role: None, .. } = self.whom {
             // The site keeps only the users that the root knows of as it signs.
-            self.at.root(&home)?;
+            let root = self.at.root(&home)?;
+            // This gateway can ask only those of which it has heard.
+            if home.credentials.membership().is_none_or(|known| known.site(site).is_none()) {
+                membership::publish(&home, &root.known, TIMEOUT).await?;
+            }
+            drop(root);
             for gateway in membership::catch_up(&home, site, TIMEOUT).await? {
                 eprintln!(
                     "warning: {gateway} does not answer. Users whom it has admitted since it was last \
