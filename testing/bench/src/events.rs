@@ -36,16 +36,21 @@ pub(crate) struct Firing {
 pub(crate) struct EventRunner<'a> {
     lab: &'a Lab,
     workload: &'a Workload,
+    /// Whom each event hit, if it was applied before the start.
+    hit_before: Vec<Option<Vec<Peer>>>,
     start: Instant,
     end: OnceLock<Instant>,
     recent_status: Mutex<Option<Status>>,
 }
 
 impl<'a> EventRunner<'a> {
-    /// The job's clock starts now.
-    pub(crate) fn new(lab: &'a Lab, workload: &'a Workload) -> Self {
+    /// Applies the events that hold from the start, and then starts the job's clock.
+    pub(crate) fn new(lab: &'a Lab, workload: &'a Workload) -> Result<Self> {
+        let apply = |event: &Event| (event.when == Some(Phase::Start)).then(|| lab.apply(event));
+        let hit_before =
+            workload.events.iter().map(|event| apply(event).transpose()).collect::<Result<_>>()?;
         let (end, recent_status) = Default::default();
-        Self { lab, workload, start: Instant::now(), end, recent_status }
+        Ok(Self { lab, workload, hit_before, start: Instant::now(), end, recent_status })
     }
 
     /// Returns the makespan, and what became of each event.
@@ -67,6 +72,9 @@ impl<'a> EventRunner<'a> {
         let (events, chunks) = (&self.workload.events, self.workload.survey.chunks());
         thread::scope(|scope| {
             let (mut threads, mut poller) = (Vec::from_iter(events.iter().map(|_| None)), None);
+            for (handle, victims) in threads.iter_mut().zip(self.hit_before.clone()) {
+                *handle = victims.map(|victims| scope.spawn(|| Some((self.start, victims))));
+            }
             while self.end.get().is_none() && threads.iter().any(Option::is_none) {
                 progress.catch_up()?;
                 let done = progress.computed.len() as f64 / chunks as f64;
@@ -88,6 +96,7 @@ impl<'a> EventRunner<'a> {
 
     fn is_due(&self, event: &Event, done: f64) -> bool {
         match event.when {
+            Some(Phase::Start) => false,
             Some(Phase::Reduce) => done >= REDUCE_FROM,
             Some(Phase::Save) => done >= 1.0,
             None => event.at_s.is_some_and(|at_s| self.start.elapsed().as_secs_f64() >= at_s),

@@ -50,6 +50,7 @@ pub struct Settings {
     pub workload: String,
     pub shrink: f64,
     pub thin: u32,
+    pub scale: f64,
     pub contender: Contender,
     #[serde(skip)]
     pub floor_s: f64,
@@ -179,7 +180,7 @@ pub(crate) fn observe(
 ) -> Result<Observation> {
     let (mut progress, processes, bytes) = (Progress::new(lab)?, lab.processes()?, lab.bytes()?);
     let (lateness, started_s) = (lab.lateness()?, now_s());
-    let (makespan, firings) = EventRunner::new(lab, workload).run_beside(&mut progress, job)?;
+    let (makespan, firings) = EventRunner::new(lab, workload)?.run_beside(&mut progress, job)?;
     let (bytes, processes) = ([bytes, lab.bytes()?], [processes, lab.processes()?]);
     let lateness = [lateness, lab.lateness()?];
     progress.catch_up()?;

@@ -100,7 +100,7 @@ impl Report {
 
     fn write_summary(&self, f: &mut Formatter) -> Result {
         let Self { seed, mtu, hosts, chunks, makespan_s, floor_s, ratio, verdict, .. } = self;
-        let Settings { workload, shrink, thin, contender, .. } = &self.settings;
+        let Settings { workload, shrink, thin, scale, contender, .. } = &self.settings;
         let (system, tolerance) = match contender {
             Contender::Gridspan => ("Gridspan", "bit for bit"),
             Contender::StockMpi => ("stock Open MPI", "rounding aside"),
@@ -108,7 +108,8 @@ impl Report {
         let medium = if self.lab_in_memory { "in memory" } else { "on disk" };
         writeln!(
             f,
-            "\n{workload} on {system}: paced, shrink {shrink}, thin {thin}, mtu {mtu}, seed {seed}"
+            "\n{workload} on {system}: paced, shrink {shrink}, thin {thin}, scale {scale}, \
+             mtu {mtu}, seed {seed}"
         )?;
         writeln!(f, "emulated with {hosts} hosts a site, {medium} ({})", self.lab.display())?;
         write!(f, "{chunks} chunks, {} computed twice; ", self.chunks_computed_twice)?;

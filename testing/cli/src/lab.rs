@@ -34,6 +34,9 @@ pub enum Command {
         /// Divide each site's nodes by this, and make each node as much faster
         #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
         thin: u32,
+        /// Divide every link's and host's rate by this
+        #[arg(long, value_name = "L", default_value_t = 1.0, value_parser = above_zero)]
+        scale: f64,
         #[command(flatten)]
         hosts: HostOptions,
         /// Let all hosts use the shaped links, for measuring other systems
@@ -196,8 +199,8 @@ impl Command {
         let folder = Folder::from_environment()?;
         let lab = || Lab::attach(folder.clone());
         match self {
-            Self::Up { topology, thin, hosts, open, bare } => {
-                let topology = or_exit_2(read_topology(&topology)).thin(thin);
+            Self::Up { topology, thin, scale, hosts, open, bare } => {
+                let topology = or_exit_2(read_topology(&topology)).thin(thin).scale(scale);
                 up(folder, Options { open, bare, ..hosts.options(topology)? })?;
             }
             Self::Serve { topology, thin, hosts, export } => {

@@ -6,6 +6,7 @@
 mod program;
 mod random;
 mod schedule;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -19,6 +20,8 @@ use gridspan_model::{
 };
 pub use random::random_workload;
 use schedule::{Routes, Schedules};
+use serde::{Deserialize, Serialize};
+pub use stored::StoredFloor;
 pub use uneven::{Unevenness, uneven_workload};
 
 /// Four months: a workload that takes longer has a site or a survey that nothing reaches.
@@ -26,7 +29,7 @@ const NEVER_S: f64 = 1e7;
 const PRECISION: f64 = 1e-4;
 
 /// A lower bound on a workload's makespan, and the schedule's shares that give it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Floor {
     pub seconds: f64,
     /// Each site's part of the survey in one best schedule.
@@ -44,6 +47,10 @@ pub enum Error {
 
 /// Of the first run.
 pub fn floor(workload: &Workload) -> Result<Floor, Error> {
+    StoredFloor::find(workload).map_or_else(|| solve_floor(workload), Ok)
+}
+
+fn solve_floor(workload: &Workload) -> Result<Floor, Error> {
     search(&Schedules::of_first_run(workload, Routes::Relayed)?)
 }
 

@@ -56,7 +56,7 @@ fn topology(random: &mut impl Rng) -> Topology {
             loss_percent: if loses { rounded(log_uniform(0.01..1.0, random)) } else { 0.0 },
         });
     }
-    Topology { sites, links, gateways: Default::default() }
+    Topology { sites, links, gateways: Default::default(), host_speed: 1.0 }
 }
 
 fn sites(random: &mut impl Rng) -> Vec<SiteSpec> {

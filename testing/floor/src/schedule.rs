@@ -67,9 +67,8 @@ impl<'a> Schedules<'a> {
         events: &'a [Event],
     ) -> Result<Self, Error> {
         let (costs, mut supply) = supply(workload);
-        let Workload { compute, model, survey, .. } = workload;
-        let is_steady = workload.events.is_empty() && model.aperture == 1.0;
-        let has_equal_chunks = compute.spread == 0.0 && compute.hot.is_empty() && is_steady;
+        let Workload { model, survey, .. } = workload;
+        let has_equal_chunks = has_equal_chunks(workload);
         if has_equal_chunks {
             let chunk_gb = survey.chunk_mb / 1000.0;
             supply.values_mut().for_each(|gb| *gb = (*gb / chunk_gb + 1e-6).floor() * chunk_gb);
@@ -244,6 +243,12 @@ impl<'a> Schedules<'a> {
             draft.program.at_most(&terms, node_seconds / self.workload.compute.node_seconds_per_gb);
         }
     }
+}
+
+/// Whether the floor counts whole chunks.
+pub(crate) fn has_equal_chunks(workload: &Workload) -> bool {
+    let Workload { compute, model, events, .. } = workload;
+    compute.spread == 0.0 && compute.hot.is_empty() && events.is_empty() && model.aperture == 1.0
 }
 
 fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {

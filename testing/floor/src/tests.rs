@@ -46,6 +46,69 @@ fn shrinking_divides_the_floor_and_thinning_leaves_it() {
 }
 
 #[test]
+fn scaling_leaves_the_floor() {
+    for name in ["link-drop", "uplinks", "gradient"] {
+        let scaled = solve_floor(&workload(name).scale(40.0)).unwrap().seconds;
+        let full = solve_floor(&workload(name)).unwrap().seconds;
+        assert!((scaled / full - 1.0).abs() < 1e-3, "{name}: {scaled} and {full}");
+    }
+}
+
+#[test]
+fn stored_floors_are_found_at_any_size_and_the_small_ones_are_what_solving_gives() {
+    let mut solved = 0;
+    for name in StoredFloor::all().into_keys() {
+        let full = workload(&name);
+        for sized in [full.clone().shrink(10.0).thin(20), full.clone().scale(300.0).thin(7), full] {
+            let stored = StoredFloor::find(&sized);
+            let stored = stored.unwrap_or_else(|| panic!("run `gridspan-simulator floors {name}`"));
+            if sized.topology.sites.len() <= 6 {
+                let seconds = solve_floor(&sized).unwrap().seconds;
+                assert!((stored.seconds / seconds - 1.0).abs() < 1e-3, "{stored:?}: {seconds}");
+                solved += 1;
+            }
+        }
+    }
+    assert!(solved > 0);
+}
+
+#[test]
+fn an_edited_workload_has_no_stored_floor() {
+    let edits: [fn(&mut Workload); 4] = [
+        |league| league.survey.gb += 1.0,
+        |league| league.topology.links[3].mbit += 1.0,
+        |league| league.topology.sites[5].nodes += 1,
+        |league| league.events = workload("link-drop").events,
+    ];
+    for edit in edits {
+        let mut league = workload("league");
+        edit(&mut league);
+        assert_eq!(StoredFloor::find(&league), None);
+    }
+}
+
+#[test]
+fn nodes_count_until_their_notice_ends_and_a_site_that_starts_down_never_does() {
+    let floor_with = |event: String| {
+        let mut night = workload("night");
+        night.events.push(gridspan_model::workload::Event::parse(&event, &night.topology).unwrap());
+        floor(&night).unwrap().seconds
+    };
+    let nodes = "site = 'oslo', fraction = 0.5";
+    assert_eq!(
+        floor_with(format!(
+            "{{ at_s = 100, do = 'reclaim', {nodes}, notice_s = 60, for_s = 360 }}"
+        )),
+        floor_with(format!("{{ at_s = 160, do = 'kill', what = 'nodes', {nodes}, for_s = 300 }}"))
+    );
+    let kill = "do = 'kill', what = 'site', site = 'oslo'";
+    assert_eq!(
+        floor_with(format!("{{ when = 'start', {kill} }}")),
+        floor_with(format!("{{ at_s = 0, {kill} }}"))
+    );
+}
+
+#[test]
 fn losing_the_only_holder_for_good_has_no_floor() {
     let text = read("bad-night.toml").unwrap().replace("delft", "bergen").replace("900", "100");
     assert!(matches!(floor(&Workload::parse("", &text, read).unwrap()), Err(Error::Endless)));

@@ -2,7 +2,7 @@
 
 use gridspan_model::{
     Site,
-    workload::{Action, DirectedLink, Event, SiteSpec, Victim},
+    workload::{Action, DirectedLink, Event, Phase, SiteSpec, Victim},
 };
 
 pub(crate) struct Timeline<'a> {
@@ -12,15 +12,22 @@ pub(crate) struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     pub(crate) fn new(events: &'a [Event]) -> Self {
+        let start =
+            |event: &Event| event.at_s.or((event.when == Some(Phase::Start)).then_some(0.0));
         let mut timed: Vec<_> =
-            events.iter().filter_map(|event| Some((event.at_s?, event))).collect();
+            events.iter().filter_map(|event| Some((start(event)?, event))).collect();
         timed.sort_by(|one, other| one.0.total_cmp(&other.0));
         let mut intervals: Vec<(f64, f64, &Action)> = Vec::new();
         for (start, event) in timed {
             if let Action::Heal {} = event.action {
                 intervals.iter_mut().for_each(|(_, end, _)| *end = end.min(start));
             }
-            intervals.push((start, start + event.for_s.unwrap_or(f64::INFINITY), &event.action));
+            let end = start + event.for_s.unwrap_or(f64::INFINITY);
+            let start = match event.action {
+                Action::Reclaim { notice_s, .. } => start + notice_s,
+                _ => start,
+            };
+            intervals.push((start, end, &event.action));
         }
         Self { intervals }
     }
@@ -66,6 +73,7 @@ impl<'a> Timeline<'a> {
             {
                 power * (1.0 - fraction)
             }
+            Action::Reclaim { site, fraction, .. } if site == spec.name => power * (1.0 - fraction),
             Action::Add { site, nodes } if site == spec.name => {
                 power + f64::from(nodes) * f64::from(spec.slots) * spec.speed
             }

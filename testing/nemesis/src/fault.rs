@@ -153,6 +153,7 @@ impl Fault {
     pub fn of(action: &Action) -> Option<Self> {
         Some(match *action {
             Action::Kill { what, .. } => Self::Kill(what),
+            Action::Reclaim { .. } => Self::Kill(Victim::Nodes),
             Action::Pause { what, .. } => Self::Pause(what),
             Action::Partition { one_way, .. } => Self::Partition(one_way),
             Action::Link { mbit, mbit_back, .. } => {

@@ -99,6 +99,16 @@ impl World {
                 let victims = self.victims(what, site, None);
                 self.make_sick(victims, part, (mbit, share), lasting)
             }
+            Action::Reclaim { site, fraction, notice_s } => {
+                let nodes = self.victims(Victim::Nodes, Some(site), Some(fraction));
+                let notice = Duration::from_secs_f64(notice_s);
+                nodes.iter().for_each(|&pid| self.give_notice(pid, notice));
+                let away = lasting.map(|time| time.saturating_sub(notice));
+                self.after(notice, move |world| {
+                    world.kill_all(nodes, Death::Killed, Some(workload::Disk::Empty), away);
+                });
+                self.in_force(None, |_| {})
+            }
             Action::Add { site, nodes } => {
                 self.faults.hits += 1;
                 self.add(self.site_index(site), Role::Node, nodes);

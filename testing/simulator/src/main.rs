@@ -6,9 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::{Args, Parser};
-use gridspan_floor::Unevenness;
+use gridspan_floor::{StoredFloor, Unevenness};
 use gridspan_model::workload::{Event, Workload};
 use gridspan_simulator::{Caching, Campaign, Night, Ratios, Trace, Verdict, load_workload};
 use rayon::prelude::*;
@@ -59,6 +59,13 @@ enum Command {
         #[command(flatten)]
         scale: Scale,
     },
+    /// Solve for these workloads' floors, and store them in floors.json for the next build
+    Floors {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[arg(long, default_value = "workloads")]
+        folder: PathBuf,
+    },
     /// Time the workloads in ratios.txt
     Ratios {
         /// Only these
@@ -87,6 +94,9 @@ struct Scale {
     /// Divide the nodes by this, and make each as much faster
     #[arg(long, default_value_t = 1)]
     thin: u32,
+    /// Divide every size and every rate by this
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// How many gateways a site has
@@ -136,6 +146,7 @@ fn main() -> anyhow::Result<()> {
             Ok(())
         }
         Command::Random { count, first, uneven, scale } => random(first, count, uneven, scale),
+        Command::Floors { names, folder } => store_floors(names, &folder),
         Command::Ratios { names, folder, seeds, first, record } => {
             let mut all = Ratios::recorded(&folder)?;
             all.retain(|it| names.is_empty() || names.contains(&it.workload));
@@ -157,7 +168,10 @@ impl Scale {
             (_, Some(Ok(number))) => gridspan_floor::uneven_workload(number)?,
             _ => load_workload(Path::new(name))?,
         };
-        let mut workload = workload.shrink(self.shrink).thin(self.thin);
+        let knobs = [self.shrink, self.thin.into(), self.scale];
+        let are_sound = knobs.iter().all(|knob| knob.is_finite() && *knob > 0.0);
+        ensure!(are_sound, "--shrink, --thin and --scale must be above 0");
+        let mut workload = workload.shrink(self.shrink).thin(self.thin).scale(self.scale);
         let topology = &mut workload.topology;
         topology.gateways = topology.gateways.with(self.gateways, self.gateway_mbit);
         topology.validate()?;
@@ -172,6 +186,21 @@ impl Scale {
         let trace = if trace { Trace::Print } else { Trace::Off };
         Night::simulate_with(&workload, self.seed, trace, self.cpu, self.caching)
     }
+}
+
+fn store_floors(names: Vec<String>, folder: &Path) -> anyhow::Result<()> {
+    let solve = |name: String| {
+        let workload = load_workload(&folder.join(&name).with_extension("toml"))?;
+        let floor = StoredFloor::compute(&workload)?.with_context(|| {
+            format!("{name}: a floor with whole chunks, blips or added nodes cannot be stored")
+        })?;
+        Ok((name, floor))
+    };
+    let solved = names.into_par_iter().map(solve).collect::<anyhow::Result<Vec<_>>>()?;
+    let file = folder.join("floors.json");
+    let mut all: BTreeMap<String, StoredFloor> = serde_json::from_slice(&fs::read(&file)?)?;
+    all.extend(solved);
+    Ok(fs::write(file, serde_json::to_string_pretty(&all)? + "\n")?)
 }
 
 /// Prints them from the best to the worst. Of a workload with several runs, the last counts.

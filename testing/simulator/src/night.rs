@@ -118,10 +118,19 @@ impl Night {
         let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
         let mut world = World::new(seed, shape, trace);
         world.edited = workload.model.changing();
+        let from_start = workload.events.iter().filter(|event| is_from_start(event));
+        let from_start =
+            from_start.map(|event| (world.apply(event.action.clone(), None), event.for_s));
+        let from_start: Vec<_> = from_start.collect();
         world.run_for(WARM_UP);
         world.faults.backups.push(world.disks.clone());
         caching.give_caches(&mut world, workload)?;
         let staging = caching.is_staged.then(|| world.stage(&Rc::new(job(workload, seed, 0))));
+        for (fault, for_s) in from_start {
+            if let Some(seconds) = for_s {
+                world.after(Duration::from_secs_f64(seconds), move |world| world.undo(fault));
+            }
+        }
         let run = |run| {
             world.totals.wide_bytes.clear();
             world.run_for(Duration::from_secs_f64(if run > 0 { caching.pause_s } else { 0.0 }));
@@ -158,9 +167,9 @@ impl Night {
         world.jobs = vec![job.clone()];
         world.submit_and_wait(site, job.clone());
         watch_unsaved(world, job.clone(), Duration::from_secs_f64(cold_floor.seconds / SAMPLES));
-        let events = if is_first { &workload.events[..] } else { &[] };
-        let unfired = Rc::new(Cell::new(events.len()));
-        events.iter().for_each(|event| schedule(world, event.clone(), unfired.clone()));
+        let events = workload.events.iter().filter(|event| is_first && !is_from_start(event));
+        let unfired = Rc::new(Cell::new(events.clone().count()));
+        events.for_each(|event| schedule(world, event.clone(), unfired.clone()));
 
         let limit = Duration::from_secs_f64(cold_floor.seconds * MOST_FLOORS + 60.0);
         let ended = world.run_until(limit, |world| world.clients.endings.contains_key(&job.name));
@@ -387,6 +396,10 @@ fn watch_unsaved(world: &mut World, job: Rc<SimulatedJob>, period: Duration) {
     world.after(period, move |world| watch_unsaved(world, job, period));
 }
 
+fn is_from_start(event: &Event) -> bool {
+    event.when == Some(workload::Phase::Start)
+}
+
 fn schedule(world: &mut World, event: Event, unfired: Rc<Cell<usize>>) {
     let Event { at_s, when, action, for_s } = event;
     let fire = move |world: &mut World| {
@@ -396,7 +409,7 @@ fn schedule(world: &mut World, event: Event, unfired: Rc<Cell<usize>>) {
     match when {
         Some(workload::Phase::Reduce) => world.upon(Phase::Reduce, fire),
         Some(workload::Phase::Save) => world.upon(Phase::Save, fire),
-        None => world.after(Duration::from_secs_f64(at_s.unwrap_or(0.0)), fire),
+        _ => world.after(Duration::from_secs_f64(at_s.unwrap_or(0.0)), fire),
     }
 }
 

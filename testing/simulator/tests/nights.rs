@@ -208,3 +208,23 @@ fn a_short_dense_job_sends_one_partial_a_site_and_copies_none() {
         assert!(night.uploads.count <= 8 && night.copies.count == 0, "seed {seed}: {night}");
     }
 }
+
+#[test]
+fn a_site_that_is_down_from_the_start_computes_nothing_until_it_comes_up() {
+    let down = "when = 'start', do = 'kill', what = 'site'";
+    let for_good = format!("{{ {down}, site = 'oslo' }}");
+    let for_a_while = format!("{{ {down}, site = 'luanda', for_s = 20 }}");
+    let night = night("night.toml", &[&for_good, &for_a_while]);
+    assert!(night.sites[1].chunks == 0 && night.sites[5].first_s > 20.0, "{night}");
+}
+
+#[test]
+fn a_notice_saves_most_of_what_reclaimed_nodes_would_lose() {
+    let repeated = |notice_s: u32| {
+        let times = format!("at_s = {}, notice_s = {notice_s}", 30 - notice_s);
+        let event = format!("{{ {times}, do = 'reclaim', site = 'oslo', fraction = 0.5 }}");
+        night("night.toml", &[&event]).sites.iter().map(|site| site.repeated).sum::<u64>()
+    };
+    let (with, without) = (repeated(15), repeated(0));
+    assert!(with < without / 2, "{with} chunks were repeated with a notice, {without} without");
+}

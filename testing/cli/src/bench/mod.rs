@@ -72,6 +72,7 @@ impl Command {
             workload: name.to_owned(),
             shrink: workload.shrink,
             thin: workload.thin,
+            scale: workload.scale,
             contender: if self.stock_mpi { Contender::StockMpi } else { Contender::Gridspan },
             floor_s,
             warm_floor_s: warm.seconds,

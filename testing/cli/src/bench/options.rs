@@ -23,6 +23,9 @@ pub struct WorkloadOptions {
     /// Divide each site's nodes by this, and make nodes faster and chunks larger to match
     #[arg(long, value_name = "M", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub thin: u32,
+    /// Divide every size, and every link's and host's rate, by this
+    #[arg(long, value_name = "L", default_value_t = 1.0, value_parser = above_zero)]
+    pub scale: f64,
 }
 
 impl WorkloadOptions {
@@ -31,7 +34,8 @@ impl WorkloadOptions {
     }
 
     pub fn load(&self) -> Workload {
-        or_exit_2(gridspan_bench::load(self.name())).shrink(self.shrink).thin(self.thin)
+        let workload = or_exit_2(gridspan_bench::load(self.name()));
+        workload.shrink(self.shrink).thin(self.thin).scale(self.scale)
     }
 }
 

@@ -27,6 +27,7 @@ use crate::{
 /// 10 Gb/s at each end of a host's cable. The burst outlasts a late timer, and the queue is deep
 /// enough that senders are slowed by back-pressure before they lose packets, as on a real switch.
 const CABLE: &str = "root tbf rate 10gbit burst 1mb limit 64mb";
+const CABLE_MBIT: f64 = 10_000.0;
 /// Packets that may wait for the site's forwarder: 70 ms at 10 Gb/s.
 const TUN_QUEUE_PACKETS: u32 = 10_000;
 
@@ -136,7 +137,9 @@ impl Router {
         mbit: Option<f64>,
     ) -> Result<()> {
         let usual = options.topology.gateways.mbit.filter(|_| host.role == Role::Gateway);
-        let cable = mbit.or(usual).map_or(CABLE.into(), slow_cable);
+        let speed = options.topology.host_speed;
+        let scaled = (speed != 1.0).then_some(CABLE_MBIT * speed);
+        let cable = mbit.or(usual).or(scaled).map_or(CABLE.into(), slow_cable);
         self.namespace.run("tc", &format!("qdisc replace dev to-{} {cable}", host.name))?;
         namespace.run("tc", &format!("qdisc replace dev eth0 {cable}"))
     }

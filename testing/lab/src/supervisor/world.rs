@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use gridspan_model::{
     HostPart, Peer, Role, Site,
     workload::{Action, Event},
@@ -102,6 +102,7 @@ impl World {
         let mut hit = victims(&event.action, leader, &members, &mut self.random);
         match event.action {
             Action::Heal {} => self.faults.end_all(),
+            Action::Reclaim { .. } => bail!("only the simulator can give nodes a notice"),
             Action::Add { site, nodes } => hit = self.add_nodes(site, nodes)?,
             Action::Kill { disk: Some(damage), .. } => {
                 let damaged = self.daemons.iter_mut().filter(|it| hit.contains(&it.member.peer));

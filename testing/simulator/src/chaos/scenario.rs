@@ -43,7 +43,12 @@ pub fn shape(random: &mut impl Rng) -> Shape {
     };
     let sites: Vec<SiteSpec> = replicas.into_iter().enumerate().map(site).collect();
     Shape {
-        topology: Topology { links: links(&sites, random), sites, gateways: Default::default() },
+        topology: Topology {
+            links: links(&sites, random),
+            sites,
+            gateways: Default::default(),
+            host_speed: 1.0,
+        },
         nodes_per_host: random.random_range(1..=3),
         buffer_bytes: log_uniform(1e5..1e8, random) as u64,
     }

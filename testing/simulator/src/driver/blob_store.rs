@@ -33,12 +33,14 @@ impl World {
                     },
                 );
             }
-            Effect::Scrub(blob) => {
-                self.later(incarnation, COMBINE_RATE.time_for(blob.bytes), move |world| {
+            Effect::Scrub(blob) => self.later(
+                incarnation,
+                self.topology.host_rate(COMBINE_RATE).time_for(blob.bytes),
+                move |world| {
                     world.read_blob(incarnation, blob);
                     world.tell_scrubber(incarnation, Event::Scrubbed(blob));
-                })
-            }
+                },
+            ),
             Effect::Drop(blob) => drop(self.disk(incarnation).blob_store.remove(&blob)),
         }
     }
@@ -89,9 +91,13 @@ impl World {
         done: impl FnOnce(&mut Self, Result<(), String>) + 'static,
     ) {
         self.load_blob((incarnation, priority), blob, sources, move |world, found| match found {
-            Some(value) => {
-                world.write_blob(incarnation, blob, value, WRITE_RATE.time_for(blob.bytes), done)
-            }
+            Some(value) => world.write_blob(
+                incarnation,
+                blob,
+                value,
+                world.topology.host_rate(WRITE_RATE).time_for(blob.bytes),
+                done,
+            ),
             None => done(world, Err("no replica in reach has a sound copy".into())),
         });
     }

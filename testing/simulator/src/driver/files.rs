@@ -24,7 +24,7 @@ use gridspan_scheduler::{
 
 use super::intra_site::incarnation_at;
 use crate::{
-    net::{INTRA_SITE_RATE, StreamId, Transfer},
+    net::{StreamId, Transfer},
     process::{Incarnation, Pid, Program},
     world::{SiteIndex, Step, World},
 };
@@ -377,7 +377,7 @@ impl World {
         let open = self.node(node).open_job(job);
         open.preparing = Some(number);
         let bytes = open.job.work.file_bytes();
-        let earliest = self.now + HOP_TIME + INTRA_SITE_RATE.time_for(bytes).mul_f64(AMONG_HOSTS);
+        let earliest = self.now + HOP_TIME + self.net.cable.time_for(bytes).mul_f64(AMONG_HOSTS);
         let preparation = Preparation { node, job, number, earliest };
         let leader = self.processes[self.members[&from.leader]].incarnation;
         let peers = Vec::from_iter(from.peers.into_iter().map(incarnation_at));

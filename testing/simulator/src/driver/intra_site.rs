@@ -10,7 +10,7 @@ use gridspan_protocol::message::{FromNode, ToNode};
 use gridspan_scheduler::{gateway, worker};
 
 use crate::{
-    net::{INTRA_SITE_DELAY, INTRA_SITE_RATE},
+    net::INTRA_SITE_DELAY,
     process::{Death, Incarnation, Pid},
     world::World,
 };
@@ -188,7 +188,7 @@ impl World {
         }
         let (bytes, found) = answers.then(|| read(self)).flatten().unzip();
         let busy_until = self.hosts.sending_until.entry(from.pid).or_default();
-        *busy_until = self.now.max(*busy_until) + INTRA_SITE_RATE.time_for(bytes.unwrap_or(0));
+        *busy_until = self.now.max(*busy_until) + self.net.cable.time_for(bytes.unwrap_or(0));
         let delay = *busy_until - self.now + 2 * INTRA_SITE_DELAY;
         let arrive = move |world: &mut Self| {
             world.later(me, delay, move |world| {

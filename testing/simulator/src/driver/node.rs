@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     job::{Partial, SimulatedJob},
-    process::{Death, Incarnation, Machine, Program},
+    process::{Death, Incarnation, Machine, Pid, Program},
     totals::KernelRun,
     world::World,
 };
@@ -125,6 +125,13 @@ impl World {
             self.later(incarnation, length, move |world| {
                 world.kill_all(vec![incarnation.pid], Death::Killed, None, Some(TICK));
             });
+        }
+    }
+
+    /// Tells the node, if it runs, that it will be stopped after `notice`.
+    pub fn give_notice(&mut self, pid: Pid, notice: Duration) {
+        if let Program::Node(node) = &mut self.processes[pid].program {
+            node.ends_at = node.ends_at.into_iter().chain([self.now + notice]).min();
         }
     }
 
@@ -372,7 +379,7 @@ impl World {
     fn combine(&mut self, mut combine: Combine) {
         let Combine { node, job, .. } = combine;
         let Some(Part { partial, from }) = combine.missing.pop() else {
-            let time = COMBINE_RATE.time_for(combine.bytes);
+            let time = self.topology.host_rate(COMBINE_RATE).time_for(combine.bytes);
             return self.later(node, time, move |world| world.combined(combine));
         };
         let holder = from.map_or(node, incarnation_at);

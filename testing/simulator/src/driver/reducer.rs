@@ -234,7 +234,7 @@ impl World {
         let bytes = found.iter().flatten().map(|(extent, _)| extent.bytes).sum();
         let parts = parts.into_iter().zip(found).map(|(id, found)| (id, found.map(|f| f.1)));
         (
-            COMBINE_RATE.time_for(bytes),
+            self.topology.host_rate(COMBINE_RATE).time_for(bytes),
             job.combine_without(target.unwrap_or(job.tree().root()), parts.collect(), left_out),
         )
     }
@@ -251,14 +251,16 @@ impl World {
         let present: BTreeMap<_, _> =
             found.map(|(part, (written, it))| ((part, *written), it.cells.clone())).collect();
         let cell_bytes = self.replica(incarnation).jobs[&id].cell_bytes();
+        let [combine_rate, write_rate] =
+            [COMBINE_RATE, WRITE_RATE].map(|rate| self.topology.host_rate(rate));
         let draft = self.replica(incarnation).drafts.entry(id).or_default();
         let come = present.iter().filter(|(version, _)| !draft.parts.contains_key(version));
         let gone = draft.parts.iter().filter(|(version, _)| !present.contains_key(version));
         let stale: ChunkSet = come.chain(gone).map(|(_, cells)| cells.clone()).collect();
         let read = present.values().flat_map(|cells| stale.within(cells.clone()));
         let reading =
-            COMBINE_RATE.time_for(cell_bytes * read.map(|it| it.end - it.start).sum::<u64>());
-        let writing = WRITE_RATE.time_for(cell_bytes * stale.count());
+            combine_rate.time_for(cell_bytes * read.map(|it| it.end - it.start).sum::<u64>());
+        let writing = write_rate.time_for(cell_bytes * stale.count());
         draft.parts = present;
         draft.busy_until = draft.busy_until.max(now) + reading.max(writing);
         draft.busy_until - now

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use gridspan_model::{Priority, Route};
 
-use super::{INTRA_SITE_DELAY, INTRA_SITE_RATE, Net};
+use super::{INTRA_SITE_DELAY, Net};
 use crate::world::SiteIndex;
 
 /// Bytes a second below which a link counts as full.
@@ -59,7 +59,7 @@ struct Growing {
 pub fn allocate(net: &Net, demands: &[Demand], step: Duration) -> Vec<Allotment> {
     let lanes = net.lanes.iter().map(|lane| lane.rate.bytes_per_second);
     let caps = net.uplinks.iter().map(|cap| cap.map_or(f64::INFINITY, |cap| cap.bytes_per_second));
-    let sites = caps.flat_map(|cap| [cap, cap, INTRA_SITE_RATE.bytes_per_second]);
+    let sites = caps.flat_map(|cap| [cap, cap, net.cable.bytes_per_second]);
     let (count, rate) = net.gateways;
     let gateways = rate.map(|rate| vec![rate.bytes_per_second; 2 * count * net.uplinks.len()]);
     let left = lanes.chain(sites).chain(gateways.unwrap_or_default()).collect();

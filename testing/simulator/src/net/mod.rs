@@ -21,7 +21,7 @@ use crate::{
 /// One way, inside a site.
 pub const INTRA_SITE_DELAY: Duration = Duration::from_micros(200);
 /// 10 Gb/s.
-pub const INTRA_SITE_RATE: Rate = Rate { bytes_per_second: 1.25e9 };
+const INTRA_SITE_RATE: Rate = Rate { bytes_per_second: 1.25e9 };
 /// What is left of a link after the headers of IP, TCP, TLS and the fabric.
 const PAYLOAD_SHARE: f64 = 0.98;
 /// How long the fabric takes to learn of a silence, and of a reset or a new connection.
@@ -32,6 +32,8 @@ const UPDATE_DELAY: Duration = Duration::from_millis(80);
 pub struct Net {
     pub lanes: Vec<Lane>,
     pub noise: Noise,
+    /// The rate between the hosts of one site.
+    pub cable: Rate,
     uplinks: Vec<Option<Rate>>,
     /// How many gateways a site has, and each one's interface if that can bind.
     gateways: (usize, Option<Rate>),
@@ -112,6 +114,7 @@ impl Net {
         Self {
             lanes: lanes.collect(),
             noise: Noise::default(),
+            cable: topology.host_rate(INTRA_SITE_RATE),
             uplinks: topology.sites.iter().map(|site| site.uplink_mbit.map(uplink)).collect(),
             gateways: (topology.gateways.count as usize, topology.gateways.mbit.map(uplink)),
             rails: vec![Rails::default(); sites],

@@ -26,6 +26,8 @@ pub struct Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
+    /// Before the job is submitted.
+    Start,
     /// 99% of the chunks have been computed.
     Reduce,
     /// All have, and the result is not saved yet.
@@ -77,6 +79,13 @@ pub enum Action {
         mbit: Option<f64>,
         /// The part of the time for which the daemons still get a processor.
         share: Option<f64>,
+    },
+    /// That share of the site's nodes is told that it will be killed after `notice_s`, and is.
+    /// The nodes come back empty.
+    Reclaim {
+        site: Site,
+        fraction: f64,
+        notice_s: f64,
     },
     /// New nodes join the site.
     Add {
@@ -169,6 +178,13 @@ impl Event {
                 what.validate_sick(part, mbit, share)?;
                 what.validate(site, None, topology)
             }
+            Action::Reclaim { site, fraction, notice_s } => {
+                not_negative("notice_s", notice_s)?;
+                let outlasts = self.for_s.is_none_or(|seconds| seconds > notice_s);
+                require(outlasts, "for_s", "includes the notice, so it must be longer")?;
+                require(self.when != Some(Phase::Start), "when", "a notice needs a running node")?;
+                Victim::Nodes.validate(Some(site), Some(fraction), topology)
+            }
             Action::Add { site, .. } => topology.knows("site", site),
             Action::Heal {} => require(self.for_s.is_none(), "for_s", "healing is not undone"),
         }
@@ -190,7 +206,9 @@ impl Action {
             Self::Kill { what, site, fraction, .. } | Self::Pause { what, site, fraction } => {
                 Some((what, site, fraction))
             }
-            Self::Slow { site, fraction, .. } => Some((Victim::Nodes, Some(site), Some(fraction))),
+            Self::Slow { site, fraction, .. } | Self::Reclaim { site, fraction, .. } => {
+                Some((Victim::Nodes, Some(site), Some(fraction)))
+            }
             Self::Sick { what, site, .. } => Some((what, site, None)),
             _ => None,
         }

@@ -86,17 +86,40 @@ impl Workload {
 
     /// Divides every size and every time by `factor`. The number of chunks stays.
     pub fn shrink(mut self, factor: f64) -> Self {
-        self.survey.gb /= factor;
-        self.survey.chunk_mb /= factor;
-        self.model.gb /= factor;
-        self.image.gb /= factor;
+        self.divide_sizes(factor);
         for event in &mut self.events {
+            if let Action::Reclaim { notice_s, .. } = &mut event.action {
+                *notice_s /= factor;
+            }
             event.at_s = event.at_s.map(|seconds| seconds / factor);
             if !matches!(event.action, Action::Blip { .. }) {
                 event.for_s = event.for_s.map(|seconds| seconds / factor);
             }
         }
         self
+    }
+
+    /// Divides every size and every rate by `factor`. The times and the floor stay.
+    pub fn scale(mut self, factor: f64) -> Self {
+        self.divide_sizes(factor);
+        self.compute.node_seconds_per_gb *= factor;
+        self.topology = self.topology.scale(factor);
+        for event in &mut self.events {
+            let rates = match &mut event.action {
+                Action::Link { mbit, mbit_back, .. } => [Some(mbit), mbit_back.as_mut()],
+                Action::Sick { mbit, .. } => [mbit.as_mut(), None],
+                _ => [None, None],
+            };
+            rates.into_iter().flatten().for_each(|mbit| *mbit /= factor);
+        }
+        self
+    }
+
+    fn divide_sizes(&mut self, factor: f64) {
+        self.survey.gb /= factor;
+        self.survey.chunk_mb /= factor;
+        self.model.gb /= factor;
+        self.image.gb /= factor;
     }
 
     /// Fewer and faster nodes, and chunks as much larger. The floor stays.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::invalid::{Invalid, from_toml, not_negative, positive, require, within};
-use crate::Site;
+use crate::{Rate, Site};
 
 /// The sites and links of an emulated or simulated consortium.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Topology {
     pub links: Vec<LinkSpec>,
     #[serde(default)]
     pub gateways: GatewaySpec,
+    /// Hosts move bytes at this part of their usual rates.
+    #[serde(default = "reference_speed")]
+    pub host_speed: f64,
 }
 
 /// The gateways of every site. The floor takes no account of them.
@@ -112,6 +115,21 @@ impl Topology {
         self
     }
 
+    /// Divides every link's and every host's rate by `factor`.
+    pub fn scale(mut self, factor: f64) -> Self {
+        let links = self.links.iter_mut();
+        let links = links.flat_map(|link| [Some(&mut link.mbit), link.mbit_back.as_mut()]);
+        let uplinks = self.sites.iter_mut().map(|site| site.uplink_mbit.as_mut());
+        let hosts = [self.gateways.mbit.as_mut(), Some(&mut self.host_speed)];
+        links.chain(uplinks).chain(hosts).flatten().for_each(|rate| *rate /= factor);
+        self
+    }
+
+    /// The rate of a host's cable, memory or disk, given its `usual` one.
+    pub fn host_rate(&self, usual: Rate) -> Rate {
+        Rate { bytes_per_second: usual.bytes_per_second * self.host_speed }
+    }
+
     pub fn site(&self, name: Site) -> Option<&SiteSpec> {
         self.sites.iter().find(|site| site.name == name)
     }
@@ -148,6 +166,7 @@ impl Topology {
             format_args!("is from 1 to {most}"),
         )?;
         mbit.map_or(Ok(()), |mbit| positive("gateways.mbit", mbit))?;
+        positive("host_speed", self.host_speed)?;
         self.validate_placement()?;
         self.validate_routes()
     }
