@@ -53,4 +53,20 @@ a thread pool and a `ctypes` function gave the direct results, whether or not th
 ## Stand-ins for default arguments, which were taken back
 
 An unused default such as the home folder refuses the whole job. Replacing such defaults with stand-ins, which fail only when they are used, gave a wrong answer within minutes: the defaults are compared as one tuple,
-so a `None` beside the one that differed became a stand-in too, and `mute is None` was false. The function gave 3 when called, and 0 in the job. The refusal is back, and is a known bug.
+so a `None` beside the one that differed became a stand-in too, and `mute is None` was false. The function gave 3 when called, and 0 in the job. The refusal came back, until the next section's spares.
+
+## A node's import is mended, and no longer only compared
+
+The comparison on the nodes left out arrays, to save reading them, and the standard library's objects, and it did not notice a longer list or a further key. Each was a wrong answer.
+
+| | for | against |
+| --- | --- | --- |
+| Compare all, and refuse what differs | least code | A table from `numpy.sin` can differ in its last bit between processors, so a sound job would fail at some sites. |
+| Always send the program's arrays | exact | A module that loads a gigabyte would send it with every job. |
+| Compare all, and carry spares of plain values and of 16 MiB of arrays | `os.cpu_count()`, the home folder and tables give the direct call's result | Each kernel hashes its modules' arrays once. **Chosen.** |
+
+What has no spare becomes a stand-in. If its holder can take none, as a tuple or a function's defaults cannot, the holder becomes one, and so on up to the module. So nothing unused refuses a job.
+
+**A process that the user's code starts** is refused while a variable that the program has set is missing, since nothing tells which it reads. To send those would carry off whatever `load_dotenv()` has read.
+To refuse every start would stop Devito's compiler in any program whose packages set a variable, so what installed packages start or read is their own affair, as all their state is.
+A variable that the program merely inherited is not its state, and a subprocess gets the node's, as under `gridspan run`.

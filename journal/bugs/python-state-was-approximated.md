@@ -17,7 +17,9 @@ and took compiled objects for unchanged if their text was.
 | `module-with-a-compressed-log…` | fixed: a file that can only be written is output, and no state | `test_state.py`: "compressed log" |
 | the two `same-script-cannot-attach…`, and `restarted-loop-cannot-attach…` | still refused, since the modules do hold something else. The refusal now names it | `test_a_retry_whose_modules_hold_something_else_is_refused_by_name` |
 | `function-does-not-get-a-variable…`, found later | refused | `test_a_variable_that_is_not_sent_is_refused_by_name` |
-| `module-takes-its-settings-from-the-nodes-name`, found later | refused | `test_a_value_that_only_a_node_imports_otherwise_is_refused` |
+| `module-takes-its-settings-from-the-nodes-name`, found later | fixed | `test_plain_values_and_arrays_that_a_node_imports_otherwise_become_the_program_s` |
+| `array-that-a-module-makes-from-its-machine…` and `unused-default-with-the-home-folder…`, found later | fixed | the same, and `test_any_other_value_that_a_node_imports_otherwise_is_refused_if_it_is_used` |
+| `subprocess-does-not-get-a-variable…`, found later | refused | `test_a_variable_that_the_script_has_set_is_refused_however_it_is_read` |
 
 The generated test also shows three wrong answers of the old code that had no script: a value set in place of one that differs at every import, the position in a file
 that a module reads, and a weak dictionary whose keys are classes.

@@ -21,9 +21,9 @@ import cloudpickle
 
 from . import _expected
 from ._absent import ADVICE, UNSTEADY
+from ._expected import Edit
 from ._fresh import Import
 from ._graph import HIDDEN, WEAK, Atom, Reader, Vertex, Way, in_order, is_another_at, name_of
-from ._restore import Edit
 
 
 @dataclass
@@ -88,18 +88,24 @@ def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
 
 
 def _taken_from_import(comparison: "_Comparison", fresh: Import) -> _expected.Expected:
-    """What the nodes take from their own import. Arrays are not read there, and a library's objects are its own."""
-    return {
-        pair.vertex.way: {
-            key: _expected.part_of(pair.vertex, key, fresh.vertices)
-            for key, theirs in pair.vertex.parts.items()
-            if key in pair.parts and not _is_unsteady_atom(pair.parts[key], theirs)
-            if not comparison.differs(pair, key)
-        }
-        for pair in comparison.pairs.values()
-        if not pair.vertex.is_installed and pair.vertex.parts.keys() != {"cells"}
-        if (kind := type(pair.value).__module__) == "builtins" or comparison.reader.is_own(kind)
-    }
+    """What the nodes take from their own import. An installed package's state is its own."""
+    expected, spares = {}, _expected.Spares(comparison.reader.roots)
+    for pair in comparison.pairs.values():
+        vertex = pair.vertex
+        if vertex.is_installed:
+            continue
+        is_replaced = vertex.form not in ("attributes", "items") and comparison.is_changed(pair)
+        wanted = _expected.Expectation(vertex.kind, None if is_replaced else list(pair.parts), {}, {})
+        expected[vertex.way] = wanted
+        for key in wanted.keys or ():
+            part = pair.parts[key]
+            if comparison.differs(pair, key) or _is_unsteady_atom(part, vertex.parts[key]):
+                continue
+            wanted.parts[key] = _expected.part_of(vertex, key, fresh.vertices)
+            if isinstance(vertex.parts[key], Atom) and vertex.form not in ("tuple", "whole"):
+                spare = spares.of_contents(pair.value) if _expected.is_one_piece(vertex) else spares.of_part(part)
+                wanted.spares.update({key: spare} if spare else {})
+    return expected
 
 
 @dataclass

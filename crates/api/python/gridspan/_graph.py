@@ -91,8 +91,6 @@ class Reader:
     """The user's own packages. Of other modules only the settings are read: numbers and strings."""
     roots: Sequence[str] = ()
     """The folders that hold them here. A path within one is the same wherever the folder is."""
-    reads_cells: bool = True
-    """A node only looks for the objects, so it need not read large arrays."""
 
     def is_own(self, module: object) -> bool:
         return isinstance(module, str) and module.partition(".")[0] in self.own
@@ -211,7 +209,7 @@ class Reader:
             layout = "array", repr(value.dtype), value.shape, value.flags.writeable
             if (offset := offset_in_base(value)) is not None:
                 return (layout, value.strides, offset), "whole", {"base": base_of(value)}
-            cells = numpy.ascontiguousarray(value if self.reads_cells else []).reshape(-1).view("u1")
+            cells = numpy.ascontiguousarray(value).reshape(-1).view("u1")
             form: Form = "cells" if value.flags.owndata and value.flags.writeable else "whole"
             return (layout, value.strides, form), form, {"cells": digest(cells.data)}
         if self.is_view_with_attributes(value):

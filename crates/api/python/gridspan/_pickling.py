@@ -361,6 +361,7 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         (copies.folder / CHANGES).write_bytes(pickle.dumps(modules))
         os.utime(copies.folder / CHANGES, (_sources.FIXED_DATE_S, _sources.FIXED_DATE_S))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
+    changed += [("os.environ", name) for name, digest in task.variables.items() if digest]
     return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
 
 

@@ -14,18 +14,9 @@ from typing import Any, NamedTuple
 
 import numpy
 
-from . import _absent, _caches, _expected
-from ._graph import REGISTERED, Form, Reader, Way, name_of
-
-
-class Edit(NamedTuple):
-    """What to change in the object at the end of a way."""
-
-    way: Way
-    form: Form
-    new: dict[Any, Any]
-    gone: list[Any]
-    order: list[Any] | None
+from . import _caches, _expected
+from ._expected import Edit
+from ._graph import REGISTERED, Reader, Way, name_of
 
 
 class Modules(NamedTuple):
@@ -75,16 +66,13 @@ def start(modules: Modules, folder: Path) -> None:
     _failures.update(import_all(modules.names))
     own.update(modules.own)
     imported = [name for name in modules.names if name not in _failures]
-    found = list(Reader(modules.own, [str(folder), str(folder.resolve())], reads_cells=False).walk(imported))
+    found = list(Reader(modules.own, [str(folder), str(folder.resolve())]).walk(imported))
     _objects.update((vertex.way, value) for value, vertex in found)
     # This node's import may have met an object first by another way.
     for _, vertex in found:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
-    for vertex, key in _expected.surprises(modules.expected, [vertex for _, vertex in found]):
-        why = f"{name_of((*vertex.way, key))} {_absent.UNSTEADY}"
-        if vertex.form not in ("attributes", "items") or str(key).startswith("__"):
-            _absent.refuse(why)
-        apply(Edit(vertex.way, vertex.form, {key: _absent.AbsentValue(why)}, [], None))
+    absent = _expected.meet(modules.expected, found, apply)
+    _objects.update({way: absent[id(value)] for way, value in _objects.items() if id(value) in absent})
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())

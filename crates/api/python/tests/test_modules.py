@@ -564,19 +564,53 @@ def test_a_variable_that_is_not_sent_is_refused_by_name(place, is_set_by_script,
         assert (done := run(tmp_path, remedied, files, **variables)).returncode == 0, done.stderr
 
 
-def test_a_default_of_none_is_not_lost_beside_one_that_a_node_imports_otherwise(tmp_path):
-    solver = "import sys\ndef gain(mute=None, node='-u' in sys.orig_argv): return 3 if mute is None else 0"
-    said = run(tmp_path, "import solver\nlook = lambda: solver.gain()", {"solver.py": solver}).stderr
-    assert "differs at every import" in said, said
+@pytest.mark.parametrize(
+    "reading",
+    [
+        "subprocess.check_output('printenv HERTZ || echo 25', shell=True)",
+        "os.system('test $HERTZ = 30')",
+        "subprocess.run('test $HERTZ = 30', shell=True, env={**os.environ, 'A': 'b'}).returncode",
+        "os.getenv('hertz'.upper())",
+        "[value for name, value in os.environ.items() if name.startswith('HER')]",
+    ],
+)
+def test_a_variable_that_the_script_has_set_is_refused_however_it_is_read(reading, tmp_path):
+    # A local job would inherit the variable, and a node does not.
+    script = "import functools, gridspan, os\nfrom solver import look\nos.environ['HERTZ'] = '30'\n"
+    script += "def submit(*function, submit=gridspan.submit, **job):\n    os.unsetenv('HERTZ')\n"
+    script += "    (future := submit(*function, **job)).result()\n    os.putenv('HERTZ', '30')\n    return future\n"
+    files = {"solver.py": f"import os, subprocess\ndef look(): return {reading}"}
+    said = run(tmp_path, script + "gridspan.submit = submit", files).stderr
+    assert "the variable HERTZ is not sent" in said, said
+    for rest in "functools.partial(submit, env={'HERTZ': '30'})", "submit\nlook = lambda: 1":
+        assert (done := run(tmp_path, f"{script}gridspan.submit = {rest}", files)).returncode == 0, done.stderr
 
 
-def test_a_value_that_only_a_node_imports_otherwise_is_refused(tmp_path):
-    # Only a kernel has this option. It stands for a host's name, or for a coin that falls alike elsewhere.
-    files = {"solver.py": "import sys\nSIGN, STEP = -1 if '-u' in sys.orig_argv else 1, 2"}
-    said = run(tmp_path, "import solver\nlook = lambda: solver.SIGN", files).stderr
-    assert "solver.SIGN differs at every import" in said, said
-    done = run(tmp_path, "import solver\nlook = lambda: solver.STEP", files)
-    assert done.returncode == 0, done.stderr
+# Only a kernel has this option. It stands for a host's name, its cores, or a coin that falls alike elsewhere.
+BY_MACHINE = """
+import datetime, fractions, numpy, pathlib, sys, types
+N = 3 if '-u' in sys.orig_argv else 2
+PATHS, NUMBERS, TABLE = [pathlib.Path(f'/home/{N}'), []], [1] * N, dict.fromkeys(range(2000), N)
+ARRAY, KEYS = numpy.full(4, N), dict.fromkeys('cba'[-N:])
+VIEW = ARRAY[1:]
+def gain(mute=None, cores=N, kind=float): return mute is None, kind(cores)
+def mixed(into=[], cores=N): return cores
+SHAPED, LARGE, SET, PAIR = numpy.ones(N), numpy.full(3 << 20, N), {N}, ([], N)
+DATE, THIRD, SPACE, LONGER = datetime.date(2000, 1, N), fractions.Fraction(1, N), types.SimpleNamespace(n=N), ['a'] * N
+"""
+
+
+def test_plain_values_and_arrays_that_a_node_imports_otherwise_become_the_program_s(tmp_path):
+    script = "import solver as s\nlook = lambda: (s.N, s.PATHS, s.NUMBERS, s.TABLE, s.ARRAY, s.KEYS, s.VIEW, s.gain())"
+    assert (done := run(tmp_path, script, {"solver.py": BY_MACHINE})).returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("name", ["mixed", "SHAPED", "LARGE", "SET", "PAIR", "DATE", "THIRD", "SPACE", "LONGER"])
+def test_any_other_value_that_a_node_imports_otherwise_is_refused_if_it_is_used(name, tmp_path):
+    # The script holds this function itself, and finds the others in the module.
+    script = f"import solver\nfrom solver import mixed\nlook = lambda: {'solver.' * (name != 'mixed')}{name}"
+    said = run(tmp_path, script, {"solver.py": BY_MACHINE}).stderr
+    assert re.search(rf"solver\.{name}\S* differs at every import", said), said
 
 
 def test_a_value_of_the_script_s_is_named_and_an_initializer_may_make_it(tmp_path):
