@@ -52,7 +52,7 @@ Comparing by path alone misses `/opt/a/migrate` against `/sw/migrate`, and sees 
 - After `cd /mnt/models`, a program names only the real path, which is another at each site. The trace remembers each link that was followed, and enters the path through it too. That replaces the search of scripts for paths.
 - Whether a file or a folder exists is compared. Folders were at first exempt, for `[ -d /lustre ] || [ -d /gpfs ]`, and `[ -d statics ]` then mixed two results. A script that probes two paths, of which each site has one, leaves both sites out:
   nothing tells it from one that applies optional statics at only one site. The job fails and names the file, and `per_site` mends it.
-- Python lists every folder that it imports from. Comparing those lists failed a job when an unrelated module was added beside its own, so a folder that holds modules has its list recorded only for reuse, if Python lists it.
+- Python lists every folder that it imports from. Comparing those lists failed a job when an unrelated module was added beside its own, so a folder that holds modules has its list recorded only for reuse, if Python lists it. That hid a program's own listings, and [now holds only for the search itself](bugs/a-script-among-data-hid-a-missing-file.md).
   At first that held for any program, and one `plot.py` among the data hid a missing file from `cat *.well`.
 - What a sandbox hides used not to be recorded. A site that lacks a mount hides it, so `cat statics || true` mixed two states unseen. It is now entered as nothing.
 

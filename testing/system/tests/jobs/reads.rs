@@ -119,6 +119,23 @@ fn work_is_reused_only_while_all_that_its_kernels_read_or_looked_for_is_the_same
 }
 
 #[test]
+fn the_names_that_python_lists_for_itself_are_data_even_beside_modules() {
+    let sites = Sites::new();
+    sites.install("wells/plot.py", "");
+    // The second looks at the folder as often as Python's own search does.
+    let beginnings = ["sys.path.append(wells); import plot", "[os.stat(wells) for _ in range(3)]"];
+    for (number, beginning) in beginnings.into_iter().enumerate() {
+        sites.kernel(&format!(
+            "hold; /usr/bin/python3 -BSc \"import os, sys; wells = '$apps/wells'; {beginning}; \
+             print(len(os.listdir(wells)))\""
+        ));
+        let id = format!("job{number}");
+        sites.meanwhile(&id, "", || sites.install(&format!("wells/{number}.well"), ""));
+        sites.workstation.fails(&format!("gridspan wait {id}"), 1, &["wells", "has changed"]);
+    }
+}
+
+#[test]
 fn whatever_changes_under_a_job_fails_it() {
     let it = Sites::new();
     let fails = |id: &str, name: &str| {

@@ -1,10 +1,10 @@
 //! Tells Python's search for modules from a program's own use of a folder's names.
 //!
-//! Under `-c` or `-m`, Python looks for modules in its working folder first, and lists that to do so.
-//! If the folder holds data, its other names mean nothing to the kernel.
+//! Python lists each folder on its path once, and the other names there mean nothing to the kernel.
+//! Any further listing is the program's own, and so is one of a folder from which it takes no module.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
     time::SystemTime,
@@ -18,61 +18,98 @@ const LOOKS_BEFORE_SEARCH: usize = 3;
 /// Threads that have ended are not noticed. To forget one only makes its listing count as data.
 const MOST_THREADS: usize = 4096;
 
-/// What each of a sandbox's threads has done last.
+/// Bounds the owner's memory. The listings of further folders count as data.
+const MOST_FOLDERS: usize = 10_000;
+
+/// What a sandbox's threads have done last, and where they have found modules.
 #[derive(Default)]
-pub(super) struct Imports(HashMap<Pid, Thread>);
+pub(super) struct Imports {
+    threads: HashMap<Pid, Thread>,
+    /// The folders in or below which a module has been looked at, as they were spelt.
+    sources: HashSet<PathBuf>,
+    /// How each folder that was listed in the manner of a search was spelt, by its name in the notes.
+    spellings: HashMap<PathBuf, PathBuf>,
+}
 
 #[derive(Default)]
 struct Thread {
     /// The path of its latest calls, and how many in a row have only looked at it.
     path: PathBuf,
     looks: usize,
-    /// When its working folder had last been written, as it searched that.
-    searched: Option<SystemTime>,
+    /// When each folder had last been written, as it searched that.
+    searched: HashMap<PathBuf, Option<SystemTime>>,
 }
 
 impl Imports {
     pub(super) fn note_look(&mut self, thread: Pid, path: &Path) {
-        if self.0.len() >= MOST_THREADS {
-            self.0.clear();
+        if self.threads.len() >= MOST_THREADS {
+            self.threads.clear();
         }
-        let thread = self.0.entry(thread).or_default();
+        let thread = self.threads.entry(thread).or_default();
         if thread.path != path {
             (thread.path, thread.looks) = (path.into(), 0);
         }
         thread.looks += 1;
+        if is_module(path) && !is_installed(path) && self.sources.len() < MOST_FOLDERS {
+            self.sources.extend(path.ancestors().skip(1).map(PathBuf::from));
+        }
     }
 
-    /// For a thread that opens this folder: whether that is Python's search.
-    pub(super) fn is_search(&mut self, id: Pid, folder: &Path) -> bool {
-        // A program's `.` has been joined to the working folder, and so is spelt otherwise.
-        let is_same = |other: &Path| other.as_os_str() == folder.as_os_str();
-        let Some(thread) = self.0.get_mut(&id).filter(|it| is_same(&it.path)) else { return false };
-        let looks = std::mem::take(&mut thread.looks);
+    /// For a thread that opens this folder: whether that may be Python's search.
+    pub(super) fn is_search(&mut self, id: Pid, spelt: &Path, named: &Path) -> bool {
         let process = PathBuf::from(format!("/proc/{}", id.as_raw_nonzero()));
-        let working = process.join("cwd");
-        if looks < thread.searched.map_or(LOOKS_BEFORE_SEARCH, |_| 1)
-            || !working.read_link().is_ok_and(|it| is_same(&it))
-            || !is_python_without_script(&process)
+        if is_installed(spelt) {
+            return is_python(&process) && holds_modules(named);
+        }
+        // A program's `.` has been joined to the working folder, and so is spelt otherwise.
+        let is_same = |other: &Path| other.as_os_str() == spelt.as_os_str();
+        let Some(thread) = self.threads.get_mut(&id).filter(|thread| is_same(&thread.path)) else {
+            return false;
+        };
+        let looks = std::mem::take(&mut thread.looks);
+        let is_first = !thread.searched.contains_key(spelt);
+        if looks < if is_first { LOOKS_BEFORE_SEARCH } else { 1 }
+            || !is_python(&process)
+            || self.spellings.len() >= MOST_FOLDERS
         {
             return false;
         }
+        // Under `-c` or `-m` it searches its working folder, whatever that holds.
+        let is_working = process.join("cwd").read_link().is_ok_and(|working| is_same(&working));
+        if !(is_working && is_python_without_script(&process)) {
+            self.spellings.insert(named.into(), spelt.into());
+        }
         // It lists the folder again only once that has been written.
-        let written = working.metadata().and_then(|it| it.modified()).ok();
-        std::mem::replace(&mut thread.searched, written) != written
+        let written = named.metadata().and_then(|about| about.modified()).ok();
+        thread.searched.insert(spelt.into(), written) != Some(written)
+    }
+
+    /// Whether no module has come of what seemed a search, so that the folder's names count as data.
+    pub(super) fn was_fruitless(&self, named: &Path) -> bool {
+        self.spellings.get(named).is_some_and(|spelt| !self.sources.contains(spelt))
     }
 }
 
-/// Whether Python is listing a folder from which it may import. It lists all those on its path.
-pub(super) fn is_among_modules(thread: Pid, folder: &Path) -> bool {
+fn is_module(path: &Path) -> bool {
+    path.extension().is_some_and(|end| end == "py" || end == "so")
+}
+
+/// Python lists an installation's folders many times, for its packages' versions and plug-ins.
+fn is_installed(path: &Path) -> bool {
+    path.ancestors().any(|folder| {
+        let name = folder.file_name().unwrap_or_default().as_encoded_bytes();
+        matches!(name, b"site-packages" | b"dist-packages")
+            || name.starts_with(b"python3.")
+                && folder.parent().is_some_and(|up| up.ends_with("lib"))
+    })
+}
+
+fn holds_modules(folder: &Path) -> bool {
     const MOST_ENTRIES: usize = 1000;
-    let is_module = |path: PathBuf| {
-        path.extension().is_some_and(|end| end == "py" || end == "so")
-            || path.join("__init__.py").exists()
-    };
-    let entries = || folder.read_dir().into_iter().flatten().flatten().take(MOST_ENTRIES);
-    is_python(format!("/proc/{}", thread.as_raw_nonzero()).as_ref())
-        && entries().map(|entry| entry.path()).any(is_module)
+    let entries = folder.read_dir().into_iter().flatten().flatten().take(MOST_ENTRIES);
+    entries
+        .map(|entry| entry.path())
+        .any(|path| is_module(&path) || path.join("__init__.py").exists())
 }
 
 fn is_python(process: &Path) -> bool {

@@ -20,11 +20,7 @@ use libc::{c_int, c_long};
 use rustix::{io::Errno, process::Pid};
 
 use super::{
-    Command, Isolation, View, exec,
-    imports::{Imports, is_among_modules},
-    modes,
-    seccomp::Call,
-    timers::Timers,
+    Command, Isolation, View, exec, imports::Imports, modes, seccomp::Call, timers::Timers,
     view::Access,
 };
 
@@ -403,8 +399,14 @@ impl Trace {
         let notes = self.notes();
         let is_due = |note: &Note| note.used_at > notes.settled_at || note.may_stay_open;
         let due = notes.seen.iter().filter(|(_, note)| is_due(note));
+        let judged = |sighted: &Sighted| match sighted.sight {
+            Sight::Searched if notes.imports.was_fruitless(&sighted.path) => {
+                Sighted { sight: Sight::Opened, ..sighted.clone() }
+            }
+            _ => sighted.clone(),
+        };
         Sightings {
-            paths: due.map(|(sighted, note)| (sighted.clone(), note.found)).collect(),
+            paths: due.map(|(sighted, note)| (judged(sighted), note.found)).collect(),
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
             origin: Some((self.clone(), notes.clock)),
@@ -534,9 +536,9 @@ impl Trace {
     fn note_opening(&self, thread: Pid, path: &Path, flags: c_int) {
         if flags & libc::O_DIRECTORY != 0 {
             self.note_links(path);
-            let is_search = self.notes().imports.is_search(thread, path);
-            let place = self.place_of(path).filter(|place| place.reach == Reach::Readable);
-            if is_search || place.is_some_and(|place| is_among_modules(thread, &place.real)) {
+            let is_search =
+                |place: Place| self.notes().imports.is_search(thread, path, &place.named);
+            if self.place_of(path).is_some_and(is_search) {
                 return self.note(path, Sight::Searched);
             }
         }
