@@ -24,8 +24,13 @@ pub fn assign(
     may_relay: bool,
     offers: &BTreeMap<Site, Offer>,
 ) -> BTreeMap<Site, Assignment> {
-    let candidate =
-        |it: &Offer| Candidate { power: it.slots as f64, cached: it.cached.clone(), room: it.room };
+    // A new leader reports its nodes a moment before it has counted their slots. If no site had any
+    // power, no chunk would be anybody's, and staging would succeed without doing anything.
+    let candidate = |offer: &Offer| Candidate {
+        power: offer.slots.max(1) as f64,
+        cached: offer.cached.clone(),
+        room: offer.room,
+    };
     let sites = offers.iter().map(|(&site, offer)| (site, candidate(offer))).collect();
     let (sources, costs) = (&survey.sources(), &Costs::default());
     let network = &*open_links(network, sources, may_relay);
@@ -80,4 +85,28 @@ fn limits(layout: &Layout, allotments: &BTreeMap<Site, Allotment>) -> BTreeMap<S
     });
     let limit = |rate: f64| time.map_or(u64::MAX, |time| (rate * time).ceil() as u64);
     needs.into_iter().map(|(site, _, rate)| (site, limit(rate))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::job::Stretch;
+
+    use super::*;
+
+    #[test]
+    fn every_chunk_is_accounted_for_even_if_no_site_has_counted_its_slots() {
+        let [north, east, west] = ["north", "east", "west"].map(|name| name.parse().unwrap());
+        let stretches = vec![Stretch { site: north, chunks: 32, bytes: 32 << 20 }];
+        let survey = Survey { stretches, ..Survey::of(&[]) };
+        for (slots, room) in [([0, 0], 32), ([0, 4], 32), ([4, 4], 32), ([0, 0], 5)] {
+            let offers = slots.map(|slots| Offer { slots, room, ..Offer::default() });
+            let offers = [east, west].into_iter().zip(offers).collect();
+            let parts = assign(&survey, &Network::default(), true, &offers);
+            let placed = parts.values().flat_map(|part| [&part.now, &part.deferred]);
+            let placed: ChunkSet = placed.flat_map(ChunkSet::ranges).collect();
+            let without_room: u64 = parts.values().map(|part| part.without_room).sum();
+            assert_eq!(placed.count(), 32.min(2 * room), "{slots:?}: {parts:?}");
+            assert_eq!(placed.count() + without_room, 32, "{slots:?}: {parts:?}");
+        }
+    }
 }
