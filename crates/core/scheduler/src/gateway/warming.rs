@@ -33,8 +33,7 @@ pub struct Warmer {
 impl Warmer {
     pub fn apply_directive(&mut self, directive: &Directive, is_leading: bool) {
         if !is_leading {
-            self.open.clear();
-            self.waiting.clear();
+            self.clear();
         }
         for job_directive in directive.jobs.iter().filter(|_| is_leading) {
             if let Some(spec) = &job_directive.spec
@@ -73,8 +72,10 @@ impl Warmer {
         }
     }
 
-    /// A cache that somebody has cleared is not filled again until a job asks.
+    /// A cache that somebody has cleared is not filled again until a later job asks. Open jobs are
+    /// forgotten too, since a user hears of a job's end before its sites do.
     pub fn clear(&mut self) {
+        self.open.clear();
         self.waiting.clear();
     }
 
@@ -85,5 +86,40 @@ impl Warmer {
         }
         self.under_way = due.cloned();
         Some(Effect::Warm(due.cloned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{Needs, Peer, Role, version::ProtocolVersion};
+
+    use super::*;
+
+    #[test]
+    fn a_cache_stays_empty_if_it_is_cleared_before_the_site_hears_of_a_jobs_end() {
+        let site = "north".parse().unwrap();
+        let user = Peer { site, role: Role::User, name: "ada".parse().unwrap() }.user();
+        let no_job_is_open = Directive {
+            serial: Default::default(),
+            leadership: None,
+            leaders: BTreeMap::new(),
+            reducers: Default::default(),
+            next_job: JobId(2),
+            open: Vec::new(),
+            jobs: Vec::new(),
+            gangs: Vec::new(),
+            version: ProtocolVersion(1),
+            voters: Vec::new(),
+        };
+        for is_cleared in [false, true] {
+            let access = Access::new(user, &Needs::default());
+            let warming = Warming { survey: Survey::of(&[]), access, chunks: (0..8).into() };
+            let mut warmer = Warmer { open: [(JobId(1), warming)].into(), ..Warmer::default() };
+            if is_cleared {
+                warmer.clear();
+            }
+            warmer.apply_directive(&no_job_is_open, true);
+            assert_eq!(warmer.poll().is_none(), is_cleared);
+        }
     }
 }
