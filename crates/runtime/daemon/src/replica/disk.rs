@@ -5,7 +5,7 @@ use std::{
     path::Path,
     sync::mpsc::{self as blocking_mpsc, RecvTimeoutError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail};
@@ -96,6 +96,10 @@ pub fn is_second_founding(home: &Home, durable: &Durable) -> bool {
     is_second
 }
 
+/// A sync that takes this long is logged. Nothing else says why a scheduler that still leads has not
+/// answered.
+const SLOW_SYNC: Duration = Duration::from_secs(2);
+
 /// The thread syncs together all the writes that are waiting, and stops at the first error.
 pub fn start(
     mut log: LogFile,
@@ -115,8 +119,13 @@ pub fn start(
             };
             let (numbers, writes, vouches): (Vec<_>, Vec<_>, Vec<_>) =
                 [first].into_iter().chain(waiting.try_iter()).collect();
+            let began = Instant::now();
             if let Err(error) = log.write_and_mark(&writes, vouches.last() == Some(&true)) {
                 return drop(fail.send(error));
+            }
+            if began.elapsed() > SLOW_SYNC {
+                let seconds = began.elapsed().as_secs_f64();
+                tracing::warn!(seconds, "the log's disk was slow, and may have held up requests");
             }
             let _ =
                 inputs.blocking_send(Input::Event(Event::Persisted(numbers[numbers.len() - 1])));
