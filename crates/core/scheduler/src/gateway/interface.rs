@@ -137,3 +137,16 @@ pub enum Effect {
     Warm(Option<Arc<Warming>>),
     Gang(GangId, GangEffect),
 }
+
+/// Why a site's leader wants a chunk's input.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum FetchReason {
+    /// The chunk has had no attempt here, or its attempts were recalled or lost.
+    #[default]
+    NoAttempt,
+    /// An attempt runs late. It may yet end before the speculative one has its input.
+    LateAttempt,
+    FailedAttempt,
+    /// `--verify` wants the chunk computed a second time.
+    Verification,
+}

@@ -26,7 +26,8 @@ use std::{
 
 use context::SiteContext;
 use gridspan_model::{
-    ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec, version::ProtocolVersion,
+    Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec,
+    version::ProtocolVersion,
 };
 pub use interface::*;
 use leader::Leader;
@@ -114,6 +115,14 @@ impl Gateway {
     /// that this gateway does not lead.
     pub fn time_left(&self, job: JobId) -> Duration {
         self.leader.as_ref().and_then(|leader| leader.time_left(job)).unwrap_or_default()
+    }
+
+    /// The reason for an [`Effect::Fetch`] that has just been polled.
+    pub fn reason_to_fetch(&self, job: JobId, chunk: Chunk) -> FetchReason {
+        self.leader
+            .as_ref()
+            .and_then(|leader| leader.reason_to_fetch(job, chunk))
+            .unwrap_or_default()
     }
 
     /// The chunks that the job's result lacks, if the scheduler wants their digests.

@@ -222,8 +222,9 @@ impl Driver {
                 self.tasks.start((job, Task::Fetch(chunk)), async { fetched });
             }
             Effect::Fetch { job, chunk, via, from, priority } => {
-                let task =
-                    fetch::fetch(context, self.job(job), chunk, Ends { via, from }, priority);
+                let reason = self.gateway.reason_to_fetch(job, chunk);
+                let ends = Ends { via, from };
+                let task = fetch::fetch(context, self.job(job), chunk, ends, priority, reason);
                 let task = task.map(move |outcome| Event::Fetched { job, chunk, outcome });
                 self.tasks.start((job, Task::Fetch(chunk)), task);
             }

@@ -20,7 +20,7 @@ use gridspan_protocol::{
     call::{Arrival, Call, Hold, HoldId, Location, Machine},
     get::{BlobName, Get},
 };
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_scheduler::gateway::{FetchReason, SourceFault};
 use gridspan_transport::{Stream, wire};
 use tokio::sync::watch;
 
@@ -46,6 +46,7 @@ pub fn fetch(
     chunk: Chunk,
     Ends { via, from }: Ends,
     priority: Priority,
+    reason: FetchReason,
 ) -> impl Future<Output = Result<(), SourceFault>> + use<> {
     let is_cached = job.cache.host_of(chunk).is_some();
     let new = || {
@@ -100,6 +101,10 @@ pub fn fetch(
             let room = job.cache.reserve(chunk, &read, host);
             let placement = room.as_ref().map(|room| room.placement.clone());
             let is_again = from.site != me.site && job.has_fetched(chunk);
+            if is_again {
+                let number = job.work.survey.number_of(chunk);
+                tracing::info!(job = %job.id, chunk = number, ?reason, "a chunk crosses again");
+            }
             let hold = Hold { id: tracked.id, attempt, read, from, priority, placement, is_again };
             let stream = stream.unwrap_or_else(|| open(&context));
             let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here {

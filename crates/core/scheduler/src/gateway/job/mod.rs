@@ -38,7 +38,7 @@ use runs::Runs;
 use verify::Unverified;
 
 use super::{
-    SourceFault, UploadFault,
+    FetchReason, SourceFault, UploadFault,
     context::{Context, SiteContext},
     hosts::Hosts,
     node_table::{ResourceRequest, Task},
@@ -461,6 +461,18 @@ impl SiteJob {
     /// Whether the chunk's next attempt has to avoid some nodes.
     fn is_repeat(&self, chunk: Chunk) -> bool {
         self.attempts.is_repeat(chunk) || self.unverified.chunks().contains(chunk)
+    }
+
+    pub fn reason_to_fetch(&self, chunk: Chunk) -> FetchReason {
+        if self.attempts.live_chunks().contains(chunk) {
+            FetchReason::LateAttempt
+        } else if self.attempts.has_failed(chunk) {
+            FetchReason::FailedAttempt
+        } else if self.unverified.chunks().contains(chunk) {
+            FetchReason::Verification
+        } else {
+            FetchReason::NoAttempt
+        }
     }
 
     pub fn source_failed(&mut self, now: Time, fault: SourceFault) {

@@ -22,7 +22,7 @@ use review::{Review, Totals};
 use starvation::Starvation;
 
 use super::{
-    Effect, Event,
+    Effect, Event, FetchReason,
     context::{Context, SiteContext},
     job::SiteJob,
     node_table::{NodeTable, Ranks},
@@ -107,6 +107,10 @@ impl Leader {
 
     pub fn time_left(&self, job: JobId) -> Option<Duration> {
         self.jobs.get(&job).map(SiteJob::time_left)
+    }
+
+    pub fn reason_to_fetch(&self, job: JobId, chunk: Chunk) -> Option<FetchReason> {
+        Some(self.jobs.get(&job)?.reason_to_fetch(chunk))
     }
 
     /// Whether the site has chunks that are not saved. `None` until its nodes have said what they hold.
