@@ -61,7 +61,7 @@ A copy that replaces the table, as `sed -i` makes, stands for it unless it is sh
 
 - A pattern that matches both a draft and its final name, or a file and its backup, gives calls that look alike. A move from one matching name to another is taken for the draft's.
 - A restart file that is only ever appended to takes no checkpoint. Nor does one shared file under `--checkpoint-each`, if some rank never writes to it, nor files that ranks write in turn between collective calls of all ranks. The job says so at its end.
-- Files of one step whose names differ only in numbers look like steps. Cuts fall between them until the first is written again, and for good if each step has new names.
+- A pattern that leaves one number open [says that it is the step](which-number-is-the-step.md).
 - One rank that writes over its own header in a second `open` begins a next file. The checkpoint is then what a crash between the two would leave.
 - Printed rows that come twice give a notice and exit 0. Nearly every solver prints its progress, so exit 5 would mark every restart.
 

@@ -8,7 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use gridspan_model::mpi::Rank;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, InodeId, Logged, Operation, Place, RestartFiles, Role, Tree,
-    restart_files::is_of_mpi_io,
+    restart_files::is_of_mpi_io, steps::StepName,
 };
 
 /// A change to a file that has a [`Role`]. Its rank waits until the sequencer has heard of it.
@@ -37,6 +37,8 @@ pub struct Arming {
     /// For the ranks that have finished no restart file themselves.
     others: Option<Aftermath>,
     history: History,
+    /// Two files of one rank whose steps the pattern does not tell, until the user hears of them.
+    unmarked: Option<[String; 2]>,
 }
 
 /// One rank that changes restart files.
@@ -45,8 +47,10 @@ struct Writer {
     /// How many of its announced changes have not ended.
     unfinished: u32,
     finished: BTreeSet<InodeId>,
-    /// The [`series`] of the paths under which it has finished those.
-    series: BTreeSet<Vec<u8>>,
+    /// The paths under which it has finished those.
+    names: BTreeSet<StepName>,
+    /// Those may be of several steps.
+    is_unclear: bool,
     /// The first that it finished since the ranks started. A step of several files begins with that one.
     first: Option<PathBuf>,
     aftermath: Option<Aftermath>,
@@ -118,22 +122,53 @@ impl History {
 
 impl Arming {
     pub fn new(files: RestartFiles, ranks: Rank) -> Self {
-        Self { files, ranks, writers: BTreeMap::new(), others: None, history: History::default() }
+        Self {
+            files,
+            ranks,
+            writers: BTreeMap::new(),
+            others: None,
+            history: History::default(),
+            unmarked: None,
+        }
     }
 
     /// Returns whether the change fires a cut, which must be concluded before the change is made.
     /// One that has [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
     pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent) -> bool {
         let begins = role == Role::State || self.begins(tree, rank, intent);
-        let fires = begins && self.is_armed();
+        // To remove an earlier step's file just after a later one is the worst instant of all.
+        let may_be_tidying = role == Role::Restart
+            && self.takes_away(tree, intent)
+            && self.writers.values().any(|writer| writer.is_unclear);
+        let fires = begins && !may_be_tidying && self.is_armed();
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished += u32::from(role == Role::Restart);
         if begins && !fires && !writer.finished.is_empty() {
             (writer.is_ahead, writer.aftermath) = (true, None);
             writer.finished.clear();
-            writer.series.clear();
+            writer.names.clear();
+            writer.is_unclear = false;
         }
         fires
+    }
+
+    fn takes_away(&self, tree: &Tree, intent: &Intent) -> bool {
+        match intent {
+            Intent::Operate(Operation::Remove { .. }) => true,
+            Intent::Operate(Operation::Move { to, .. }) => {
+                self.files.role_at(tree, to) != Some(Role::Restart)
+            }
+            _ => false,
+        }
+    }
+
+    fn step_at(&self, tree: &Tree, rank: Rank, place: &Place) -> Option<StepName> {
+        self.files.step_at(tree, place, (self.files.is_for_each && self.ranks > 1).then_some(rank))
+    }
+
+    /// Two restart files between which no cut was made, since the pattern has no [`crate::STEP_MARK`].
+    pub fn take_unmarked(&mut self) -> Option<[String; 2]> {
+        self.unmarked.take()
     }
 
     /// Whether a change to a restart file begins the next one. Otherwise it adds a part to the
@@ -144,8 +179,8 @@ impl Arming {
         let is_first = |inode| own.is_some_and(|writer| writer.first == tree.path_of(inode));
         let is_restart = |place| self.files.role_at(tree, place) == Some(Role::Restart);
         let is_next = |place: &Place| {
-            let path = tree.path_of(place.folder).map(|folder| folder.join(&*place.name));
-            own.zip(path).is_some_and(|(writer, path)| writer.series.contains(&series(&path)))
+            let name = self.step_at(tree, rank, place);
+            own.zip(name).is_some_and(|(writer, name)| name.follows(&writer.names))
         };
         match intent {
             Intent::Continue(_) => false,
@@ -173,6 +208,7 @@ impl Arming {
 
     /// Ends an announced change, which may have `finished` a file after so many collective `calls`.
     pub fn end(&mut self, tree: &Tree, rank: Rank, finished: Option<InodeId>, calls: u64) {
+        let name = finished.and_then(|inode| self.step_at(tree, rank, &tree.place_of(inode)?));
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished = writer.unfinished.saturating_sub(1);
         let Some(inode) = finished else { return };
@@ -181,9 +217,15 @@ impl Arming {
             writer.earlier_calls = writer.calls;
         }
         writer.finished.insert(inode);
-        if let Some(path) = tree.path_of(inode) {
-            writer.series.insert(series(&path));
-            writer.first.get_or_insert(path);
+        writer.first = writer.first.take().or_else(|| tree.path_of(inode));
+        if let Some(name) = name {
+            if let Some(other) = writer.names.iter().find(|other| name.is_unclear_beside(other)) {
+                writer.is_unclear = true;
+                if !name.is_known() {
+                    self.unmarked = Some([other, &name].map(|name| name.path().into()));
+                }
+            }
+            writer.names.insert(name);
         }
         (writer.calls, writer.is_ahead) = (calls, false);
         writer.aftermath = Some(self.history.mark());
@@ -261,10 +303,4 @@ impl Arming {
             None => Ok(aftermaths.into_iter().flat_map(|aftermath| aftermath.grown).collect()),
         }
     }
-}
-
-/// The same for paths that differ only in their numbers.
-fn series(path: &Path) -> Vec<u8> {
-    let bytes = path.as_os_str().as_encoded_bytes();
-    bytes.iter().copied().filter(|byte| !byte.is_ascii_digit()).collect()
 }

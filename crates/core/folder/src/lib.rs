@@ -13,6 +13,7 @@ mod mirror;
 mod operation;
 mod restart_files;
 mod saving;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -26,6 +27,7 @@ pub use mirror::Mirror;
 pub use operation::{Operation, Refusal, TOO_LONG};
 pub use restart_files::{RestartFiles, Role};
 pub use saving::{Packed, Span};
+pub use steps::STEP_MARK;
 pub use tree::{Found, Freed, Inode, Tree, mount_points};
 
 #[cfg(test)]

@@ -3,10 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use glob::{MatchOptions, Pattern, PatternError};
-use gridspan_model::{folder::Kind, mpi::Trigger};
+use gridspan_model::{
+    folder::Kind,
+    mpi::{Rank, Trigger},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{InodeId, Intent, Operation, Place, Refusal, Tree};
+use crate::{
+    InodeId, Intent, Operation, Place, Refusal, STEP_MARK, Tree,
+    steps::{BLANK, StepName},
+};
 
 /// What a file is to a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +27,8 @@ pub enum Role {
 #[derive(Clone)]
 pub struct RestartFiles {
     restart: Glob,
+    /// The same with a [`BLANK`] for its [`STEP_MARK`], if it has one.
+    marked: Option<Glob>,
     state: Vec<Glob>,
     /// Every rank writes a restart file, and has a `$GRIDSPAN_CHECKPOINT` of its own.
     pub(crate) is_for_each: bool,
@@ -35,7 +43,7 @@ struct Glob {
 
 impl Glob {
     fn new(text: &str) -> Result<Self, PatternError> {
-        let pattern = Pattern::new(text.trim_start_matches("./"))?;
+        let pattern = Pattern::new(&text.trim_start_matches("./").replace(STEP_MARK, "[0-9]*"))?;
         Ok(Self { pattern, is_anchored: text.starts_with("./") })
     }
 
@@ -54,6 +62,9 @@ impl RestartFiles {
         let (Trigger::On(restart) | Trigger::Each(restart)) = trigger else { return Ok(None) };
         Ok(Some(Self {
             restart: Glob::new(restart)?,
+            marked: (restart.contains(STEP_MARK))
+                .then(|| Glob::new(&restart.replacen(STEP_MARK, BLANK, 1)))
+                .transpose()?,
             state: state.iter().map(|text| Glob::new(text)).collect::<Result<_, _>>()?,
             is_for_each: matches!(trigger, Trigger::Each(_)),
         }))
@@ -88,6 +99,24 @@ impl RestartFiles {
         }
         let mut paths = whole.ancestors().take_while(|path| !top.starts_with(path));
         paths.any(|path| self.state.iter().any(|glob| matches(glob, path))).then_some(Role::State)
+    }
+
+    /// `rank` is the file's writer, if the name of the file has to tell it from other ranks.
+    pub(crate) fn step_at(
+        &self,
+        tree: &Tree,
+        place: &Place,
+        rank: Option<Rank>,
+    ) -> Option<StepName> {
+        let (whole, top) = self.locate(tree, place)?;
+        let path = whole.strip_prefix(&top).unwrap_or(&whole).to_string_lossy().into_owned();
+        let matches = |glob: &Glob, path: &Path| glob.matches(path, path.strip_prefix(&top).ok());
+        Some(match &self.marked {
+            Some(glob) => StepName::marked(path, |other| matches(glob, &top.join(other))),
+            None => StepName::unmarked(path, rank.filter(|_| top == *tree.directory), |other| {
+                matches(&self.restart, &top.join(other))
+            }),
+        })
     }
 
     /// The name by which a message calls it.

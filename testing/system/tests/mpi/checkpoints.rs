@@ -126,6 +126,18 @@ fn an_old_restart_file_is_never_paired_with_newer_state() {
 }
 
 #[test]
+fn the_numbered_parts_of_a_step_are_saved_together_or_not_at_all() {
+    let user = &User::at("north");
+    let parts = "for name in part.{1,2,3}.{1,2}; do echo >$name; done";
+    let script = [parts, "ls | xargs"];
+    let job = across_restart((user, "unmarked"), "--checkpoint-on 'part.*'", script, (0, 0));
+    assert_eq!(job.output(), "\n");
+    wait_for_words(&job, "unmarked/part.1.1 and unmarked/part.1.2 may be two steps, or parts");
+    let job = across_restart((user, "marked"), "--checkpoint-on 'part.{step}.*'", script, (2, 0));
+    assert_eq!(job.output(), "part.1.1 part.1.2 part.2.1 part.2.2\n");
+}
+
+#[test]
 fn what_counts_as_a_restart_file_and_what_comes_back() {
     let user = &User::at("north");
     a_library_that_only_looks_at_a_file_takes_no_checkpoint(user);

@@ -59,6 +59,14 @@ impl Job {
         Some(concluded.map(|grown| self.log(0, Change::Cut { grown })))
     }
 
+    fn discard(&mut self, rank: Rank, path: &str) -> Option<Result<(), PathBuf>> {
+        let removal = Operation::Remove { at: self.place(path).unwrap(), is_folder: false };
+        let fired = self.announce(rank, Role::Restart, Intent::Operate(removal));
+        self.perform(rank, &Act::Remove(path.into())).unwrap();
+        self.arming.as_mut().unwrap().end(self.mirror.head(), rank, None, 0);
+        fired
+    }
+
     /// Writes a restart file from its start, after so many collective calls, and closes it.
     fn save(&mut self, rank: Rank, path: &str, calls: u64) -> Option<Result<(), PathBuf>> {
         let intent = match (self.find(path), self.place(path).unwrap()) {
@@ -218,11 +226,51 @@ fn a_step_of_several_restart_files_is_cut_before_its_first() {
             let mut job = Job::watching(trigger("*".into()), &[]);
             let mut found = Vec::new();
             for name in steps.split(' ').filter(|&word| word != "|") {
-                found.extend(job.save(0, &format!("0/{name}"), 0).map(|_| "|"));
+                found.extend(job.save(0, &format!("a-{name}"), 0).map(|_| "|"));
                 found.push(name);
-                assert_eq!(job.save(1, &format!("1/{name}"), 0), None, "{steps}");
+                assert_eq!(job.save(1, &format!("b-{name}"), 0), None, "{steps}");
             }
             assert_eq!(found.join(" "), steps);
         }
+    }
+}
+
+/// Each list has a bar wherever a cut fires. `R` is the rank, and a name after a minus is removed.
+#[test]
+fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() {
+    let (on, each): (fn(_) -> _, fn(_) -> _) = (Trigger::On, Trigger::Each);
+    for (trigger, pattern, steps, is_explained) in [
+        (on, "0/r.*", "r.1 | r.2 -r.1 | r.3 | -r.3 r.4", false),
+        (on, "0/r2d.*.h5", "r2d.1.h5 | r2d.2.h5", false),
+        (on, "0/r.*", "r.1.1 r.1.2 r.2.1 r.2.2 r.3.1", true),
+        (on, "0/r.*", "r.1.1 r.1.2 r.2.1 -r.1.1 r.2.2 -r.1.2 r.3.1 -r.2.1 r.3.2 -r.2.2", true),
+        (on, "0/r.*", "r.7.0 r.7.1 | r.7.0 r.7.1 | r.7.0", true),
+        (on, "r.{step}.*", "r.1.1 r.1.2 | r.2.1 -r.1.1 r.2.2 -r.1.2 | r.3.1", false),
+        (on, "r.*.{step}", "r.1.1 r.2.1 | r.1.2 r.2.2 | -r.1.2 -r.2.2 r.1.3", false),
+        (on, "*{step}", "u100 v100 | v200 u200 | u300", false),
+        (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),
+        (on, "r.{step}.*", "r.0.5.1 r.0.5.2 r.0.7.1 r.0.7.2 | r.1.1 r.1.2", false),
+        (on, "d0?_{step}", "d01_01-31_18:00 d02_01-31_18:00 | d01_02-01_00:00", false),
+        (each, "0/r.*", "r.0.R | r.1.R | r.2.R", false),
+        (each, "0/r.*", "r.R.1.1 r.R.1.2 r.R.2.1", true),
+        (each, "r.?.{step}.?", "r.R.1.1 r.R.1.2 | r.R.2.1", false),
+    ] {
+        let trigger = trigger(pattern.into());
+        let ranks = if matches!(trigger, Trigger::Each(_)) { 2 } else { 1 };
+        let (mut job, mut found) = (Job::watching(trigger, &[]), Vec::new());
+        for word in steps.split(' ').filter(|&word| word != "|") {
+            for rank in 0..ranks {
+                let name = word.replace('R', &rank.to_string());
+                let fired = match name.strip_prefix('-') {
+                    Some(name) => job.discard(rank, &format!("0/{name}")),
+                    None => job.save(rank, &format!("0/{name}"), 0),
+                };
+                found.extend(fired.map(|_| "|"));
+            }
+            found.push(word);
+        }
+        assert_eq!(found.join(" "), steps, "{pattern}");
+        let unmarked = job.arming.as_mut().unwrap().take_unmarked();
+        assert_eq!(unmarked.is_some(), is_explained, "{pattern}: {steps}");
     }
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
-use gridspan_folder::{Clock, InodeId, Intent, Role};
+use gridspan_folder::{Clock, InodeId, Intent, Role, STEP_MARK};
 use gridspan_model::{Peer, Priority, Route, mpi::Rank};
 use gridspan_protocol::{call::Call, gang::GangCall};
 use gridspan_transport::{Stream, wire};
@@ -87,6 +87,14 @@ pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: In
 pub async fn end(proxy: &Arc<SiteProxy>, rank: Rank, finished: Option<InodeId>, calls: u64) {
     let _turn = proxy.cuts.latest.lock().await;
     sequencer::with_arming(proxy, |arming, tree| arming.end(tree, rank, finished, calls));
+    if let Some([first, second]) = sequencer::with_arming(proxy, |arming, _| arming.take_unmarked())
+    {
+        let why = format!(
+            "{first} and {second} may be two steps, or parts of one. Mark the step in the pattern, \
+             as in 'restart.{STEP_MARK}.*'"
+        );
+        explain(proxy, &why);
+    }
     if sequencer::with_arming(proxy, |arming, _| arming.awaits_others()) {
         sweep(proxy, Sweep::Arm).await;
         sequencer::with_arming(proxy, |arming, _| arming.arm());

@@ -1,0 +1,97 @@
+//! Which step a restart file's name stands for. Only the user's pattern can say: `restart.7.2` may
+//! be the second part of step 7, or all of step 7.2.
+
+use std::{collections::BTreeSet, ops::Range};
+
+/// Marks the part of a pattern that all files of one step have in common.
+pub const STEP_MARK: &str = "{step}";
+
+/// Stands for the step in both a pattern and a path. No real path has it.
+pub(crate) const BLANK: &str = "\0";
+
+/// What the pattern makes of one restart file's path.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StepName {
+    path: String,
+    /// Only the steps of paths that agree in this are compared.
+    series: String,
+    /// Each text that may be its step. None if the pattern does not say.
+    readings: BTreeSet<String>,
+}
+
+impl StepName {
+    /// For a pattern with a [`STEP_MARK`]. `fits` is shown the path with a [`BLANK`] for each text
+    /// that begins and ends with a whole number.
+    pub(crate) fn marked(path: String, fits: impl Fn(&str) -> bool) -> Self {
+        let numbers = numbers_in(&path);
+        let mut readings = BTreeSet::new();
+        for (index, first) in numbers.iter().enumerate() {
+            for last in &numbers[index..] {
+                let text = &path[first.start..last.end];
+                let blanked = [&path[..first.start], &path[last.end..]].join(BLANK);
+                if !text.contains('/') && fits(&blanked) {
+                    readings.insert(text.to_owned());
+                }
+            }
+        }
+        Self { path, series: String::new(), readings }
+    }
+
+    /// For any other pattern the step is the number that it leaves open, if there is only one,
+    /// not counting that of the file's `rank`. `matches` tells whether it would match a path.
+    pub(crate) fn unmarked(
+        path: String,
+        rank: Option<u32>,
+        matches: impl Fn(&str) -> bool,
+    ) -> Self {
+        let is_open = |number: &Range<usize>| {
+            let (before, after) = (&path[..number.end - 1], &path[number.end..]);
+            (0..=9).filter(|digit| matches(&format!("{before}{digit}{after}"))).count() > 1
+        };
+        let open = numbers_in(&path).into_iter().filter(is_open);
+        let mut open = Vec::from_iter(open.map(|number| path[number].to_owned()));
+        if let Some(rank) = rank.filter(|_| open.len() > 1)
+            && let Some(index) = open.iter().position(|number| number.parse() == Ok(rank))
+        {
+            open.remove(index);
+        }
+        let readings = BTreeSet::from_iter(open.pop().filter(|_| open.is_empty()));
+        Self { series: path.replace(|letter: char| letter.is_ascii_digit(), ""), path, readings }
+    }
+
+    /// Whether a new file of this name certainly belongs to a later step than the `finished` ones.
+    pub(crate) fn follows(&self, finished: &BTreeSet<Self>) -> bool {
+        let mut alike = finished.iter().filter(|other| other.series == self.series).peekable();
+        finished.contains(self)
+            || alike.peek().is_some() && alike.all(|other| self.is_of_another_step(other))
+    }
+
+    /// Whether the two may be of one step, and may be of two.
+    pub(crate) fn is_unclear_beside(&self, other: &Self) -> bool {
+        let is_same = self.is_known() && self.readings == other.readings;
+        self.series == other.series && self != other && !is_same && !self.is_of_another_step(other)
+    }
+
+    pub(crate) fn is_known(&self) -> bool {
+        !self.readings.is_empty()
+    }
+
+    pub(crate) fn path(&self) -> &str {
+        &self.path
+    }
+
+    fn is_of_another_step(&self, other: &Self) -> bool {
+        self.is_known() && other.is_known() && self.readings.is_disjoint(&other.readings)
+    }
+}
+
+fn numbers_in(text: &str) -> Vec<Range<usize>> {
+    let mut numbers = Vec::<Range<usize>>::new();
+    for (index, _) in text.match_indices(|letter: char| letter.is_ascii_digit()) {
+        match numbers.last_mut() {
+            Some(number) if number.end == index => number.end += 1,
+            _ => numbers.push(index..index + 1),
+        }
+    }
+    numbers
+}
