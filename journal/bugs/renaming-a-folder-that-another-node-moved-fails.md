@@ -10,4 +10,4 @@
 
 **Test.** The habit `handing_on` of `programs_leave_the_same_files_as_on_one_machine` in `testing/system/tests/folder`.
 
-**Cost.** If another node moves a process's working folder to another parent, `getcwd` and `..` no longer follow when the new name is looked up. Its files stay within reach. That has been [mended since](rank-in-a-moved-folder-writes-into-its-old-parent.partly.md).
+**Cost.** If another node moves a process's working folder to another parent, `getcwd` and `..` no longer follow when the new name is looked up. Its files stay within reach. That has been [mended since](rank-in-a-moved-folder-writes-into-its-old-parent.md).

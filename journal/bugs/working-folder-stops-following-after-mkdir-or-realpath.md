@@ -5,7 +5,7 @@
 **Seen.** Another node moved a rank's working folder twice. The rank called `mkdir` and `stat` on each new path, and its `../summary`
 went to an old parent.
 
-**Cause.** [A thread's second lookup without a use](rank-in-a-moved-folder-writes-into-its-old-parent.partly.md) was taken for
+**Cause.** [A thread's second lookup without a use](rank-in-a-moved-folder-writes-into-its-old-parent.md) was taken for
 Linux's retry, and given a new number for good. But `mkdir` and `realpath` end without using the number, and `chmod` was not counted.
 
 **Fix.** Until it uses one, the thread is given the old number and the new in turns. Linux looks again when an answer differs from

@@ -307,7 +307,7 @@ impl Tree {
     }
 
     /// The absolute path of its latest name.
-    pub(crate) fn path_of(&self, id: InodeId) -> Option<PathBuf> {
+    pub fn path_of(&self, id: InodeId) -> Option<PathBuf> {
         let mut way = Vec::from_iter(self.ancestors(id));
         let mut path = match way.pop()? {
             Self::OWN_FOLDERS => self.directory.join(Self::OWN_FOLDERS_NAME),

@@ -50,6 +50,8 @@ pub enum Request {
     /// Whether a change must be announced.
     Role(Intent),
     Submit(Rank, Submission),
+    /// Where a folder is now.
+    Path(InodeId),
 }
 
 /// What only the sequencer can do.
@@ -99,6 +101,7 @@ pub enum Reply {
     Entries(Vec<(RawPath, InodeId, Kind)>),
     Conflict(Lock),
     Role(Option<Role>),
+    Path(RawPath),
 }
 
 /// What a rank launcher is told of an inode.
@@ -151,12 +154,13 @@ pub enum FolderCall {
     Recall(Recall, Clock),
 }
 
-/// A rank has synced its stores to this range of a mapped file. Other nodes that may have it mapped
-/// are to drop those pages.
+/// What one node has changed, and Linux may still have as it was on the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recall {
-    pub inode: InodeId,
-    pub range: Range<u64>,
+pub enum Recall {
+    /// A rank has synced its stores to this range of a mapped file. Those pages are to be dropped.
+    Pages(InodeId, Range<u64>),
+    /// A rank has moved this folder.
+    Place(InodeId),
 }
 
 /// A submission, with its place among those of its site.

@@ -58,6 +58,13 @@ fn programs_leave_the_same_files_as_on_one_machine() {
     }
 }
 
+#[test]
+fn ranks_follow_a_folder_that_another_node_moves() {
+    let (lab, name) = (TestLab::up(BINARY, THREE_SITES), "habits/moves");
+    let ours = across_sites(&lab, name, "--max-restarts 0 --outage-limit 600");
+    assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
+}
+
 /// The file is too short for any node to be out of its parent's reach, however they are timed.
 #[test]
 fn a_sites_nodes_pass_a_file_on_to_each_other() {

@@ -59,7 +59,7 @@ pub use self::{
     isolation::Isolation,
     pinned::Pinned,
     protocol::{Command, Ending},
-    served::{Programs, why_none_is_served},
+    served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     trace::{
         BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, is_software, is_systems,

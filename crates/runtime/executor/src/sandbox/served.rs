@@ -4,19 +4,21 @@
 //! subreaper opens it, mounts it, and hands it to the owner.
 
 use std::{
+    collections::HashSet,
     ffi::CString,
     fs::{self, File},
     io::{self, Read},
     os::{
-        fd::{AsFd, AsRawFd, OwnedFd},
+        fd::{AsFd, AsRawFd, OwnedFd, RawFd},
         unix::net::UnixStream,
     },
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, Result};
 use rustix::{
-    fs::{Mode, OFlags, open, openat},
+    fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, open, openat, statx},
     mount::{self, MountFlags},
     process::{getegid, geteuid},
 };
@@ -28,7 +30,50 @@ const DEVICE: &str = "/dev/fuse";
 /// Tells which of a sandbox's programs a thread descends from. Ids are those in the sandbox.
 pub struct Programs(OwnedFd);
 
+/// A folder that a process works in or has open, where Linux believes it to be.
+#[derive(PartialEq, Eq, Hash)]
+pub struct HeldFolder {
+    pub path: PathBuf,
+    pub inode: u64,
+}
+
 impl Programs {
+    /// Those whose paths are wanted. No mount is asked anything.
+    pub fn held_folders(&self, is_wanted: impl Fn(&Path) -> bool) -> HashSet<HeldFolder> {
+        let held = |link: PathBuf| {
+            let path = fs::read_link(&link).ok().filter(|path| is_wanted(path))?;
+            let wanted = StatxFlags::TYPE | StatxFlags::INO;
+            let about = statx(CWD, link, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+            let is_folder = FileType::from_raw_mode(about.stx_mode.into()).is_dir();
+            is_folder.then_some(HeldFolder { path, inode: about.stx_ino })
+        };
+        let links = |process: PathBuf| paths_in(process.join("fd")).chain([process.join("cwd")]);
+        self.processes().flat_map(links).filter_map(held).collect()
+    }
+
+    /// Starts a thread that looks up a folder as the programs would.
+    pub fn look_up(&self, path: PathBuf) -> io::Result<thread::JoinHandle<()>> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let roots = Vec::from_iter(self.processes().map(|process| process.join("root")));
+        let kept = self.0.as_raw_fd();
+        let walk = move || {
+            keep_only_descriptor(kept).ok()?;
+            let mut folder = roots.iter().find_map(|root| open(root, flags, Mode::empty()).ok())?;
+            for name in path.iter().skip(1) {
+                folder = openat(folder, name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?;
+            }
+            fstat(folder).ok()
+        };
+        thread::Builder::new().name("lookup".into()).spawn(move || _ = walk())
+    }
+
+    fn processes(&self) -> impl Iterator<Item = PathBuf> {
+        let is_number = |name: &str| name.parse::<u32>().is_ok();
+        paths_in(path_of(&self.0).into()).filter(move |path| {
+            path.file_name().and_then(|name| name.to_str()).is_some_and(is_number)
+        })
+    }
+
     /// `None` if the thread has ended.
     pub fn ancestor_of(&self, mut thread: i32) -> Option<i32> {
         loop {
@@ -44,6 +89,26 @@ impl Programs {
             }
         }
     }
+}
+
+fn paths_in(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// A thread that waits for its own process's mount cannot be killed for as long as any thread has the
+/// device open. So it first gives up its share of the process's descriptors.
+fn keep_only_descriptor(kept: RawFd) -> io::Result<()> {
+    // SAFETY: touches no memory.
+    if unsafe { libc::unshare(libc::CLONE_FILES) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let names = fs::read_dir("/proc/thread-self/fd")?.flatten().map(|entry| entry.file_name());
+    let all = Vec::from_iter(names.filter_map(|name| name.to_str()?.parse::<RawFd>().ok()));
+    for descriptor in all.into_iter().filter(|&descriptor| descriptor > 2 && descriptor != kept) {
+        // SAFETY: the table is now this thread's own, and it uses none of these.
+        unsafe { libc::close(descriptor) };
+    }
+    Ok(())
 }
 
 /// In the subreaper, before it enters a root that may lack the device: one for each served folder.

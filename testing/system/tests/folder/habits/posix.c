@@ -304,6 +304,24 @@ static void following(void) {
     MUST(chdir(top));
 }
 
+/* No rank looks for the folder, or for the one above it, in its new place. Meanwhile each node keeps an old parent busy. */
+static void following_unawares(void) {
+    char *top = getcwd(NULL, 0), *moves[][2] = {{"deep/er", "done/er"}, {"done", "kept"}, {"kept", "deep/kept"}};
+    int home = MUST(open(".", O_PATH)), held = MUST(open("deep/er", O_PATH)), neighbour = MUST(fork());
+    while (!neighbour) close(creat(named("deep/busy", rank), 0644)), unlink(named("deep/busy", rank)), usleep(20000);
+    BY(0) MUST(mkdir("done", 0755));
+    if (rank % 2) MUST(fchdir(held));
+    meet();
+    for (int turn = 0; turn < 3; turn++) {
+        BY(turn) MUST(renameat(home, moves[turn][0], home, moves[turn][1]));
+        MUST(close(MUST(openat(held, named(turn ? "../../above" : "../beside", rank), O_CREAT, 0644))));
+        char *now = getcwd(NULL, 0);
+        fprintf(seen, "%s\n", now ? now + strlen(top) : "nowhere"), meet();
+    }
+    MUST(kill(neighbour, SIGKILL)), MUST(waitpid(neighbour, NULL, 0));
+    MUST(chdir(top)), MUST(close(held)), MUST(close(home)), unlink(named("deep/busy", rank));
+}
+
 /* A working folder also follows if the first calls on its new path only look it up. */
 static void making_sure(void) {
     char *top = getcwd(NULL, 0), *there;
@@ -351,7 +369,7 @@ int main(int count, char **arguments) {
         HABIT(interleaving), HABIT(sparse), HABIT(linking), HABIT(mapping), HABIT(locking), HABIT(growing),
         HABIT(consuming), HABIT(handing_on), HABIT(mapping_written), HABIT(mapping_in_turns),
         HABIT(locking_folders), HABIT(guarding), HABIT(following), HABIT(making_sure),
-        HABIT(making_sure_while_busy)};
+        HABIT(making_sure_while_busy), HABIT(following_unawares)};
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     seen = fopen(named("seen", rank), "w");

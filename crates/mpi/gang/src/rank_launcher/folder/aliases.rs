@@ -18,6 +18,10 @@ use gridspan_folder::InodeId;
 /// Far above any inode of the folder, and below the stubs.
 const FIRST_ALIAS: u64 = 1 << 61;
 
+/// Linux gives this id to any thread outside the sandbox. Those of [`super::moves`] try until Linux
+/// has moved its entry, so they get no alias.
+const OUTSIDE_THREAD: u32 = 0;
+
 /// The folders that Linux has been told of.
 #[derive(Default)]
 pub struct Aliases {
@@ -57,6 +61,10 @@ impl Aliases {
         alias.copied().unwrap_or(InodeId(number.0))
     }
 
+    pub fn knows(&self, folder: InodeId) -> bool {
+        self.known.contains_key(&folder)
+    }
+
     /// The number of a folder that `thread` has found in `parent`.
     pub fn number(&mut self, folder: InodeId, parent: INodeNo, thread: u32) -> INodeNo {
         let known =
@@ -67,7 +75,9 @@ impl Aliases {
         known.parent = None;
         let kept = Answer { number: known.number, parent };
         let may_not_fail = self.retrying.get(&thread).is_some_and(|&cause| cause != folder);
-        if !may_not_fail && known.finders.insert(thread, kept) != Some(kept) {
+        if !may_not_fail
+            && (known.finders.insert(thread, kept) != Some(kept) || thread == OUTSIDE_THREAD)
+        {
             self.retrying.remove(&thread);
             return known.number;
         }

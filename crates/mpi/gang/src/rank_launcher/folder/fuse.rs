@@ -4,7 +4,7 @@ use std::{
     ffi::OsStr,
     io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::SystemTime,
 };
@@ -25,7 +25,7 @@ use super::{
     server::{PREFERRED_BYTES, Server, file_attributes, file_type, inode_in},
 };
 use crate::{
-    folder_protocol::{self, Reply, Submission, nanoseconds},
+    folder_protocol::{self, Recall, Reply, Submission, nanoseconds},
     lock,
 };
 
@@ -38,7 +38,7 @@ struct Mount(Arc<Server>);
 /// Serves a mount point until its sandbox has gone.
 pub fn serve(
     folder: &Arc<Folder>,
-    root: InodeId,
+    (path, root): &(PathBuf, InodeId),
     device: OwnedFd,
     runtime: &runtime::Handle,
     ended: &CancellationToken,
@@ -50,7 +50,7 @@ pub fn serve(
     config.n_threads = Some(folder.ranks.len().min(MOST_THREADS));
     let server = Arc::new(Server {
         folder,
-        root,
+        root: *root,
         runtime,
         ended,
         kernel,
@@ -60,6 +60,7 @@ pub fn serve(
         aliases,
         waits,
     });
+    server.folder.mounts.add(path.clone(), &server);
     let session = Session::from_fd(Mount(server.clone()), device, SessionACL::Owner, config)?;
     let _ = server.kernel.set(session.notifier());
     std::thread::Builder::new().name("folder".into()).spawn(move || session.run()).map(drop)
@@ -337,6 +338,9 @@ impl Filesystem for Mount {
                     Operation::Move { from: from?, to: to?, may_replace: flags.is_empty() };
                 if let Reply::Inode(moved, _) = it.operate(thread, operation).await? {
                     lock(&it.aliases).note_move(moved.id, new_parent, thread);
+                    if moved.kind == Kind::Directory && !it.folder.is_alone {
+                        let _ = it.folder.proxy.recall(Recall::Place(moved.id)).await;
+                    }
                 }
                 Ok(())
             },

@@ -199,8 +199,12 @@ impl Folder {
         file.push_length(self).await
     }
 
-    /// Another node has changed these pages through a mapping.
-    pub async fn obey(&self, Recall { inode, range }: Recall) {
+    /// Returns once no rank here can see what another node has changed as it was before.
+    pub async fn obey(&self, recall: Recall) {
+        let (inode, range) = match recall {
+            Recall::Pages(inode, range) => (inode, range),
+            Recall::Place(folder) => return self.follow(folder).await,
+        };
         let file = lock(&self.handles).file(inode);
         if let Some(file) = file.filter(|_| self.compares_pages_of(inode)) {
             let _ = file.refresh(self).await;

@@ -8,6 +8,7 @@ mod aliases;
 mod copies;
 mod fuse;
 mod handles;
+mod moves;
 mod names;
 mod open_file;
 mod pieces;
@@ -42,8 +43,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::names::Resolved;
 use self::{
-    handles::Handles, names::Stubs, open_file::OpenFile, pieces::Pieces, proxy::Proxy,
-    restarts::Restarts,
+    handles::Handles, moves::Mounts, names::Stubs, open_file::OpenFile, pieces::Pieces,
+    proxy::Proxy, restarts::Restarts,
 };
 use super::{
     RankLauncher,
@@ -92,6 +93,7 @@ pub struct Folder {
     /// The user's files of which the log knows that they have been read, with their lengths.
     read: Mutex<BTreeMap<InodeId, u64>>,
     stubs: Mutex<Stubs>,
+    mounts: Mounts,
     programs: SetOnce<Programs>,
     /// By the ids that they have in their sandbox.
     started: watch::Sender<BTreeMap<i32, Rank>>,
@@ -156,6 +158,7 @@ impl Folder {
             cached: Mutex::default(),
             read: Mutex::default(),
             stubs: Mutex::default(),
+            mounts: Mounts::default(),
             programs: SetOnce::new(),
             started: watch::Sender::default(),
             restarts: Restarts::new(&spec.work.trigger),
@@ -202,9 +205,8 @@ impl Folder {
         let serve = move |devices: Vec<_>, programs| {
             let _ = folder.programs.set(programs);
             let mut roots = folder.roots.iter().zip(devices);
-            roots.try_for_each(|(root, device)| {
-                fuse::serve(&folder, root.1, device, &runtime, &ended)
-            })
+            roots
+                .try_for_each(|(root, device)| fuse::serve(&folder, root, device, &runtime, &ended))
         };
         Ok(Sandbox::start_served(policy, serve).await?)
     }

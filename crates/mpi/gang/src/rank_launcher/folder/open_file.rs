@@ -243,7 +243,7 @@ impl OpenFile {
         state.stores = 0;
         drop(state);
         self.publish(folder, None).await;
-        let _ = folder.proxy.recall(Recall { inode: self.id, range }).await;
+        let _ = folder.proxy.recall(Recall::Pages(self.id, range)).await;
     }
 
     /// Changes the length, the mode or the time, after all that has been written.

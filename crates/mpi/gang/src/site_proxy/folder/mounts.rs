@@ -4,7 +4,10 @@ use std::{collections::VecDeque, io, ops::Bound, sync::Arc};
 
 use futures::FutureExt;
 use gridspan_folder::{Clock, Inode, InodeId, Refusal, Tree};
-use gridspan_model::{NodeId, folder::Kind};
+use gridspan_model::{
+    NodeId,
+    folder::{Kind, RawPath},
+};
 use tokio::sync::mpsc;
 
 use super::Folder;
@@ -106,6 +109,12 @@ impl Folder {
                 Some(files) => files.role_in(self.state().mirror.head(), &intent).map(Reply::Role),
                 None => Ok(Reply::Role(None)),
             },
+            Request::Path(folder) => {
+                let state = self.state();
+                let tree = state.mirror.head();
+                let path = tree.inode(folder).and_then(|_| tree.path_of(folder));
+                Ok(Reply::Path(RawPath::new(path.ok_or(Refusal::Stale)?)))
+            }
             Request::Submit(rank, submission) => {
                 self.submit(rank, submission).await.expect("the folder keeps the sender")
             }
