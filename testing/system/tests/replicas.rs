@@ -318,10 +318,12 @@ impl Consortium {
 
     /// Kills a replica that has a file in this folder, once one has.
     fn kill_replica_with(&self, folder: &str) {
-        let find = || SITES.into_iter().find(|at| !self.files(at, folder).is_empty());
-        wait_until(&format!("a replica has something in {folder}"), || find().is_some());
-        self.lab
-            .event(&format!("{{ do = 'kill', what = 'replica', site = '{}' }}", find().unwrap()));
+        let mut holder = None;
+        wait_until(&format!("a replica has something in {folder}"), || {
+            holder = SITES.into_iter().find(|at| !self.files(at, folder).is_empty());
+            holder.is_some()
+        });
+        self.kill("replica", holder.unwrap(), "");
     }
 }
 

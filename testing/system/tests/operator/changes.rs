@@ -103,7 +103,7 @@ fn a_dismissed_sites_user_keeps_her_results_until_the_site_is_revoked() {
     world.run(dora, &as_dora("run --id done --tasks 1 --reduce concat -o done -- echo image"));
     world.run(AUTHORITY, "gridspan dismiss d");
     world.kill("d/gateway/g0");
-    assert!(fetches(&world));
+    world.run(dora, &as_dora("fetch done -o again; cmp again done"));
     world.run(AUTHORITY, "gridspan revoke d");
     wait_until("she is shut out", || !fetches(&world));
 }

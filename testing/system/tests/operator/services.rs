@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     process::{Child, Stdio},
 };
 
@@ -77,8 +76,7 @@ impl Drop for Slurm<'_> {
 }
 
 fn configuration(world: &World) -> String {
-    let held = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [controller, one, two] = held.map(|port| port.local_addr().unwrap().port());
+    let [controller, one, two] = [(); 3].map(|()| reserve_port());
     let (user, host) = (world.run("", "id -un"), world.run("", "uname -n | cut -d. -f1"));
     let (user, host, folder) = (user.trim(), host.trim(), world.path(""));
     let folder = folder.display();

@@ -259,7 +259,7 @@ fn a_mistake_in_the_file_is_named() {
 fn ranks_run_on_one_node_that_uses_ipv6_and_on_several_say_why_they_cannot() {
     let world = &mut World::whole("");
     for node in ["b/node/n1", "b/node/n2"] {
-        let port = std::net::TcpListener::bind("[::1]:0").unwrap().local_addr().unwrap().port();
+        let port = reserve_port();
         let (invitation, name) = (world.invite("b/node"), &node["b/node/".len()..]);
         world.run(node, &format!("gridspan join --name {name} --listen [::1]:{port} {invitation}"));
         world.start(node);
@@ -274,12 +274,10 @@ fn ranks_run_on_one_node_that_uses_ipv6_and_on_several_say_why_they_cannot() {
 #[test]
 fn ranks_reach_each_other_between_sites_that_are_all_on_one_loopback_address() {
     let world = &mut World::whole("");
-    let ports = SITES.map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    for (site, port) in SITES.iter().zip(ports) {
-        let (node, address) = (format!("{site}/node/n1"), port.local_addr().unwrap());
+    for site in SITES {
+        let (node, address) = (format!("{site}/node/n1"), format!("127.0.0.1:{}", reserve_port()));
         let invitation = world.invite(&format!("{site}/node"));
         world.run(&node, &format!("gridspan join --name n1 --listen {address} {invitation}"));
-        drop(port);
         world.start(&node);
     }
     world.wait_for_nodes(6);

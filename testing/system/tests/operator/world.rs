@@ -3,7 +3,13 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Display,
     fs::{self, File},
+    net::TcpListener,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixListener},
+    },
     path::PathBuf,
     process::{Child, Command, Output},
     thread,
@@ -41,7 +47,9 @@ impl World {
     pub fn empty() -> Self {
         let root = TempDir::with_prefix("gridspan-operator-").unwrap();
         ["export", "open"].iter().for_each(|it| fs::create_dir(root.path().join(it)).unwrap());
-        let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        // Tunnels between ranks take their addresses from 127.64.0.0/10.
+        let network =
+            reserve(|| format!("127.{}.{}", rand::random_range(128..255), rand::random::<u8>()));
         Self { root, network, hosts: Vec::new(), running: BTreeMap::new() }
     }
 
@@ -251,6 +259,22 @@ impl Drop for World {
             eprintln!("the homes and logs are in {}", self.root.path().display());
         }
     }
+}
+
+/// Draws until it has a value that no other test on this machine holds, and holds it for good.
+fn reserve<T: Display>(draw: impl Fn() -> T) -> T {
+    let is_taken_now = |value: &T| {
+        let name = SocketAddr::from_abstract_name(format!("gridspan-test-{value}")).unwrap();
+        UnixListener::bind_addr(&name).map(std::mem::forget).is_ok()
+    };
+    std::iter::repeat_with(draw).take(1000).find(is_taken_now).expect("all are taken")
+}
+
+/// A port on the loopback addresses that all tests share. It is below those that the system gives
+/// out and those that nodes give to ranks.
+pub fn reserve_port() -> u16 {
+    let ports = std::iter::repeat_with(|| reserve(|| rand::random_range(10_000..20_000)));
+    ports.take(1000).find(|&port| TcpListener::bind(("::", port)).is_ok()).expect("all are in use")
 }
 
 /// A site's part of the consortium's file. Each replica's host has the replica's name.
