@@ -54,7 +54,7 @@ The runner's tests pass as root and as `nobody`, with each mechanism. All this r
 
 ## Against `xargs`
 
-Short chunks took 1.12 to 1.14 times as long as under `xargs -P`, against a target of 1.03, which is **missed** ([the runs](../docs/results/performance.md#against-xargs--p)). I had
+Short chunks took 1.12 to 1.14 times as long as under `xargs -P`, against a target of 1.03, which is **missed** ([the runs](measurements-of-0.3-and-0.4.md#against-xargs--p)). I had
 guessed that the node's forks were the cost. The node fell from 6 ms a chunk to 1.8, and the ratio did not move: the lab's gateways and replicas share the same eight cores, and use three times what the node
 does. That was misleading too: a profile by the second shows them using about 2% of the cores at rest, under `xargs` as well.
 What a job adds is about 3%: 1.5 for the node, and 2 for the gateways, the replicas and the emulator, less the shells that `xargs` starts. In a job of 642 chunks the slots were 97% busy.

@@ -65,7 +65,7 @@ A patience of 7 s would buy a second here, and lose it where the first test fail
 crowd (a96884f). The losing rows were switches of a few lines, and were not committed.
 
 The runs are few, and both failures fell in the same second, so the cause is likely and not proved. A client on a starved
-machine can still refuse late, since it counts from its first call. [The change was read again](../docs/results/proof.md#fault-tests-that-were-replaced).
+machine can still refuse late, since it counts from its first call. [The change was read again](checks-of-0.3-and-0.4.md#fault-tests-that-were-replaced).
 
 ## What else the profiles showed
 

@@ -104,4 +104,4 @@ and gateways measure their own machines, packets stall for 10 to 200 ms. One suc
 - Longer probes then ended in the dip after their overshoot, so the better of the last two spans now counts.
 
 Fewer idle directions are within 10% than before (21 of 30 against 26, one run each), and false uplinks are still found.
-[The runs](../docs/results/performance.md#links-under-a-small-night-on-separate-machines).
+[The runs](measurements-of-0.3-and-0.4.md#links-under-a-small-night-on-separate-machines).

@@ -1,7 +1,7 @@
 # Real nights against simulated ones
 
 **The problem.** The cost model had been tuned in the simulator alone. So each workload was run once on real processes
-at 876f060, on a machine that ran nothing else. [The table](../docs/results/performance.md#real-against-simulated) has them
+at 876f060, on a machine that ran nothing else. [The table](measurements-of-0.3-and-0.4.md#real-against-simulated) has them
 within 0.02 of the simulator, but for `dense` (0.03) and `many-cores` (0.06).
 
 **The simulator read ahead where the fabric did not.** A detour must beat waiting. The simulator reckoned the wait from

@@ -75,7 +75,7 @@ Then the full-size night ran on it, on 73 separate machines with packets of 60,0
 | --- | --- | --- | --- |
 | cd56c4ee, the first six minutes | about 45% | 3 | 1,481 s |
 | the same, with UDP then blocked | about 70% | 5.5 | 1,464 s |
-| the earlier transport, on the same machines | all full | about 9 | 1,395 s; [it took 1,396.9](../docs/results/performance.md#the-latest-full-size-runs) |
+| the earlier transport, on the same machines | all full | about 9 | 1,395 s; [it took 1,396.9](measurements-of-0.3-and-0.4.md#the-latest-full-size-runs) |
 
 The first run was stopped after eleven minutes. `ss` showed lanes of healthy links, one of 1,000 Mb/s among them, held to 2.7 kB/s, which is the pace
 for a link that has been judged thin and moved to QUIC. At that pace the kernel takes 22 s to release one packet, and a later, higher limit does not

@@ -42,7 +42,7 @@ On 32 cores at a load of 90 to 165, so only the comparisons mean much. A trivial
 Without `warm=True` the gap remains. A process that has imported NumPy and forks for each job would close it and keep no state, but would leave processes on nodes that nobody asked for,
 and every Python job would need version 3.
 
-**Against Dask it loses**, by [a third in time and threefold in bytes](../docs/results/performance.md#an-inversions-gradient-under-dask). The guess was that Dask would pay for
+**Against Dask it loses**, by [a third in time and threefold in bytes](measurements-of-0.3-and-0.4.md#an-inversions-gradient-under-dask). The guess was that Dask would pay for
 its shots in every step; scattered once, they stay. Gridspan's bytes are mostly its promise: the links' counts fit a picture in which nearly every shot's 156 kB is uploaded uncombined, because
 that is cheap beside its input, and is then copied to the other replicas. The rest is shots that move to a site which has not cached them, and that falls from step to step.
 Holding small partials back in a job of seconds would save most of the first part, and was not tried.
