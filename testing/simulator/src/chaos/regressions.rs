@@ -16,7 +16,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::repairs;
 use super::tests::{
-    CHUNKS, await_outcome, consortium, outcome, submit, submit_from, submit_sized, warmed_up,
+    CHUNKS, await_outcome, consortium, outcome, submit, submit_from, submit_sized, submit_timed,
+    warmed_up,
 };
 use crate::{process::Death, world::World};
 
@@ -280,6 +281,20 @@ fn chunks_do_not_move_for_ever_without_arriving() {
     }
 }
 
+/// It needs two of the night's chunks' time at one site, since one may be queued. Pauses that
+/// double may waste four times that.
+#[test]
+fn a_short_chunk_stays_at_a_full_site_until_it_gets_a_slot() {
+    let mut world = consortium([2, 2, 2]);
+    submit_timed(&mut world, 0, "night", (4000, 1000), 1.0, &[]);
+    for step in 0..60 {
+        let name = format!("step{step}");
+        submit_timed(&mut world, step % 3, &name, (2, 1000), 0.01, &[]);
+        let has_ended = |world: &World| world.clients.endings.contains_key(&name);
+        assert!(world.run_until(Duration::from_secs(12), has_ended), "{name} never ended");
+    }
+}
+
 /// The other site's only node has a full disk, so it never gets the files of either job.
 #[test]
 fn a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it() {
@@ -330,6 +345,7 @@ mod fails_without_its_fix {
         OldFailuresCondemn: failures_on_a_node_that_has_been_mended_do_not_fail_a_job => "Outcome::Saved",
         TrustedWithoutFiles: a_failed_chunk_does_not_wait_for_a_node_without_the_files => "it never ended",
         HangHiddenByIdleSlots: a_bad_chunk_that_hangs_beside_idle_slots_is_condemned => "it never ended",
+        ChunksMoveForEver: a_short_chunk_stays_at_a_full_site_until_it_gets_a_slot => "never ended",
         ChunksMoveForEver: chunks_do_not_move_for_ever_without_arriving => "it never ended",
         EveryResumptionWaits: a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it => "it waited again",
     }

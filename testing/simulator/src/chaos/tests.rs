@@ -69,7 +69,18 @@ pub(super) fn submit_sized(
     world: &mut World,
     source: usize,
     name: &str,
+    size: (u64, u64),
+    doomed: &[u64],
+) {
+    submit_timed(world, source, name, size, 0.2, doomed);
+}
+
+pub(super) fn submit_timed(
+    world: &mut World,
+    source: usize,
+    name: &str,
     (chunks, chunk_bytes): (u64, u64),
+    chunk_s: f64,
     doomed: &[u64],
 ) {
     let survey = [(world.topology.sites[source].name, chunks)];
@@ -78,7 +89,7 @@ pub(super) fn submit_sized(
         priority: 0,
         work: describe(world.jobs.len(), survey, chunk_bytes, None, None),
         compute: Compute {
-            node_seconds_per_gb: 2e8 / chunk_bytes as f64,
+            node_seconds_per_gb: chunk_s * 1e9 / chunk_bytes as f64,
             spread: 0.0,
             hot: Vec::new(),
         },
