@@ -1,8 +1,5 @@
 # The queue on the way back
 
-*The mended controller is not in the product yet: it had passed most of the links' lab tests once or twice, and the fault suite had not been run.
-Reverting the commit "Set the mended controller aside until it has been soaked" brings it back, with a fix for throttled UDP.*
-
 **The problem.** One of three `ring` nights never ended, and others took 1.31 and 1.09 floors. [An earlier attempt](the-ring-that-collapsed.md) found
 that a low estimate proves itself. The plan was to hand the links to a controller that somebody else maintains, if one did as well.
 

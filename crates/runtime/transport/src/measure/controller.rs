@@ -1,6 +1,6 @@
 //! One link's congestion controller.
 //!
-//! It follows delay, as FAST TCP does: the window settles where a few milliseconds of bytes stand
+//! It follows the delay on the way there (`one_way`) by FAST TCP's law: the window settles where a few milliseconds of bytes stand
 //! in the link's queue. So random loss costs only the lost bytes, control traffic hardly waits, and
 //! gateways that share a bottleneck share it evenly. Four things are added to that law:
 //!
@@ -33,6 +33,9 @@ pub const MOST_WINDOW_BYTES: u64 = 64 << 20;
 /// A round is a round trip, or this if it is longer. The least delay over this span is the queue,
 /// which ignores late wake-ups and delayed acknowledgements.
 const SHORTEST_ROUND: Duration = Duration::from_millis(50);
+
+/// More than this on the way back is more likely a stall of this process.
+const LONGEST_QUEUE_BACK: Duration = Duration::from_millis(400);
 
 /// Delay up to this is not taken for a queue.
 const NOISE: Duration = Duration::from_millis(3);
@@ -79,7 +82,8 @@ const IN_USE: f64 = 0.25;
 const LOSSY: f64 = 0.002;
 const LONG_LINK: Duration = Duration::from_millis(80);
 const LEAST_SCALE: f64 = 0.05;
-/// Below this scale that is not enough, and the link is kept short of full.
+/// Below this scale a window would take the timers' jitter for a queue, and shrink without end. So
+/// the link is kept short of full instead.
 const HEADROOM_SCALE: f64 = 0.5;
 
 /// A round trip that has stayed far above the least for this long is the path's new length, also
@@ -123,6 +127,9 @@ pub struct Controller {
     /// The least round trip of late, and since when that is.
     recent_least: (Duration, Time),
     queue: Duration,
+    queue_back: Duration,
+    /// Delivered, with acknowledgements that wait in that queue. These come on top of the window.
+    returning_bytes: u64,
     has_queue: bool,
     window_bytes: f64,
     growth: f64,
@@ -139,6 +146,8 @@ impl Controller {
             round_trip,
             recent_least: (Duration::MAX, now),
             queue: Duration::ZERO,
+            queue_back: Duration::ZERO,
+            returning_bytes: 0,
             has_queue: false,
             window_bytes: INITIAL_WINDOW_BYTES.max(INITIAL_RATE.bytes_in(round_trip)) as f64,
             growth: 1.0,
@@ -163,11 +172,16 @@ impl Controller {
         self.has_queue || now < self.hold_until || self.headroom.ceiling().is_some()
     }
 
+    /// Whether the link is being kept short of full on purpose.
+    pub fn leaves_headroom(&self) -> bool {
+        self.headroom.ceiling().is_some() && !self.has_queue
+    }
+
     pub fn allowance(&self, yields: bool) -> Allowance {
         let window =
             self.window_bytes.max(if yields { 0.0 } else { self.competition.window_bytes() });
-        let window_bytes = (window as u64).min(MOST_WINDOW_BYTES);
-        let pace = scaled(Rate::of(window_bytes, self.delay()), PACING_GAIN);
+        let window_bytes = (window as u64 + self.returning_bytes).min(MOST_WINDOW_BYTES);
+        let pace = scaled(Rate::of(window_bytes, self.delay() + self.queue_back), PACING_GAIN);
         let ceiling = self.headroom.ceiling().filter(|_| !self.competition.is_on_trial());
         Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)) }
     }
@@ -177,7 +191,7 @@ impl Controller {
     }
 
     fn round(&self) -> Duration {
-        self.delay().max(SHORTEST_ROUND)
+        (self.delay() + self.queue_back).max(SHORTEST_ROUND)
     }
 
     /// Acts on the latest sample. `best` and `available` are what the link has been found to carry.
@@ -190,14 +204,18 @@ impl Controller {
     ) {
         let Some(least) = history.least_round_trip(SHORTEST_ROUND) else { return };
         let (previous, sample) = history.last_step();
+        self.queue_back = sample.queue_back.min(LONGEST_QUEUE_BACK);
         let rounds = (sample.at - previous.at).div_duration_f64(self.round()).min(1.0);
         let rate = history.rate_over(self.round());
+        self.returning_bytes = rate.bytes_in(self.queue_back);
         // A packet's own time on the link is no queue.
         let packet_time =
             available.unwrap_or(self.allowance(true).pace).time_for(sample.packet_bytes);
         let short = self.round_trip.div_duration_f64(LONG_LINK).clamp(LEAST_SCALE, 1.0);
-        let scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
-        let noise = (NOISE + context.lateness).mul_f64(scale) + packet_time;
+        let fine_scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
+        let scale = fine_scale.max(HEADROOM_SCALE);
+        let [noise, fine_noise] =
+            [scale, fine_scale].map(|part| (NOISE + context.lateness).mul_f64(part) + packet_time);
         self.note_round_trip(sample.at, least, noise);
         let long_queue = self.queue > noise + MOST_OWN_QUEUE;
         let congested = self.note_loss(history, long_queue);
@@ -241,7 +259,7 @@ impl Controller {
         self.window_bytes = self.window_bytes.clamp(least_bytes, MOST_WINDOW_BYTES as f64);
 
         let share = scaled(best, share::part(rate, context.siblings, best));
-        if scale >= HEADROOM_SCALE {
+        if fine_scale >= HEADROOM_SCALE {
             self.headroom = Headroom::default();
         } else if held_back {
             let (delay, has_queue, delivered) =
@@ -249,7 +267,7 @@ impl Controller {
             self.headroom.observe(HeadroomObservation {
                 rounds,
                 delay,
-                noise,
+                noise: fine_noise,
                 has_queue,
                 delivered,
                 share,

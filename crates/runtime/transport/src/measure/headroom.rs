@@ -19,6 +19,15 @@ const SETTLING_ROUNDS: f64 = 3.0;
 /// The rise in a round, as a part of the pair's share of the link's best rate.
 const RISE: f64 = 0.005;
 
+/// The rise undoes a cut in half as many rounds as this. A ceiling that has met no queue by then is
+/// below the link's rate, by however much, and is dropped.
+const STALE_ROUNDS: f64 = 30.0;
+
+/// Jitter can feign a rise again and again. So for the last rounds of each cycle, only a queue that
+/// the window sees keeps the ceiling on.
+const CYCLE_ROUNDS: f64 = 200.0;
+const LIFTED_ROUNDS: f64 = 5.0;
+
 /// The ceiling stays above this part of that share. A queue that remains then is not of our making.
 const LOWEST: f64 = 0.6;
 
@@ -44,6 +53,7 @@ pub struct HeadroomObservation {
 #[derive(Default)]
 pub struct Headroom {
     ceiling: Option<Rate>,
+    cycle_rounds: f64,
     /// Since the last cut.
     rounds: f64,
     /// The least delay since the last cut. The link's least ever would not do, as timers add a
@@ -60,11 +70,17 @@ impl Headroom {
     pub fn observe(&mut self, seen: HeadroomObservation) {
         self.rounds += seen.rounds;
         self.least_delay = self.least_delay.min(seen.delay);
+        self.cycle_rounds = (self.cycle_rounds + seen.rounds) % CYCLE_ROUNDS;
         let binds = self.ceiling.is_some_and(|it| seen.delivered > scaled(it, BINDING));
-        let is_full = seen.has_queue && (!binds || seen.delay >= self.least_delay + seen.noise);
+        let has_risen = self.ceiling.is_some() && seen.delay >= self.least_delay + seen.noise;
+        let is_full = has_risen || (seen.has_queue && !binds);
         if is_full && self.rounds >= SETTLING_ROUNDS {
             self.ceiling = Some(scaled(seen.delivered, CUT));
             (self.rounds, self.least_delay) = (0.0, seen.delay);
+        }
+        let is_lifted = self.cycle_rounds >= CYCLE_ROUNDS - LIFTED_ROUNDS;
+        if (self.rounds >= STALE_ROUNDS || is_lifted) && !seen.has_queue {
+            self.ceiling = None;
         }
         let rise = scaled(seen.share, if binds { RISE * seen.rounds } else { 0.0 });
         let lowest = scaled(seen.share, LOWEST);

@@ -25,8 +25,10 @@ pub struct Sample {
     pub packet_bytes: u64,
     /// The other way: the pieces of frames that have come by QUIC.
     pub received_pieces: u64,
-    /// The least since the previous sample, if anything was acknowledged.
+    /// The least since the previous sample, if anything was acknowledged. Over QUIC it leaves out
+    /// the queue on the way back.
     pub round_trip: Option<Duration>,
+    pub queue_back: Duration,
     /// The controller makes bytes wait, and not a cap, the kernel or a busy processor.
     pub held_back: bool,
     /// TCP's own windows make bytes wait.

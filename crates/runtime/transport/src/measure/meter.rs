@@ -138,7 +138,10 @@ impl Meter {
 
     pub fn usage(&self) -> LinkUsage {
         let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
-        let short = self.saturated_for(uplink::WINDOW) && rate < scaled(best, uplink::CLOSE);
+        // Two links that leave headroom would otherwise pass for an uplink, which bars all detours.
+        let short = self.saturated_for(uplink::WINDOW)
+            && rate < scaled(best, uplink::CLOSE)
+            && !self.controller.leaves_headroom();
         let missing = total([best, scaled(rate, -1.0)].into_iter());
         LinkUsage { rate, shortfall: short.then_some(missing) }
     }
@@ -160,6 +163,10 @@ impl Meter {
             && self.history.mostly(span, |sample| sample.link_full || !sample.held_back);
         // The window shrinks to drain that queue, so the last span may be a dip.
         settled.then(|| faster(rate, before))
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     pub fn last_step(&self) -> (Sample, Sample) {

@@ -6,16 +6,19 @@ mod controller;
 mod headroom;
 mod history;
 mod meter;
+mod one_way;
 mod probe;
 pub mod share;
 #[cfg(test)]
 mod tests;
+pub mod throttle;
 mod uplink;
 
 pub use controller::{Allowance, Controller, LinkContext, MOST_WINDOW_BYTES};
 use gridspan_model::Rate;
 pub use history::{History, Sample};
 pub use meter::{IDLE_RATE, Meter};
+pub use one_way::{Delays, Journey, OneWay};
 pub use probe::{ProbeTarget, Prober};
 pub use share::Siblings;
 pub use uplink::{CROWDED, LinkUsage, SiteUsage, UplinkFinder};

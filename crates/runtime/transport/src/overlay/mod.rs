@@ -174,6 +174,7 @@ impl Overlay {
     fn hand_over(self: &Arc<Self>, arrival: Arrival) {
         let taken = match arrival {
             Arrival::Message(from, message) => self.messages.try_send((from, message)).is_ok(),
+            Arrival::UdpThrottled(peer, session) => return self.leave_udp(peer, session),
             Arrival::Stream(from, handle, options) => {
                 let stream = OverlayStream::stream(self.clone(), handle);
                 if options.message {

@@ -1,5 +1,5 @@
 //! Notices a path that lets QUIC's handshake through and then drops its packets, as some firewalls
-//! do. Each session would otherwise move to QUIC and die there.
+//! do. Each session would otherwise move to QUIC and die there. Throttled UDP is given a rest too.
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ pub struct UdpTrouble {
     early_end: Option<(Incarnation, Instant)>,
     /// How many sessions in a row it has seemed to end.
     failures: u32,
+    /// How often it has been found throttled. That shows only under load, so no proof undoes it.
+    throttles: u32,
     rests_until: Option<Instant>,
 }
 
@@ -32,7 +34,7 @@ impl UdpTrouble {
     pub fn note_end(&mut self, now: Instant, process: Incarnation, began: Instant) {
         match now - began < PROOF {
             true => self.early_end = Some((process, now)),
-            false => *self = Self::default(),
+            false => (self.early_end, self.failures) = (None, 0),
         }
     }
 
@@ -42,9 +44,19 @@ impl UdpTrouble {
         let is_to_blame = earlier == process && now - ended < PROMPT_RETURN;
         self.failures = if is_to_blame { self.failures.saturating_add(1) } else { 0 };
         let rests = self.failures.checked_sub(ENDS_BY_CHANCE + 1)?;
+        Some(self.rest(now, rests))
+    }
+
+    /// Returns for how long QUIC is to rest. A trial has shown this, so it is no chance.
+    pub fn note_throttle(&mut self, now: Instant) -> Duration {
+        self.throttles = self.throttles.saturating_add(1);
+        self.rest(now, self.throttles.saturating_add(1))
+    }
+
+    fn rest(&mut self, now: Instant, rests: u32) -> Duration {
         let rest = FIRST_REST.saturating_mul(4u32.saturating_pow(rests)).min(LONGEST_REST);
-        self.rests_until = Some(now + rest);
-        Some(rest)
+        self.rests_until = self.rests_until.max(Some(now + rest));
+        rest
     }
 
     pub fn is_resting(&self, now: Instant) -> bool {

@@ -98,6 +98,13 @@ impl Overlay {
         }
     }
 
+    /// Ends the session, and keeps the next on TCP.
+    pub(super) fn leave_udp(self: &Arc<Self>, peer: Peer, session: Session) {
+        let rest = self.udp_troubles.lock().entry(peer).or_default().note_throttle(Instant::now());
+        tracing::warn!(%peer, ?rest, "UDP is throttled, so TCP is used for a while");
+        self.with(|router, now| router.end_session(now, session));
+    }
+
     fn is_udp_resting(&self, peer: Peer) -> bool {
         self.udp_troubles.lock().get(&peer).is_some_and(|it| it.is_resting(Instant::now()))
     }

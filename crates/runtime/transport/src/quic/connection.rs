@@ -19,6 +19,7 @@ use super::{
     frames::{Reader, Writer},
     settings::{OVERHEAD_BYTES, Recorder, Settings},
     socket::Socket,
+    stamps::Stamps,
 };
 use crate::{
     Chain, Credentials, Holder,
@@ -54,6 +55,9 @@ pub struct Connection {
     recorder: Recorder,
     timer: Pin<Box<Sleep>>,
     reader: Reader,
+    stamps: Stamps,
+    /// By the last stamp.
+    queue_back: Duration,
     /// None until the handshake is over.
     control: Option<Writer>,
     bulk: Option<Writer>,
@@ -116,6 +120,8 @@ impl Connection {
             recorder: settings.recorder,
             timer: Box::pin(sleep(Duration::ZERO)),
             reader: Reader::default(),
+            stamps: Stamps::new(Instant::now()),
+            queue_back: Duration::ZERO,
             control: None,
             bulk: None,
             outgoing: Default::default(),
@@ -178,6 +184,13 @@ impl Connection {
                     self.reader.read(&mut self.quic, id)?;
                 }
             }
+            Event::DatagramReceived => {
+                let least = self.recorder.0.lock().least_round_trip_ever.unwrap_or(Duration::MAX);
+                if let Some(delays) = self.stamps.receive(&mut self.quic, least) {
+                    self.recorder.0.lock().note_round_trip(delays.round_trip);
+                    self.queue_back = delays.queue_back;
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -197,6 +210,7 @@ impl Connection {
             received_pieces: stats.frame_rx.stream,
             packet_bytes: self.quic.current_mtu().into(),
             round_trip: acks.least_round_trip.take(),
+            queue_back: self.queue_back,
             held_back: self.held_back,
             ..Sample::default()
         }
@@ -260,12 +274,19 @@ impl Connection {
         let packets = room_bytes.min(TURN_BYTES).div_ceil(packet_bytes);
         // Whole packets, less room for an acknowledgement.
         let bytes = (packets * (packet_bytes - OVERHEAD_BYTES)).saturating_sub(OVERHEAD_BYTES);
-        let has_more = self.write_bulk(bytes as usize, next)?
-            && (has_bulk || self.bulk.as_ref().is_some_and(|bulk| !bulk.is_empty()));
+        let will_send = bytes > 0 && (has_bulk || self.has_bulk()) && self.outgoing.1.is_none();
+        let stamp_bytes = if will_send { self.stamps.send_if_due(&mut self.quic, now) } else { 0 };
+        let has_more = self.write_bulk(bytes.saturating_sub(stamp_bytes) as usize, next)?
+            && (has_bulk || self.has_bulk());
         self.held_back = has_more && room_bytes <= TURN_BYTES;
         // A window may be smaller than a packet, and then no acknowledgement is on its way.
         let has_window = window_bytes > if packets == 0 { 0 } else { bytes + packet_bytes };
         Ok(has_more && has_window)
+    }
+
+    /// Whether a frame is still being written.
+    fn has_bulk(&self) -> bool {
+        self.bulk.as_ref().is_some_and(|bulk| !bulk.is_empty())
     }
 
     /// Sends what quinn has, until the pace has been used up to that moment.

@@ -10,6 +10,7 @@ mod frames;
 mod listener;
 mod settings;
 mod socket;
+mod stamps;
 
 pub use connection::Connection;
 pub use listener::{InitialPacket, Listener};

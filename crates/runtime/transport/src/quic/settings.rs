@@ -23,6 +23,9 @@ pub const OVERHEAD_BYTES: u64 = 32;
 /// Each bulk frame has a stream. Enough for the smallest frames at 1 Gb/s and 400 ms.
 const MOST_STREAMS: u32 = 4096;
 
+/// Room for the stamps that wait to be sent or read, which are a few at most.
+const STAMPS_BYTES: usize = 4096;
+
 /// An acknowledgement covers up to this many packets, or this long.
 const PACKETS_PER_ACK: u32 = 64;
 const LONGEST_ACK_DELAY: Duration = Duration::from_millis(1);
@@ -49,6 +52,15 @@ pub struct Acks {
     pub in_flight_bytes: u64,
     /// Since it was last taken.
     pub least_round_trip: Option<Duration>,
+    pub least_round_trip_ever: Option<Duration>,
+}
+
+impl Acks {
+    pub fn note_round_trip(&mut self, round_trip: Duration) {
+        for least in [&mut self.least_round_trip, &mut self.least_round_trip_ever] {
+            *least = Some(least.unwrap_or(round_trip).min(round_trip));
+        }
+    }
 }
 
 /// Stands in the place of quinn's congestion controller, and only takes notes. A window there would
@@ -59,9 +71,9 @@ pub struct Recorder(pub Arc<Mutex<Acks>>);
 
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        let (mut acks, round_trip) = (self.0.lock(), now - sent);
+        let mut acks = self.0.lock();
         acks.payload_bytes += bytes.saturating_sub(OVERHEAD_BYTES).max(1);
-        acks.least_round_trip = Some(acks.least_round_trip.unwrap_or(round_trip).min(round_trip));
+        acks.note_round_trip(now - sent);
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
@@ -122,7 +134,8 @@ impl Settings {
             .mtu_discovery_config(Some(search))
             .max_concurrent_uni_streams(MOST_STREAMS.into())
             .max_concurrent_bidi_streams(0u32.into())
-            .datagram_receive_buffer_size(None)
+            .datagram_receive_buffer_size(Some(STAMPS_BYTES))
+            .datagram_send_buffer_size(STAMPS_BYTES)
             .send_window(2 * MOST_WINDOW_BYTES)
             .receive_window((2 * MOST_WINDOW_BYTES as u32).into())
             .send_fairness(false)

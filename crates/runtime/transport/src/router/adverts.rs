@@ -91,6 +91,7 @@ impl Router {
             busy_until: now,
             control_delay: Default::default(),
             link_delay: Duration::ZERO,
+            throttle_finder: Default::default(),
             control_pace: Default::default(),
             control_history: History::new(now),
             delivered: (0, now),

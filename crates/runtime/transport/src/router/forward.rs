@@ -197,7 +197,7 @@ impl Router {
         frame
     }
 
-    /// For a TCP connection. Stays pending once the session is over, or has moved to QUIC.
+    /// For a TCP connection. Stays pending once the session is over.
     pub fn poll_outgoing(
         &mut self,
         now: Time,
@@ -205,12 +205,12 @@ impl Router {
         channel: Channel,
         waker: &Waker,
     ) -> Poll<Batch> {
-        let over_tcp =
-            self.neighbour(session).and_then(|it| it.quic_for(channel).is_none().then_some(it));
-        match (over_tcp, channel) {
-            (None, _) => Poll::Pending,
-            (Some(neighbour), Channel::Control) => neighbour.send_queue.poll_control(waker),
-            (Some(neighbour), Channel::Bulk) => neighbour.send_queue.poll_bulk(now, waker),
+        let Some(neighbour) = self.neighbour(session) else { return Poll::Pending };
+        match (channel, neighbour.quic_for(channel).is_some()) {
+            (Channel::Control, false) => neighbour.send_queue.poll_control(waker),
+            (Channel::Control, true) => neighbour.send_queue.poll_trial(waker),
+            (Channel::Bulk, false) => neighbour.send_queue.poll_bulk(now, waker),
+            (Channel::Bulk, true) => Poll::Pending,
         }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gridspan_model::{LinkTraffic, Peer, Rate, Role, Site, Time, caps::LinkPolicy};
 
 use super::{
-    Channel, Router, Session, Timer,
+    Arrival, Channel, Router, Session, Timer,
     lanes::{Lanes, MIN_LANES},
     neighbour::Neighbour,
     view::Way,
@@ -107,6 +107,9 @@ impl Router {
                 lateness: self.lateness,
             };
             neighbour.measure(now, context, unreported.get(&sites.1).copied().unwrap_or_default());
+            if neighbour.is_udp_throttled() {
+                self.arrivals.push(Arrival::UdpThrottled(neighbour.peer, neighbour.session));
+            }
             let (traffic, (before, after)) = (
                 self.link_measurement.traffic.entry(sites.1).or_default(),
                 neighbour.meter.last_step(),

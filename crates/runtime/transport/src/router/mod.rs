@@ -40,10 +40,12 @@ const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How often stalled streams are looked for, and acknowledgements repeated.
 const SWEEP: Duration = Duration::from_secs(2);
 
-/// A message or a new stream for the daemon, to be handed over once the lock is free.
+/// A message or a new stream for the daemon, or news for the tasks, to be handed over once the lock is free.
 pub enum Arrival {
     Message(Peer, Bytes),
     Stream(Peer, Handle, StreamOptions),
+    /// The session would do far better over TCP.
+    UdpThrottled(Peer, Session),
 }
 
 /// Tells when a periodic task is due.

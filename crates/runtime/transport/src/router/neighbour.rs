@@ -13,7 +13,9 @@ use crate::{
     measure::{
         Allowance, History, LinkContext, Meter, Sample,
         control_delay::{BUSY_HEARTBEAT, ControlDelay},
-        faster, scaled, share, slower, total,
+        faster, scaled, share, slower,
+        throttle::{ThrottleFinder, Verdict},
+        total,
     },
     socket::TcpMonitor,
 };
@@ -69,6 +71,7 @@ pub struct Neighbour {
     /// Of the QUIC connection for control alone.
     pub control_history: History,
     pub control_pace: Rate,
+    pub throttle_finder: ThrottleFinder,
     /// What the control frames' connection has delivered, and when that last grew.
     pub delivered: (u64, Time),
     pub suspected: bool,
@@ -156,6 +159,22 @@ impl Neighbour {
         let gain = if is_lossy { 0.0 } else { 2.0 };
         self.control_pace = scaled(self.control_history.rate_over(span), gain);
         self.control_delay.update(now, self.round_trip, self.meter.controller.queue());
+    }
+
+    /// Called every tick, and tries TCP if need be. A trial keeps within the operator's cap.
+    pub fn is_udp_throttled(&mut self) -> bool {
+        if self.quic_control.is_none() {
+            return false;
+        }
+        let delays = (self.round_trip, self.meter.controller.queue());
+        let tcp_bytes = || self.control.counters().delivered_bytes;
+        let verdict = self.throttle_finder.observe(self.meter.history(), delays, tcp_bytes);
+        if let Verdict::Pad(bytes) = verdict {
+            let most_bytes =
+                self.policy.cap.map_or(bytes, |cap| cap.bytes_in(Duration::from_secs(1)));
+            self.send_queue.set_trial(if bytes <= most_bytes { bytes } else { 0 });
+        }
+        verdict == Verdict::Throttled
     }
 
     fn has_only_spare(&self) -> bool {

@@ -23,6 +23,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 static PADDING: [u8; 32 << 10] = [0; _];
 
+fn padding() -> Frame {
+    Frame::new(&Header::Padding, Bytes::from_static(&PADDING))
+}
+
 #[derive(Default)]
 struct Queue {
     frames: VecDeque<Frame>,
@@ -65,6 +69,9 @@ pub struct SendQueue {
     filling: bool,
     /// The priority of the frame that was last taken, which may not have left yet.
     taken: Option<Priority>,
+    /// The padding that the TCP connection is still to send while QUIC carries control, and its writer.
+    trial_bytes: u64,
+    trial_writer: Option<Waker>,
     /// For TCP between sites.
     pace: Option<Rate>,
     burst: Duration,
@@ -142,7 +149,6 @@ impl SendQueue {
         let mut queues = PRIORITIES.into_iter().zip(&mut self.bulk);
         let next = queues.find_map(|(priority, queue)| Some((priority, queue.pop()?)));
         self.taken = next.as_ref().map(|(priority, _)| *priority);
-        let padding = || Frame::new(&Header::Padding, Bytes::from_static(&PADDING));
         let frame = next.map(|(_, frame)| frame).or_else(|| self.filling.then(padding));
         self.sent_bulk |= frame.is_some();
         frame
@@ -158,7 +164,22 @@ impl SendQueue {
         }
     }
 
+    pub fn set_trial(&mut self, bytes: u64) {
+        self.trial_bytes = bytes;
+        self.trial_writer.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub fn poll_trial(&mut self, waker: &Waker) -> Poll<Batch> {
+        self.trial_writer = Some(waker.clone());
+        if self.trial_bytes == 0 {
+            return Poll::Pending;
+        }
+        self.trial_bytes = self.trial_bytes.saturating_sub(PADDING.len() as u64);
+        Poll::Ready(Batch { frames: vec![padding()], delay: Duration::ZERO })
+    }
+
     pub fn poll_control(&mut self, waker: &Waker) -> Poll<Batch> {
+        self.trial_writer.get_or_insert_with(|| waker.clone());
         let frames = self.take_control();
         if frames.is_empty() {
             self.control_writer = Some(waker.clone());

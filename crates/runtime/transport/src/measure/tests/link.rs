@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use gridspan_model::{Rate, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::measure::{LinkContext, Meter, Sample, Siblings, total};
+use crate::measure::{Journey, LinkContext, Meter, OneWay, Sample, Siblings, total};
 
 pub const TICK: Duration = Duration::from_millis(25);
 const STEPS_A_TICK: u32 = 50;
@@ -14,6 +14,8 @@ const STEPS_A_TICK: u32 = 50;
 #[derive(Default)]
 struct Flow {
     in_flight: VecDeque<(Time, Time, bool)>,
+    one_way: OneWay,
+    least_round_trip: Duration,
     counters: Sample,
 }
 
@@ -42,6 +44,10 @@ pub struct Link {
     pub mbit: f64,
     pub round_trip: Duration,
     pub buffer: Duration,
+    /// What acknowledgements wait behind.
+    pub queue_back: Duration,
+    /// How much faster the receiver's clock runs.
+    pub drift: f64,
     pub loss: f64,
     pub packet_bytes: u64,
     pub pairs: Vec<Pair>,
@@ -75,7 +81,7 @@ impl Link {
             meter: Meter::new(Time::default(), round_trip),
             demand_mbit: f64::INFINITY,
             only_spare: false,
-            flow: Flow::default(),
+            flow: Flow { least_round_trip: round_trip, ..Flow::default() },
             paced_bytes: 0.0,
             waiting_bytes: 0.0,
         };
@@ -84,6 +90,8 @@ impl Link {
             mbit,
             round_trip,
             buffer: round_trip.max(Duration::from_millis(50)),
+            queue_back: Duration::ZERO,
+            drift: 0.0,
             loss: 0.0,
             packet_bytes: if mbit > 200.0 { 9000 } else { 1500 },
             pairs: (0..pairs).map(pair).collect(),
@@ -195,10 +203,19 @@ impl Link {
 
     /// When the next packet whose fate is known was sent, and whether it arrived.
     fn settle(&self, flow: &mut Flow) -> Option<(Time, bool)> {
-        let (sent, _, arrived) = flow.in_flight.pop_front_if(|(_, due, _)| *due <= self.now)?;
+        let is_known = |(_, due, _): &mut (_, Time, _)| *due + self.queue_back <= self.now;
+        let (sent, due, arrived) = flow.in_flight.pop_front_if(is_known)?;
         if arrived {
             flow.counters.delivered_bytes += self.packet_bytes;
-            flow.counters.note_round_trip(Some(self.now - sent));
+            // Packets leave and are settled in steps, and the receiver's turns are as coarse.
+            let at_receiver = self.now.0 - self.queue_back.min(self.now - due);
+            let [sent_us, arrived_us, answered_us] =
+                [sent.0, at_receiver.mul_f64(1.0 + self.drift), self.now.0]
+                    .map(|time| time.as_micros() as u64);
+            let journey = Journey { sent_us, arrived_us, answered_us };
+            let delays = flow.one_way.divide(journey, flow.least_round_trip);
+            flow.counters.note_round_trip(Some(delays.round_trip));
+            flow.counters.queue_back = delays.queue_back;
         } else {
             flow.counters.lost_bytes += self.packet_bytes;
         }

@@ -113,6 +113,40 @@ fn neither_light_traffic_nor_a_cut_changes_the_estimate() {
 }
 
 #[test]
+fn a_queue_on_the_way_back_costs_nothing_whichever_way_the_clocks_drift() {
+    for (mbit, round_trip_ms) in LINKS {
+        for (queue_back_ms, drift) in [(10, 0.0), (25, 20e-6), (25, -20e-6), (150, 0.0)] {
+            let mut link = Link::new(mbit, round_trip_ms, 2);
+            (link.queue_back, link.drift) = (Duration::from_millis(queue_back_ms), drift);
+            link.run(10.0);
+            let outcome = link.run(50.0);
+            let is_full = outcome.mbit > 0.97 * mbit && outcome.mean_queue_ms < 30.0;
+            assert!(is_full, "{mbit} {queue_back_ms} {drift}: {outcome:?}");
+            assert_near(link.estimate_mbit(), mbit);
+        }
+    }
+}
+
+/// The link really was that slow, so the window, the estimate and its best are all as low.
+#[test]
+fn a_link_is_filled_again_from_any_estimate() {
+    for (mbit, round_trip_ms) in LINKS {
+        for (part, loss, queue_back_ms) in
+            [0.001, 0.03, 0.5, 4.0].into_iter().flat_map(|part| [(part, 0.0, 0), (part, 0.01, 25)])
+        {
+            let mut link = Link::new((mbit * part).max(0.5), round_trip_ms, 2);
+            (link.loss, link.queue_back) = (loss, Duration::from_millis(queue_back_ms));
+            link.run(10.0);
+            link.mbit = mbit;
+            link.run(15.0);
+            let (outcome, estimate) = (link.run(5.0), link.estimate_mbit());
+            assert!(outcome.mbit > 0.9 * mbit, "{mbit} {part} {loss}: {outcome:?}");
+            assert!((0.85..1.15).contains(&(estimate / mbit)), "{mbit} {part} {loss}: {estimate}");
+        }
+    }
+}
+
+#[test]
 fn a_longer_path_is_learnt() {
     for (more_ms, only_spare, seconds) in [(6, false, 5.0), (60, false, 10.0), (60, true, 250.0)] {
         let mut link = Link::new(200.0, 20, 1);
