@@ -120,6 +120,14 @@ impl Fabric {
         }
     }
 
+    /// As [`send`](Self::send), for small messages whose delay would be taken for a failure. They go
+    /// ahead of all others, and by two routes where the sites have gateways to spare.
+    pub fn send_vital(&self, to: Peer, message: Bytes) {
+        if let Some(overlay) = &self.0.overlay {
+            overlay.send_vital(to, message);
+        }
+    }
+
     /// Names the process that a message to this peer would reach. It differs after every restart.
     pub fn process_of(&self, peer: Peer) -> Option<u64> {
         self.0.overlay.as_ref()?.process_of(peer)

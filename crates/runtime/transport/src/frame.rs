@@ -46,6 +46,8 @@ pub enum Body {
     Report(Arc<Report>),
     Segment(Segment),
     Feedback(Feedback),
+    /// A message that goes ahead of all others. Its copies have the same number.
+    Vital(u64),
 }
 
 /// A link-state advertisement: one member's neighbours. It is flooded to all whenever it changes.

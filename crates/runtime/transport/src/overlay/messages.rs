@@ -34,6 +34,13 @@ impl Overlay {
         }
     }
 
+    pub fn send_vital(self: &Arc<Self>, to: Peer, message: Bytes) {
+        match message.len() {
+            ..=MAX_PAYLOAD_BYTES => self.with(|router, now| router.send_vital(now, to, message)),
+            _ => self.send(to, message),
+        }
+    }
+
     fn send_large(self: &Arc<Self>, to: Peer, message: Bytes) {
         let Ok(room) = self.large_messages.clone().try_acquire_many_owned(message.len() as u32)
         else {

@@ -1,6 +1,11 @@
 //! The overlay's graph, as the adverts describe it.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use gridspan_model::{Peer, Rails, Role, SickParts, Site, Throughput};
@@ -17,6 +22,9 @@ const CONTROL_HOP_SECONDS: f64 = 0.001;
 
 /// Outweighs any round trip, so that control messages pass through a sick member only if they must.
 const SICK_HOP_SECONDS: f64 = 10.0;
+
+/// Outweighs a detour and no sick member, so that a spare path shares as few healthy ones as it can.
+const SHARED_HOP_SECONDS: f64 = 1.0;
 
 /// Outweighs any delay, so that the path with the fewest wide-area hops wins.
 const WIDE_HOP_SECONDS: f64 = 1000.0;
@@ -35,6 +43,8 @@ pub struct Member {
     pub edges: Range<usize>,
     /// The path of least delay, if any leads there.
     pub quickest: Option<Path>,
+    /// Found when first asked for.
+    spare: OnceLock<Option<Path>>,
     pub delay: Duration,
     /// The edges of the bulk path with the fewest wide-area hops.
     pub straightest: Option<Vec<usize>>,
@@ -134,6 +144,7 @@ impl Topology {
             throughput: advert.throughput,
             edges: first..self.edges.len(),
             quickest: None,
+            spare: OnceLock::new(),
             delay: Duration::ZERO,
             straightest: None,
         });
@@ -233,6 +244,21 @@ impl Topology {
 
     pub fn quickest_to(&self, peer: Peer) -> Option<Path> {
         self.members[self.index_of(peer)?].quickest.clone()
+    }
+
+    /// A second path, which avoids the gateways of the quickest wherever there are others.
+    pub fn spare_to(&self, peer: Peer) -> Option<Path> {
+        let target = self.index_of(peer)?;
+        let quickest = self.members[target].quickest.as_ref()?;
+        let price = |edge: usize| {
+            let is_shared = quickest.contains(&self.edges[edge].incarnations.1);
+            self.control_price(edge) + if is_shared { SHARED_HOP_SECONDS } else { 0.0 }
+        };
+        let find = || {
+            let edges = ShortestPaths::find(self, price).edges_to(self, target)?;
+            Some(self.path(&edges)).filter(|path| path != quickest)
+        };
+        self.members[target].spare.get_or_init(find).clone()
     }
 
     pub fn reachable(&self) -> impl Iterator<Item = &Member> {

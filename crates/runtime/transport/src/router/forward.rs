@@ -1,6 +1,9 @@
 //! Frames coming in, passing through and going out.
 
-use std::task::{Poll, Waker};
+use std::{
+    task::{Poll, Waker},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridspan_model::{Peer, Time};
@@ -14,8 +17,9 @@ use crate::{
 /// A control connection this far behind takes no more messages or segments.
 const MAX_CONTROL_BYTES: u64 = 16 << 20;
 
-/// One this far behind takes no reports. The next says more, and consensus would wait behind them.
-const REPORT_ROOM_BYTES: u64 = 32 << 10;
+/// QUIC is given control frames for this long at its pace, or one packet of them.
+const CONTROL_AHEAD: Duration = Duration::from_millis(20);
+const PACKET_BYTES: u64 = 1200;
 
 /// However little memory is configured, relays must hold the queues that sources aim for.
 const MIN_RELAY_BYTES: u64 = 64 << 20;
@@ -77,7 +81,7 @@ impl Router {
                         if channel == Channel::Bulk {
                             self.link_measurement.note_source(now, path[0]);
                         }
-                        self.enqueue(next, channel, &body, frame);
+                        self.enqueue(now, &path, next, channel, &body, frame);
                     }
                 }
             }
@@ -114,22 +118,29 @@ impl Router {
         let Some(&next) = path.get(1) else {
             return self.deliver(now, self.incarnation, body, payload);
         };
-        let frame = Frame::new(&Header::Routed(path, body.clone()), payload);
-        self.enqueue(next, channel, &body, frame);
+        let frame = Frame::new(&Header::Routed(path.clone(), body.clone()), payload);
+        self.enqueue(now, &path, next, channel, &body, frame);
     }
 
     /// Whenever a segment is dropped, its edge gets a new generation or leaves the advert. Either
     /// makes the segment's source resend it.
-    fn enqueue(&mut self, next: Incarnation, channel: Channel, body: &Body, frame: Frame) {
+    fn enqueue(
+        &mut self,
+        now: Time,
+        path: &[Incarnation],
+        next: Incarnation,
+        channel: Channel,
+        body: &Body,
+        frame: Frame,
+    ) {
         let queued_bytes: u64 = self.neighbours.values().map(|n| n.send_queue.bulk_bytes()).sum();
         let has_room = queued_bytes < MIN_RELAY_BYTES.max(self.config.memory().relaying_bytes());
         let Some(neighbour) = self.neighbours.get_mut(&next).filter(|n| !n.suspected) else {
             return;
         };
         match (channel, body) {
-            (_, Body::Report(_)) if neighbour.send_queue.control_bytes() > REPORT_ROOM_BYTES => {}
             (Channel::Control, _) if neighbour.send_queue.control_bytes() < MAX_CONTROL_BYTES => {
-                neighbour.send_queue.push_control(frame);
+                neighbour.send_queue.push_routed(now, (path[0], path[path.len() - 1]), body, frame);
             }
             (Channel::Bulk, Body::Segment(segment)) if has_room => {
                 neighbour.send_queue.push_bulk(segment.options.priority, frame);
@@ -145,7 +156,8 @@ impl Router {
     fn deliver(&mut self, now: Time, source: Incarnation, body: Body, payload: Bytes) {
         let Some(peer) = self.topology.living(source).map(|member| member.peer) else { return };
         match body {
-            Body::Message => self.arrivals.push(Arrival::Message(peer, payload)),
+            Body::Vital(number) if !self.vital_numbers.is_new(peer, source, number) => {}
+            Body::Message | Body::Vital(_) => self.arrivals.push(Arrival::Message(peer, payload)),
             Body::Report(report) => self.view.receive_report(now, &self.topology, source, &report),
             Body::Feedback(feedback) => self.streams.receive_feedback(now, peer, feedback),
             Body::Segment(segment) => {
@@ -180,7 +192,7 @@ impl Router {
         let is_control = channel == Channel::Control;
         Some(Turn {
             control: if is_control && takes_control {
-                send_queue.take_control()
+                send_queue.take_control(allowance.pace.bytes_in(CONTROL_AHEAD).max(PACKET_BYTES))
             } else {
                 Vec::new()
             },

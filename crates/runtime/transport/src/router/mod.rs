@@ -1,13 +1,17 @@
 //! One member's whole state, behind one lock. Bytes are never copied or encrypted under it.
 
 mod adverts;
+mod control_queue;
 mod dispatch;
 mod forward;
 mod lanes;
 mod link_measurement;
 mod neighbour;
 mod send_queue;
+#[cfg(test)]
+mod tests;
 mod view;
+mod vital;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,7 +22,9 @@ use gridspan_model::{Peer, Time, caps::LocalTime, config::Config};
 pub use neighbour::Session;
 pub use send_queue::Batch;
 
-use self::{link_measurement::LinkMeasurement, neighbour::Neighbour, view::View};
+use self::{
+    link_measurement::LinkMeasurement, neighbour::Neighbour, view::View, vital::VitalNumbers,
+};
 use crate::{
     frame::{Advert, Incarnation, StreamOptions},
     route::Topology,
@@ -84,6 +90,7 @@ pub struct Router {
     pub streams: Streams,
     /// By peer: when its small segments will have used up their share of the control connections.
     express_free_at: HashMap<Peer, Time>,
+    vital_numbers: VitalNumbers,
     pub arrivals: Vec<Arrival>,
     /// For the operator's timetable of caps.
     pub local_time: LocalTime,
@@ -122,6 +129,7 @@ impl Router {
             view: View::default(),
             streams: Streams::new(config.memory()),
             express_free_at: HashMap::default(),
+            vital_numbers: VitalNumbers::default(),
             arrivals: Vec::new(),
             local_time: LocalTime::default(),
             lateness: Duration::ZERO,

@@ -9,8 +9,8 @@ use std::{
 use bytes::Bytes;
 use gridspan_model::{Priority, Rate, Time};
 
-use super::Channel;
-use crate::frame::{Frame, Header, PRIORITIES};
+use super::{Channel, control_queue::ControlQueue};
+use crate::frame::{Body, Frame, Header, Incarnation, PRIORITIES};
 
 /// Small control frames are written together, up to this much.
 const CONTROL_BATCH_BYTES: u64 = 64 << 10;
@@ -55,7 +55,7 @@ pub struct Batch {
 /// One neighbour's outgoing frames: a queue for control, and one for each priority of bulk.
 #[derive(Default)]
 pub struct SendQueue {
-    control: Queue,
+    control: ControlQueue,
     control_writer: Option<Waker>,
     /// A control frame has been queued since this was last asked.
     sent_control: bool,
@@ -79,9 +79,25 @@ pub struct SendQueue {
 }
 
 impl SendQueue {
+    /// For a heartbeat or an advert.
     pub fn push_control(&mut self, frame: Frame) {
+        self.control.push_vital(frame);
+        self.note_control();
+    }
+
+    pub fn push_routed(
+        &mut self,
+        now: Time,
+        ends: (Incarnation, Incarnation),
+        body: &Body,
+        frame: Frame,
+    ) {
+        self.control.push(now, ends, body, frame);
+        self.note_control();
+    }
+
+    fn note_control(&mut self) {
         self.sent_control = true;
-        self.control.push(frame);
         self.control_writer.take().into_iter().for_each(Waker::wake);
     }
 
@@ -117,7 +133,7 @@ impl SendQueue {
     }
 
     pub fn control_bytes(&self) -> u64 {
-        self.control.bytes
+        self.control.bytes()
     }
 
     /// What a new segment of this priority would wait behind.
@@ -139,9 +155,10 @@ impl SendQueue {
         waiting.into_iter().chain(self.taken).min()
     }
 
-    pub fn take_control(&mut self) -> Vec<Frame> {
-        let rest_bytes = self.control.bytes.saturating_sub(CONTROL_BATCH_BYTES);
-        let next = || if self.control.bytes > rest_bytes { self.control.pop() } else { None };
+    /// About this many bytes, and at least one frame. Nothing can overtake them afterwards.
+    pub fn take_control(&mut self, bytes: u64) -> Vec<Frame> {
+        let rest_bytes = self.control.bytes().saturating_sub(bytes.clamp(1, CONTROL_BATCH_BYTES));
+        let next = || if self.control.bytes() > rest_bytes { self.control.pop() } else { None };
         std::iter::from_fn(next).collect()
     }
 
@@ -180,7 +197,7 @@ impl SendQueue {
 
     pub fn poll_control(&mut self, waker: &Waker) -> Poll<Batch> {
         self.trial_writer.get_or_insert_with(|| waker.clone());
-        let frames = self.take_control();
+        let frames = self.take_control(CONTROL_BATCH_BYTES);
         if frames.is_empty() {
             self.control_writer = Some(waker.clone());
             return Poll::Pending;
