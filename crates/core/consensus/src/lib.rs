@@ -24,6 +24,7 @@ pub use message::{Envelope, RollCallSupport};
 pub use node::{Confirmation, Consensus, Event, Start};
 pub use outbox::{Effect, WriteNumber};
 use serde::{Serialize, de::DeserializeOwned};
+pub use timing::HEARTBEAT;
 
 /// What the log's commands are applied to. All replicas apply the same ones in the same order.
 pub trait Machine: Default + Serialize + DeserializeOwned {

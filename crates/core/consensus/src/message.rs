@@ -22,6 +22,14 @@ pub struct Envelope {
     pub roll_calls: RollCallSupport,
 }
 
+impl Envelope {
+    /// Whether this is a leader's heartbeat, or the answer to one.
+    pub fn is_heartbeat(&self) -> bool {
+        let kinds = [MessageType::MsgHeartbeat as i32, MessageType::MsgHeartbeatResponse as i32];
+        matches!(&self.body, Body::Raft(message) if kinds.contains(&message.kind))
+    }
+}
+
 /// Whose builds, as far as an envelope's sender knows, can be asked which blobs they hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum RollCallSupport {

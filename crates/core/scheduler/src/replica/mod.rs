@@ -25,7 +25,9 @@ use std::{
 };
 
 use gridspan_consensus::{self as consensus, Consensus, Index};
-pub use gridspan_consensus::{Durable, Start, Write, WriteNumber, objection_to_retiring};
+pub use gridspan_consensus::{
+    Durable, HEARTBEAT, Start, Write, WriteNumber, objection_to_retiring,
+};
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 pub use interface::*;
 pub use kept_work::{Restock, Restocked, Stock};

@@ -73,10 +73,16 @@ impl Driver {
                 _ = ticks.tick() => true,
                 _ = inputs.recv_many(&mut waiting, QUEUED_INPUTS) => false,
             };
+            self.sender.set_busy(true);
             waiting.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             self.now = Time(self.started.elapsed());
             waiting.drain(..).for_each(|input| self.take(input));
-            if is_tick { self.tick() } else { self.settle() }
+            if is_tick {
+                self.tick()
+            } else {
+                self.settle()
+            }
+            self.sender.set_busy(false);
         }
     }
 

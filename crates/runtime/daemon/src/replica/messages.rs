@@ -1,6 +1,11 @@
 //! Messages in and out. A large one about the log goes on a stream of its own.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+    time::Instant,
+};
 
 use bytes::Bytes;
 use gridspan_model::{Peer, Priority};
@@ -9,7 +14,10 @@ use gridspan_scheduler::{message::Message, replica::Event};
 use gridspan_transport::{Fabric, Stream, wire};
 use tokio::{io::AsyncWriteExt, sync::mpsc, task::JoinHandle};
 
-use super::Context;
+use super::{
+    Context,
+    heartbeats::{self, Heartbeats},
+};
 use crate::{
     calls,
     transfer::{INTER_SITE_STALL, STEP_BYTES, receive_bytes, within},
@@ -24,6 +32,7 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 /// The sender of a replica's messages, which keeps large ones off the control path.
 pub struct MessageSender {
     fabric: Fabric,
+    heartbeats: Arc<Mutex<Heartbeats>>,
     large_messages: BTreeMap<Peer, JoinHandle<io::Result<()>>>,
     /// The process of each replica that has last said what its build understands.
     introduced: BTreeMap<Peer, Option<u64>>,
@@ -31,7 +40,14 @@ pub struct MessageSender {
 
 impl MessageSender {
     pub fn new(fabric: Fabric) -> Self {
-        Self { fabric, large_messages: BTreeMap::new(), introduced: BTreeMap::new() }
+        let heartbeats = Arc::<Mutex<Heartbeats>>::default();
+        tokio::spawn(heartbeats::repeat(heartbeats.clone(), fabric.clone()));
+        Self { fabric, heartbeats, large_messages: BTreeMap::new(), introduced: BTreeMap::new() }
+    }
+
+    /// Heartbeats are repeated for a loop that stays busy.
+    pub fn set_busy(&self, is_busy: bool) {
+        self.heartbeats.lock().unwrap().busy_since = is_busy.then(Instant::now);
     }
 
     /// Every message about the log says what its sender's build understands.
@@ -51,8 +67,12 @@ impl MessageSender {
             return;
         }
         let bytes = wire::encode(message);
-        if bytes.len() <= CONTROL_BYTES || !matches!(message, Message::Consensus(_)) {
-            self.fabric.send(to, bytes);
+        let Message::Consensus(envelope) = message else { return self.fabric.send(to, bytes) };
+        if envelope.is_heartbeat() {
+            self.heartbeats.lock().unwrap().note(Instant::now(), to, bytes.clone());
+        }
+        if bytes.len() <= CONTROL_BYTES {
+            self.fabric.send_vital(to, bytes);
         } else if self.large_messages.get(&to).is_none_or(JoinHandle::is_finished) {
             self.large_messages
                 .insert(to, tokio::spawn(send_large(self.fabric.clone(), to, bytes)));

@@ -3,6 +3,7 @@
 mod blobs;
 mod disk;
 mod driver;
+mod heartbeats;
 mod kept_work;
 mod messages;
 mod partials;
