@@ -22,13 +22,15 @@ use crate::{
 /// A preview is made and sent anew after each break, so it may never get further than the last.
 const MOST_PREVIEW_BREAKS: u32 = 5;
 
+/// A result that is known to be saved is worth this long a wait for a gateway and a scheduler.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(45);
+
 /// A download in progress, which can go on over a new connection.
 struct Download<'a, W> {
     id: &'a str,
     result: Blob,
     sink: &'a mut W,
     hasher: blake3::Hasher,
-    moved: Instant,
 }
 
 impl Client {
@@ -118,18 +120,24 @@ impl Client {
         sink: &mut impl Write,
         patience: Duration,
     ) -> Result<(), Error> {
-        let mut download =
-            Download { id, result, sink, hasher: <_>::default(), moved: Instant::now() };
-        let mut failing_since = Instant::now();
+        let mut download = Download { id, result, sink, hasher: <_>::default() };
+        let mut failing_since = None;
         while download.hasher.count() < result.bytes {
-            let started = Instant::now();
-            let Err(error) = download.resume(self).await else { break };
-            if download.moved > started {
-                failing_since = Instant::now();
+            let received_bytes = download.hasher.count();
+            let (error, patience) = match download.ask(self).await {
+                Err(error) => (error, patience.max(OUTAGE_PATIENCE)),
+                Ok(connection) => match download.receive(connection).await {
+                    Err(error) => (error, patience),
+                    Ok(()) => break,
+                },
+            };
+            if download.hasher.count() > received_bytes {
+                failing_since = None;
             }
+            let failing_for = failing_since.get_or_insert_with(Instant::now).elapsed();
             match error {
                 error if !error.is_transient() => return Err(error),
-                _ if failing_since.elapsed() < patience => self.back_off().await,
+                _ if failing_for < patience => self.back_off().await,
                 error => return Err(Error::Unavailable(format!("cannot fetch job {id}: {error}"))),
             }
         }
@@ -138,19 +146,21 @@ impl Client {
 }
 
 impl<W: Write> Download<'_, W> {
-    async fn resume(&mut self, client: &Client) -> Result<(), Error> {
+    async fn ask(&mut self, client: &Client) -> Result<Connection, Error> {
         let request = ApiRequest::Download {
             job: self.id.into(),
             offset: self.hasher.count(),
             expected: Some(self.result),
         };
         let mut connection = client.gateways.open(&request).await?;
-        connection.answer::<()>().await?;
+        connection.answer::<()>().await.map(|()| connection)
+    }
+
+    async fn receive(&mut self, mut connection: Connection) -> Result<(), Error> {
         connection
             .receive_bytes(self.result.bytes - self.hasher.count(), |step| {
                 self.sink.write_all(step).map_err(Error::unwritable)?;
                 self.hasher.update(step);
-                self.moved = Instant::now();
                 Ok(())
             })
             .await

@@ -15,6 +15,10 @@ use crate::{Client, Error};
 /// Outlasts the death of every leader at once (6 s), and still gives a refusal within 10 s.
 pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// An attempt that begins this early is left to its gateway. That gives up in 5 s if the scheduler is
+/// out of reach, so the refusal still comes in time, and otherwise waits for a slow answer.
+const EARLY_ATTEMPT: Duration = Duration::from_secs(3);
+
 /// Between attempts, so that a dead gateway is not hammered.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -85,17 +89,27 @@ impl Client {
         }
     }
 
-    /// Repeats an attempt that changes nothing, and gives up in time even on one that hangs.
+    /// Repeats an attempt that changes nothing. The time for that begins again after one that
+    /// outlasted it, since the scheduler was in reach until then.
     async fn retry_with_deadline<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let mut since = Instant::now();
+        let mut starts = 0..MAX_LONG_ATTEMPTS;
         let mut last = Error::Unavailable("the scheduler does not answer".into());
-        while let Ok(outcome) = timeout_at(deadline, attempt()).await {
+        while since.elapsed() < RETRY_TIMEOUT {
+            let outcome = match since.elapsed() < EARLY_ATTEMPT {
+                true => Ok(attempt().await),
+                false => timeout_at(since + RETRY_TIMEOUT, attempt()).await,
+            };
             match outcome {
-                Err(error) if error.is_transient() => last = error,
-                other => return other,
+                Ok(Err(error)) if error.is_transient() => last = error,
+                Ok(other) => return other,
+                Err(_) => break,
+            }
+            if since.elapsed() > EARLY_ATTEMPT + LONG_ATTEMPT && starts.next().is_some() {
+                since = Instant::now();
             }
             self.back_off().await;
         }

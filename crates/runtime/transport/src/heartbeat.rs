@@ -86,7 +86,7 @@ pub async fn listen_in_bulk<T: DeserializeOwned>(
 }
 
 /// A large value may take any time on a slow link, as long as some of it keeps coming.
-pub(crate) async fn read_unless_silent<T: DeserializeOwned>(
+pub async fn read_unless_silent<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin + ?Sized),
     silence: Duration,
 ) -> io::Result<T> {

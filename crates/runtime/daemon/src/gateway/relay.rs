@@ -11,13 +11,21 @@ use gridspan_protocol::{
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use rand::seq::IteratorRandom;
-use tokio::io::AsyncWrite;
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    time::sleep,
+};
 
 use super::{Context, client_api::ownership};
-use crate::{backoff::Backoff, transfer::within};
+use crate::{
+    backoff::Backoff,
+    transfer::{INTER_SITE_STALL, within},
+};
 
-/// The timeout for a frozen scheduler that nobody replaces. A commit takes a few round trips.
-const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// A replica that is out of reach is waited for until this long after the request, in case a route
+/// returns. One that is in reach may be slow, but refuses by itself when it has no majority.
+const WAIT_FOR_ROUTE: Duration = Duration::from_secs(5);
+const REACH_POLL: Duration = Duration::from_millis(100);
 
 /// A replica that does not lead names the one that does, which may be out of date in turn.
 const REDIRECTS: usize = 2;
@@ -55,7 +63,7 @@ pub async fn serve(
         let Some(exchange) = exchange.as_mut().filter(|_| repeats && is_running) else {
             return Ok(());
         };
-        response = heartbeat::during(client, exchange.response(context)).await?;
+        response = heartbeat::during(client, exchange.next_response(context)).await?;
     }
 }
 
@@ -111,7 +119,7 @@ async fn forward(context: &Context, user: Peer, request: Request) -> (Response, 
             break;
         };
         let mut exchange = Exchange { replica, stream };
-        if within(ANSWER_LIMIT, wire::write(&mut exchange.stream, &call)).await.is_err() {
+        if within(WAIT_FOR_ROUTE, wire::write(&mut exchange.stream, &call)).await.is_err() {
             return (Response::Unknown, None);
         }
         match exchange.response(context).await {
@@ -144,15 +152,29 @@ fn is_reachable(context: &Context, replica: &Peer) -> bool {
 }
 
 impl Exchange {
+    async fn next_response(&mut self, context: &Context) -> Response {
+        // This fails once the replica has sent its last response, which can still be read.
+        let _ = self.stream.write_u8(0).await;
+        self.response(context).await
+    }
+
     /// `Unknown` as soon as another replica takes over, since this one may never answer.
     async fn response(&mut self, context: &Context) -> Response {
         let mut scheduler = context.scheduler();
         let before = *scheduler.borrow();
         let has_moved =
             |now: &Option<Peer>| *now != before && now.is_some_and(|now| now != self.replica);
+        let lost = async {
+            sleep(WAIT_FOR_ROUTE).await;
+            while is_reachable(context, &self.replica) {
+                sleep(REACH_POLL).await;
+            }
+        };
+        let reading = heartbeat::read_unless_silent(&mut self.stream, INTER_SITE_STALL);
         tokio::select! {
             biased;
-            read = within(ANSWER_LIMIT, wire::read(&mut self.stream)) => read.unwrap_or(Response::Unknown),
+            read = reading => read.unwrap_or(Response::Unknown),
+            () = lost => Response::Unknown,
             _ = scheduler.wait_for(has_moved) => Response::Unknown,
         }
     }

@@ -5,16 +5,20 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use futures::FutureExt;
 use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
-    request::Request,
+    request::{Request, Response},
 };
 use gridspan_scheduler::replica::Ticket;
 
 use gridspan_transport::{Stream, wire};
-use tokio::{io::AsyncWriteExt, sync::mpsc};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
 
 use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials, unfinished};
 use crate::{
@@ -68,7 +72,15 @@ async fn ask(
     let (responses, mut coming) = mpsc::channel(QUEUED_RESPONSES);
     let input = Input::Request { ticket, user, request, responses };
     context.inputs.send(input).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+    let mut has_responded = false;
     while let Some(response) = coming.recv().await {
+        // The caller asks for each further report of progress with a byte. On a thin link they would
+        // otherwise pile up, and the job's end would be heard of minutes late.
+        let is_progress = matches!(&response, Response::Job(job) if job.outcome.is_none());
+        if is_progress && has_responded && stream.read_u8().now_or_never().transpose()?.is_none() {
+            continue;
+        }
+        has_responded = true;
         within(INTER_SITE_STALL, wire::write(stream, &response)).await?;
     }
     Ok(())
