@@ -15,7 +15,7 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use gridspan_protocol::message::CombineFault;
 use gridspan_storage::partial;
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::tasks::in_place;
@@ -34,6 +34,28 @@ pub async fn within<T>(
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     tokio::time::timeout(limit, step).await?
+}
+
+/// Does what must come before a transfer, which may take any time. The receiver, in
+/// [`wait_until_ready`], hears heartbeats meanwhile. It fails if `hopeless` ends first.
+pub async fn get_ready<T>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    work: impl Future<Output = T>,
+    hopeless: impl Future<Output = ()>,
+) -> io::Result<T> {
+    let ready = tokio::select! {
+        ready = heartbeat::during(stream, work) => ready?,
+        () = hopeless => return Err(io::ErrorKind::TimedOut.into()),
+    };
+    within(INTRA_SITE_STALL, wire::write(stream, &Some(()))).await.map(|()| ready)
+}
+
+pub async fn wait_until_ready(
+    stream: &mut (impl AsyncRead + Unpin),
+    stall: Duration,
+) -> io::Result<()> {
+    while within(stall, wire::read::<Option<()>>(stream)).await?.is_none() {}
+    Ok(())
 }
 
 /// Sends a whole file, or a marker that there is none.
@@ -157,5 +179,30 @@ pub fn combine_fault(error: partial::Error) -> CombineFault {
         partial::Error::Unreadable(id) => CombineFault::Unreadable(id),
         partial::Error::Disk(error) => CombineFault::Disk(error.to_string()),
         other => CombineFault::Mismatch(other.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::{io::duplex, join, time::sleep};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_sender_may_take_longer_to_get_ready_than_a_transfer_may_stall() {
+        let (mut sender, mut receiver) = duplex(1024);
+        let slow = get_ready(&mut sender, sleep(INTRA_SITE_STALL.mul_f64(1.2)), pending());
+        let (sent, heard) = join!(slow, wait_until_ready(&mut receiver, INTRA_SITE_STALL));
+        sent.and(heard).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_sender_that_will_never_be_ready_is_not_awaited() {
+        let (mut sender, mut receiver) = duplex(1024);
+        assert!(get_ready(&mut sender, pending::<()>(), async {}).await.is_err());
+        drop(sender);
+        assert!(wait_until_ready(&mut receiver, INTRA_SITE_STALL).await.is_err());
     }
 }

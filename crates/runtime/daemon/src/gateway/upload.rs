@@ -64,6 +64,7 @@ async fn carry(
 ) -> Result<Result<(), UploadFault>, TransferError> {
     let node = calls::call_node(&context.fabric, from, &Call::Partial { job, partial }).await;
     let mut node = node.map_err(TransferError::Source)?;
+    transfer::wait_until_ready(&mut node, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
     let bytes = transfer::receive_length(&mut node, INTRA_SITE_STALL)
         .await
         .map_err(TransferError::Source)?;

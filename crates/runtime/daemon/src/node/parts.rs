@@ -5,28 +5,33 @@
 
 use std::{io, sync::Arc};
 
-use gridspan_model::{PartialId, Role};
+use gridspan_model::{HostPart, JobId, PartialId, Role};
 use gridspan_storage::partial::{Fetched, Layout, Outgoing};
 use gridspan_transport::{Stream, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::job::NodeJob;
+use super::{Context, job::NodeJob};
 use crate::{
     partial_files,
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
+    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
 };
 
 pub async fn send(
+    context: &Context,
     stream: &mut Stream,
     to: Role,
-    job: Option<Arc<NodeJob>>,
+    job: JobId,
     id: PartialId,
 ) -> io::Result<()> {
-    if let Some(job) = &job {
-        job.adopted(id).await;
-    }
+    let job = context.job(job);
+    let adopted = || async {
+        if let Some(job) = &job {
+            job.adopted(id).await;
+        }
+    };
     if to == Role::Node {
+        transfer::get_ready(stream, adopted(), until_disk_hangs(context)).await?;
         let resident = job.as_ref().and_then(|job| job.partials.resident(id));
         let layout = resident.as_ref().and_then(|it| it.layout());
         within(INTRA_SITE_STALL, wire::write(stream, &layout)).await?;
@@ -36,13 +41,27 @@ pub async fn send(
             return send_pieces(stream, resident.cells()).await;
         }
     }
-    match blocking(move || job?.partials.outgoing(id)).await {
+    let encoding = async {
+        adopted().await;
+        let job = job.clone();
+        blocking(move || job?.partials.outgoing(id)).await
+    };
+    match transfer::get_ready(stream, encoding, until_disk_hangs(context)).await? {
         Some(Outgoing::Memory(encoded)) => {
             within(INTER_SITE_STALL, wire::write(stream, &Some(encoded.bytes()))).await?;
             send_pieces(stream, encoded.pieces()).await
         }
         Some(Outgoing::File(file)) => partial_files::send(stream, Some(file)).await,
         None => partial_files::send(stream, None).await,
+    }
+}
+
+async fn until_disk_hangs(context: &Context) {
+    loop {
+        tokio::time::sleep(INTRA_SITE_STALL).await;
+        if context.vitals.examine().await.contains(&(HostPart::Disk, true)) {
+            return;
+        }
     }
 }
 
@@ -55,6 +74,7 @@ async fn send_pieces(stream: &mut Stream, pieces: Vec<&[u8]>) -> io::Result<()> 
 }
 
 pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched, TransferError> {
+    transfer::wait_until_ready(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
     let layout: Option<Layout> =
         within(INTRA_SITE_STALL, wire::read(stream)).await.map_err(TransferError::Source)?;
     if let Some(layout) = layout {
@@ -72,6 +92,7 @@ pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched,
             return Ok(Fetched::Memory(room));
         }
     }
+    transfer::wait_until_ready(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
     let bytes = receive_length(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
     let folder = job.folder.path().to_owned();
     let file = blocking(|| tempfile::tempfile_in(folder)).await.map_err(TransferError::Sink)?;

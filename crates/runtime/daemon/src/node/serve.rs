@@ -49,7 +49,7 @@ async fn work(
     }
     match call {
         Call::Partial { job, partial } => {
-            parts::send(&mut stream, caller.role, context.job(job), partial).await?;
+            parts::send(&context, &mut stream, caller.role, job, partial).await?;
             within(INTER_SITE_STALL, stream.shutdown()).await
         }
         Call::Holdings { job, file, host: Some(host) } => {
