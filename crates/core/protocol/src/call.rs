@@ -124,6 +124,8 @@ pub enum Call {
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,
+    /// Asks a gateway how many bytes of files it could hold if its disk were otherwise empty.
+    GreatestBudget,
     /// Asks another gateway of the site which of these files the user has sent to it.
     SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
     /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
@@ -313,7 +315,7 @@ impl Call {
             (Self::Request { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
             (Self::Membership, Gateway | Replica, Gateway) => true,
-            (Self::Enrolment | Self::SiteHealth, Gateway, Gateway) => true,
+            (Self::Enrolment | Self::SiteHealth | Self::GreatestBudget, Gateway, Gateway) => true,
             (
                 Self::Membership | Self::Enrolment | Self::Overview | Self::ClusterHealth,
                 _,

@@ -48,6 +48,16 @@ pub fn open_store(config: &Config, scratch: &Path, memory_bytes: u64) -> io::Res
     Ok(store)
 }
 
+/// What the store's disk budget would be if nothing else were on its disk.
+pub fn greatest_budget(config: &Config, scratch: &Path) -> u64 {
+    let disk_bytes = health::disk(scratch).map(|disk| disk.bytes).filter(|&bytes| bytes > 0);
+    let disk_bytes = disk_bytes.unwrap_or(u64::MAX);
+    match config.disk_mib {
+        Some(mib) => mib.saturating_mul(1 << 20).min(disk_bytes),
+        None => disk_bytes / PARTS_OF_FREE_DISK,
+    }
+}
+
 fn default_budget(scratch: &Path) -> u64 {
     health::free_bytes(scratch).unwrap_or(0) / PARTS_OF_FREE_DISK
 }

@@ -120,6 +120,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Enrolment, "*g>g r>g n>g *u>g"),
         (Call::Health, "*g>g *g>r g>n"),
         (Call::Overview, "g>g r>g n>g *u>g"),
+        (Call::GreatestBudget, "*g>g"),
         (Call::SiteHealth, "*g>g"),
         (Call::ClusterHealth, "g>g r>g n>g *u>g"),
     ]

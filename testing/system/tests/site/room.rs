@@ -35,6 +35,21 @@ fn two_models_that_each_fit_a_gateways_budget_take_turns() {
     }
 }
 
+#[test]
+fn a_model_that_no_gateway_could_ever_hold_is_refused_with_the_sizes() {
+    let world = World::with(ONE_BUSY_SITE, |options| {
+        options.disk_mib = Some(128);
+        options.topology.gateways.count = 1;
+    });
+    fs::File::create(world.exported("model")).unwrap().set_len(200_000_000).unwrap();
+    let model = world.exported("model").display().to_string();
+    let job = format!("--tasks 1 -b model={model} --reduce concat -- sh -c 'wc -c <{{model}}'");
+    let refused = world.lab.attempt("north", &format!("gridspan submit --id night {job}"));
+    let why = String::from_utf8_lossy(&refused.stderr);
+    assert_eq!(refused.status.code(), Some(2), "{why}");
+    assert!(why.contains("200000000 bytes at north") && why.contains("room for more"), "{why}");
+}
+
 /// Submits a job of twelve chunks that each get a twelfth of the model, and returns its result.
 fn submit_cropped(world: &World, model_bytes: usize, first: &str) -> Vec<u8> {
     let (model, columns) = (noise(model_bytes), model_bytes / 4 / 120);

@@ -49,7 +49,10 @@ pub async fn serve(
     {
         let spec = Arc::make_mut(spec);
         (spec.owner, spec.parent) = (user, parent);
-        let checking = ownership::refusal(context, user, &spec.work);
+        let checking = async {
+            let misfit = super::client_api::room::refusal(context, &spec.work).await;
+            misfit.or(ownership::refusal(context, user, &spec.work).await)
+        };
         if let Some(refusal) = heartbeat::during(client, checking).await? {
             return wire::write(client, &Some(Ok::<_, ApiError>(&refusal))).await;
         }

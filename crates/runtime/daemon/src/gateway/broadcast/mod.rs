@@ -25,7 +25,7 @@ use tokio::time::sleep;
 pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
-    room::Allotments,
+    room::{Allotments, WholeFiles},
     serve::{give, serve_carrier, serve_holdings},
     tiles::fetch_tiles,
 };

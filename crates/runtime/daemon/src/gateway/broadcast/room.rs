@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridspan_blob::Allotment;
-use gridspan_model::{FileId, job::Divisible};
+use gridspan_model::{FileId, Site, job::Divisible};
 use tokio::time::sleep;
 
 use super::{Context, GatewayJob, origin};
@@ -19,11 +19,17 @@ pub struct Allotments {
     fetched: Allotment,
 }
 
-impl Allotments {
-    pub fn new(context: &Context, work: &Divisible) -> Self {
+/// The sizes of the files that a site keeps whole: those that begin there, and the others.
+pub struct WholeFiles {
+    pub own_bytes: u64,
+    fetched_bytes: u64,
+}
+
+impl WholeFiles {
+    pub fn at(site: Site, work: &Divisible) -> Self {
         let (mut own_bytes, mut fetched_bytes) = (0u64, 0u64);
         for (place, file) in work.files.iter().enumerate() {
-            let sum = match begins_here(context, work, FileId(place)) {
+            let sum = match origin(work, FileId(place)) == site {
                 // It may lie in memory.
                 _ if file.origin.bytes() <= SMALL_BYTES => continue,
                 true => &mut own_bytes,
@@ -32,6 +38,18 @@ impl Allotments {
             };
             *sum = sum.saturating_add(file.origin.bytes());
         }
+        Self { own_bytes, fetched_bytes }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.own_bytes.saturating_add(self.fetched_bytes)
+    }
+}
+
+impl Allotments {
+    pub fn new(context: &Context, work: &Divisible) -> Self {
+        let WholeFiles { own_bytes, fetched_bytes } =
+            WholeFiles::at(context.fabric.peer().site, work);
         let budget = &context.store.disk;
         Self { own: budget.allot(own_bytes), fetched: budget.allot(fetched_bytes) }
     }

@@ -6,7 +6,7 @@ mod listing_merge;
 mod mpi;
 mod one_chunk;
 pub mod ownership;
-
+pub mod room;
 mod unfinished;
 mod unseen;
 
