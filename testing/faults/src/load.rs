@@ -1,6 +1,9 @@
 //! What a busy user does: submits job after job, retries, gives up, dies, cancels and fetches.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use anyhow::Result;
 use gridspan_checkers::{Answer, State};
@@ -13,6 +16,9 @@ use crate::{User, job::TestJob, pause};
 const FRAGILE_CELLS: usize = 256;
 /// A user starts another job if one takes longer, so that a side with no majority is asked anew.
 const WAIT_S: f64 = 4.0;
+/// But not while the scheduler says that the one so many jobs back is still running. The nodes are
+/// full long before that, and a slow machine would otherwise fall ever further behind.
+const MOST_OPEN_JOBS: usize = 4;
 
 /// How large the jobs of a busy user are.
 #[derive(Clone, Copy, clap::Args)]
@@ -32,6 +38,7 @@ impl Size {
 /// The jobs' ids begin with `name`.
 pub fn work(user: &User, name: &str, size: Size, seed: u64, stop: &AtomicBool) -> Result<()> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut accepted = VecDeque::<String>::new();
     for number in (0..).take_while(|_| !stop.load(Relaxed)) {
         let chunks = random.random_range(size.chunks.div_ceil(4)..=size.chunks);
         let fragile = random.random_bool(0.5).then_some(FRAGILE_CELLS);
@@ -40,6 +47,13 @@ pub fn work(user: &User, name: &str, size: Size, seed: u64, stop: &AtomicBool) -
         user.prepare(&spec)?;
         if submit(user, &spec, &mut random, stop)? {
             follow(user, &spec, &mut random)?;
+            accepted.push_front(spec.id);
+        }
+        if let Some(oldest) = accepted.remove(MOST_OPEN_JOBS - 1) {
+            let runs = |answer| matches!(answer, Answer::Job { state: Some(State::Running), .. });
+            while !stop.load(Relaxed) && runs(user.status(&oldest)?) {
+                pause(0.5);
+            }
         }
     }
     Ok(())
