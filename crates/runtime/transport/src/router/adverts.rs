@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use gridspan_model::{Peer, Role, SickPart, Throughput, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
@@ -28,8 +29,20 @@ const DEATHS_LISTED: usize = 16;
 /// The sick parts that an advert lists, so that a site's many hosts cannot make it large.
 const SICK_PARTS_LISTED: usize = 32;
 
+/// Once graphs of this many edges in all have been built in one tick, further adverts wait for the
+/// next. Otherwise a storm of them makes heartbeats late, which causes more adverts.
+const EDGES_A_TICK: usize = 1000;
+
 /// A round trip is advertised again when it has moved by this and by a tenth.
 const ROUND_TRIP_NOISE: Duration = Duration::from_micros(500);
+
+/// How the graph keeps up with the adverts.
+#[derive(Default)]
+pub struct Rebuilds {
+    edges_in_this_tick: usize,
+    is_due: bool,
+    has_warned_of_limit: bool,
+}
 
 impl Router {
     pub fn incarnation_of_neighbour(&self, peer: Peer) -> Option<Incarnation> {
@@ -214,7 +227,13 @@ impl Router {
         }
         let is_new = match self.adverts.get(&advert.peer) {
             Some(known) => advert.version > known.version,
-            None => self.adverts.len() < MAX_MEMBERS,
+            None if self.adverts.len() < MAX_MEMBERS => true,
+            None => {
+                if !std::mem::replace(&mut self.rebuilds.has_warned_of_limit, true) {
+                    tracing::error!(peer = %advert.peer, "cannot route to more than {MAX_MEMBERS} gateways and replicas");
+                }
+                false
+            }
         };
         if is_new && advert.incarnation != self.incarnation {
             self.adopt(now, advert, from);
@@ -223,30 +242,51 @@ impl Router {
 
     fn adopt(&mut self, now: Time, advert: Arc<Advert>, from: Incarnation) {
         let frame = advert_frame(&advert);
-        for (_, neighbour) in
-            self.neighbours.iter_mut().filter(|(incarnation, _)| **incarnation != from)
-        {
-            neighbour.send_queue.push_control(frame.clone());
+        // Its author has sent it to its own neighbours, and sends another if it loses one of them.
+        let is_mine = advert.peer == self.me;
+        let told =
+            advert.neighbours.iter().filter(|_| !is_mine).map(|adjacency| adjacency.incarnation);
+        let told: HashSet<Incarnation> = told.chain([from, advert.incarnation]).collect();
+        for (incarnation, neighbour) in &mut self.neighbours {
+            if !told.contains(incarnation) {
+                neighbour.send_queue.push_control(frame.clone());
+            }
         }
-        self.adverts.insert(advert.peer, advert);
-        self.rebuild_topology(now);
+        let process = advert.incarnation;
+        let earlier = self.adverts.insert(advert.peer, advert);
+        // Frames from a process that is not in the graph are dropped, so a new one cannot wait.
+        let is_new_process = earlier.is_none_or(|earlier| earlier.incarnation != process);
+        self.rebuilds.is_due = true;
+        if is_mine || is_new_process || self.rebuilds.edges_in_this_tick < EDGES_A_TICK {
+            self.rebuild_topology(now);
+        }
+    }
+
+    /// Called every tick.
+    pub(super) fn catch_up_with_adverts(&mut self, now: Time) {
+        self.rebuilds.edges_in_this_tick = 0;
+        self.advertise(now);
+        if self.rebuilds.is_due {
+            self.rebuild_topology(now);
+        }
     }
 
     fn rebuild_topology(&mut self, now: Time) {
         let topology = Arc::new(Topology::new(self.me, &self.adverts));
+        self.rebuilds.edges_in_this_tick += topology.edges.len();
+        self.rebuilds.is_due = false;
         let earlier = std::mem::replace(&mut self.topology, topology.clone());
         // If two gateways have each let in one of two such twins, both choose the lesser.
         self.neighbours.retain(|&incarnation, neighbour| {
             neighbour.peer.role != Role::Replica
                 || reachable_process(&topology, neighbour.peer).is_none_or(|it| it >= incarnation)
         });
+        let dead: HashSet<_> = self.adverts.values().flat_map(|advert| &advert.dead).collect();
         for member in &topology.members {
-            let reported_dead =
-                self.adverts.values().any(|advert| advert.dead.contains(&member.incarnation));
             self.streams.note_incarnation(
                 member.peer,
                 member.incarnation,
-                reported_dead && member.quickest.is_none(),
+                dead.contains(&member.incarnation) && member.quickest.is_none(),
             );
         }
         let broken = topology.broken_since(&earlier);

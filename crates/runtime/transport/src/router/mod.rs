@@ -23,7 +23,8 @@ pub use neighbour::Session;
 pub use send_queue::Batch;
 
 use self::{
-    link_measurement::LinkMeasurement, neighbour::Neighbour, view::View, vital::VitalNumbers,
+    adverts::Rebuilds, link_measurement::LinkMeasurement, neighbour::Neighbour, view::View,
+    vital::VitalNumbers,
 };
 use crate::{
     frame::{Advert, Incarnation, StreamOptions},
@@ -83,6 +84,7 @@ pub struct Router {
     /// This member's next advert.
     draft: Advert,
     topology: Arc<Topology>,
+    rebuilds: Rebuilds,
     /// The last generation given to a neighbour.
     generation: u64,
     link_measurement: LinkMeasurement,
@@ -122,6 +124,7 @@ impl Router {
             neighbours: BTreeMap::new(),
             turned_away: None,
             topology: Arc::new(Topology::new(me, &adverts)),
+            rebuilds: Rebuilds::default(),
             adverts,
             draft,
             generation: 0,
@@ -160,7 +163,7 @@ impl Router {
                 self.streams.repeat_acks();
             }
             self.streams.resend_starved(now);
-            self.advertise(now);
+            self.catch_up_with_adverts(now);
             self.measure(now, since_tick);
             self.send_feedback(now);
         } else if self.streams.is_feedback_urgent() {

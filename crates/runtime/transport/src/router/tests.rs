@@ -42,7 +42,9 @@ async fn connected(peers: &[Peer]) -> Vec<Router> {
 }
 
 /// Moves frames until there are none left. Those for the `frozen` member stay where they are.
-fn exchange(routers: &mut [Router], frozen: Option<usize>) {
+/// Returns how many it moved.
+fn exchange(routers: &mut [Router], frozen: Option<usize>) -> usize {
+    let mut moved = 0;
     let count = routers.len();
     let pairs = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
     let mut has_moved = true;
@@ -52,6 +54,7 @@ fn exchange(routers: &mut [Router], frozen: Option<usize>) {
                 routers[from].poll_outgoing(NOW, session(to), Channel::Control, Waker::noop());
             let Poll::Ready(batch) = poll else { continue };
             has_moved = true;
+            moved += batch.frames.len();
             for frame in batch.frames {
                 let mut bytes = [frame.head, frame.payload].concat()[..].into();
                 let (header, frame) = Frame::take_from(&mut bytes).unwrap().unwrap();
@@ -59,6 +62,7 @@ fn exchange(routers: &mut [Router], frozen: Option<usize>) {
             }
         }
     }
+    moved
 }
 
 fn take_messages(router: &mut Router) -> Vec<Bytes> {
@@ -87,6 +91,29 @@ async fn vital_messages_arrive_once_and_in_order_whichever_gateway_stands_still(
         assert_eq!(take_messages(&mut routers[1]), ["first", "second"], "{frozen} is frozen");
         exchange(&mut routers, None);
         assert_eq!(take_messages(&mut routers[1]), [""; 0], "{frozen} has woken");
+    }
+}
+
+#[tokio::test]
+async fn a_storm_of_adverts_reaches_each_gateway_once_and_all_routes_follow_within_a_tick() {
+    const SITES: usize = 24;
+    let member = |index: usize| Peer {
+        site: format!("s{}", index % SITES).parse().unwrap(),
+        role: if index < SITES { Role::Gateway } else { Role::Replica },
+        name: "m".parse().unwrap(),
+    };
+    let mut routers = connected(&Vec::from_iter((0..2 * SITES).map(member))).await;
+    for (index, gateway) in routers[..SITES].iter_mut().enumerate() {
+        gateway.end_session(NOW, session(index ^ 1));
+    }
+    // Each advert goes once to every other member, but from all the rest to the lost neighbour.
+    let frames = exchange(&mut routers, None);
+    assert_eq!(frames, SITES * (2 * (SITES - 2) + SITES));
+    let edges = SITES * (SITES - 2) + 2 * SITES;
+    for router in &mut routers {
+        assert!(router.topology.edges.len() > edges, "it was built for every advert");
+        router.catch_up_with_adverts(NOW);
+        assert_eq!(router.topology.edges.len(), edges);
     }
 }
 
@@ -120,7 +147,6 @@ fn a_link_too_thin_for_its_messages_delays_no_heartbeat_or_request_and_starves_n
     }
     let oldest_ms: Vec<u64> = news_ms.iter().map(|(_, oldest)| *oldest).collect();
     let limits_ms = [3000, 3000, 3000, 3000, 3000, 1000, 250];
-    println!("{oldest_ms:?}");
     assert!(oldest_ms.iter().zip(limits_ms).all(|(age, limit)| *age < limit), "{oldest_ms:?}");
     assert!(queue.bytes() < 500_000, "{}", queue.bytes());
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gridspan_model::{
     Link, Network, Peer, Priority, Rate, Role, Site, Time, Uplink, config::Config,
 };
@@ -220,10 +220,8 @@ impl View {
         };
         self.forecasts.retain(|incarnations, _| alive(incarnations));
         self.probed.retain(alive);
-        let in_use = |incarnations: &(Incarnation, Incarnation)| {
-            topology.links().any(|edge| edge.incarnations == *incarnations)
-        };
-        self.pairs.retain(|incarnations, _| in_use(incarnations));
+        let in_use: HashSet<_> = topology.links().map(|edge| edge.incarnations).collect();
+        self.pairs.retain(|incarnations, _| in_use.contains(incarnations));
         if topology.first_edges().count() > earlier.first_edges().count() {
             self.link_appeared_at = now;
         }
